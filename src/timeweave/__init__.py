@@ -1,0 +1,1 @@
+"""Plans and runs collectives on clusters with uneven links."""

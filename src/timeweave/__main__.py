@@ -1,0 +1,3 @@
+from timeweave.cli import main
+
+main()

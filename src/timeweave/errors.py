@@ -1,0 +1,21 @@
+"""The errors that users see. The command line prints any of them as one line, with no traceback."""
+
+
+class TimeweaveError(Exception):
+    """The base of every error whose message is meant for a person."""
+
+
+class InputError(TimeweaveError, ValueError):
+    """A file, flag or argument is wrong. The message names the entry and the cause."""
+
+
+class InvalidSchedule(TimeweaveError):
+    """A schedule breaks the rule that the message names."""
+
+
+class CollectiveError(TimeweaveError):
+    """A collective failed. The group stays broken until `reform()`."""
+
+
+class OutcomeUnknown(CollectiveError):
+    """This rank holds its result but could not learn whether the step committed."""

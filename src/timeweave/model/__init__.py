@@ -1,0 +1,1 @@
+"""Topologies, workloads and schedules: plain data and their files."""

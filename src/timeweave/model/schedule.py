@@ -1,0 +1,35 @@
+"""A schedule: every chunk, and every send that moves one between two hosts.
+
+A chunk is a byte range of a stream. In an all-to-all each ordered pair of hosts has a stream: its
+ranks' blocks, by sending rank and then by receiving rank. In the other collectives each host has
+one: its shard, which is its ranks' blocks in order.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from timeweave.model.workload import Workload
+
+
+@dataclass(frozen=True, eq=False)
+class Schedule:
+    """Arrays are one-dimensional and of integers, but for the certificate."""
+
+    workload: Workload
+    chunk_origin: np.ndarray  # -1 in a reduce-scatter
+    chunk_target: np.ndarray  # -1 in an all-gather
+    chunk_offset: np.ndarray  # where the chunk starts in its stream
+    chunk_bytes: np.ndarray
+    route_offsets: np.ndarray
+    route_links: np.ndarray
+    send_chunk: np.ndarray
+    send_route: np.ndarray
+    send_start_ps: np.ndarray
+    send_end_ps: np.ndarray
+    certificate: np.ndarray  # a price for each link (all-to-all), else a side for each node
+    method: str  # which planner made it
+    epochs: int = 0  # 0 where time is continuous
+    fallback: bool = False

@@ -1,0 +1,112 @@
+"""The cluster's graph.
+
+Nodes are numbered hosts first, then switches. Entry `i` of `links` is the directed links `2i`
+(from -> to) and `2i + 1` (back). Everywhere else in the code, "link" means a directed link.
+"""
+
+from __future__ import annotations
+
+import hashlib
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+BYTES_PER_S_PER_GBPS = 1e9 / 8
+PS_PER_S = 10**12
+
+
+class Host(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    ranks: int = 1
+    rank_gbps: float = 3200.0
+    relay_buffer_bytes: int = 256 << 20
+
+
+class Switch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+
+
+class Link(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    tail: str = msgspec.field(name="from")
+    head: str = msgspec.field(name="to")
+    gbps: float
+    latency_us: float = 0.0
+    duplex: bool = True
+    back_gbps: float | None = None  # the rate from `head` to `tail`, where it differs
+
+
+@dataclass(frozen=True)
+class Topology:
+    hosts: tuple[Host, ...]
+    links: tuple[Link, ...]
+    switches: tuple[Switch, ...] = ()
+    routing: Literal["static", "ecmp"] = "static"  # whether a sender can choose the whole route
+
+    @cached_property
+    def names(self) -> list[str]:
+        return [host.name for host in self.hosts] + [switch.name for switch in self.switches]
+
+    @cached_property
+    def index(self) -> dict[str, int]:
+        return {name: node for node, name in enumerate(self.names)}
+
+    @cached_property
+    def tail(self) -> np.ndarray:
+        ends = [self.index[name] for link in self.links for name in (link.tail, link.head)]
+        return np.array(ends, np.int64)
+
+    @cached_property
+    def head(self) -> np.ndarray:
+        return self.tail.reshape(-1, 2)[:, ::-1].ravel()
+
+    @cached_property
+    def rate(self) -> np.ndarray:
+        """Bytes a second of each link; 0 for the absent half of a one-way link."""
+        gbps = [(k.gbps, (k.back_gbps or k.gbps) * k.duplex) for k in self.links]
+        return np.array(gbps, float).ravel() * BYTES_PER_S_PER_GBPS
+
+    @cached_property
+    def latency_ps(self) -> np.ndarray:
+        latency_us = np.repeat([link.latency_us for link in self.links], 2)
+        return np.rint(latency_us * 1e6).astype(np.int64)
+
+    @cached_property
+    def relay_buffer(self) -> np.ndarray:
+        return np.array([host.relay_buffer_bytes for host in self.hosts], np.int64)
+
+    @cached_property
+    def wiring(self) -> str:
+        """A hash of what is plugged into what. Rates, latencies and ranks do not change it."""
+        cables = [(link.tail, link.head, link.duplex) for link in self.links]
+        shape = msgspec.json.encode([len(self.hosts), self.names, cables, self.routing])
+        return hashlib.sha256(shape).hexdigest()[:16]
+
+    def link_name(self, link: int) -> str:
+        return f"{self.names[self.tail[link]]}->{self.names[self.head[link]]}"
+
+    def to_json(self) -> bytes:
+        fields = {"hosts": self.hosts, "switches": self.switches, "links": self.links}
+        routing = {} if self.routing == "static" else {"routing": self.routing}
+        return msgspec.json.encode(fields | routing)
+
+    def with_rates(self, rate: np.ndarray) -> Topology:
+        """The same wiring with these bytes a second, positive for every link that exists."""
+        gbps = (rate / BYTES_PER_S_PER_GBPS).reshape(-1, 2).tolist()
+        links = tuple(
+            msgspec.structs.replace(k, gbps=out, back_gbps=back if k.duplex and back != out else None)
+            for k, (out, back) in zip(self.links, gbps, strict=True)
+        )
+        return replace(self, links=links)
+
+    def slowed(self, slowdown: float) -> Topology:
+        """Every rate divided by `slowdown`, and every latency multiplied by it."""
+        change = msgspec.structs.replace
+        links = self.with_rates(self.rate / slowdown).links
+        return replace(
+            self,
+            hosts=tuple(change(h, rank_gbps=h.rank_gbps / slowdown) for h in self.hosts),
+            links=tuple(change(k, latency_us=k.latency_us * slowdown) for k in links),
+        )

@@ -1,0 +1,65 @@
+"""What to plan: one collective among some of a topology's hosts."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Literal
+
+import numpy as np
+
+from timeweave.model.topology import Topology
+
+Collective = Literal["all-to-all", "all-gather", "reduce-scatter"]
+
+
+@dataclass(frozen=True, eq=False)
+class Workload:
+    """Everything that a schedule's correctness depends on.
+
+    Ranks are numbered host by host, in the order of `hosts`. Exactly one of `size` and `matrix`
+    is given.
+    """
+
+    topology: Topology
+    collective: Collective
+    hosts: tuple[int, ...]  # the job's hosts, in rank order
+    ranks: tuple[int, ...]  # how many ranks each of them has in the job
+    size: int | None = None  # bytes of one rank's larger buffer
+    matrix: np.ndarray | None = None  # ranks x ranks bytes, row = sender
+    varying: bool = False  # counts change at every step, so spread every host's traffic evenly
+    avoid_links: tuple[int, ...] = ()  # links that no send may use
+    no_relay: tuple[int, ...] = ()  # hosts that must not pass on what they receive
+    message_cost_s: float = 0.0  # how long each send keeps its sender busy before the next starts
+
+    @cached_property
+    def in_job(self) -> np.ndarray:
+        """For each of the topology's hosts, whether it has ranks in the job."""
+        return np.isin(np.arange(len(self.topology.hosts)), self.hosts)
+
+    @cached_property
+    def rate(self) -> np.ndarray:
+        """Bytes a second that the job may use on each link; 0 where it is absent or avoided."""
+        rate = self.topology.rate.copy()
+        rate[list(self.avoid_links)] = 0
+        return rate
+
+    @cached_property
+    def demand(self) -> np.ndarray:
+        """Bytes between hosts, by topology index: a matrix for all-to-all, else each shard."""
+        count = len(self.topology.hosts)
+        ranks = np.zeros(count, np.int64)
+        ranks[list(self.hosts)] = self.ranks
+        if self.matrix is not None:
+            firsts = np.cumsum((0, *self.ranks[:-1]))
+            by_host = np.add.reduceat(self.matrix, firsts, axis=1, dtype=np.int64)
+            demand = np.zeros((count, count), np.int64)
+            demand[np.ix_(self.hosts, self.hosts)] = np.add.reduceat(by_host, firsts, axis=0)
+        else:
+            assert self.size is not None
+            demand = ranks * (self.size // sum(self.ranks))
+            if self.collective != "all-to-all":
+                return demand
+            demand = np.outer(demand, ranks)
+        np.fill_diagonal(demand, 0)
+        return demand
