@@ -1,0 +1,1 @@
+"""How agents, clients and commands reach the controllers."""

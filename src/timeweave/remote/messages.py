@@ -1,0 +1,70 @@
+"""The JSON bodies that agents and controllers exchange."""
+
+from __future__ import annotations
+
+import msgspec
+
+from timeweave.model.membership import Membership
+from timeweave.model.workload import Collective
+
+
+class Registration(msgspec.Struct, frozen=True):
+    """POST /v1/agents: sent when an agent starts, and then every few seconds as a sign of life."""
+
+    host: str
+    incarnation: int
+    address: str  # where peers reach it on a flat network
+    port: int  # TCP for data and UDP for agreement
+
+
+class Cluster(msgspec.Struct):
+    """GET /v1/cluster[?wiring=W]: the present cluster, or the last one that had wiring W."""
+
+    revision: int  # grows with each `topology apply`
+    topology: msgspec.Raw  # topology.json, at its nominal rates
+    slowdown: float = 1.0
+    address_base: str | None = None  # None on a flat network, where routes have no addresses
+    mtu: int = 9000
+    agents: list[Registration] = []
+
+
+class PlanKey(msgspec.Struct, frozen=True):
+    """The calls that share a schedule; agents fit it to each call's own counts."""
+
+    collective: Collective
+    size: int  # as a workload's, rounded up; partial sums count at the width that they travel in
+    varying: bool = False
+
+
+class GroupReport(msgspec.Struct):
+    """POST /v1/groups/sync, by a group's root. Waits until the orders differ from `seen`."""
+
+    membership: Membership
+    keys: list[PlanKey]  # plan these, and keep them current
+    in_use: list[str]  # versions that must not be collected
+    seen: str = ""
+    wait_s: float = 10.0
+
+
+class Assignment(msgspec.Struct, frozen=True):
+    key: PlanKey
+    version: str = ""  # empty until one is published
+    error: str = ""  # why none can be
+
+
+class GroupOrders(msgspec.Struct):
+    tag: str  # a hash of the rest
+    assignments: list[Assignment]
+    cluster_revision: int
+    wiring: str  # what the link numbers below refer to
+    link_factors: dict[int, float] = {}  # links believed slow: the share left, 0 if dead
+    drained_links: list[int] = []  # with every port of a drained host outside the group
+    weight: float = 1.0
+    rivals: list[str] = []  # the root hosts of other jobs' groups
+
+
+class LinkReport(msgspec.Struct):
+    """POST /v1/links: measured shares of the nominal rate; 1 is healthy and 0 is dead."""
+
+    wiring: str
+    factors: dict[int, float]
