@@ -1,0 +1,32 @@
+"""What a caller may ask of the planners, beyond the workload."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from timeweave.errors import InputError
+
+
+def _ignore_progress(stage: str, fraction: float) -> None:
+    pass
+
+
+@dataclass(frozen=True, eq=False)
+class Options:
+    chunks: int | None = None  # for each shard, or each pair in an all-to-all; None: planner picks
+    epochs: int | None = None
+    deadline: float | None = None  # on `time.monotonic()`: stop improving, finish a valid schedule
+    progress: Callable[[str, float], None] = _ignore_progress  # a stage's name, and 0 to 1
+    warm_prices: np.ndarray | None = None  # link prices from a plan for nearly the same workload
+
+    def __post_init__(self) -> None:
+        for name, value in (("chunks", self.chunks), ("epochs", self.epochs)):
+            if value is not None and value < 1:
+                raise InputError(f"{name} must be at least 1, not {value}")
+
+    def expired(self) -> bool:
+        return self.deadline is not None and time.monotonic() >= self.deadline
