@@ -1,0 +1,39 @@
+"""Structured logs: one JSON object a line, on standard error.
+
+`logging.getLogger(__name__).info("published", extra={"version": version})` adds its own fields.
+"""
+
+from __future__ import annotations
+
+import json
+import logging
+import os
+from datetime import UTC, datetime
+
+_STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+
+
+class JsonFormatter(logging.Formatter):
+    def __init__(self, context: dict[str, object]) -> None:
+        super().__init__()
+        self._context = context
+
+    def format(self, record: logging.LogRecord) -> str:
+        entry = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "event": record.getMessage(),
+            **self._context,
+            **{key: value for key, value in vars(record).items() if key not in _STANDARD_FIELDS},
+        }
+        if record.exc_info:
+            entry["traceback"] = self.formatException(record.exc_info)
+        return json.dumps(entry, default=str)
+
+
+def set_up_logs(**context: object) -> None:
+    """Log at the level in TIMEWEAVE_LOG (default info), with `context` on every line."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter(context))
+    logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
+    logging.getLogger("timeweave").setLevel(os.environ.get("TIMEWEAVE_LOG", "info").upper())

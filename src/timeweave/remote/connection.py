@@ -1,0 +1,201 @@
+"""Calls to the controllers' HTTP API, with failover.
+
+A frozen controller still accepts connections, and a healthy one may hold a request for a long
+time. To tell them apart, a controller sends `100 Continue` every HEARTBEAT_S while it works, and
+the caller moves on after SILENCE_S without a byte. Every endpoint is safe to repeat.
+"""
+
+from __future__ import annotations
+
+import http.client
+import socket
+import ssl
+import threading
+import time
+from collections import defaultdict
+from typing import Any, TypeVar, overload
+
+import msgspec
+
+from timeweave.errors import TimeweaveError
+from timeweave.remote.statedir import StateDir, split_address
+
+HEARTBEAT_S = 0.5
+SILENCE_S = 2.0
+MAX_SILENCE_S = 8.0
+MAX_IDLE_CONNECTIONS = 4
+PATIENCE_HEADER = "Timeweave-Patience"  # seconds for which the caller wants heartbeats
+LEADER_HEADER = "Timeweave-Leader"  # a follower's hint: the index of the controller to ask
+
+T = TypeVar("T")
+
+
+class Unavailable(TimeweaveError):
+    """No controller could answer in time. The request may or may not have taken effect."""
+
+
+class Refused(TimeweaveError):
+    """A controller turned the request down, and would do so again."""
+
+    def __init__(self, message: str, status: int = 400) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class Controllers:
+    """A thread-safe client.
+
+    Commands pass `outside=True`: they may run outside a testbed's namespaces, so they use the
+    folder's Unix sockets if it has them. Agents and ranks never do, so that a partition holds.
+    """
+
+    def __init__(self, state: StateDir, outside: bool = False) -> None:
+        self._state = state
+        self._by_socket = outside and state.sockets
+        self._tls = ssl.create_default_context(cafile=state.ca_file) if state.tls else None
+        self._preferred = 0
+        self._idle: dict[int, list[http.client.HTTPConnection]] = defaultdict(list)
+        self._lock = threading.Lock()
+
+    @overload
+    def call(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        *,
+        into: type[T],
+        timeout_s: float = ...,
+        only: int | None = ...,
+    ) -> T: ...
+
+    @overload
+    def call(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        *,
+        timeout_s: float = ...,
+        only: int | None = ...,
+    ) -> Any: ...
+
+    def call(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        *,
+        into: Any = Any,
+        timeout_s: float = 30.0,
+        only: int | None = None,
+    ) -> Any:
+        """Send `body` (bytes as they are, anything else as JSON) and decode the answer.
+
+        Blocks until a controller answers, trying each in turn, or just number `only`. Raises
+        Refused if it says no, and Unavailable after `timeout_s`.
+        """
+        payload = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
+        deadline = time.monotonic() + timeout_s
+        count = len(self._state.controllers)
+        index = self._preferred if only is None else only
+        silence_s, pause_s, attempts = SILENCE_S, 0.02, 0
+        problems: dict[int, str] = {}
+        while (left_s := deadline - time.monotonic()) > 0:
+            following = (index + 1) % count
+            try:
+                response, data = self._exchange(index, method, path, payload, silence_s, left_s)
+            except ssl.SSLCertVerificationError as error:
+                problems[index] = f"not this cluster's certificate ({error.verify_message})"
+            except (OSError, http.client.HTTPException) as error:
+                problems[index] = getattr(error, "strerror", None) or str(error)
+                if isinstance(error, TimeoutError) and attempts >= count - 1:
+                    # All have had a turn, so the machines may be slow rather than frozen.
+                    silence_s = min(2 * silence_s, MAX_SILENCE_S)
+            else:
+                if response.status < 300:
+                    if only is None:
+                        self._preferred = index
+                    return data if into is bytes else msgspec.json.decode(data, type=into)
+                problems[index] = _error_text(data)
+                if response.status not in (429, 503):
+                    raise Refused(problems[index], response.status)
+                hint = response.getheader(LEADER_HEADER, "")
+                if hint.isdecimal() and int(hint) < count and int(hint) not in problems:
+                    following = int(hint)
+            attempts += 1
+            if attempts >= count:
+                time.sleep(max(0, min(pause_s, deadline - time.monotonic())))
+                pause_s = min(2 * pause_s, 0.25)
+            index = following if only is None else only
+        causes = "; ".join(f"{self._state.controllers[i]}: {why}" for i, why in problems.items())
+        raise Unavailable(f"no controller answered within {timeout_s:.3g} s ({causes})")
+
+    def close(self) -> None:
+        with self._lock:
+            for connections in self._idle.values():
+                while connections:
+                    connections.pop().close()
+
+    def _exchange(
+        self,
+        index: int,
+        method: str,
+        path: str,
+        payload: bytes | None,
+        silence_s: float,
+        left_s: float,
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        timeout_s = min(silence_s, left_s)
+        headers = {
+            "Authorization": self._state.authorization,
+            PATIENCE_HEADER: f"{left_s - timeout_s:.3f}",
+            "Content-Length": str(len(payload or b"")),
+        }
+        # A socket's timeout covers a whole sendall, so a large upload goes in pieces.
+        view, piece = memoryview(payload or b""), 1 << 18
+        pieces = [view[start : start + piece] for start in range(0, len(view), piece)]
+        with self._lock:
+            idle = self._idle[index].pop() if self._idle[index] else None
+        connection = idle or self._connect(index, timeout_s)
+        try:
+            connection.sock.settimeout(timeout_s)
+            connection.request(method, path, pieces, headers)
+            response = connection.getresponse()
+            data = response.read()
+        except BaseException:
+            connection.close()
+            raise
+        with self._lock:
+            if response.will_close or len(self._idle[index]) >= MAX_IDLE_CONNECTIONS:
+                connection.close()
+            else:
+                self._idle[index].append(connection)
+        return response, data
+
+    def _connect(self, index: int, timeout_s: float) -> http.client.HTTPConnection:
+        host, port = split_address(self._state.controllers[index])
+        connection = (
+            http.client.HTTPSConnection(host, port, timeout=timeout_s, context=self._tls)
+            if self._tls
+            else http.client.HTTPConnection(host, port, timeout_s)
+        )
+        try:
+            if self._by_socket:
+                connection.sock = socket.socket(socket.AF_UNIX)
+                connection.sock.settimeout(timeout_s)
+                with self._state.controller_socket(index) as name:
+                    connection.sock.connect(name)
+            else:
+                connection.connect()
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+
+def _error_text(data: bytes) -> str:
+    try:
+        return str(msgspec.json.decode(data)["error"])
+    except (msgspec.DecodeError, KeyError, TypeError):
+        return data[:200].decode(errors="replace")

@@ -1,0 +1,112 @@
+"""The `--dir` folder: where the controllers are, and the secret that admits its holder."""
+
+from __future__ import annotations
+
+import hmac
+import os
+import secrets
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from timeweave.errors import InputError
+
+MIN_SECRET_LENGTH = 32
+
+
+class _Settings(msgspec.Struct):
+    format: Literal[1]
+    controllers: list[str]
+    tls: bool
+    sockets: bool
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """The host and port of `host:port` or `[IPv6]:port`."""
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise InputError(f"address {address!r} is not host:port")
+    return host.strip("[]"), int(port)
+
+
+def _write_private(path: Path, data: bytes) -> None:
+    path.unlink(missing_ok=True)
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+class StateDir:
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.path = Path(path).absolute()
+        try:
+            text = (self.path / "cluster.json").read_text("utf-8-sig")
+            settings = msgspec.json.decode(text, type=_Settings)
+            self._secret = (self.path / "secret").read_bytes().strip()
+        except FileNotFoundError as error:
+            raise InputError(
+                f"{self.path} is not a cluster's folder: it has no {Path(error.filename).name}. "
+                "`timeweave up` or `timeweave init` makes one"
+            ) from None
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise InputError(f"{self.path / 'cluster.json'}: {error}") from None
+        if len(self._secret) < MIN_SECRET_LENGTH:
+            raise InputError(f"{self.path / 'secret'}: under {MIN_SECRET_LENGTH} characters")
+        self.controllers = settings.controllers
+        self.tls = settings.tls
+        self.sockets = settings.sockets
+        self.ca_file = self.path / "ca.pem"
+        self.cert_file = self.path / "cert.pem"
+        self.key_file = self.path / "key.pem"
+
+    @classmethod
+    def create(
+        cls,
+        path: str | os.PathLike[str],
+        controllers: Sequence[str],
+        tls: bool = False,
+        sockets: bool = True,
+    ) -> StateDir:
+        """Write a folder with a new secret, replacing any that is there.
+
+        `sockets` says that the controllers share this machine, and that commands reach them
+        through Unix sockets in the folder, which work across network namespaces.
+        """
+        hosts = [split_address(address)[0] for address in controllers]
+        settings = _Settings(1, list(controllers), tls, sockets)
+        files = {"secret": secrets.token_hex(32).encode() + b"\n"}
+        if tls:
+            from timeweave.remote.certificates import make_certificates
+
+            files["ca.pem"], files["cert.pem"], files["key.pem"] = make_certificates(hosts)
+        files["cluster.json"] = msgspec.json.format(msgspec.json.encode(settings)) + b"\n"
+        Path(path).mkdir(0o700, parents=True, exist_ok=True)
+        for name, data in files.items():
+            _write_private(Path(path, name), data)
+        return cls(path)
+
+    def key(self, purpose: str) -> bytes:
+        """32 bytes that reveal neither the secret nor the key for any other purpose."""
+        return hmac.digest(self._secret, purpose.encode(), "sha256")
+
+    @property
+    def authorization(self) -> str:
+        """The Authorization header that the controllers' API demands."""
+        return f"Bearer {self.key('api').hex()}"
+
+    def agent_socket(self, host: str) -> str:
+        """The abstract Unix socket on which a host's agent waits for its ranks."""
+        return f"\0timeweave-{self.key(f'agent socket {host}').hex()[:32]}"
+
+    @contextmanager
+    def controller_socket(self, index: int) -> Iterator[str]:
+        """A name for a controller's Unix socket that fits the kernel's 108 bytes at any depth."""
+        folder = os.open(self.path, os.O_PATH | os.O_DIRECTORY)
+        try:
+            yield f"/proc/self/fd/{folder}/controller-{index}.sock"
+        finally:
+            os.close(folder)
