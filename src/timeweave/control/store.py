@@ -1,0 +1,132 @@
+"""The controllers' shared memory: a small, durable, linearizable map from names to bytes.
+
+Every call either answers as the one true copy would at some moment during the call, or raises
+`Unavailable`. A `commit` that raises `Unavailable` may or may not have happened.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+
+from timeweave.errors import InputError, TimeweaveError
+
+FORMAT_VERSION = 1
+FORMAT_KEY = "format"
+MAX_COMMIT_BYTES = 1 << 20  # etcd takes 1.5 MiB a request; anything larger belongs in a blob
+MAX_COMMIT_KEYS = 1024
+ABSENT = 0  # the revision of a key that has no value
+
+
+@dataclass(frozen=True)
+class Entry:
+    key: str
+    value: bytes
+    revision: int  # of the commit that last wrote it
+
+
+@dataclass(frozen=True)
+class StoreStatus:
+    ready: bool
+    leader: int | None  # a controller's index. A hint for sharing out work, never a lock
+    detail: str = ""  # why it is not ready, for an operator
+
+
+class Store(ABC):
+    def __init__(self) -> None:
+        self._changes: deque[tuple[int, str]] = deque(maxlen=4096)
+        self._forgotten = 0  # changes up to this revision are no longer listed
+        self._latest = 0
+        self._changed = asyncio.Event()
+
+    @abstractmethod
+    async def get(self, key: str) -> Entry | None: ...
+
+    @abstractmethod
+    async def scan(self, prefix: str) -> list[Entry]:
+        """Every entry whose key starts with `prefix`, at one moment, in key order."""
+
+    @abstractmethod
+    async def revision(self) -> int:
+        """A number that grows with every commit."""
+
+    @abstractmethod
+    async def status(self) -> StoreStatus:
+        """Never raises, and answers within about a second."""
+
+    @abstractmethod
+    async def _commit(self, changes: Mapping[str, bytes | None], expect: Mapping[str, int]) -> bool:
+        """`commit`, for arguments that are within the limits."""
+
+    async def commit(
+        self, changes: Mapping[str, bytes | None], expect: Mapping[str, int] | None = None
+    ) -> bool:
+        """Make all the changes (None deletes) if every key in `expect` is at that revision.
+
+        Returns True once they are on a majority's disks, or False if none was made.
+        """
+        expect = expect or {}
+        size_bytes = sum(len(key) + len(value or b"") for key, value in changes.items())
+        if size_bytes > MAX_COMMIT_BYTES or max(len(changes), len(expect)) > MAX_COMMIT_KEYS:
+            raise InputError(
+                f"the controllers store at most {MAX_COMMIT_BYTES} bytes and {MAX_COMMIT_KEYS} "
+                f"keys at once, and this is {size_bytes} bytes in {len(changes)} keys"
+            )
+        return await self._commit(changes, expect)
+
+    async def update(
+        self, key: str, change: Callable[[bytes | None], bytes | None]
+    ) -> bytes | None:
+        """Replace a value by `change(value)` atomically. `change` may run several times."""
+        while True:  # every lost round is another writer's progress
+            entry = await self.get(key)
+            old, revision = (entry.value, entry.revision) if entry else (None, ABSENT)
+            new = change(old)
+            if new == old or await self.commit({key: new}, {key: revision}):
+                return new
+
+    async def wait(self, prefix: str | tuple[str, ...], after: int, timeout_s: float) -> int:
+        """Sleep until a key under `prefix` has changed since revision `after`, or for `timeout_s`.
+
+        It costs no request, never raises and may wake early. Returns the next call's `after`;
+        take the first from `revision()`, before reading.
+        """
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not self._changed_since(prefix, after):
+                    after = max(after, self._latest)
+                    await self._changed.wait()
+        return max(after, self._latest)
+
+    async def check_format(self) -> None:
+        """Stamp an empty store with this release's format, and refuse a later release's."""
+        stamp = await self.update(FORMAT_KEY, lambda old: old or b"%d" % FORMAT_VERSION)
+        if (found := int(stamp or 0)) > FORMAT_VERSION:
+            raise TimeweaveError(
+                f"the controllers' data has format {found}, and this release reads up to "
+                f"{FORMAT_VERSION}: upgrade Timeweave"
+            )
+
+    def _changed_since(self, prefix: str | tuple[str, ...], after: int) -> bool:
+        for revision, key in reversed(self._changes):
+            if revision <= after:
+                break
+            if key.startswith(prefix):
+                return True
+        return after < self._forgotten
+
+    def _announce(self, revision: int, keys: Iterable[str] | None) -> None:
+        """Wake waiters for a commit. With no `keys`, anything may have changed up to it."""
+        if keys is None:
+            self._forgotten = max(self._forgotten, revision)
+        for key in keys or ():
+            if len(self._changes) == self._changes.maxlen:
+                self._forgotten = max(self._forgotten, self._changes[0][0])
+            self._changes.append((revision, key))
+        self._latest = max(self._latest, revision)
+        self._changed.set()
+        self._changed = asyncio.Event()
