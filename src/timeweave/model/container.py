@@ -1,0 +1,168 @@
+"""The binary container of schedules and workloads: a JSON header and named int64 columns.
+
+    magic (8 bytes) | format version (u32) | total length (u64) | frames... | xxh3-128 of the rest
+
+Numbers are little-endian. Each frame is its length (u32) and then Zstandard data. The first holds
+the header; the others hold the columns in the header's order, a block of values each. A block is
+a flag (1 if it holds differences), a width in bytes and a base (i64), and then the values less the
+base, one byte plane after another.
+"""
+
+from __future__ import annotations
+
+import os
+import struct
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+import xxhash
+import zstandard
+
+from timeweave.errors import InputError
+from timeweave.model.documents import convert, require
+from timeweave.model.limits import MAX_SCHEDULE_BYTES, MAX_TEXT_BYTES
+from timeweave.model.units import format_size
+
+T = TypeVar("T")
+
+FORMAT_VERSION = 1
+BLOCK_VALUES = 1 << 18
+_SAMPLE_VALUES = 1 << 12
+_PREFIX = struct.Struct("<8sIQ")
+_LENGTH = struct.Struct("<I")
+_BLOCK = struct.Struct("<BBq")
+_CHECKSUM_BYTES = 16
+
+
+class _Header(msgspec.Struct):
+    columns: dict[str, int]  # how many values each has
+    fields: dict[str, Any]
+
+
+def pack(magic: bytes, fields: object, columns: Mapping[str, np.ndarray]) -> bytes:
+    lengths = {name: len(column) for name, column in columns.items()}
+    header = _compress(msgspec.json.encode({"columns": lengths, "fields": fields}))
+    frames = [header, *_in_parallel(_pack_block, list(_blocks(columns)))]
+    parts = [part for frame in frames for part in (_LENGTH.pack(len(frame)), frame)]
+    total = _PREFIX.size + sum(map(len, parts)) + _CHECKSUM_BYTES
+    _check_length(total)
+    body = b"".join([_PREFIX.pack(magic, FORMAT_VERSION, total), *parts])
+    return body + xxhash.xxh3_128_digest(body)
+
+
+def unpack(
+    data: bytes, magic: bytes, kind: str, into: type[T], most: Mapping[str, int]
+) -> tuple[T, dict[str, np.ndarray]]:
+    """The header's fields and the columns. `most` names each column and limits its length."""
+    frames = _frames(_checked_body(data, magic, kind))
+    try:
+        header = msgspec.json.decode(_decompress(frames[0], 2 * MAX_TEXT_BYTES), type=_Header)
+    except (ValueError, msgspec.DecodeError, RecursionError) as error:
+        raise InputError(f"the header is malformed: {error}") from None
+    require(header.columns.keys() == most.keys(), f"it lacks the columns of a {kind}")
+    for name, count in header.columns.items():
+        limit = most[name]
+        require(0 <= count <= limit, f"{name} has {count:,} values, past the limit of {limit:,}")
+    fields = convert(header.fields, into)
+    expected = sum(-(-count // BLOCK_VALUES) for count in header.columns.values())
+    require(len(frames) == 1 + expected, "the columns do not match the header")
+    columns = {name: np.empty(count, np.int64) for name, count in header.columns.items()}
+    work = list(zip(frames[1:], _blocks(columns), strict=True))
+    _in_parallel(lambda pair: _unpack_block(*pair), work)
+    return fields, columns
+
+
+def _check_length(length: int) -> None:
+    limit = format_size(MAX_SCHEDULE_BYTES)
+    require(length <= MAX_SCHEDULE_BYTES, f"the file is larger than the limit of {limit}")
+
+
+def _checked_body(data: bytes, magic: bytes, kind: str) -> memoryview:
+    require(data and magic.startswith(data[: len(magic)]), f"not a Timeweave {kind}")
+    require(len(data) >= _PREFIX.size, f"the {kind} is cut short")
+    _, version, total = _PREFIX.unpack_from(data)
+    require(
+        version == FORMAT_VERSION,
+        f"the {kind} has format {version}, but this release reads format {FORMAT_VERSION}",
+    )
+    _check_length(len(data))
+    require(len(data) >= total, f"the {kind} is cut short: {len(data):,} of {total:,} bytes")
+    body = memoryview(data)[:-_CHECKSUM_BYTES]
+    require(
+        len(data) == total and xxhash.xxh3_128_digest(body) == data[-_CHECKSUM_BYTES:],
+        f"the {kind} is corrupt: its checksum does not match",
+    )
+    return body[_PREFIX.size :]
+
+
+def _frames(body: memoryview) -> list[memoryview]:
+    frames: list[memoryview] = []
+    while body or not frames:
+        length = int.from_bytes(body[: _LENGTH.size], "little")
+        require(0 < length <= len(body) - _LENGTH.size, "a frame's length is wrong")
+        require(len(frames) < 1 << 16, "there are too many frames")
+        frames.append(body[_LENGTH.size :][:length])
+        body = body[_LENGTH.size + length :]
+    return frames
+
+
+def _blocks(columns: Mapping[str, np.ndarray]) -> Iterator[np.ndarray]:
+    for column in columns.values():
+        for first in range(0, len(column), BLOCK_VALUES):
+            yield column[first : first + BLOCK_VALUES]
+
+
+def _in_parallel(function: Callable[[Any], T], items: Sequence[Any]) -> list[T]:
+    """NumPy and Zstandard release the interpreter's lock, so threads suffice."""
+    if len(items) <= 16:
+        return list(map(function, items))
+    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
+        return list(pool.map(function, items))
+
+
+def _compress(data: bytes) -> bytes:
+    return zstandard.ZstdCompressor(level=1).compress(data)
+
+
+def _decompress(frame: memoryview, limit_bytes: int) -> bytes:
+    try:
+        require(0 < zstandard.frame_content_size(frame) <= limit_bytes, "a frame is too large")
+        return zstandard.ZstdDecompressor().decompress(frame)
+    except zstandard.ZstdError as error:
+        raise InputError(f"a frame is corrupt: {error}") from None
+
+
+def _pack_block(block: np.ndarray) -> bytes:
+    values = block.astype(np.int64, casting="safe", copy=False)
+    sample = values[:_SAMPLE_VALUES]
+    plain, differenced = _squeeze(sample, False), _squeeze(sample, True)
+    if len(values) == len(sample):
+        return min(plain, differenced, key=len)
+    return _squeeze(values, len(differenced) < len(plain))
+
+
+def _squeeze(values: np.ndarray, differences: bool) -> bytes:
+    """Arithmetic wraps around in both directions, so any int64 survives."""
+    if differences:
+        values = np.diff(values, prepend=0)
+    base = int(values.min())
+    width = ((int(values.max()) - base).bit_length() + 7) // 8
+    planes = (values - base).astype("<i8", copy=False).view(np.uint8).reshape(-1, 8)[:, :width].T
+    return _compress(_BLOCK.pack(differences, width, base) + planes.tobytes())
+
+
+def _unpack_block(frame: memoryview, block: np.ndarray) -> None:
+    raw = _decompress(frame, _BLOCK.size + block.nbytes)
+    require(len(raw) >= _BLOCK.size, "a block is cut short")
+    differences, width, base = _BLOCK.unpack_from(raw)
+    require(len(raw) == _BLOCK.size + width * len(block), "a block has the wrong length")
+    digits = np.zeros((len(block), 8), np.uint8)
+    planes = np.frombuffer(raw, np.uint8, offset=_BLOCK.size).reshape(width, len(block))
+    for place, plane in enumerate(planes):
+        digits[:, place] = plane
+    np.add(digits.view("<i8")[:, 0], base, out=block)
+    if differences:
+        np.cumsum(block, out=block)

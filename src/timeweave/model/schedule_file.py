@@ -1,0 +1,142 @@
+"""The native schedule file. It holds its own workload and topology, and its hash is its version."""
+
+from __future__ import annotations
+
+import hashlib
+
+import msgspec
+import numpy as np
+
+from timeweave.model import container, limits
+from timeweave.model.documents import PathLike, naming, read_bytes, require, write_atomically
+from timeweave.model.schedule import Schedule
+from timeweave.model.topology_file import decode_topology
+from timeweave.model.workload import Collective, Workload
+from timeweave.model.workload_checks import check_workload
+
+SCHEDULE_MAGIC = b"TWSCHED\n"
+WORKLOAD_MAGIC = b"TWWORKL\n"
+VERSION_DIGITS = 16
+INTEGER_COLUMNS = (
+    *("chunk_origin", "chunk_target", "chunk_offset", "chunk_bytes"),
+    *("route_offsets", "route_links"),
+    *("send_chunk", "send_route", "send_start_ps", "send_end_ps"),
+)
+_WORKLOAD_LIMITS = {"matrix": limits.MAX_MATRIX_RANKS**2}
+_SCHEDULE_LIMITS = (
+    dict.fromkeys(INTEGER_COLUMNS, limits.MAX_SENDS)
+    | {"certificate": 2 * limits.MAX_LINKS}
+    | _WORKLOAD_LIMITS
+)
+
+
+class _WorkloadFields(msgspec.Struct, forbid_unknown_fields=True):
+    topology: str  # the text of topology.json
+    collective: Collective
+    hosts: tuple[int, ...]
+    ranks: tuple[int, ...]
+    size: int | None
+    varying: bool
+    avoid_links: tuple[int, ...]
+    no_relay: tuple[int, ...]
+    message_cost_s: float
+
+
+class _ScheduleFields(msgspec.Struct, forbid_unknown_fields=True):
+    workload: _WorkloadFields
+    method: str
+    epochs: int
+    fallback: bool
+
+
+def version_of(data: bytes) -> str:
+    """The name of an encoded schedule: the first digits of its SHA-256."""
+    return hashlib.sha256(data).hexdigest()[:VERSION_DIGITS]
+
+
+def encode_workload(workload: Workload) -> bytes:
+    return container.pack(WORKLOAD_MAGIC, _fields_of(workload), _matrix_column(workload))
+
+
+def decode_workload(data: bytes) -> Workload:
+    fields, columns = container.unpack(
+        data, WORKLOAD_MAGIC, "workload", _WorkloadFields, _WORKLOAD_LIMITS
+    )
+    return _workload_from(fields, columns["matrix"])
+
+
+def encode_schedule(schedule: Schedule) -> bytes:
+    """Equal schedules give equal bytes, whatever the widths of their arrays."""
+    workload = schedule.workload
+    fields = _ScheduleFields(
+        _fields_of(workload), schedule.method, int(schedule.epochs), bool(schedule.fallback)
+    )
+    columns = {name: getattr(schedule, name) for name in INTEGER_COLUMNS}
+    columns["certificate"] = schedule.certificate.astype(np.float64).view(np.int64)
+    return container.pack(SCHEDULE_MAGIC, fields, columns | _matrix_column(workload))
+
+
+def decode_schedule(data: bytes) -> Schedule:
+    """Raises `InputError` unless the file is whole. Only `verify` says if the schedule is right."""
+    fields, columns = container.unpack(
+        data, SCHEDULE_MAGIC, "schedule", _ScheduleFields, _SCHEDULE_LIMITS
+    )
+    require(fields.method.isprintable() and len(fields.method) <= 200, "the method is malformed")
+    require(0 <= fields.epochs < 2**62, "the number of epochs is out of range")
+    workload = _workload_from(fields.workload, columns.pop("matrix"))
+    certificate = columns.pop("certificate").view(np.float64)
+    return Schedule(
+        workload,
+        **columns,
+        certificate=certificate if workload.collective == "all-to-all" else certificate != 0,
+        method=fields.method,
+        epochs=fields.epochs,
+        fallback=fields.fallback,
+    )
+
+
+def save_schedule(schedule: Schedule, path: PathLike) -> str:
+    """Write the file, whole or not at all, and return its version."""
+    data = encode_schedule(schedule)
+    write_atomically(path, data)
+    return version_of(data)
+
+
+def load_schedule(path: PathLike) -> Schedule:
+    return load_versioned(path)[0]
+
+
+def load_versioned(path: PathLike) -> tuple[Schedule, str]:
+    with naming(path):
+        data = read_bytes(path, limits.MAX_SCHEDULE_BYTES)
+        return decode_schedule(data), version_of(data)
+
+
+def _fields_of(workload: Workload) -> _WorkloadFields:
+    # Decoding spells a rate of 100 as 100.0, so a schedule keeps its version when saved again.
+    topology = decode_topology(workload.topology.to_json())
+    return _WorkloadFields(
+        topology.to_json().decode(),
+        workload.collective,
+        tuple(map(int, workload.hosts)),
+        tuple(map(int, workload.ranks)),
+        None if workload.size is None else int(workload.size),
+        bool(workload.varying),
+        tuple(map(int, workload.avoid_links)),
+        tuple(map(int, workload.no_relay)),
+        float(workload.message_cost_s),
+    )
+
+
+def _matrix_column(workload: Workload) -> dict[str, np.ndarray]:
+    return {"matrix": np.zeros(0, np.int64) if workload.matrix is None else workload.matrix.ravel()}
+
+
+def _workload_from(fields: _WorkloadFields, matrix: np.ndarray) -> Workload:
+    with naming("its topology"):
+        topology = decode_topology(fields.topology.encode())
+    with naming("its workload"):
+        side = sum(fields.ranks) if len(matrix) else 0
+        require(side >= 0 and len(matrix) == side**2, "the matrix is not ranks x ranks")
+        values = msgspec.structs.asdict(fields) | {"topology": topology}
+        return check_workload(Workload(**values, matrix=matrix.reshape(side, -1) if side else None))

@@ -1,0 +1,125 @@
+"""topology.json, and the checks that every topology passes whatever its source."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from timeweave.errors import InputError
+from timeweave.model import limits
+from timeweave.model.documents import (
+    PathLike,
+    convert,
+    first_repeat,
+    naming,
+    parse_json,
+    read_bytes,
+    require,
+    unknown,
+    write_atomically,
+)
+from timeweave.model.topology import Host, Link, Switch, Topology
+
+FILE_NAMES = ("topology.json", "topology.yaml", "topology.yml")
+
+
+class _TopologyFile(msgspec.Struct, forbid_unknown_fields=True):
+    hosts: tuple[Host, ...]
+    links: tuple[Link, ...] = ()
+    switches: tuple[Switch, ...] = ()
+    routing: Literal["static", "ecmp"] = "static"
+
+
+def load_topology(path: PathLike) -> Topology:
+    """Read a JSON topology, a YAML one in the short form, or the one in a workload folder."""
+    path = Path(path)
+    if path.is_dir():
+        found = [name for name in FILE_NAMES if (path / name).exists()]
+        require(found, f"{path} has no topology.json or topology.yaml")
+        require(len(found) == 1, f"{path} has both {' and '.join(found)}; keep only one")
+        path /= found[0]
+    with naming(path):
+        if path.suffix.lower() in (".yaml", ".yml"):
+            from timeweave.model.short_form import expand_short_form  # agents need no YAML
+
+            return check_topology(expand_short_form(read_bytes(path)))
+        return decode_topology(read_bytes(path))
+
+
+def decode_topology(data: bytes) -> Topology:
+    require(len(data) <= limits.MAX_TEXT_BYTES, "the topology is larger than the limit of 64 MiB")
+    file = convert(parse_json(data), _TopologyFile)
+    return check_topology(Topology(file.hosts, file.links, file.switches, file.routing))
+
+
+def save_topology(topology: Topology, path: PathLike) -> None:
+    """Write JSON with one entry to a line, so that people can edit and compare it."""
+    sections = [
+        b'"%s": [\n  %s\n]' % (key.encode(), b",\n  ".join(map(msgspec.json.encode, value)))
+        if isinstance(value, list)
+        else b'"%s": %s' % (key.encode(), msgspec.json.encode(value))
+        for key, value in msgspec.json.decode(topology.to_json()).items()
+    ]
+    write_atomically(path, b"{\n" + b",\n".join(sections) + b"\n}\n")
+
+
+def check_topology(topology: Topology) -> Topology:
+    """Return the topology if it makes sense, else raise `InputError`."""
+    require(topology.hosts, "hosts: there must be at least one")
+    for what, count, limit in (
+        ("hosts", len(topology.hosts), limits.MAX_HOSTS),
+        ("hosts and switches", len(topology.names), limits.MAX_NODES),
+        ("links", len(topology.links), limits.MAX_LINKS),
+    ):
+        require(count <= limit, f"{count:,} {what} are more than the limit of {limit:,}")
+    for number, host in enumerate(topology.hosts):
+        if problem := _name_problem(host.name) or _host_problem(host):
+            raise InputError(f"hosts[{number}] ({host.name[:80]!r}): {problem}")
+    for number, switch in enumerate(topology.switches):
+        if problem := _name_problem(switch.name):
+            raise InputError(f"switches[{number}] ({switch.name[:80]!r}): {problem}")
+    if (name := first_repeat(topology.names)) is not None:
+        hosts = len(topology.hosts)
+        nodes = [node for node, other in enumerate(topology.names) if other == name][:2]
+        first, second = (f"hosts[{n}]" if n < hosts else f"switches[{n - hosts}]" for n in nodes)
+        raise InputError(f"{second}: duplicate name {name!r}, already used by {first}")
+    for number, link in enumerate(topology.links):
+        if problem := link_problem(link, topology.index):
+            raise InputError(f"links[{number}] ({link.tail[:80]} to {link.head[:80]}): {problem}")
+    return topology
+
+
+def _name_problem(name: str) -> str | None:
+    if not 0 < len(name) <= limits.MAX_NAME_LENGTH or not name.isprintable():
+        return f"a name must have 1 to {limits.MAX_NAME_LENGTH} printable characters"
+    return None
+
+
+def _rate_problem(key: str, gbps: float | None) -> str | None:
+    if gbps is not None and not limits.MIN_GBPS <= gbps <= limits.MAX_GBPS:
+        span = f"from {limits.MIN_GBPS:g} to {limits.MAX_GBPS:g}"
+        return f"{key} is {gbps:g}, but a rate must be a positive number, {span}"
+    return None
+
+
+def _host_problem(host: Host) -> str | None:
+    if not 0 <= host.ranks <= limits.MAX_RANKS_PER_HOST:
+        return f"ranks is {host.ranks}, but must be from 0 to {limits.MAX_RANKS_PER_HOST:,}"
+    if not 0 <= host.relay_buffer_bytes <= limits.MAX_TOTAL_BYTES:
+        return f"relay_buffer_bytes is {host.relay_buffer_bytes}, but must be from 0 to 2^60"
+    return _rate_problem("rank_gbps", host.rank_gbps)
+
+
+def link_problem(link: Link, nodes: dict[str, int]) -> str | None:
+    for name in (link.tail, link.head):
+        if name not in nodes:
+            return str(unknown("node", name, nodes))
+    if link.tail == link.head:
+        return "a link cannot join a node to itself"
+    if not 0 <= link.latency_us <= limits.MAX_LATENCY_US:
+        return f"latency_us is {link.latency_us:g}, but must be from 0 to {limits.MAX_LATENCY_US:g}"
+    if link.back_gbps is not None and not link.duplex:
+        return "a one-way link has no back_gbps"
+    return _rate_problem("gbps", link.gbps) or _rate_problem("back_gbps", link.back_gbps)

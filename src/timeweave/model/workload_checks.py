@@ -1,0 +1,99 @@
+"""The checks that every workload passes, whatever its source."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+from timeweave.errors import InputError
+from timeweave.model.documents import first_repeat, require
+from timeweave.model.limits import MAX_RANKS_PER_HOST, MAX_TOTAL_BYTES
+from timeweave.model.matrix_file import check_matrix
+from timeweave.model.workload import Workload
+
+MAX_MESSAGE_COST_S = 1000.0
+
+
+def check_workload(workload: Workload) -> Workload:
+    """Return the workload if some schedule could serve it, else raise `InputError`."""
+    _check_members(workload)
+    _check_volume(workload)
+    require(
+        0 <= workload.message_cost_s <= MAX_MESSAGE_COST_S,
+        f"the message cost must be from 0 to {MAX_MESSAGE_COST_S:g} s",
+    )
+    _check_reachable(workload)
+    return workload
+
+
+def _check_members(workload: Workload) -> None:
+    topology = workload.topology
+    for key, indices, count in (
+        ("hosts", workload.hosts, len(topology.hosts)),
+        ("no_relay", workload.no_relay, len(topology.hosts)),
+        ("avoid_links", workload.avoid_links, 2 * len(topology.links)),
+    ):
+        require(all(0 <= i < count for i in indices), f"{key}: an index is outside the topology")
+    require(workload.hosts, "hosts: the job has no host with ranks")
+    require(len(workload.hosts) == len(workload.ranks), "hosts and ranks differ in length")
+    require(first_repeat(workload.hosts) is None, "hosts: a host is listed twice")
+    for host, ranks in zip(workload.hosts, workload.ranks, strict=True):
+        if not 0 < ranks <= MAX_RANKS_PER_HOST:
+            raise InputError(f"hosts: {topology.names[host]!r} cannot join with {ranks} ranks")
+
+
+def _check_volume(workload: Workload) -> None:
+    ranks, size = sum(workload.ranks), workload.size
+    require((size is None) != (workload.matrix is None), "give exactly one of size and matrix")
+    if workload.matrix is not None:
+        require(workload.collective == "all-to-all", "matrix: only an all-to-all takes one")
+        side = len(check_matrix(workload.matrix))
+        require(side == ranks, f"matrix: it is {side} x {side}, but the job has {ranks} ranks")
+    if size is not None:
+        require(
+            0 <= size * ranks <= MAX_TOTAL_BYTES, "size: the limit is 2^60 bytes over all ranks"
+        )
+        below = size - size % ranks
+        require(
+            size == below,
+            f"size: {size} is not a multiple of the job's {ranks} ranks; "
+            f"the nearest are {below} and {below + ranks}",
+        )
+
+
+def _check_reachable(workload: Workload) -> None:
+    """Each host can get its bytes to all that need them, past only switches and allowed relays."""
+    topology, usable = workload.topology, workload.rate > 0
+    onward: list[list[int]] = [[] for _ in topology.names]
+    backward: list[list[int]] = [[] for _ in topology.names]
+    for tail, head in zip(
+        topology.tail[usable].tolist(), topology.head[usable].tolist(), strict=True
+    ):
+        onward[tail].append(head)
+        backward[head].append(tail)
+    closed, members = set(workload.no_relay), set(workload.hosts)
+
+    # One search each way from a forwarding node settles every host of a well-connected cluster.
+    hub = max(range(len(onward)), key=lambda node: (node not in closed, len(onward[node])))
+    serves_all = hub not in closed and members <= _reach(hub, onward, closed)
+    settled = _reach(hub, backward, closed) if serves_all else set()
+    for source in (host for host in workload.hosts if host not in settled):
+        needed: Iterable[int] = workload.hosts if workload.size else ()
+        if workload.matrix is not None:
+            needed = workload.demand[source].nonzero()[0].tolist()
+        if missed := set(needed) - _reach(source, onward, closed):
+            limited = " without the avoided links and relays" * bool(closed or workload.avoid_links)
+            target = topology.names[min(missed)]
+            raise InputError(
+                f"the host {target!r} is unreachable from {topology.names[source]!r}{limited}"
+            )
+
+
+def _reach(start: int, neighbours: list[list[int]], closed: set[int]) -> set[int]:
+    seen, stack = {start}, [start]
+    while stack:
+        for node in neighbours[stack.pop()]:
+            if node not in seen:
+                seen.add(node)
+                if node not in closed:
+                    stack.append(node)
+    return seen

@@ -1,0 +1,110 @@
+"""A workload folder: a topology, workload.json and perhaps a matrix."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from math import inf
+from pathlib import Path
+
+import msgspec
+
+from timeweave.model.documents import PathLike, convert, naming, parse_json, read_bytes, require
+from timeweave.model.faults import Fault
+from timeweave.model.matrix_file import load_matrix
+from timeweave.model.names import find_cables, find_hosts
+from timeweave.model.topology import Topology
+from timeweave.model.topology_file import load_topology
+from timeweave.model.units import parse_size
+from timeweave.model.workload import Collective, Workload
+from timeweave.model.workload_checks import check_workload
+
+
+class _Cable(msgspec.Struct, forbid_unknown_fields=True):
+    tail: str = msgspec.field(name="from")
+    head: str = msgspec.field(name="to")
+    link: int | None = None
+
+
+class _WorkloadFile(msgspec.Struct, forbid_unknown_fields=True):
+    collective: Collective
+    size: int | str | None = None
+    matrix: str | None = None
+    hosts: str | list[str] | None = None
+    varying: bool | None = None
+    avoid_links: tuple[_Cable, ...] = ()
+    no_relay: str | tuple[str, ...] = ()
+    message_cost_us: float = 0.0
+    weight: float = 1.0
+    reshuffle: bool = False
+    steps: int | None = None
+    faults: tuple[Fault, ...] = ()
+    why: str = ""
+
+
+@dataclass(frozen=True)
+class Run:
+    """The part of workload.json that says how to run the job. No schedule depends on it."""
+
+    steps: int | None = None  # None where the file does not say
+    reshuffle: bool = False
+    faults: tuple[Fault, ...] = ()
+    weight: float = 1.0  # the job's share of links that it contends for
+    why: str = ""
+
+
+def load_workload(folder: PathLike, topology: Topology | None = None) -> Workload:
+    """Read a workload folder. A `topology` that is given replaces the folder's own."""
+    path, file = _read(folder)
+    topology = topology or load_topology(folder)
+    matrix = None if file.matrix is None else load_matrix(Path(folder) / file.matrix)
+    with naming(path):
+        with naming("hosts"):
+            listed = find_hosts(topology, file.hosts) if file.hosts else range(len(topology.hosts))
+        hosts = tuple(host for host in listed if topology.hosts[host].ranks)
+        with naming("no_relay"):
+            no_relay = find_hosts(topology, file.no_relay)
+        with naming("size"):
+            size = None if file.size is None else parse_size(file.size)
+        workload = Workload(
+            topology,
+            file.collective,
+            hosts,
+            ranks=tuple(topology.hosts[host].ranks for host in hosts),
+            size=size,
+            matrix=matrix,
+            varying=file.reshuffle if file.varying is None else file.varying,
+            avoid_links=_links_of(file.avoid_links, topology),
+            no_relay=tuple(sorted(no_relay)),
+            message_cost_s=file.message_cost_us / 1e6,
+        )
+        return check_workload(workload)
+
+
+def load_run(folder: PathLike, topology: Topology | None = None) -> Run:
+    path, file = _read(folder)
+    faults = []
+    if file.faults:
+        topology = topology or load_topology(folder)
+        for number, fault in enumerate(file.faults):
+            with naming(f"{path}: faults[{number}]"):
+                faults.append(fault.resolved(topology))
+    return Run(file.steps, file.reshuffle, tuple(faults), file.weight, file.why)
+
+
+def _read(folder: PathLike) -> tuple[Path, _WorkloadFile]:
+    require(not Path(folder).is_file(), f"{folder} is a file, but a workload is a folder")
+    path = Path(folder) / "workload.json"
+    with naming(path):
+        file = convert(parse_json(read_bytes(path)), _WorkloadFile)
+        require(file.steps is None or file.steps > 0, "steps: there must be at least one")
+        require(0 < file.weight < inf, "weight: it must be a positive number")
+    return path, file
+
+
+def _links_of(cables: tuple[_Cable, ...], topology: Topology) -> tuple[int, ...]:
+    """Both directions of each cable."""
+    entries: set[int] = set()
+    for number, cable in enumerate(cables):
+        with naming(f"avoid_links[{number}]"):
+            entries.update(find_cables(topology, cable.tail, cable.head, cable.link))
+    return tuple(2 * entry + back for entry in sorted(entries) for back in (0, 1))

@@ -1,0 +1,117 @@
+"""The time that no schedule can beat, recomputed from a certificate that anyone may have made."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from timeweave.kernel import kernel
+from timeweave.model.topology import PS_PER_S
+from timeweave.model.workload import Workload
+from timeweave.verify.columns import insist
+
+SOURCES_AT_ONCE = 64
+
+
+def lower_bound(workload: Workload, certificate: np.ndarray) -> float:
+    """Seconds: the larger of the certificate's bound and the longest flight that some byte makes.
+
+    Only the links and relays that the workload allows count.
+    """
+    if len(workload.hosts) == 1 or not workload.demand.any():
+        return 0.0
+    return max(transfer_bound(workload, certificate), flight_bound(workload))
+
+
+def transfer_bound(workload: Workload, certificate: np.ndarray) -> float:
+    insist(certificate.dtype.kind in "biuf", "the certificate is not made of numbers")
+    if workload.collective == "all-to-all":
+        return _bound_from_prices(workload, certificate.astype(float))
+    return _bound_from_cut(workload, certificate.astype(bool))
+
+
+def flight_bound(workload: Workload) -> float:
+    return _cheapest_paths(workload, workload.topology.latency_ps / PS_PER_S)[1]
+
+
+def _bound_from_prices(workload: Workload, price: np.ndarray) -> float:
+    """Each byte pays at least its cheapest path, and the links earn at most price . rate a second."""
+    insist(price.shape == workload.rate.shape, "the certificate needs one price for each link")
+    insist(np.all(np.isfinite(price) & (price >= 0)), "a link's price is negative or not finite")
+    price = np.where(workload.rate > 0, price, 0)
+    insist(price.any(), "the certificate puts no price on any usable link")
+    price /= price.max()
+    return _cheapest_paths(workload, price)[0] / float((price * workload.rate).sum())
+
+
+def _bound_from_cut(workload: Workload, inside: np.ndarray) -> float:
+    """The shards inside a cut must each leave it once; for a sum, their parts must enter it."""
+    topology = workload.topology
+    insist(inside.shape == (len(topology.names),), "the certificate needs one side for each node")
+    members_inside = inside[list(workload.hosts)]
+    insist(members_inside.any(), "the certificate's cut holds none of the job's hosts")
+    insist(not members_inside.all(), "the certificate's cut holds all of the job's hosts")
+    side = ~inside if workload.collective == "reduce-scatter" else inside
+    crossing = workload.rate[side[topology.tail] & ~side[topology.head]].sum()
+    insist(crossing > 0, "no usable link crosses the certificate's cut")
+    return float(workload.demand[inside[: len(topology.hosts)]].sum() / crossing)
+
+
+def _cheapest_paths(workload: Workload, length: np.ndarray) -> tuple[float, float]:
+    """Over the pairs that talk: the sum of bytes x distance, and the largest distance."""
+    topology = workload.topology
+    usable = np.flatnonzero(workload.rate)
+    usable = usable[np.argsort(topology.tail[usable], kind="stable")]
+    first = np.searchsorted(topology.tail[usable], np.arange(len(topology.names) + 1))
+    head, length = topology.head[usable], length[usable]
+    forwards = np.ones(len(topology.names), bool)
+    forwards[list(workload.no_relay)] = False
+    members = np.flatnonzero(workload.in_job)
+    total = longest = 0.0
+    for sources in np.split(members, range(SOURCES_AT_ONCE, len(members), SOURCES_AT_ONCE)):
+        distance = np.full((len(forwards), len(sources)), np.inf)
+        _relax(first, head, length, forwards, sources, distance)
+        sent = workload.demand[sources].T if workload.demand.ndim == 2 else workload.in_job[:, None]
+        used = np.where(sent > 0, distance[: len(topology.hosts)], 0)
+        longest = max(longest, float(used.max()))
+        insist(longest < np.inf, "a host cannot reach another that needs its bytes")
+        total += float((used * sent).sum())
+    return total, longest
+
+
+@kernel
+def _relax(
+    first: np.ndarray,
+    head: np.ndarray,
+    length: np.ndarray,
+    forwards: np.ndarray,
+    sources: np.ndarray,
+    distance: np.ndarray,
+) -> None:
+    """Bellman-Ford with a queue, from many sources at once: `distance[node, source]`."""
+    nodes = len(forwards)
+    queue = np.zeros(nodes, np.int32)
+    queued = np.zeros(nodes, np.int32)
+    waiting = front = 0
+    for column in range(len(sources)):
+        source = sources[column]
+        distance[source, column] = 0
+        for link in range(first[source], first[source + 1]):
+            node = head[link]
+            distance[node, column] = min(distance[node, column], length[link])
+            if forwards[node] and not queued[node]:
+                queue[waiting], queued[node] = node, 1
+                waiting += 1
+    while waiting:
+        tail = queue[front]
+        front, waiting, queued[tail] = (front + 1) % nodes, waiting - 1, 0
+        here = distance[tail]
+        for link in range(first[tail], first[tail + 1]):
+            node, step, improved = head[link], length[link], 0
+            there = distance[node]
+            for column in range(len(here)):
+                offer, best = here[column] + step, there[column]
+                improved += offer < best
+                there[column] = offer if offer < best else best
+            if improved and forwards[node] and not queued[node]:
+                queue[(front + waiting) % nodes], queued[node] = node, 1
+                waiting += 1

@@ -1,0 +1,56 @@
+"""Run every check on a schedule."""
+
+from __future__ import annotations
+
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from timeweave.model.schedule import Schedule
+from timeweave.model.topology import PS_PER_S
+from timeweave.verify.bound import lower_bound
+from timeweave.verify.capacity import RATE_SLACK, check_capacity, time_order
+from timeweave.verify.columns import checked_columns, insist
+from timeweave.verify.delivery import check_delivery
+from timeweave.verify.routes import check_routes
+from timeweave.verify.tiling import check_tiling
+
+
+@dataclass(frozen=True)
+class Verdict:
+    finish_s: float = 0.0  # when the last chunk arrives
+    bound_s: float = 0.0
+    ratio: float = 1.0
+    chunks: int = 0
+    sends: int = 0
+    relayed_sends: int = 0
+    routes_at_once_per_port: int = 0
+    relay_peak_bytes: int = 0
+
+
+def verify(schedule: Schedule) -> Verdict:
+    """Raise `InvalidSchedule`, naming the first rule that is broken, unless all of them hold."""
+    schedule = checked_columns(schedule)
+    workload, sends = schedule.workload, len(schedule.send_chunk)
+    if len(workload.hosts) == 1 or not workload.demand.any():
+        insist(not sends, "there are sends but nothing to move")
+        check_tiling(schedule)
+        check_routes(schedule)
+        return Verdict(chunks=len(schedule.chunk_bytes))
+
+    # Results are read in a fixed order, so the same damage always gives the same message.
+    with ThreadPoolExecutor(4) as pool:
+        tiling = pool.submit(check_tiling, schedule)
+        by_start = pool.submit(time_order, schedule.send_start_ps)
+        by_end = pool.submit(time_order, schedule.send_end_ps)
+        bound = pool.submit(lower_bound, workload, schedule.certificate)
+        ends = check_routes(schedule)
+        try:
+            effects, finish_ps, relayed = check_delivery(schedule, ends)
+        finally:
+            tiling.result()  # a wrong chunk explains a wrong tree, so it is reported instead
+        held, routes = check_capacity(schedule, ends, effects, by_start.result(), by_end.result())
+        finish_s, bound_s = finish_ps / PS_PER_S, bound.result()
+    insist(bound_s > 0, "the certificate proves no bound above zero")
+    insist(bound_s <= finish_s * (1 + RATE_SLACK), "the schedule finishes before its lower bound")
+    chunks = len(schedule.chunk_bytes)
+    return Verdict(finish_s, bound_s, finish_s / bound_s, chunks, sends, relayed, routes, held)
