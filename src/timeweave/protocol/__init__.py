@@ -1,0 +1,1 @@
+"""What agents do, with no I/O: the same code runs on sockets and on a simulated network."""

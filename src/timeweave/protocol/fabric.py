@@ -1,0 +1,139 @@
+"""Paths between hosts, made only of routes that the fabric offers."""
+
+from __future__ import annotations
+
+import heapq
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Mapping
+from itertools import pairwise
+from math import prod
+from random import Random
+from typing import NamedTuple
+
+from timeweave.model.routes import Route, RouteTable
+from timeweave.model.topology import Topology
+from timeweave.protocol.datagrams import Way
+from timeweave.protocol.slices import Path
+from timeweave.protocol.world import Lane
+
+Penalties = Mapping[int, float]  # link -> how much a path should want to avoid it
+
+ETHERNET_BYTES, TCP_IP_BYTES = 14, 52
+RELAY_COST = 4  # in links
+PENALTY_COST = 10_000
+TREE_VARIANTS = 8
+MAX_CACHED_NODES = 1 << 16
+MAX_CACHED_PATHS = 1 << 15
+
+
+def cables(links: Iterable[int]) -> set[int]:
+    return {link >> 1 for link in links}
+
+
+def both_ways(paths: Iterable[Iterable[int]]) -> Counter[int]:
+    """A penalty on both directions of a cable, once for each path that uses it."""
+    return Counter(2 * cable + back for path in paths for cable in cables(path) for back in (0, 1))
+
+
+def penalty(path: Path, penalties: Penalties) -> float:
+    return sum(penalties.get(link, 0) for link in path) if penalties else 0
+
+
+class Description(NamedTuple):
+    way: Way
+    round_trip_s: float
+    rate_bytes_per_s: float
+    relays: list[int]
+
+
+class Fabric:
+    def __init__(self, topology: Topology, lane_of: Callable[[Route], Lane], mtu: int) -> None:
+        self.topology, self.mtu = topology, mtu
+        self.table = RouteTable(topology)
+        self.rate: list[float] = topology.rate.tolist()
+        self.efficiency = (mtu - TCP_IP_BYTES) / (mtu + ETHERNET_BYTES)
+        self._latency_s: list[float] = (topology.latency_ps / 1e12).tolist()
+        self._lane_of = lane_of
+        self._descriptions: dict[Path, Description] = {}
+        self._trees: dict[object, dict[int, int]] = {}
+
+    def legs(self, path: Path) -> list[Route]:
+        head, hosts = self.table.head, self.table.host_count
+        stops = [0, *(i + 1 for i, link in enumerate(path) if head[link] < hosts)]
+        return [path[start:end] for start, end in pairwise(stops)]
+
+    def describe(self, path: Path) -> Description:
+        if path not in self._descriptions:
+            if len(self._descriptions) > MAX_CACHED_PATHS:
+                self._descriptions.clear()
+            legs = self.legs(path)
+            self._descriptions[path] = Description(
+                b"".join(map(self._lane_of, legs)),
+                2 * sum(self._latency_s[link] for link in path),
+                min((self.rate[link] for link in path), default=0),
+                [self.table.head[leg[-1]] for leg in legs[:-1]],
+            )
+        return self._descriptions[path]
+
+    def find(
+        self,
+        source: int,
+        target: int,
+        penalties: Penalties,
+        salt: int,
+        no_relay: Collection[int] = (),
+    ) -> Path | None:
+        """A path of least penalty, then of fewest links; `salt` chooses among equals."""
+        if source == target:
+            return ()
+        random = Random(salt * 65599 + source * 257 + target)
+        direct = self._route(source, target, penalties, random)
+        if direct is not None and not penalty(direct, penalties):
+            return direct
+        tree = self._tree(source, penalties, salt % TREE_VARIANTS, no_relay)
+        if target not in tree:
+            return direct
+        stops, node = [target], target
+        while node != source:
+            node = self.table.tail[tree[node]]
+            if node < self.table.host_count:
+                stops.append(node)
+        legs = (self._route(a, b, penalties, random) or () for a, b in pairwise(reversed(stops)))
+        relayed = tuple(link for leg in legs for link in leg)
+        if direct is not None and penalty(direct, penalties) <= penalty(relayed, penalties):
+            return direct
+        return relayed
+
+    def _route(self, source: int, target: int, bad: Penalties, random: Random) -> Route | None:
+        """Among the best routes, one drawn so that each link's chance follows its rate."""
+        costs = {r: (penalty(r, bad), len(r)) for r in self.table.routes(source, target)}
+        if not costs:
+            return None
+        least = min(costs.values())
+        best = [route for route, cost in costs.items() if cost == least]
+        top = max(self.rate[link] for link in best[0])
+        return random.choices(best, [prod(self.rate[k] / top for k in route) for route in best])[0]
+
+    def _tree(
+        self, source: int, penalties: Penalties, variant: int, no_relay: Collection[int]
+    ) -> dict[int, int]:
+        """Cheapest paths from a host over all nodes: the link by which each is reached."""
+        key = source, frozenset(penalties.items()), variant, frozenset(no_relay)
+        if key not in self._trees:
+            if len(self._trees) * len(self.table.links_out) > MAX_CACHED_NODES:
+                self._trees.clear()
+            random, tree = Random(variant * 65599 + source), self._trees.setdefault(key, {})
+            queue = [(0.0, source, -1)]
+            while queue:
+                cost, node, via = heapq.heappop(queue)
+                if node in tree:
+                    continue
+                tree[node] = via
+                if node != source and node in no_relay:
+                    continue
+                cost += RELAY_COST * (node < self.table.host_count)
+                for link in self.table.links_out[node]:
+                    if self.table.head[link] not in tree:
+                        price = 1 + random.random() / 2 + PENALTY_COST * penalties.get(link, 0)
+                        heapq.heappush(queue, (cost + price, self.table.head[link], link))
+        return self._trees[key]

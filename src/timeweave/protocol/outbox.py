@@ -1,0 +1,281 @@
+"""Gets one step's frames to their receivers: credit, resends, and ways round bad links.
+
+A frame stays here until its receiver acknowledges it, which also returns its credit. Each path has
+a window, and each relay a share of its buffer, so a slow one holds up only what crosses it.
+"""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from timeweave.protocol import frames
+from timeweave.protocol.calls import Roster
+from timeweave.protocol.fabric import Fabric, both_ways, cables, penalty
+from timeweave.protocol.site import Site
+from timeweave.protocol.slices import Edge, Path, Slice
+from timeweave.protocol.world import LANE_BYTES, Lane, Parts
+
+WINDOW_S = 0.3  # of the path's slowest link, on top of its round trip
+MAX_WINDOW_BYTES = 8 << 20
+RESEND_S, MAX_RESEND_S = 1.5, 8.0
+RETRY_S = 0.05
+SHED_BELOW = 0.9  # a link that can take this share of its planned bytes keeps them all
+FORBIDDEN = 1000  # the penalty of a link that the operator ruled out
+
+
+@dataclass(slots=True, eq=False)
+class Frame:
+    edge: Edge
+    offset: int
+    length: int  # bytes of payload
+    due_s: float  # on the timetable
+    read: Callable[[Frame], Parts]
+    waits: int = 1  # for its time, and perhaps its data and credit
+    kind: int = frames.DATA
+    on_ack: Callable[[Frame], None] | None = None
+    serial: int = -1
+    flow: Flow | None = None  # set while it is in flight
+    sent_s: float = 0.0
+    failed: tuple[Path, ...] = ()  # the last few paths on which it got no answer
+    attempts: int = 0
+    reports: int = 0
+
+
+@dataclass(slots=True, eq=False)
+class Flow:
+    """The frames on one path."""
+
+    path: Path
+    lane: Lane
+    onward: bytes  # the lanes after the first
+    relays: list[int]
+    round_trip_s: float
+    credit_bytes: float
+    queue: deque[Frame] = field(default_factory=deque)
+    heard_s: float = float("-inf")
+    newest_acked_s: float = float("-inf")  # when the last frame to be acknowledged had left
+
+
+class Outbox:
+    def __init__(
+        self, site: Site, fabric: Fabric, part: Slice, roster: Roster, step: int, tag: int
+    ) -> None:
+        self._site, self._world, self._fabric, self._part = site, site.world, fabric, part
+        self._roster, self._step, self._tag = roster, step, tag
+        self._me = fabric.topology.index[site.host]
+        self._flows: dict[Path, Flow] = {}
+        self._unacked: dict[int, Frame] = {}
+        self._starved: dict[Flow, None] = {}  # waiting for a relay's credit, oldest first
+        self._through: defaultdict[int, int] = defaultdict(int)  # bytes in flight by relay
+        self._keep: dict[int, float] = {}  # the share of its edges that each bad link keeps
+        self._forbidden = dict.fromkeys(part.summary.avoid_links, float(FORBIDDEN))
+        self._penalties = self._forbidden
+        self._detours: dict[tuple[int, int], Path] = {}
+        self._cleared_s: dict[int, float] = {}  # cable -> when its last punctual frame left
+        self._usual_delay_s = 0.0  # tracks the median of acknowledgements' extra delay
+        self._closed = False
+        self.late_s = RESEND_S
+        self.stretch = 1.0
+        self.resends = 0
+        self.log: list[tuple[float, float, int, Path]] = []  # sent, acknowledged, bytes, path
+
+    def submit(self, frame: Frame) -> None:
+        if self._closed or (frame.attempts and frame.serial not in self._unacked):
+            return
+        path = self.path_for(frame.edge)
+        if frame.failed:
+            penalties = Counter(self._penalties) + both_ways(frame.failed)
+            path = self.find(frame.edge.peer, penalties, frame.serial + frame.attempts) or path
+        flow = self._flows.get(path) or self._open(path)
+        flow.queue.append(frame)
+        self._drain(flow)
+
+    def find(self, peer: int, penalties: dict[int, float] | Counter[int], salt: int) -> Path | None:
+        target = self._fabric.topology.index[self._roster.hosts[peer]]
+        return self._fabric.find(self._me, target, penalties, salt, self._part.summary.no_relay)
+
+    def fresh_path(self, peer: int, salt: int) -> Path | None:
+        return self.find(peer, self._penalties, salt)
+
+    def path_for(self, edge: Edge) -> Path:
+        """The planned path, unless a bad link on it sheds this edge and a better path exists."""
+        keep = self._keep
+        if not keep or all(keep.get(link, 1) > edge.phase for link in edge.path):
+            return edge.path
+        if (edge.chunk, edge.peer) not in self._detours:
+            other = self.fresh_path(edge.peer, edge.chunk) or edge.path
+            better = penalty(other, self._penalties) < penalty(edge.path, self._penalties)
+            self._detours[edge.chunk, edge.peer] = other if better else edge.path
+        return self._detours[edge.chunk, edge.peer]
+
+    def shed(self, factors: dict[int, float]) -> None:
+        """Leave on each slow link only what it can carry in the planned time."""
+        summary, planned = self._part.summary, self._part.link_bytes
+        self._keep, self._detours = {}, {}
+        for link, factor in factors.items():
+            able = factor * self._fabric.rate[link] * summary.busiest_s
+            if able <= SHED_BELOW * planned[link]:
+                self._keep[link] = able and able / float(planned[link])
+        self._penalties = {link: 1 - factors[link] for link in self._keep} | self._forbidden
+        for flow in list(self._flows.values()):
+            if any(link in self._keep for link in flow.path):
+                waiting, flow.queue = flow.queue, deque()
+                for frame in waiting:
+                    self.submit(frame)
+        for frame in self._in_flight():
+            flow = frame.flow
+            stuck = flow and any(self._keep.get(link) == 0 for link in flow.path)
+            if flow and stuck and self.path_for(frame.edge) != flow.path:
+                self._abandon(frame, flow)
+                self._resend(frame, ())
+
+    def on_ack(self, serial: int) -> None:
+        frame = self._unacked.pop(serial)
+        del self._site.awaiting_ack[serial]
+        if flow := frame.flow:
+            now = self._world.now()
+            flow.heard_s, flow.newest_acked_s = now, max(flow.newest_acked_s, frame.sent_s)
+            if frame.attempts == 1:
+                self._observe(frame, flow, now)
+            self.log.append((frame.sent_s, now, frame.length, flow.path))
+            self._land(frame, flow)
+        if frame.on_ack:
+            frame.on_ack(frame)
+
+    def lane_failed(self, lane: Lane) -> list[list[int]]:
+        """Send again what was on a broken connection. Returns blame for a relay that refuses."""
+        blame = []
+        for frame in self._in_flight():
+            if (flow := frame.flow) and flow.lane == lane:
+                again = frame.attempts > 1
+                self._resend(frame, flow.path if again else (), RETRY_S * frame.attempts)
+                if again and flow.relays:
+                    blame.append([self._fabric.legs(flow.path)[0][-1] >> 1])
+        return blame
+
+    def check(self) -> list[list[int]]:
+        """Resend what is overdue. Returns, for each late frame, the cables that may be to blame."""
+        now, blame = self._world.now(), []
+        late_s = max(self.late_s, 4 * self._usual_delay_s)
+        for frame in self._in_flight():
+            if not (flow := frame.flow):
+                continue
+            delay_s = self._delay_s(frame, flow, now)
+            if delay_s > late_s * (1 + frame.reports / 2) and frame.reports < 2:
+                frame.reports += 1
+                cleared = self._cleared_s
+                unclear = [c for c in cables(flow.path) if cleared.get(c, -1e18) < frame.sent_s]
+                if unclear:
+                    blame.append(sorted(unclear))
+            patience_s = min(max(RESEND_S, 3 * late_s) * frame.attempts, MAX_RESEND_S)
+            if delay_s > late_s and flow.newest_acked_s > frame.sent_s:
+                self._resend(frame, ())  # overtaken on an ordered path, so it was dropped
+            elif min(delay_s, now - flow.heard_s) > patience_s:
+                self._abandon(frame, flow)
+                self._resend(frame, flow.path)
+        return blame
+
+    def close(self) -> None:
+        self._closed = True
+        for serial in self._unacked:
+            del self._site.awaiting_ack[serial]
+        self._unacked.clear()
+        self._flows.clear()
+        self._starved.clear()
+        self._world.release_buffers()
+
+    def _in_flight(self) -> list[Frame]:
+        return [frame for frame in self._unacked.values() if frame.flow]
+
+    def _open(self, path: Path) -> Flow:
+        way, round_trip_s, rate, relays = self._fabric.describe(path)
+        window = min(rate * (round_trip_s + WINDOW_S), MAX_WINDOW_BYTES)
+        flow = Flow(path, way[:LANE_BYTES], way[LANE_BYTES:], relays, round_trip_s, window)
+        self._flows[path] = flow
+        return flow
+
+    def _drain(self, flow: Flow) -> None:
+        while flow.queue and flow.credit_bytes > 0:
+            frame = flow.queue[0]
+            if frame.attempts and frame.serial not in self._unacked:
+                flow.queue.popleft()  # an earlier copy arrived while this one waited
+            elif all(self._has_room(relay, frame.length) for relay in flow.relays):
+                self._transmit(flow.queue.popleft(), flow)
+            else:
+                self._starved[flow] = None
+                return
+
+    def _has_room(self, relay: int, length: int) -> bool:
+        credit = self._part.relay_credit.get(relay)
+        if credit is None:
+            credit = self._fabric.topology.hosts[relay].relay_buffer_bytes // len(self._roster.hosts)
+        return not self._through[relay] or self._through[relay] + length <= credit
+
+    def _transmit(self, frame: Frame, flow: Flow) -> None:
+        site = self._site
+        if not frame.attempts:
+            frame.serial = next(site.serials)
+            self._unacked[frame.serial] = frame
+            site.awaiting_ack[frame.serial] = self.on_ack
+        frame.attempts += 1
+        frame.flow, frame.sent_s, frame.reports = flow, self._world.now(), 0
+        flow.credit_bytes -= frame.length
+        for relay in flow.relays:
+            self._through[relay] += frame.length
+        parts = frame.read(frame)
+        header = frames.Header(
+            frame.length,
+            len(flow.relays),
+            frames.checksum(parts, site.seed),
+            frame.serial,
+            self._roster.id,
+            self._step,
+            self._tag,
+            frame.offset,
+            frame.edge.chunk,
+            self._roster.me,
+            frame.kind,
+            min(frame.attempts, 255) if flow.relays else 0,
+        )
+        self._world.send(flow.lane, [frames.pack_header(header, flow.onward, site.seed), *parts])
+
+    def _land(self, frame: Frame, flow: Flow) -> None:
+        """Take a frame out of flight and spend the credit that it frees."""
+        frame.flow = None
+        flow.credit_bytes += frame.length
+        for relay in flow.relays:
+            self._through[relay] -= frame.length
+        if flow.relays and self._starved:
+            starved, self._starved = self._starved, {}
+            for other in starved:
+                self._drain(other)
+        self._drain(flow)
+
+    def _abandon(self, frame: Frame, flow: Flow) -> None:
+        """TCP backs off for minutes on a dead link, so a later use must start a new connection."""
+        if not flow.relays and self._delay_s(frame, flow, self._world.now()) > self.late_s / 2:
+            self._world.reset(flow.lane)
+
+    def _resend(self, frame: Frame, failed: Path, delay_s: float = 0) -> None:
+        assert frame.flow
+        self.resends += 1
+        if failed:
+            frame.failed = (*frame.failed[-2:], failed)
+        self._land(frame, frame.flow)
+        self._world.after(min(delay_s, RESEND_S), partial(self.submit, frame))
+
+    def _delay_s(self, frame: Frame, flow: Flow, now: float) -> float:
+        """How much longer than planned a frame has been in flight."""
+        edge = frame.edge
+        relaying_s = (edge.last_end_s - edge.end_s) * self.stretch if flow.path == edge.path else 0
+        return now - frame.sent_s - flow.round_trip_s - relaying_s
+
+    def _observe(self, frame: Frame, flow: Flow, now: float) -> None:
+        delay_s, usual_s = self._delay_s(frame, flow, now), self._usual_delay_s
+        self._usual_delay_s = usual_s * 1.1 + 1e-3 if delay_s > usual_s else usual_s / 1.1
+        if delay_s < max(self.late_s, 4 * usual_s) * 0.75:
+            for link in flow.path:
+                self._cleared_s[link >> 1] = frame.sent_s

@@ -1,0 +1,58 @@
+"""What all of a host's groups share."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from itertools import count
+
+from timeweave.protocol import datagrams
+from timeweave.protocol.datagrams import Message, Way
+from timeweave.protocol.fabric import Fabric, Penalties
+from timeweave.protocol.slices import Slice
+from timeweave.protocol.world import LANE_BYTES, World
+
+
+class Site:
+    def __init__(
+        self,
+        world: World,
+        host: str,
+        incarnation: int,
+        key: bytes,
+        fabric: Fabric,
+        deliver: Callable[[Message], None],
+    ) -> None:
+        self.world, self.host, self.incarnation, self.key = world, host, incarnation, key
+        self.seed = int.from_bytes(datagrams.seal(b"", b"checksum", key)[:8], "little")
+        self.fabric = fabric  # the newest
+        self.fabrics = {fabric.topology.wiring: fabric}
+        self.slices: dict[str, Slice] = {}
+        self.serials = count(incarnation % 2**30 << 32)  # unlike any earlier incarnation's
+        self.awaiting_ack: dict[int, Callable[[int], None]] = {}
+        self.relayed_bytes = 0
+        self._deliver = deliver
+
+    @property
+    def relay_buffer_bytes(self) -> int:
+        topology = self.fabric.topology
+        node = topology.index.get(self.host)
+        return 0 if node is None else topology.hosts[node].relay_buffer_bytes
+
+    def post(self, way: Way | None, message: Message) -> None:
+        """Send a datagram. With no way to take, it is lost like any other."""
+        if way:
+            self.pass_on(way, datagrams.encode(message))
+        elif way is not None:
+            self.world.after(0, lambda: self._deliver(message))
+
+    def pass_on(self, way: Way, body: bytes) -> None:
+        self.world.datagram(way[:LANE_BYTES], datagrams.seal(way[LANE_BYTES:], body, self.key))
+
+    def way(
+        self, fabric: Fabric, source: str, target: str, penalties: Penalties, salt: int
+    ) -> Way | None:
+        index = fabric.topology.index
+        if source not in index or target not in index:
+            return None
+        path = fabric.find(index[source], index[target], penalties, salt)
+        return None if path is None else fabric.describe(path).way

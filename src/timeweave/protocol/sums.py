@@ -1,0 +1,118 @@
+"""The arithmetic of a reduction, and the order that a schedule fixes for it.
+
+A host first combines its own ranks' blocks, in rank order. It then adds the partial sums that it
+receives, in the order that the schedule ends their sends.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+
+import ml_dtypes
+import numpy as np
+from numpy.typing import DTypeLike
+
+from timeweave.errors import InputError
+from timeweave.model.fit import fit
+from timeweave.model.schedule import Schedule
+from timeweave.protocol.slices import Edges
+
+OPS: dict[str, np.ufunc] = {
+    "sum": np.add,
+    "avg": np.add,
+    "min": np.minimum,
+    "max": np.maximum,
+    "prod": np.multiply,
+}
+BFLOAT16 = np.dtype(ml_dtypes.bfloat16)
+FLOATS = (np.dtype("float16"), BFLOAT16, np.dtype("float32"), np.dtype("float64"))
+
+
+class Summation:
+    """One op on one type among `ranks` ranks.
+
+    16-bit floats accumulate in float32 and are rounded once. Integer sums and products wrap. An
+    integer average is exact and rounds down: narrow types accumulate in int64, and 64-bit ones as
+    a quotient and a remainder by `ranks`, so that nothing overflows.
+    """
+
+    def __init__(self, dtype: DTypeLike, op: str, ranks: int) -> None:
+        self.dtype = np.dtype(dtype)
+        if op not in OPS:
+            raise InputError(f"unknown op {op!r}; the ops are {', '.join(OPS)}")
+        if self.dtype not in FLOATS and (self.dtype.kind not in "iu" or not self.dtype.isnative):
+            raise InputError(f"cannot reduce elements of type {self.dtype}")
+        self._op, self._ranks, self._averages = OPS[op], ranks, op == "avg"
+        self._floats = self.dtype in FLOATS
+        self._splits = self._averages and not self._floats and self.dtype.itemsize == 8
+        self.partial_dtype = self.dtype
+        if self._floats and self.dtype.itemsize == 2:
+            self.partial_dtype = np.dtype(np.float32)
+        elif self._averages and not self._floats and not self._splits:
+            self.partial_dtype = np.dtype(np.int64)
+        self.width = self.partial_dtype.itemsize * (1 + self._splits)  # bytes an element travels as
+
+    def start(self, blocks: Iterable[np.ndarray]) -> np.ndarray:
+        """A new partial sum of one-dimensional blocks, taken in order."""
+        rest = iter(blocks)
+        partial = self._widen(next(rest)).copy()
+        for block in rest:
+            self.add(partial, self._widen(block))
+        return partial
+
+    def add(self, partial: np.ndarray, other: np.ndarray) -> None:
+        with np.errstate(all="ignore"):
+            self._op(partial, other, out=partial)
+
+    def finish(self, partial: np.ndarray) -> np.ndarray:
+        with np.errstate(all="ignore"):
+            if self._splits:
+                partial = partial[::2] + partial[1::2] // self._ranks
+            elif self._averages:
+                partial = partial / self._ranks if self._floats else partial // self._ranks
+            return partial.astype(self.dtype, copy=False)
+
+    def _widen(self, block: np.ndarray) -> np.ndarray:
+        if self._splits:
+            return np.stack(np.divmod(block, self._ranks), axis=1).ravel()
+        return block.astype(self.partial_dtype, copy=False)
+
+
+def combine(blocks: Sequence[np.ndarray] | np.ndarray, op: str, dtype: DTypeLike) -> np.ndarray:
+    """Reduce one block from each rank, in rank order."""
+    summation = Summation(dtype, op, len(blocks))
+    return summation.finish(summation.start(block.ravel() for block in blocks))
+
+
+def reference_reduce_scatter(
+    schedule: Schedule, inputs: Sequence[np.ndarray], op: str = "sum"
+) -> list[np.ndarray]:
+    """Each rank's result, bit for bit, when `schedule` reduces `inputs`, one array a rank."""
+    workload, ranks = schedule.workload, sum(schedule.workload.ranks)
+    if workload.collective != "reduce-scatter":
+        raise InputError(f"the schedule is for {workload.collective}, not reduce-scatter")
+    if len(inputs) != ranks or inputs[0].size % ranks:
+        raise InputError(f"the schedule needs {ranks} inputs, each a multiple of {ranks} elements")
+    if len(workload.hosts) == 1:
+        return np.split(combine(inputs, op, inputs[0].dtype), ranks)
+
+    summation = Summation(inputs[0].dtype, op, ranks)
+    flat, block = [data.ravel() for data in inputs], inputs[0].size // ranks
+    firsts = np.cumsum((0, *workload.ranks)).tolist()
+    ranks_of = {host: range(firsts[i], firsts[i + 1]) for i, host in enumerate(workload.hosts)}
+    result = np.empty(ranks * block, summation.dtype)
+    edges = Edges(schedule)
+    for chunk, target in enumerate(schedule.chunk_target.tolist()):
+        offset, planned = int(schedule.chunk_offset[chunk]), int(workload.demand[target])
+        low, high = (
+            ranks_of[target].start * block + fit(at, planned, len(ranks_of[target]) * block)
+            for at in (offset, offset + int(schedule.chunk_bytes[chunk]))
+        )
+        partials = {
+            host: summation.start(flat[rank][low:high] for rank in own)
+            for host, own in ranks_of.items()
+        }
+        for edge in np.flatnonzero(edges.chunk == chunk):
+            summation.add(partials[edges.receiver[edge]], partials[edges.sender[edge]])
+        result[low:high] = summation.finish(partials[target])
+    return np.split(result, ranks)

@@ -1,0 +1,58 @@
+"""All that the protocol asks of its surroundings. No method may call back before it returns."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+from timeweave.remote.messages import GroupReport, LinkReport
+
+Lane = bytes  # names one route's connection; only the world can read it
+LANE_BYTES = 12
+Parts = Sequence[bytes | memoryview]
+
+
+class World(Protocol):
+    def now(self) -> float:
+        """Seconds on this host's own steady clock."""
+
+    def after(self, delay_s: float, action: Callable[[], None]) -> None: ...
+
+    def send(self, lane: Lane, parts: Parts, done: Callable[[], None] | None = None) -> None:
+        """Queue a frame on a lane, in order. `done` runs once it is written or dropped."""
+
+    def open(self, lane: Lane) -> None:
+        """Connect a lane, if it is not connected. A failure comes as `Node.lane_failed`."""
+
+    def reset(self, lane: Lane) -> None:
+        """Drop a lane's connection and what is queued on it; `Node.lane_failed` follows."""
+
+    def release_buffers(self) -> None:
+        """Copy whatever is still queued, so that the ranks' buffers are no longer read."""
+
+    def datagram(self, lane: Lane, data: bytes) -> None:
+        """Send a datagram, which may be lost, repeated or late."""
+
+    def fetch_slice(self, version: str) -> None:
+        """Call `Node.slice_loaded` when the slice comes, or `Node.slice_failed`."""
+
+    def follow(self, group: int, report: GroupReport | None) -> None:
+        """Keep passing the controllers' orders for this report to `Node.on_group_orders`."""
+
+    def report_links(self, report: LinkReport) -> None: ...
+
+    def log(self, event: str, **fields: object) -> None: ...
+
+
+class Client(Protocol):
+    """A process that holds some of this host's ranks in one group."""
+
+    name: object  # the same for all of one process's groups
+
+    def held(self, step: int, version: str, fallback: bool) -> None: ...
+
+    def committed(self, step: int) -> None: ...
+
+    def failed(self, reason: str, certain: bool) -> None: ...
+
+    def beat(self) -> None: ...
