@@ -1,1 +1,51 @@
-"""Plans and runs collectives on clusters with uneven links."""
+"""Plans and runs collectives on clusters with uneven links.
+
+Names load on first use, so that importing the package costs nothing and never loads a solver.
+"""
+
+from __future__ import annotations
+
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+from timeweave.errors import CollectiveError, InputError, OutcomeUnknown, TimeweaveError
+
+if TYPE_CHECKING:
+    from timeweave.client.group import Group, Reformed, connect
+    from timeweave.client.pending import Pending, Receipt
+    from timeweave.model.schedule_file import load_schedule
+    from timeweave.protocol.sums import reference_reduce_scatter
+
+__all__ = [
+    "CollectiveError",
+    "Group",
+    "InputError",
+    "OutcomeUnknown",
+    "Pending",
+    "Receipt",
+    "Reformed",
+    "TimeweaveError",
+    "connect",
+    "load_schedule",
+    "reference_reduce_scatter",
+]
+
+_MODULES = {
+    "Group": "client.group",
+    "Reformed": "client.group",
+    "connect": "client.group",
+    "Pending": "client.pending",
+    "Receipt": "client.pending",
+    "load_schedule": "model.schedule_file",
+    "reference_reduce_scatter": "protocol.sums",
+}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULES:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(import_module(f"{__name__}.{_MODULES[name]}"), name)
+
+
+def __dir__() -> list[str]:
+    return list(__all__)

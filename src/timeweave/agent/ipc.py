@@ -93,6 +93,7 @@ class Failed(msgspec.Struct, tag=True):
 
     reason: str
     certain: bool = True  # False if a step that is Held may have committed elsewhere
+    unreachable: tuple[str, ...] = ()  # the hosts that it blames for being silent or cut off
 
 
 class Beat(msgspec.Struct, tag=True):

@@ -1,0 +1,124 @@
+"""Checks on a call's arguments, and the marking of a failed call's output."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from functools import lru_cache
+from itertools import combinations
+from typing import Any
+
+import numpy as np
+
+from timeweave.errors import CollectiveError, InputError
+
+Arrays = np.ndarray | Sequence[np.ndarray]  # one array, or one for each rank of the process
+OPS = ("sum", "avg", "min", "max", "prod")
+FLOATS = ("float16", "bfloat16", "float32", "float64")
+
+
+class RefusedCall(CollectiveError, InputError):
+    """This rank's arguments are wrong. Like any failure, it breaks the group."""
+
+
+@lru_cache(256)
+def dtype_name(dtype: np.dtype) -> str:
+    if dtype.hasobject or not dtype.itemsize:
+        raise InputError(f"dtype {dtype} does not hold its values in the array's own bytes")
+    if not dtype.isnative:
+        raise InputError(f"dtype {dtype.str} is not in this machine's byte order")
+    return dtype.name
+
+
+def check_reduction(dtype: np.dtype, op: object) -> None:
+    if not isinstance(op, str) or op not in OPS:
+        raise InputError(f"op is {op!r}, not one of {', '.join(OPS)}")
+    if dtype.kind not in "iu" and dtype_name(dtype) not in FLOATS:
+        raise InputError(f"cannot reduce {dtype}: use an integer type or {', '.join(FLOATS)}")
+
+
+def per_rank(name: str, value: object, ranks: int) -> list[np.ndarray]:
+    arrays = list(value) if isinstance(value, list | tuple) else [value]
+    for array in arrays:
+        if not isinstance(array, np.ndarray) or isinstance(array, np.ma.MaskedArray):
+            raise InputError(f"{name} must be a numpy array, not {type(array).__name__}")
+    if len(arrays) != ranks:
+        raise InputError(
+            f"{name} needs one array for each of this process's {ranks} ranks, not {len(arrays)}"
+        )
+    return [np.asarray(array) for array in arrays]
+
+
+def check_buffers(outs: list[np.ndarray], datas: list[np.ndarray]) -> np.dtype:
+    """The call's one dtype. Any strides will do, if each output element has its own bytes."""
+    dtype = (datas or outs)[0].dtype
+    dtype_name(dtype)
+    for array in outs + datas:
+        if array.dtype != dtype:
+            raise InputError(f"the buffers mix {dtype} and {array.dtype}")
+    for out in outs:
+        if not out.flags.writeable:
+            raise InputError("out is read-only")
+        if not out.flags.forc and _overlaps_itself(out):
+            raise InputError(f"out's strides {out.strides} may put two elements at one address")
+    if any(np.shares_memory(first, second) for first, second in combinations(outs, 2)):
+        raise InputError("two ranks' out buffers overlap")
+    return dtype
+
+
+def _overlaps_itself(array: np.ndarray) -> bool:
+    extent = array.itemsize
+    for stride, length in sorted(zip(map(abs, array.strides), array.shape, strict=True)):
+        if length > 1 and stride < extent:
+            return True
+        extent += stride * (length - 1)
+    return False
+
+
+def check_sizes(name: str, arrays: list[np.ndarray], size: int, why: str) -> None:
+    for array in arrays:
+        if array.size != size:
+            raise InputError(f"{name} has {array.size} elements, but {why} needs {size}")
+
+
+def read_counts(name: str, value: Any, arrays: list[np.ndarray], size: int) -> np.ndarray:
+    """A row of elements for each of the process's ranks. None splits each array evenly."""
+    totals = [array.size for array in arrays]
+    if value is None:
+        if uneven := [total for total in totals if total % size]:
+            raise InputError(
+                f"{uneven[0]} elements do not split evenly among {size} ranks: give {name}"
+            )
+        return np.repeat(np.array(totals)[:, None] // size, size, axis=1)
+    try:
+        counts = np.atleast_2d(value)
+    except ValueError:
+        raise InputError(f"{name} has rows of different lengths") from None
+    if counts.dtype.kind not in "iu" or counts.shape != (len(arrays), size):
+        rows = f", for each of this process's {len(arrays)} ranks" if arrays[1:] else ""
+        raise InputError(f"{name} must be {size} integers{rows}")
+    if counts.min() < 0 or counts.max() > max(totals):
+        worst = counts.min() if counts.min() < 0 else counts.max()
+        raise InputError(f"{name} holds {worst}, for a buffer of {max(totals)} elements")
+    counts = counts.astype(np.int64, copy=False)
+    for added, total in zip(counts.sum(axis=1).tolist(), totals, strict=True):
+        if added != total:
+            raise InputError(f"{name} adds up to {added}, but its buffer has {total} elements")
+    return counts
+
+
+def overlap(first: list[np.ndarray], second: list[np.ndarray]) -> bool:
+    """Whether the lists may share a byte. It can err towards yes, which only costs a copy."""
+    return any(np.may_share_memory(one, other) for one in first for other in second)
+
+
+def poison(outs: list[np.ndarray], datas: list[np.ndarray]) -> None:
+    """Set every bit of the outputs (NaN, or -1), except for bytes that are also inputs."""
+    for out in outs:
+        inputs = [data for data in datas if np.may_share_memory(out, data)]
+        if out.dtype.hasobject or not all(array.flags.writeable for array in (out, *inputs)):
+            continue
+        if out.size and not any(data is out for data in inputs):
+            saved = [data.copy() for data in inputs]
+            out[...] = np.frombuffer(b"\xff" * out.itemsize, out.dtype)[0]
+            for data, copy in zip(inputs, saved, strict=True):
+                data[...] = copy

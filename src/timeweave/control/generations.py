@@ -1,0 +1,134 @@
+"""Who is in a group's next generation, and which step was the last to count. No I/O.
+
+A *member* was in the present generation; anyone else is an *outsider*. The rules:
+
+1. A new launch starts once every one of its ranks has come.
+2. Only members start a reform. Outsiders wait, and the next reform admits them.
+3. It is decided at once when every member's rank has come.
+4. Otherwise it needs half of the members' ranks or hosts, and GRACE_S with no new arrival
+   (twice that without a strict majority). It also waits, up to the arrival timeout, for
+   ranks that have said that they are alive.
+5. A host that most members blame twice running, with no step between, is left out.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+from typing import Literal
+
+import msgspec
+
+from timeweave.model.membership import Member, Membership
+from timeweave.remote.rendezvous import Join, Progress, name_ranks
+
+GRACE_S = 2.5
+REMEMBERED_GENERATIONS = 256
+
+
+class Record(msgspec.Struct, frozen=True):
+    """What the store keeps of one group."""
+
+    membership: Membership
+    tickets: frozenset[str] = frozenset()  # the attempts that this generation admitted
+    settled: dict[int, int] = {}  # an earlier generation's last step that counts
+    suspects: frozenset[str] = frozenset()  # blamed by most when this generation formed
+    format: Literal[1] = 1
+
+
+def last_counted_step(reports: Sequence[Progress]) -> int:
+    """A step counts if anyone saw it commit, or if all hold it and none knows that it failed.
+
+    A step commits only once every rank holds it, so a commit that only an absent rank saw is
+    covered by the second case.
+    """
+    seen = max(report.committed for report in reports)
+    held = min(report.committed if report.failed else report.held for report in reports)
+    return max(seen, held)
+
+
+def first_record(join: Join) -> Record:
+    """A subgroup's generation 0, which its ranks derived without a controller."""
+    members = tuple(Member("", 0, ranks) for ranks in join.first_members)
+    return Record(Membership(join.job, join.group, 0, members))
+
+
+def decide(
+    record: Record | None,
+    arrivals: Sequence[Join],
+    alive: Collection[int] = (),
+    quiet_s: float = 0.0,
+    waited_s: float = 0.0,
+) -> Record | str:
+    """The next generation, or what it still waits for.
+
+    `arrivals` are in order of first arrival, and `alive` are ranks that asked to be waited for.
+    The last member came `quiet_s` ago and the first `waited_s` ago.
+    """
+    generation = record.membership.generation if record else -1
+    arrivals = _current(arrivals, generation)
+    present = {rank for join in arrivals for rank in join.ranks}
+    members = [join for join in arrivals if record and join.generation == generation]
+    if record is None or not members:
+        size = max((join.launch_size for join in arrivals), default=0)
+        if size and len(present) == size:
+            return _next(record, arrivals, record.membership.committed_step if record else -1)
+        if record:
+            return f"generation {generation} formed without it, and has not called reform()"
+        return f"{name_ranks(set(range(size)) - present)} of {size} did not connect"
+
+    hosts = [member.ranks for member in record.membership.members]
+    missing = {rank for ranks in hosts for rank in ranks} - present
+    if missing:
+        share = max(
+            1 - len(missing) / sum(map(len, hosts)),
+            sum(not missing.issuperset(ranks) for ranks in hosts) / len(hosts),
+        )
+        absent = f"{name_ranks(missing)} did not come"
+        if share < 0.5 and not all(0 < join.min_size <= len(present) for join in members):
+            return f"{absent}, and fewer than half may not go on without reform(min_size=...)"
+        if quiet_s < (GRACE_S if share > 0.5 else 2 * GRACE_S):
+            return absent
+        if missing.intersection(alive) and waited_s < max(join.patience_s for join in members):
+            return absent
+
+    step = last_counted_step([join.progress for join in members])
+    blame = Counter(host for join in members for host in set(join.unreachable) for _ in join.ranks)
+    voters = sum(len(join.ranks) for join in members)
+    suspects = frozenset(host for host, votes in blame.items() if 2 * votes > voters)
+    if step == record.membership.committed_step:
+        kept = [join for join in arrivals if join.host not in suspects & record.suspects]
+        arrivals = kept or arrivals
+    return _next(record, arrivals, step, suspects)
+
+
+def _current(arrivals: Sequence[Join], generation: int) -> list[Join]:
+    """Drop arrivals that a later process has replaced, or whose agent has restarted since."""
+    incarnation = {join.host: join.incarnation for join in arrivals}
+    taken: set[int] = set()
+    kept = []
+    for join in sorted(arrivals[::-1], key=lambda join: join.generation != generation):
+        if join.incarnation == incarnation[join.host] and taken.isdisjoint(join.ranks):
+            taken.update(join.ranks)
+            kept.append(join)
+    return kept
+
+
+def _next(
+    record: Record | None,
+    arrivals: Sequence[Join],
+    step: int,
+    suspects: frozenset[str] = frozenset(),
+) -> Record:
+    ranks_of: dict[tuple[str, int], list[int]] = {}
+    for join in sorted(arrivals, key=lambda join: min(join.ranks)):
+        ranks_of.setdefault((join.host, join.incarnation), []).extend(join.ranks)
+    members = tuple(Member(*agent, tuple(sorted(ranks))) for agent, ranks in ranks_of.items())
+    generation, settled = 0, {}
+    if record:
+        generation = record.membership.generation + 1
+        oldest = generation - REMEMBERED_GENERATIONS
+        settled = {old: last for old, last in record.settled.items() if old >= oldest}
+        settled[generation - 1] = step
+    membership = Membership(arrivals[0].job, arrivals[0].group, generation, members, step)
+    return Record(membership, frozenset(join.ticket for join in arrivals), settled, suspects)

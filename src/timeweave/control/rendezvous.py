@@ -1,0 +1,196 @@
+"""Gathers client processes, and stores each generation of a group by compare-and-swap.
+
+Arrivals live in memory and clients repeat them, so a new leader learns them again within a poll.
+Only the decision is stored, and nobody hears of it before it is.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import time
+from dataclasses import dataclass, field
+
+import msgspec
+
+from timeweave.control.generations import Record, decide, first_record
+from timeweave.control.store import ABSENT, Store
+from timeweave.errors import InputError, TimeweaveError
+from timeweave.remote.rendezvous import POLL_S, Answer, Join, name_ranks
+
+PREFIX = "generations/"
+MAX_RANKS = 1 << 16
+MAX_MEETINGS = 4096
+KEPT_RECORDS = 4096
+TICK_S = 0.02
+ARRIVAL_LIFE_S = 4 * POLL_S  # a process that has stopped asking is forgotten after this
+SIGN_LIFE_S = 2 * POLL_S
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Arrival:
+    join: Join
+    first_s: float
+    last_s: float
+
+
+@dataclass
+class _Meeting:
+    """One group, for as long as anyone is asking about it."""
+
+    arrivals: dict[str, _Arrival] = field(default_factory=dict)  # by ticket, oldest first
+    signs: dict[str, _Arrival] = field(default_factory=dict)  # those that are not ready
+    record: Record | None = None
+    revision: int | None = None  # None until the record has been read
+    waiting: str = "the controllers' store did not answer"
+    changed: asyncio.Event = field(default_factory=asyncio.Event)
+    encoded: dict[int | None, bytes] = field(default_factory=dict)  # admissions, by settled step
+
+    def adopt(self, record: Record | None, revision: int) -> None:
+        if revision != self.revision:
+            self.record, self.revision, self.encoded = record, revision, {}
+            self.changed.set()
+            self.changed = asyncio.Event()
+
+    def admits(self, join: Join) -> bool:
+        return self.record is not None and join.ticket in self.record.tickets
+
+    def answer(self, join: Join) -> bytes:
+        settled = self.record.settled.get(join.generation) if self.record else None
+        if self.record is None or not self.admits(join):
+            return msgspec.json.encode(Answer(None, settled, self.waiting))
+        if settled not in self.encoded:
+            self.encoded[settled] = msgspec.json.encode(Answer(self.record.membership, settled))
+        return self.encoded[settled]
+
+
+class Rendezvous:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._meetings: dict[str, _Meeting] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._created = 0
+
+    async def join(self, body: bytes) -> bytes:
+        """Answer a `Join` once it is admitted, or after POLL_S with what is missing."""
+        join = _decode(body)
+        meeting = self._meetings.get(join.group) or self._open(join.group)
+        if not meeting.admits(join):
+            _check_launch_size(meeting, join)
+            now = time.monotonic()
+            table = meeting.arrivals if join.ready else meeting.signs
+            arrival = table.setdefault(join.ticket, _Arrival(join, now, now))
+            arrival.join, arrival.last_s = join, now
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(POLL_S):
+                    while not meeting.admits(join):
+                        await meeting.changed.wait()
+        return meeting.answer(join)
+
+    def _open(self, group: str) -> _Meeting:
+        if len(self._meetings) >= MAX_MEETINGS:
+            raise InputError(f"{MAX_MEETINGS} groups are forming at once, which is the limit")
+        meeting = self._meetings[group] = _Meeting()
+        task = asyncio.create_task(self._chair(group, meeting))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return meeting
+
+    async def _chair(self, group: str, meeting: _Meeting) -> None:
+        """Decide on a tick and not at each arrival, which would cost the square of their number."""
+        try:
+            while meeting.arrivals or meeting.signs:
+                try:
+                    await self._consider(PREFIX + group, meeting)
+                except (TimeweaveError, msgspec.DecodeError) as error:
+                    meeting.waiting, meeting.revision = str(error), None
+                    await asyncio.sleep(10 * TICK_S)
+                await asyncio.sleep(TICK_S * (1 + len(meeting.arrivals) / 256))
+                now = time.monotonic()
+                meeting.arrivals = {
+                    ticket: arrival
+                    for ticket, arrival in meeting.arrivals.items()
+                    if now - arrival.last_s < ARRIVAL_LIFE_S and not meeting.admits(arrival.join)
+                }
+                meeting.signs = {
+                    t: sign for t, sign in meeting.signs.items() if now - sign.last_s < SIGN_LIFE_S
+                }
+        finally:
+            del self._meetings[group]
+
+    async def _load(self, key: str, meeting: _Meeting) -> None:
+        entry = await self._store.get(key)
+        record = msgspec.msgpack.decode(entry.value, type=Record) if entry else None
+        meeting.adopt(record, entry.revision if entry else ABSENT)
+
+    async def _consider(self, key: str, meeting: _Meeting) -> None:
+        if meeting.revision is None:
+            await self._load(key, meeting)
+        arrivals = [each for each in meeting.arrivals.values() if not meeting.admits(each.join)]
+        record = meeting.record or next(
+            (first_record(each.join) for each in arrivals if each.join.first_members), None
+        )
+        generation = record.membership.generation if record else -1
+        if any(each.join.generation > generation for each in arrivals):
+            # Another leader has decided since the record was read, or the record was lost.
+            await self._load(key, meeting)
+            meeting.waiting = "the controllers have no record of this group: launch it again"
+            return
+        if not arrivals:
+            return
+        now = time.monotonic()
+        came_s = [each.first_s for each in arrivals if each.join.generation == generation] or [now]
+        signs = (sign.join for sign in meeting.signs.values())
+        alive = {rank for join in signs if join.generation == generation for rank in join.ranks}
+        joins = [each.join for each in arrivals]
+        outcome = decide(record, joins, alive, now - max(came_s), now - min(came_s))
+        if isinstance(outcome, str):
+            meeting.waiting = outcome
+            return
+        assert meeting.revision is not None
+        won = await self._store.commit(
+            {key: msgspec.msgpack.encode(outcome)}, {key: meeting.revision}
+        )
+        await self._load(key, meeting)
+        if won:
+            formed = outcome.membership
+            details = {"group": formed.group, "generation": formed.generation}
+            log.info("group formed", extra=details | {"hosts": len(formed.members)})
+            if record is None:
+                await self._forget_oldest()
+
+    async def _forget_oldest(self) -> None:
+        """Launches do not say when they end, so now and then keep only the latest records."""
+        self._created += 1
+        if self._created % 256 == 0:
+            entries = sorted(await self._store.scan(PREFIX), key=lambda entry: entry.revision)
+            if old := entries[:-KEPT_RECORDS][:512]:
+                expect = {entry.key: entry.revision for entry in old}
+                await self._store.commit(dict.fromkeys(expect), expect)
+
+
+def _decode(body: bytes) -> Join:
+    try:
+        join = msgspec.json.decode(body, type=Join)
+    except msgspec.DecodeError as error:
+        raise InputError(f"not a request to join a group: {error}") from None
+    size = join.launch_size or MAX_RANKS
+    if not 0 < size <= MAX_RANKS:
+        raise InputError(f"a launch has 1 to {MAX_RANKS} ranks, not {size}")
+    if not join.ranks or not all(0 <= rank < size for rank in join.ranks):
+        raise InputError(f"ranks {list(join.ranks)} on {join.host} are not among 0 to {size - 1}")
+    if not all(join.first_members):
+        raise InputError("a subgroup's host has no ranks")
+    return join
+
+
+def _check_launch_size(meeting: _Meeting, join: Join) -> None:
+    other = next((each.join for each in meeting.arrivals.values()), join)
+    if other.launch_size != join.launch_size:
+        raise InputError(
+            f"{name_ranks(join.ranks)} was launched as one of {join.launch_size} ranks, "
+            f"but {name_ranks(other.ranks)} as one of {other.launch_size}"
+        )

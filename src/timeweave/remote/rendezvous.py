@@ -1,0 +1,56 @@
+"""POST /v1/groups/join: how client processes agree on a group's next generation."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from itertools import groupby
+
+import msgspec
+
+from timeweave.model.membership import Membership
+
+PATH = "/v1/groups/join"
+POLL_S = 2.0  # the controller answers within this, decided or not, and the client asks again
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """What one process knows of its generation's last steps."""
+
+    committed: int = -1  # the last step that it saw commit
+    held: int = -1  # the last step whose result it holds
+    failed: bool = False  # its agent said that no step after `committed` can have committed
+
+
+class Join(msgspec.Struct, frozen=True, omit_defaults=True):
+    job: str
+    group: str
+    ticket: str  # random; the same in every repeat of one attempt to join
+    host: str
+    incarnation: int
+    ranks: tuple[int, ...]  # launch ids
+    launch_size: int  # 0 in a subgroup, which only ever reforms
+    generation: int = -1  # the one that it was last in; -1 for a new process
+    progress: Progress = Progress()
+    first_members: tuple[tuple[int, ...], ...] = ()  # a subgroup's generation 0, host by host
+    unreachable: tuple[str, ...] = ()  # the hosts that its agent blamed
+    patience_s: float = 30.0  # how long to wait for a rank that is alive but has not come
+    min_size: int = 0  # if set, this many ranks may go on even as a minority
+    ready: bool = True  # False: "I am alive and have seen the failure; wait for me"
+
+
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
+    membership: Membership | None = None  # the generation that admitted the ticket
+    settled_step: int | None = None  # the last step that counts of the caller's old generation
+    waiting: str = ""  # what is missing, for a person
+
+
+def name_ranks(ranks: Iterable[int], most_runs: int = 8) -> str:
+    """`rank 3`, or `ranks 0-7, 12`."""
+    ordered = sorted(ranks)
+    runs = [
+        [rank for _, rank in run]
+        for _, run in groupby(enumerate(ordered), lambda pair: pair[1] - pair[0])
+    ]
+    text = ", ".join(f"{run[0]}-{run[-1]}" if run[1:] else str(run[0]) for run in runs[:most_runs])
+    more = sum(map(len, runs[most_runs:]))
+    return f"rank{'s' * (len(ordered) != 1)} {text}" + (f" and {more} more" if more else "")
