@@ -75,10 +75,10 @@ def check_topology(topology: Topology) -> Topology:
     ):
         require(count <= limit, f"{count:,} {what} are more than the limit of {limit:,}")
     for number, host in enumerate(topology.hosts):
-        if problem := _name_problem(host.name) or _host_problem(host):
+        if problem := name_problem(host.name) or host_problem(host):
             raise InputError(f"hosts[{number}] ({host.name[:80]!r}): {problem}")
     for number, switch in enumerate(topology.switches):
-        if problem := _name_problem(switch.name):
+        if problem := name_problem(switch.name):
             raise InputError(f"switches[{number}] ({switch.name[:80]!r}): {problem}")
     if (name := first_repeat(topology.names)) is not None:
         hosts = len(topology.hosts)
@@ -91,7 +91,7 @@ def check_topology(topology: Topology) -> Topology:
     return topology
 
 
-def _name_problem(name: str) -> str | None:
+def name_problem(name: str) -> str | None:
     if not 0 < len(name) <= limits.MAX_NAME_LENGTH or not name.isprintable():
         return f"a name must have 1 to {limits.MAX_NAME_LENGTH} printable characters"
     return None
@@ -104,7 +104,7 @@ def _rate_problem(key: str, gbps: float | None) -> str | None:
     return None
 
 
-def _host_problem(host: Host) -> str | None:
+def host_problem(host: Host) -> str | None:
     if not 0 <= host.ranks <= limits.MAX_RANKS_PER_HOST:
         return f"ranks is {host.ranks}, but must be from 0 to {limits.MAX_RANKS_PER_HOST:,}"
     if not 0 <= host.relay_buffer_bytes <= limits.MAX_TOTAL_BYTES:
