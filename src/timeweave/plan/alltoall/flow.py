@@ -1,0 +1,196 @@
+"""Collapse time: the best static flow, and link prices that prove how good it is."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import islice
+
+import numpy as np
+
+from timeweave.errors import InputError
+from timeweave.model.workload import Workload
+from timeweave.plan.alltoall.ascent import Point, ascend, dot
+from timeweave.plan.alltoall.network import offered_network, physical_network
+from timeweave.plan.alltoall.router import Router
+from timeweave.plan.options import Options
+
+TOLERANCE = 5e-4
+RELAY_GAIN = 3e-3  # relays cost epochs and buffers, so they must save more than this
+MEAN_PRICES_NATS = (2, 6, 16, 32, 64, 128, 256, 512)  # what an average byte pays, stage by stage
+STEPS_PER_STAGE = 72
+STEPS_PER_CHECK = 24
+MOST_ARC_VISITS = 2e10  # for one network: about a minute of one core
+BUFFER_TURNS = 256  # how often a plan may refill a relay's buffer
+
+
+@dataclass(frozen=True, eq=False)
+class Flow:
+    router: Router
+    price: np.ndarray  # at which the router gives this flow
+    load: np.ndarray  # bytes on each link, then through each host
+    time_s: float  # of the busiest resource
+
+
+class Certificate:
+    """The link prices with the highest bound so far, on the network that `router` has."""
+
+    def __init__(self, router: Router, rate: np.ndarray) -> None:
+        self.router, self.rate = router, rate
+        self.price, self.bound_s = np.zeros(len(rate)), -1.0
+
+    def offer(self, price: np.ndarray, enough_s: float) -> None:
+        """Try the prices, and the cuts that they suggest, until the bound is `enough_s`.
+
+        Soft prices also pay for hops and entropy. Rounding them to 0 or 1 removes that noise.
+        """
+        price, tried = price[: len(self.rate)], 0
+        for threshold in (0.5, 0.15, 0.03, None):
+            trial = price if threshold is None else (price > threshold * price.max()).astype(float)
+            if self.bound_s < enough_s and trial.sum() not in (0, tried):
+                tried = trial.sum()
+                self.consider(trial, self.router.cheapest(trial) / dot(trial, self.rate))
+
+    def consider(self, price: np.ndarray, bound_s: float) -> None:
+        if bound_s > self.bound_s:
+            self.price, self.bound_s = price / price.max(), bound_s
+
+
+def best_flow(workload: Workload, options: Options) -> tuple[Flow, np.ndarray]:
+    """The flow to schedule, and the certificate. Relays are used only where they pay."""
+    certificate = port_certificate(workload)
+    best: Flow | None = None
+    for router in _routers(workload):
+        flow = _balance(workload, router, certificate, options)
+        if best is None or flow.time_s * (1 + RELAY_GAIN) < best.time_s:
+            best = flow
+        if best.time_s <= certificate.bound_s * (1 + RELAY_GAIN) or options.expired():
+            break
+    else:
+        # The route table or the operator's constraints bind, and the bound knows of neither.
+        if not _is_physical(workload, router):
+            _balance(workload, certificate.router, certificate, options)
+    assert best is not None
+    return best, certificate.price
+
+
+def bound_prices(workload: Workload, options: Options) -> np.ndarray:
+    """A price for each link, which makes the lower bound as high as it can be."""
+    certificate = port_certificate(workload)
+    _balance(workload, certificate.router, certificate, options)
+    return certificate.price
+
+
+def unpriced_flow(workload: Workload) -> tuple[Flow, np.ndarray]:
+    """Short paths in proportion to their rates, and a certificate from the links that they fill."""
+    router = next(_routers(workload))
+    price = np.zeros(len(workload.rate) + len(workload.in_job))
+    _, load = router.soft_flow(price)
+    busy_s = busy_time(load, workload.rate)
+    certificate = port_certificate(workload)
+    certificate.offer(busy_s > 0.7 * busy_s.max(), busy_s.max() / (1 + TOLERANCE))
+    return Flow(router, price, load, busy_s.max()), certificate.price
+
+
+def busy_time(load: np.ndarray, rate: np.ndarray) -> np.ndarray:
+    return load[: len(rate)] / np.where(rate > 0, rate, np.inf)
+
+
+def port_certificate(workload: Workload) -> Certificate:
+    """The bound from the busiest host's own ports, which is always positive."""
+    topology, rate, hosts = workload.topology, workload.rate, len(workload.in_job)
+    router = Router(workload, physical_network(workload), np.ones(hosts, bool))
+    certificate = Certificate(router, rate)
+    for end, axis in ((topology.tail, 1), (topology.head, 0)):
+        seconds = busy_time(workload.demand.sum(axis), np.bincount(end, rate, hosts)[:hosts])
+        ports = (end == seconds.argmax()) & (rate > 0)
+        if ports.any():
+            certificate.consider(ports.astype(float), seconds.max())
+    return certificate
+
+
+def _routers(workload: Workload) -> Iterator[Router]:
+    """The offered network without relays and then with them, where it joins every pair."""
+    topology, network = workload.topology, offered_network(workload)
+    relays = topology.relay_buffer > 0
+    relays[list(workload.no_relay)] = False
+    direct = Router(workload, network, np.zeros_like(relays))
+    if direct.unreachable() is None:
+        yield direct
+    relayed = Router(workload, network, relays)
+    if (pair := relayed.unreachable()) is not None:
+        origin, target = (topology.names[host] for host in pair)
+        raise InputError(
+            f"{origin} cannot reach {target}: no chain of routes joins them "
+            "over the links and relays that this job may use"
+        )
+    yield relayed
+
+
+def _is_physical(workload: Workload, router: Router) -> bool:
+    return not workload.topology.switches and bool(router.relays.all())
+
+
+def _balance(workload: Workload, router: Router, proof: Certificate, options: Options) -> Flow:
+    """The best flow on one network. Its prices are offered to `proof`."""
+    rate = np.where(workload.rate > 0, workload.rate, workload.rate.max(initial=1.0))
+    unlimited = np.full(len(router.relays), rate.sum())
+    flow = _descend(workload, router, np.concatenate([rate, unlimited]), proof, options)
+    if router is proof.router:
+        return flow
+    # A buffer can be refilled only so often, which makes it a link with a rate.
+    turn_s = max(flow.time_s / BUFFER_TURNS, 2e-12 * workload.topology.latency_ps.max())
+    relay_rate = np.minimum(np.maximum(workload.topology.relay_buffer, 1) / turn_s, unlimited)
+    if (flow.load[len(rate) :] / relay_rate).max() > flow.time_s:
+        flow = _descend(workload, router, np.concatenate([rate, relay_rate]), proof, options)
+    return flow
+
+
+def _descend(
+    workload: Workload, router: Router, capacity: np.ndarray, proof: Certificate, options: Options
+) -> Flow:
+    """Raise the prices stage by stage until the busiest resource's time meets a bound."""
+    if (pair := router is proof.router and router.unreachable()) is not None and pair:
+        next(_routers(workload))
+    price = np.zeros(len(capacity))
+    _, load = router.soft_flow(price)
+    level_s = float((load / capacity).max())
+    best = Flow(router, price, load, level_s)
+    price = (load / capacity / level_s) ** 8
+    warm = options.warm_prices
+    if warm is not None and len(warm) == len(workload.rate) and dot(warm, workload.rate) > 0:
+        warm = np.pad(np.where(workload.rate > 0, warm, 0), (0, len(router.relays)))
+        price = price / dot(price, capacity) + warm / dot(warm, capacity)
+
+    own = proof if router is proof.router else Certificate(router, workload.rate)
+    volume, steps_left = workload.demand.sum(dtype=float), MOST_ARC_VISITS / router.work
+
+    def is_proven() -> bool:
+        return best.time_s <= max(own.bound_s, proof.bound_s) * (1 + TOLERANCE)
+
+    for stage, mean_price in enumerate(MEAN_PRICES_NATS):
+        options.progress("balancing links", stage / len(MEAN_PRICES_NATS))
+        worth = mean_price * volume / level_s
+        points = ascend(router, capacity, level_s / worth, price * worth / dot(price, capacity))
+        for step, point in enumerate(islice(points, STEPS_PER_STAGE), 1):
+            if (time_s := float((point.load / capacity).max())) < best.time_s:
+                best = Flow(router, point.price, point.load, time_s)
+            steps_left -= 1
+            spent = steps_left <= 0 or options.expired()
+            settled = spent or _is_balanced(point, capacity, TOLERANCE / 2)
+            if settled or step % STEPS_PER_CHECK == 0:
+                own.offer(point.price, best.time_s / (1 + TOLERANCE))
+            if settled or is_proven():
+                break
+        if point.level_s > 0:
+            price, level_s = point.price, min(point.level_s, best.time_s)
+        if spent or is_proven():
+            break
+    if own is not proof and own.bound_s > proof.bound_s:
+        proof.offer(own.price, own.bound_s * (1 - 1e-9))
+    return best
+
+
+def _is_balanced(point: Point, capacity: np.ndarray, tolerance: float) -> bool:
+    busiest_s = (point.load / capacity).max()
+    return dot(point.price, point.load) * (1 + tolerance) > busiest_s * dot(point.price, capacity)

@@ -1,0 +1,96 @@
+"""All of a workload's demand, routed on one network at given prices."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+import numpy as np
+
+from timeweave.model.workload import Workload
+from timeweave.plan.alltoall.network import Network, offsets_of
+from timeweave.plan.alltoall.search import Costs, route_demand, sample_paths
+
+HOP_NATS = 4.0  # what a link costs before any price, so that a detour needs a reason
+RELAY_NATS = 3.0
+THREADS = 8  # fixed, so that sums are taken in the same order on every machine
+ARCS_PER_THREAD = 40_000  # with less work than this, a thread costs more than it saves
+
+Result = TypeVar("Result")
+
+
+class Router:
+    """Prices and loads are per resource: the links, then each host's relay buffer."""
+
+    def __init__(self, workload: Workload, network: Network, relays: np.ndarray) -> None:
+        self.network, self.relays = network, relays
+        self.wanted = np.ascontiguousarray(workload.demand.T)
+        self._link_count = len(workload.rate)
+        self._received = self.wanted.sum(axis=1, dtype=float)
+        targets = np.flatnonzero(self._received)
+        self.work = len(targets) * len(network.arc_tail)
+        blocks = np.clip(self.work // ARCS_PER_THREAD, 1, min(THREADS, len(targets)))
+        self._blocks = np.array_split(targets, blocks)
+        # At no price, parallel links share traffic in proportion to their rates.
+        top = workload.rate.max(initial=1.0)
+        link_nats = HOP_NATS - np.log(np.where(workload.rate > 0, workload.rate / top, 1))
+        self._way_nats = np.maximum(self._sum_ways(link_nats), HOP_NATS)
+
+    def soft_flow(self, price: np.ndarray) -> tuple[float, np.ndarray]:
+        """The sum of bytes x soft distance, and its gradient: the bytes on each resource."""
+        network, costs = self.network, self._soft_costs(price)
+        parts = self._each(lambda targets: route_demand(network, costs, self.wanted, targets, True))
+        arc_bytes = np.sum([part[1] for part in parts], axis=0)
+        way_bytes = arc_bytes[network.way_arc] * costs.way_share
+        links = np.bincount(network.way_links, way_bytes[network.crossing_way], self._link_count)
+        hosts = len(self.relays)
+        entering = np.bincount(network.arc_head, arc_bytes, hosts)[:hosts]
+        relayed = np.maximum(entering - self._received, 0) * self.relays
+        return sum(part[0] for part in parts), np.concatenate([links, relayed])
+
+    def cheapest(self, link_price: np.ndarray) -> float:
+        """The sum of bytes x the price of the cheapest path."""
+        return sum(part[0] for part in self._shortest(link_price))
+
+    def unreachable(self) -> tuple[int, int] | None:
+        """An origin and a target that have bytes to exchange but no path."""
+        pair = max(part[2] for part in self._shortest(np.zeros(self._link_count)))
+        return None if pair < 0 else (pair % len(self.relays), pair // len(self.relays))
+
+    def sample(self, price: np.ndarray, draws: np.ndarray) -> tuple[np.ndarray, ...]:
+        """Paths drawn from the soft flow: each one's pair, and their offsets and links."""
+        costs = self._soft_costs(price)
+        parts = self._each(lambda targets: sample_paths(self.network, costs, draws, targets))
+        pair, length, links = map(np.concatenate, zip(*parts, strict=True))
+        return pair, offsets_of(length), links
+
+    def _shortest(self, link_price: np.ndarray) -> list[tuple[float, np.ndarray, int]]:
+        network, way = self.network, self._sum_ways(link_price)
+        costs = Costs(np.minimum.reduceat(way, network.arc_ways[:-1]), self._through(0.0), way)
+        return self._each(lambda targets: route_demand(network, costs, self.wanted, targets, False))
+
+    def _soft_costs(self, price: np.ndarray) -> Costs:
+        network = self.network
+        way = self._way_nats + self._sum_ways(price)
+        least = np.minimum.reduceat(way, network.arc_ways[:-1])
+        weight = np.exp(least[network.way_arc] - way)
+        total = np.add.reduceat(weight, network.arc_ways[:-1])
+        through = self._through(RELAY_NATS + price[self._link_count :])
+        return Costs(least - np.log(total), through, weight / total[network.way_arc])
+
+    def _sum_ways(self, per_link: np.ndarray) -> np.ndarray:
+        network = self.network
+        sums = np.bincount(network.crossing_way, per_link[network.way_links], len(network.way_arc))
+        return sums.astype(float, copy=False)
+
+    def _through(self, relay_cost: np.ndarray | float) -> np.ndarray:
+        through = np.zeros(len(self.network.arcs_into) - 1)
+        through[: len(self.relays)] = np.where(self.relays, relay_cost, np.inf)
+        return through
+
+    def _each(self, task: Callable[[np.ndarray], Result]) -> list[Result]:
+        if len(self._blocks) == 1:
+            return [task(self._blocks[0])]
+        with ThreadPoolExecutor(len(self._blocks)) as pool:
+            return list(pool.map(task, self._blocks))
