@@ -26,6 +26,7 @@ COMMANDS = {
     "bench": ("bench", "Time a workload on a stand-in cluster and check every byte."),
     "init": ("controller", "Write the folder of addresses and secrets for a real cluster."),
     "controller": ("controller", "Run one controller."),
+    "recover": ("recover", "Let the controllers go on without one that is lost for good."),
     "agent": ("agent", "Run one host's agent."),
     "topology": ("service", "Change the topology of a running service."),
     "drain": ("service", "Take a host or link out of new schedules."),

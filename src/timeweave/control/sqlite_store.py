@@ -1,4 +1,4 @@
-"""The store of a lone controller: one SQLite file."""
+"""One SQLite file: a lone controller's store, or one controller's copy of a replicated store."""
 
 from __future__ import annotations
 
@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import TypeVar
 
 from timeweave.control.store import ABSENT, Entry, Store, StoreStatus
-from timeweave.errors import TimeweaveError, Unavailable
+from timeweave.errors import TimeweaveError
+from timeweave.remote.connection import Unavailable
 
 T = TypeVar("T")
 
@@ -24,6 +25,10 @@ INSERT OR IGNORE INTO clock VALUES (0, 0);
 _LAST_CHARACTER = chr(0x10FFFF)
 
 
+class DamagedStore(TimeweaveError):
+    """The file is not a sound database."""
+
+
 class SqliteStore(Store):
     """One thread runs every statement, which orders them and keeps fsync off the event loop."""
 
@@ -32,9 +37,15 @@ class SqliteStore(Store):
         try:
             self._database = sqlite3.connect(path, check_same_thread=False)
             self._database.executescript(_SCHEMA)
+            (verdict,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
+            if verdict != "ok":
+                raise sqlite3.DatabaseError(verdict)
             self._announce(self._read_revision(), None)
-        except sqlite3.Error as error:
+        except sqlite3.OperationalError as error:
             raise TimeweaveError(f"cannot open the controller's store {path}: {error}") from error
+        except sqlite3.DatabaseError as error:
+            self._database.close()
+            raise DamagedStore(f"the controller's store {path} is damaged: {error}") from error
         self._thread = ThreadPoolExecutor(1, "store")
 
     def close(self) -> None:
@@ -53,31 +64,47 @@ class SqliteStore(Store):
     async def status(self) -> StoreStatus:
         return StoreStatus(ready=True, leader=0)
 
+    @property
+    def latest(self) -> int:
+        """The last revision that is on this disk."""
+        return self._latest
+
+    async def copy(self, revision: int, entries: list[Entry], deleted: list[str] | None) -> None:
+        """Follow another store to `revision`. With no `deleted`, `entries` replace everything."""
+        loop = asyncio.get_running_loop()
+        await self._run(lambda: self._write(loop, revision, entries, deleted))
+
     async def _commit(self, changes: Mapping[str, bytes | None], expect: Mapping[str, int]) -> bool:
         loop = asyncio.get_running_loop()
 
         def commit() -> bool:
             if any(self._revision_of(key) != revision for key, revision in expect.items()):
                 return False
-            revision = self._write(changes)
-            # From this thread, so that waiters hear even if the caller has been cancelled.
-            loop.call_soon_threadsafe(self._announce, revision, list(changes))
+            if changes:
+                revision = self._read_revision() + 1
+                entries = [Entry(k, v, revision) for k, v in changes.items() if v is not None]
+                self._write(loop, revision, entries, [k for k, v in changes.items() if v is None])
             return True
 
         return await self._run(commit)
 
-    def _write(self, changes: Mapping[str, bytes | None]) -> int:
-        revision = self._read_revision() + 1
+    def _write(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        revision: int,
+        entries: list[Entry],
+        deleted: list[str] | None,
+    ) -> None:
+        rows = [(entry.key, entry.value, entry.revision) for entry in entries]
         with self._database as database:
             database.execute("UPDATE clock SET revision = ?", (revision,))
-            for key, value in changes.items():
-                if value is None:
-                    database.execute("DELETE FROM entries WHERE key = ?", (key,))
-                else:
-                    database.execute(
-                        "REPLACE INTO entries VALUES (?, ?, ?)", (key, value, revision)
-                    )
-        return revision
+            if deleted is None:
+                database.execute("DELETE FROM entries")
+            database.executemany("DELETE FROM entries WHERE key = ?", zip(deleted or ()))
+            database.executemany("REPLACE INTO entries VALUES (?, ?, ?)", rows)
+        # From this thread, so that waiters hear even if the caller has been cancelled.
+        keys = None if deleted is None else [*deleted, *(entry.key for entry in entries)]
+        loop.call_soon_threadsafe(self._announce, revision, keys)
 
     def _read_revision(self) -> int:
         return self._database.execute("SELECT revision FROM clock").fetchone()[0]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import logging
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
@@ -10,10 +11,13 @@ from pathlib import Path
 
 from timeweave.control.blobs import Blobs, LocalDisk
 from timeweave.control.disk import exclusive, sync_folder
-from timeweave.control.sqlite_store import SqliteStore
+from timeweave.control.replicated.store import open_replica
+from timeweave.control.sqlite_store import DamagedStore, SqliteStore
 from timeweave.control.store import Store
 from timeweave.errors import InputError
 from timeweave.remote.statedir import StateDir
+
+log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -36,10 +40,28 @@ async def open_storage(
         raise InputError(f"there is no controller {index}: this cluster has {count}, from 0")
     async with AsyncExitStack() as stack:
         stack.enter_context(exclusive(data))
-        store = SqliteStore(data / "store.sqlite")
-        stack.callback(store.close)
+        local = _open_local(data / "store.sqlite", replicated=count > 1)
+        stack.callback(local.close)
         sync_folder(data)
-        await store.check_format()
-        blobs = Blobs(store, LocalDisk(data / "blobs"))
+        disk = LocalDisk(data / "blobs")
+        store: Store = local
+        if count == 1:
+            await store.check_format()
+            blobs = Blobs(store, disk)
+        else:
+            store, blobs = await open_replica(stack, state, index, data, listen, local, disk)
         stack.callback(asyncio.create_task(blobs.keep_repaired()).cancel)
         yield Storage(store, blobs)
+
+
+def _open_local(path: Path, replicated: bool) -> SqliteStore:
+    """Among several controllers a damaged file is one more empty disk, which the others refill."""
+    try:
+        return SqliteStore(path)
+    except DamagedStore as error:
+        if not replicated:
+            raise
+        log.warning("setting a damaged store aside", extra={"cause": str(error)})
+        for file in path.parent.glob(f"{path.name}*"):
+            file.replace(file.with_name(f"damaged-{file.name}"))
+        return SqliteStore(path)

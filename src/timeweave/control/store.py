@@ -26,7 +26,7 @@ ABSENT = 0  # the revision of a key that has no value
 class Entry:
     key: str
     value: bytes
-    revision: int  # of the commit that last wrote it
+    revision: int  # grows with each write to the key, and when all controllers recover at once
 
 
 @dataclass(frozen=True)
@@ -36,12 +36,34 @@ class StoreStatus:
     detail: str = ""  # why it is not ready, for an operator
 
 
+class Signal:
+    """Wakes whoever is waiting now, to look at some state again."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def wait(self) -> None:
+        await self._event.wait()
+
+    async def until(self, condition: Callable[[], object], timeout_s: float | None) -> bool:
+        """Whether the condition came to hold in time."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    await self.wait()
+        return bool(condition())
+
+
 class Store(ABC):
     def __init__(self) -> None:
         self._changes: deque[tuple[int, str]] = deque(maxlen=4096)
         self._forgotten = 0  # changes up to this revision are no longer listed
         self._latest = 0
-        self._changed = asyncio.Event()
+        self._changed = Signal()
 
     @abstractmethod
     async def get(self, key: str) -> Entry | None: ...
@@ -128,5 +150,4 @@ class Store(ABC):
                 self._forgotten = max(self._forgotten, self._changes[0][0])
             self._changes.append((revision, key))
         self._latest = max(self._latest, revision)
-        self._changed.set()
-        self._changed = asyncio.Event()
+        self._changed.notify()

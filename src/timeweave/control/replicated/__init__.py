@@ -1,0 +1,11 @@
+"""The store of three or five controllers. etcd orders the commits; the controllers keep them.
+
+Raft assumes that a disk never forgets, and an old disk cannot be recognised from the inside. So no
+etcd member here ever outlives its process, and its files are never opened twice:
+
+- Each controller copies etcd's commits, in order, into its own SQLite file, its *mirror*. Nothing
+  is acknowledged, or shown to a reader, until a majority of the mirrors have fsynced it.
+- A controller that starts joins the running etcd cluster as a new learner with an empty log.
+- If no cluster is running, all the controllers stop their members, and the one with the most
+  advanced mirror founds a new cluster from it: the next *generation*.
+"""

@@ -1,0 +1,150 @@
+"""What controllers ask of each other, and the calling side of it."""
+
+from __future__ import annotations
+
+import io
+import ssl
+from collections.abc import Sequence
+from enum import StrEnum
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from timeweave.errors import InputError
+from timeweave.remote.connection import Unavailable
+from timeweave.remote.statedir import split_address
+
+T = TypeVar("T")
+
+PEER_PORT_OFFSET = 1
+ETCD_PORT_OFFSET = 2
+REPORT_EVERY_S = 0.25
+GENERATION_SHIFT = 36  # a revision is its generation, then this many bits of etcd's own revision
+_SLOWEST_COPY_BYTES_PER_S = 2e6
+
+
+def generation_of(revision: int) -> int:
+    return revision >> GENERATION_SHIFT
+
+
+def host_and_port(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def offset_address(address: str, offset: int) -> str:
+    host, port = split_address(address)
+    return host_and_port(host, port + offset)
+
+
+def check_addresses(addresses: Sequence[str]) -> None:
+    taken = [
+        split_address(offset_address(address, offset))
+        for address in addresses
+        for offset in (0, PEER_PORT_OFFSET, ETCD_PORT_OFFSET)
+    ]
+    if len(set(taken)) < len(taken):
+        raise InputError(
+            "each controller also uses the two ports after its own, so these overlap: "
+            + ", ".join(addresses)
+        )
+
+
+class Phase(StrEnum):
+    WAITING = "waiting"  # runs no etcd member
+    FOUNDING = "founding"
+    JOINING = "joining"
+    VOTING = "voting"
+
+
+class Report(msgspec.Struct, frozen=True):
+    """A controller's account of itself."""
+
+    index: int
+    life: str  # drawn afresh whenever it starts, or starts or stops an etcd member
+    phase: Phase
+    mirrored: int  # the revision that is fsynced in its mirror
+    promised: int  # the highest generation that it has heard proposed
+    generation: int  # of its etcd member, or 0
+    quorum: bool  # its member's last linearizable reads succeeded
+    ready: bool
+    hears: list[int]  # the ready controllers that answer it
+
+
+class Order(msgspec.Struct, frozen=True):
+    """Halt, or found. Ignored unless the controller is still in this life."""
+
+    life: str
+    generation: int
+
+
+class Candidate(msgspec.Struct, frozen=True):
+    """A controller's new etcd member."""
+
+    index: int
+    url: str
+
+
+class Admission(msgspec.Struct, frozen=True):
+    generation: int
+    members: list[str]
+
+
+def peer_session(tls: ssl.SSLContext) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls, limit=0))
+
+
+class Peer:
+    """One controller, as another sees it. Every method may raise Unavailable."""
+
+    def __init__(self, session: aiohttp.ClientSession, index: int, address: str) -> None:
+        self.index = index
+        self._session = session
+        self._url = f"https://{offset_address(address, PEER_PORT_OFFSET)}/v1"
+
+    async def report(self, last: Report | None = None) -> Report:
+        """Waits up to REPORT_EVERY_S for it to differ from `last`."""
+        report = await self._ask("report", last, Report, 1.0 if last else 2.0)
+        if report.index != self.index:
+            raise Unavailable(f"controller {self.index} was started with --index {report.index}")
+        return report
+
+    async def halt(self, order: Order) -> Report:
+        return await self._ask("halt", order, Report, 10.0)
+
+    async def found(self, order: Order) -> Report:
+        return await self._ask("found", order, Report, 5.0)
+
+    async def admit(self, candidate: Candidate) -> Admission:
+        return await self._ask("admit", candidate, Admission, 4.0)
+
+    async def promote(self, candidate: Candidate) -> bool:
+        """False if etcd no longer lists the candidate."""
+        return await self._ask("promote", candidate, bool, 2.0)
+
+    async def write(self, name: str, data: bytes) -> None:
+        timeout = aiohttp.ClientTimeout(total=10.0 + len(data) / _SLOWEST_COPY_BYTES_PER_S)
+        await self._request("PUT", f"blobs/{name}", io.BytesIO(data), timeout)
+
+    async def read(self, name: str) -> bytes | None:
+        timeout = aiohttp.ClientTimeout(connect=3.0, sock_read=5.0)
+        return await self._request("GET", f"blobs/{name}", None, timeout)
+
+    async def _ask(self, path: str, request: object, into: type[T], timeout_s: float) -> T:
+        timeout = aiohttp.ClientTimeout(total=timeout_s)
+        body = await self._request("POST", path, msgspec.json.encode(request), timeout)
+        return msgspec.json.decode(body, type=into)
+
+    async def _request(
+        self, method: str, path: str, data: object, timeout: aiohttp.ClientTimeout
+    ) -> bytes:
+        url = f"{self._url}/{path}"
+        try:
+            async with self._session.request(method, url, data=data, timeout=timeout) as response:
+                body = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            cause = str(error) or "timed out"
+            raise Unavailable(f"controller {self.index} does not answer: {cause}") from error
+        if response.status != 200:
+            raise Unavailable(f"controller {self.index}: {body.decode(errors='replace')}")
+        return body
