@@ -4,7 +4,7 @@ Each switch with ports owns an aligned block, laid out as `class | port`, so oth
 static route for each class. The destination address names the last switch, the class and the last
 port. The source address names the first port, and the class whose tree leads back along the same
 links, so acknowledgements share the fate of their data. After the blocks comes one address for the
-far end of every directed link: the next hop of static routes, and the whole of a host-to-host route.
+far end of every directed link: the next hop of static routes, and all of a host-to-host route.
 """
 
 from __future__ import annotations
@@ -42,6 +42,7 @@ class AddressPlan:
         self.class_slots = CLASS_SLOTS if has_trunks and not self.hashed else 1
         self._place = {link: i for links in self.ports.values() for i, link in enumerate(links)}
         self._replies: dict[int, tuple[list[Tree], dict[Route, int]]] = {}
+        self._hashed: dict[int, dict[int, list[int]]] = {}
 
         try:
             cursor = int(IPv4Address(base))
@@ -123,6 +124,33 @@ class AddressPlan:
         offered = self.table.trees(last)
         return offered if self.hashed else offered + self._reply_trees(last)[0]
 
+    def hashed_links(self, last: int) -> dict[int, list[int]]:
+        """Where switches hash: the links that each may take towards `last`, by fewest hops.
+
+        A switch that one-way links keep from `last` has only replies for it, and gets one link.
+        """
+        if last not in self._hashed:
+            table = self.table
+            hops = {last: 0}
+            choices: dict[int, list[int]] = {}
+            for switch in (queue := [last]):
+                for link in table.links_in[switch]:
+                    tail = table.tail[link]
+                    if tail >= table.host_count:
+                        if tail not in hops:
+                            hops[tail] = hops[switch] + 1
+                            queue.append(tail)
+                        if hops[tail] == hops[switch] + 1:
+                            choices.setdefault(tail, []).append(link)
+            for switch in queue:
+                for link in table.links_out[switch]:
+                    head = table.head[link]
+                    if head >= table.host_count and head != last and head not in choices:
+                        choices[head] = [link ^ 1]
+                        queue.append(head)
+            self._hashed[last] = choices
+        return self._hashed[last]
+
     def _back(self, route: Route) -> int:
         first, last = self.table.head[route[0]], self.table.tail[route[-1]]
         path = reverse(route[1:-1])
@@ -130,7 +158,7 @@ class AddressPlan:
         return self._reply_trees(first)[1].get(path, 0) if offered is None else offered
 
     def _reply_trees(self, first: int) -> tuple[list[Tree], dict[Route, int]]:
-        """Packs the reverses that no class offers into further trees, each into the first that fits.
+        """Packs each reverse that no class offers into the first further tree that it fits.
 
         A path that finds no free slot is left out, and its replies take class 0.
         """

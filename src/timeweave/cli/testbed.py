@@ -1,0 +1,147 @@
+"""`up`, `launch`, `fault` and `down`."""
+
+from __future__ import annotations
+
+import signal
+import sys
+from pathlib import Path
+
+import click
+
+from timeweave.errors import TimeweaveError
+from timeweave.model.faults import parse_fault
+from timeweave.model.topology_file import load_topology
+from timeweave.testbed import api
+
+folder_option = click.option(
+    "--dir",
+    "folder",
+    required=True,
+    envvar="TIMEWEAVE_DIR",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="The testbed's folder: its addresses, secret and logs.",
+)
+
+
+@click.command()
+@click.argument("topology", type=click.Path(path_type=Path))
+@folder_option
+@click.option("--controllers", type=click.Choice(["1", "3", "5"]), default="1", show_default=True)
+@click.option(
+    "--slowdown", default=1.0, help="Divide every rate and multiply every latency by this."
+)
+@click.option("--unshaped", is_flag=True, help="Use the loopback, with no link limits or delays.")
+@click.option("--weighted-ecmp", is_flag=True, help="Share other programs' flows by capacity.")
+@click.option("--workers", type=click.IntRange(1), help="Planner processes on each controller.")
+def up(
+    topology: Path,
+    folder: Path,
+    controllers: str,
+    slowdown: float,
+    unshaped: bool,
+    weighted_ecmp: bool,
+    workers: int | None,
+) -> None:
+    """Start a stand-in cluster on this machine, and return once it is ready."""
+    graph = load_topology(topology)
+    try:
+        api.up(
+            graph,
+            folder,
+            controllers=int(controllers),
+            slowdown=slowdown,
+            shaped=not unshaped,
+            weighted_ecmp=weighted_ecmp,
+            workers=workers,
+            detach=True,
+        )
+    except api.CannotShape as error:
+        raise TimeweaveError(
+            f"this machine cannot shape links: {error}. "
+            "With --unshaped, hosts share the loopback and timings say nothing about the topology"
+        ) from error
+    links = "UNSHAPED: no link limits or delays" if unshaped else f"slowdown {slowdown:g}"
+    click.echo(
+        f"Up in {folder}: {len(graph.hosts)} hosts, {len(graph.switches)} switches, "
+        f"{len(graph.links)} links, controllers: {controllers} ({links})."
+    )
+
+
+@click.command(context_settings={"allow_interspersed_args": False})
+@folder_option
+@click.option(
+    "--job", default="default", show_default=True, help="The job that the ranks belong to."
+)
+@click.option(
+    "--hosts", help="Hosts in rank order, such as r[0-3]s[0-15]. Default: all with ranks."
+)
+@click.option("--per-host", is_flag=True, help="Start one process a host, holding all its ranks.")
+@click.option("--ranks-per-host", type=click.IntRange(1), help="Use at most this many on a host.")
+@click.option("--rejoin", is_flag=True, help="Start a killed host's ranks again when it is back.")
+@click.argument("command", nargs=-1, required=True)
+def launch(
+    folder: Path,
+    job: str,
+    hosts: str | None,
+    per_host: bool,
+    ranks_per_host: int | None,
+    rejoin: bool,
+    command: tuple[str, ...],
+) -> None:
+    """Run COMMAND once for each rank and wait for all. Exits with 0 only if they all do.
+
+    Ctrl-C is passed on to the ranks, and a second one kills them.
+    """
+    ranks = api.Testbed.open(folder).launch(
+        command,
+        job=job,
+        hosts=hosts,
+        per_host=per_host,
+        ranks_per_host=ranks_per_host,
+        rejoin=rejoin,
+    )
+    received: list[int] = []
+
+    def pass_on(number: int, _frame: object) -> None:
+        ranks.interrupt(signal.SIGKILL if received else number)
+        received.append(number)
+
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(number) != signal.SIG_IGN:
+            signal.signal(number, pass_on)
+    codes = ranks.wait()
+    failed = [process for process in ranks.processes if codes[process.ranks[0]]]
+    for process in failed[:5]:
+        code = codes[process.ranks[0]]
+        how = f"exited with {code}" if code > 0 else f"ended: {signal.strsignal(-code)}"
+        click.echo(f"rank {process.ranks[0]} on {process.host} {how}", err=True)
+    if failed:
+        click.echo(f"{len(failed)} of {len(codes)} processes failed", err=True)
+        sys.exit(128 + received[0] if received else 1)
+
+
+@click.command()
+@folder_option
+@click.argument("fault_text", metavar="JSON")
+def fault(folder: Path, fault_text: str) -> None:
+    """Inject one fault now, and print its number.
+
+    In place of JSON, a fault's number undoes that fault, and `heal` undoes them all.
+    """
+    bed = api.Testbed.open(folder)
+    if fault_text.strip() in ("heal", '"heal"'):
+        bed.heal()
+    elif fault_text.isdecimal():
+        bed.undo(int(fault_text))
+    else:
+        click.echo(bed.fault(parse_fault(fault_text)))
+
+
+@click.command()
+@folder_option
+def down(folder: Path) -> None:
+    """Stop a stand-in cluster and every rank on it. The folder keeps the logs."""
+    try:
+        api.Testbed.open(folder).down()
+    except api.Gone:
+        click.echo(f"No testbed is running in {folder}.", err=True)

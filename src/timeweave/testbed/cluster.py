@@ -1,0 +1,270 @@
+"""A stand-in cluster as its supervisor sees it: networks, processes and the faults in force."""
+
+from __future__ import annotations
+
+import itertools
+import os
+import shutil
+import signal
+import socket
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from functools import partial
+from importlib import import_module
+from math import inf
+from pathlib import Path
+
+import msgspec
+
+from timeweave.errors import InputError, TimeweaveError
+from timeweave.model.faults import Fault
+from timeweave.model.topology_file import decode_topology
+from timeweave.remote.statedir import StateDir
+from timeweave.testbed import linux, nodes, wires
+from timeweave.testbed.fabric import Damage, End, Fabric
+from timeweave.testbed.linux import Namespace
+from timeweave.testbed.management import Management
+from timeweave.testbed.messages import (
+    Description,
+    Placement,
+    Settings,
+    Site,
+    controller_name,
+    log_file,
+)
+from timeweave.testbed.nodes import Node, State
+
+AGENT_PORT, CONTROLLER_PORT = 7421, 7400
+CONTROLLER_PORTS = 3  # a replicated controller also listens on the next two
+RENDEZVOUS_PORTS = range(20000, 30000)  # below the ephemeral ones
+LOOPBACK = "127.0.0.1"
+
+
+@dataclass
+class Injected:
+    fault: Fault
+    nodes: list[str]  # the hosts and controllers that it names
+    ends: list[End]  # the directions that it slows or cuts
+    until: float  # by time.monotonic
+
+
+class Cluster:
+    def __init__(self, folder: Path, settings: Settings, environment: dict[str, str]) -> None:
+        self.folder, self.settings, self._environment = folder, settings, environment
+        self.nodes: dict[str, Node] = {}
+        self.on_restart: Callable[[str], None] = lambda host: None
+        self._faults: dict[int, Injected] = {}
+        self._fault_ids = itertools.count(1)
+        self._ports = itertools.cycle(RENDEZVOUS_PORTS)
+        self._base: str | None = None
+        self._fabric: Fabric | None = None
+        self._init: int | None = None
+
+    def build(self) -> None:
+        settings = self.settings
+        if settings.controllers:
+            import_module("timeweave.cli.agent")
+        if settings.shaped:
+            self._own_user = linux.isolate()
+            alive, self._lifeline = os.pipe()
+            self._init = linux.fork("timeweave-init", partial(_reap_until_closed, alive), [alive])
+            self._management = Management()
+            self._fabric = Fabric(self._management, settings.weighted_ecmp)
+        self.rewire(settings.topology)
+        if settings.controllers:
+            self._start_controllers()
+
+    def rewire(self, document: msgspec.Raw) -> str | None:
+        """Make the networks match a topology, and return its address base."""
+        topology = decode_topology(bytes(document))
+        if self._fabric:
+            self._base = self._fabric.apply(topology.slowed(self.settings.slowdown))
+        self._topology, self.settings.topology = topology, document.copy()
+        for name in (host.name for host in topology.hosts if host.name not in self.nodes):
+            namespace = self._fabric.namespaces[name] if self._fabric else None
+            self.nodes[name] = Node(namespace, log_file(self.folder, name))
+        return self._base
+
+    def start_agents(self) -> None:
+        """On each host of the topology that has never had one."""
+        listen, port = ("0.0.0.0", AGENT_PORT) if self._fabric else (LOOPBACK, 0)
+        for host in self._topology.hosts if self.settings.controllers else ():
+            node = self.nodes[host.name]
+            if node.program is None:
+                flags = {"dir": self.folder, "host": host.name, "listen": listen, "port": port}
+                node.program = partial(nodes.run_agent, _arguments(flags))
+                node.start()
+
+    def copy_disks(self) -> None:
+        controllers = [node for node in self.nodes.values() if node.data]
+        nodes.put(controllers, "paused")
+        try:
+            for node in controllers:
+                node.copy_disk()
+        finally:
+            nodes.put(controllers, "running")
+
+    def weigh_ecmp(self, weighted: bool) -> None:
+        fabric, commands = self._shaped("ECMP"), wires.Commands()
+        fabric.weighted_ecmp = self.settings.weighted_ecmp = weighted
+        fabric.route_plain(commands)
+        commands.run()
+
+    def describe(self) -> Description:
+        loopback = dict.fromkeys((host.name for host in self._topology.hosts), LOOPBACK)
+        harmed = {name for injected in self._faults.values() for name in injected.nodes}
+        return Description(
+            self.settings,
+            os.getpid(),
+            self._base,
+            self._fabric.addresses if self._fabric else loopback,
+            self._fabric.rates() if self._fabric else self._topology.rate.tolist(),
+            {name: node.pid for name, node in self.nodes.items() if node.pid},
+            [name for name, node in self.nodes.items() if node.crashed],
+            [i for i in range(self.settings.controllers) if controller_name(i) not in harmed],
+        )
+
+    def placement(self) -> Placement:
+        hosts = [host.name for host in self._topology.hosts]
+        if not self._fabric:
+            return Placement(dict.fromkeys(hosts, Site([], LOOPBACK)), _free_ports(1, 1)[0])
+        user = [f"--user=/proc/{os.getpid()}/ns/user", "--preserve-credentials"] * self._own_user
+        namespaces, addresses = self._fabric.namespaces, self._management.addresses
+        sites = {h: Site([*user, f"--net={namespaces[h].path}"], addresses[h]) for h in hosts}
+        return Placement(sites, next(self._ports))
+
+    def inject(self, fault: Fault, controllers: list[int]) -> int:
+        fault, ends = fault.resolved(self._topology), []
+        if not fault.kind.startswith(("kill", "pause")):
+            every = self._shaped(f"a {fault.kind} fault").wiring.ends
+            ends = [end for end in every if end.node == fault.host]
+            ends += (every[2 * k + back] for k in fault.cables(self._topology) for back in (0, 1))
+        names = [*fault.hosts, *map(controller_name, controllers), *filter(None, [fault.host])]
+        number, until = next(self._fault_ids), time.monotonic() + (fault.duration_s or inf)
+        self._faults[number] = Injected(fault, names, ends, until)
+        self._enforce([])
+        return number
+
+    def undo(self, number: int | None) -> None:
+        """One fault, unless it is already undone, or all of them."""
+        chosen = [each for each in self._faults if number in (each, None)]
+        self._enforce([self._faults.pop(each) for each in chosen])
+
+    def tend(self) -> float:
+        """Undo the faults that have run their time, and say when the next one will have."""
+        for number, injected in list(self._faults.items()):
+            if injected.until <= time.monotonic():
+                self.undo(number)
+        with suppress(ChildProcessError):
+            while pid := os.waitpid(-1, os.WNOHANG)[0]:
+                self._ended(pid)
+        return min((injected.until for injected in self._faults.values()), default=inf)
+
+    def stop(self) -> None:
+        nodes.put(self.nodes.values(), "killed")
+        if self._init:
+            os.kill(self._init, signal.SIGKILL)
+            with suppress(ChildProcessError):
+                while True:
+                    os.wait()
+
+    def _ended(self, pid: int) -> None:
+        if pid == self._init or (self._fabric and pid in self._fabric.delay.pids):
+            self._init = None if pid == self._init else self._init
+            raise TimeweaveError("a process that the network needs was killed")
+        for node in self.nodes.values():
+            if node.pid == pid:
+                linux.signal_group(pid, signal.SIGKILL)
+                node.pid, node.crashed = None, True
+
+    def _shaped(self, need: str) -> Fabric:
+        if self._fabric is None:
+            raise InputError(f"{need} needs shaped links, and this testbed is unshaped")
+        return self._fabric
+
+    def _enforce(self, undone: list[Injected]) -> None:
+        """Work out the combined effect of the faults in force, and change what differs from it."""
+        damage, partitions = Damage(), []
+        states: dict[str, State] = dict.fromkeys(self.nodes, "running")
+        for injected in self._faults.values():
+            fault = injected.fault
+            if fault.factor is not None:
+                for end in injected.ends:
+                    damage.factors[end] = damage.factors.get(end, 1.0) * fault.factor
+            elif fault.kind == "cut-link":
+                damage.cut.update(injected.ends)
+            elif fault.kind == "partition":
+                partitions.append(injected.nodes)
+                if fault.plane == "all" and fault.hosts:
+                    damage.partitions.append(fault.hosts)
+            elif states[injected.nodes[0]] != "killed":
+                states[injected.nodes[0]] = "killed" if "kill" in fault.kind else "paused"
+        if self._fabric:
+            commands = wires.Commands()
+            self._management.partition(partitions, commands)
+            self._fabric.damage(damage, commands)
+        for injected in undone:
+            if injected.fault.disk != "kept":
+                self.nodes[injected.nodes[0]].next_disk = injected.fault.disk
+        for name, node in self.nodes.items():
+            if node.state == "killed" != states[name]:
+                node.restart()
+                self.on_restart(name)
+            if node.state != states[name]:
+                nodes.put([node], states[name])
+
+    def _start_controllers(self) -> None:
+        settings = self.settings
+        names = [controller_name(index) for index in range(settings.controllers)]
+        namespaces: dict[str, Namespace] = {}
+        if self._fabric:
+            commands = wires.Commands()
+            for name in names:
+                namespaces[name] = Namespace.create(wires.SYSCTLS)
+                self._management.attach(name, namespaces[name], commands)
+            commands.run()
+            addresses = [f"{self._management.addresses[name]}:{CONTROLLER_PORT}" for name in names]
+        else:
+            addresses = [f"{LOOPBACK}:{port}" for port in _free_ports(len(names), CONTROLLER_PORTS)]
+        StateDir.create(self.folder, addresses)
+        seed, disks = self.folder / "testbed" / "topology.json", self.folder / "testbed" / "disks"
+        shutil.rmtree(disks, ignore_errors=True)
+        disks.mkdir(parents=True)
+        seed.write_bytes(self._topology.to_json())
+        shared = {"dir": self.folder, "topology": seed, "slowdown": settings.slowdown}
+        shared |= {"address-base": self._base, "mtu": wires.MTU, "workers": settings.workers}
+        for index, name in enumerate(names):
+            data = disks / str(index)
+            arguments = _arguments(shared | {"index": index, "data": data})
+            program = partial(nodes.run_controller, arguments, self._environment)
+            self.nodes[name] = Node(
+                namespaces.get(name), log_file(self.folder, name), program, data
+            )
+            self.nodes[name].start()
+
+
+def _arguments(flags: dict[str, object]) -> list[str]:
+    return [f"--{name}={value}" for name, value in flags.items() if value is not None]
+
+
+def _reap_until_closed(lifeline: int) -> None:
+    """The pid namespace's init. The supervisor holds the pipe's other end."""
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    os.read(lifeline, 1)
+
+
+def _free_ports(count: int, run: int) -> list[int]:
+    """The first ports of `count` free runs of consecutive ports on the machine's loopback."""
+    found: list[int] = []
+    with ExitStack() as held:
+        for _ in range(1000):
+            first = RENDEZVOUS_PORTS[int.from_bytes(os.urandom(4)) % len(RENDEZVOUS_PORTS)]
+            with suppress(OSError):
+                for port in range(first, first + run):
+                    held.enter_context(socket.socket()).bind((LOOPBACK, port))
+                found.append(first)
+            if len(found) == count:
+                return found
+    raise TimeweaveError("found no free port on the loopback")

@@ -1,0 +1,257 @@
+"""The data network: a namespace for each node, and a shaped veth pair for each link.
+
+A host's own packets first cross a local veth pair, from `plain` to `nic`, and wait there for their
+route's latency. Crossing it also detaches them from their socket, which would otherwise allow only
+two packets to wait at a time. A new wiring is laid beside the old ones and shares their cables.
+"""
+
+from __future__ import annotations
+
+import socket
+import zlib
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass, field
+from ipaddress import IPv4Network
+
+import numpy as np
+
+from timeweave.errors import InputError
+from timeweave.model.addresses import DEFAULT_BASE, AddressPlan, dotted
+from timeweave.model.topology import BYTES_PER_S_PER_GBPS, PS_PER_S, Topology
+from timeweave.testbed import wires
+from timeweave.testbed.delay import NEGLIGIBLE_S, DelayWorkers
+from timeweave.testbed.ecmp import Ecmp
+from timeweave.testbed.linux import Namespace
+from timeweave.testbed.management import Management, sides
+from timeweave.testbed.packet_queue import open_queue
+from timeweave.testbed.static_routes import FIRST_PORT_TABLE, StaticRoutes
+from timeweave.testbed.wires import GATEWAY, PLAIN_INTERFACE, PLAIN_NETWORK, Commands, neighbour
+
+ROUTE_NETWORK = IPv4Network(f"{DEFAULT_BASE}/9")
+SWITCH_QUEUE_BYTES = 1 << 20
+HOST_QUEUE_BYTES = 1000 * wires.FRAME_BYTES  # Linux's default; a host seldom drops its own packets
+LOOPBACK_FRAME_BYTES = 65536 + 14
+HOLD_TABLE = 900
+
+
+@dataclass(eq=False)
+class End:
+    """One direction of a cable: the interface that it leaves by."""
+
+    node: str
+    peer: str
+    interface: str
+    rate_bytes_per_s: float = 0.0  # when healthy
+    next_hops: list[str] = field(default_factory=list)  # one for each wiring
+    shaped_to: float = 0.0
+    is_cut: bool = False
+
+
+@dataclass
+class Damage:
+    """What the faults in force do to the data network."""
+
+    factors: dict[End, float] = field(default_factory=dict)
+    cut: set[End] = field(default_factory=set)
+    partitions: list[Collection[str]] = field(default_factory=list)
+
+
+@dataclass
+class Wiring:
+    topology: Topology  # slowed down
+    base: str
+    routes: StaticRoutes
+    ends: list[End]  # by directed link
+
+
+class Fabric:
+    def __init__(self, management: Management, weighted_ecmp: bool) -> None:
+        self.namespaces: dict[str, Namespace] = {}
+        self.addresses: dict[str, str] = {}  # each host's plain one
+        self.weighted_ecmp = weighted_ecmp
+        self._plain_owners: dict[str, str] = {}
+        self._management = management
+        self._wirings: dict[str, Wiring] = {}
+        self._next_base = DEFAULT_BASE
+        self._ends: dict[tuple[str, str, int], End] = {}  # by node, peer and place among parallels
+        self._tables: Counter[str] = Counter()
+        self._plain_routes: dict[str, dict[str, str]] = {}
+        self._queues: dict[str, socket.socket] = {}
+        self._holding: set[str] = set()
+        self._sides: dict[str, int] = {}
+        self._damage = Damage()
+        self.delay = DelayWorkers()
+
+    def apply(self, topology: Topology) -> str:
+        """Build whatever is new, set every rate and latency, and return the wiring's base."""
+        commands = Commands()
+        if topology.wiring not in self._wirings:
+            self._wirings[topology.wiring] = self._lay(topology, commands)
+        self.wiring = wiring = self._wirings[topology.wiring]
+        wiring.topology = topology
+        for link, end in enumerate(wiring.ends):
+            end.rate_bytes_per_s = topology.rate[link] or topology.rate[link ^ 1]
+        for host in topology.hosts:
+            inside = max(host.ranks, 1) * host.rank_gbps * BYTES_PER_S_PER_GBPS
+            limit = wires.shaper("lo", inside, HOST_QUEUE_BYTES, LOOPBACK_FRAME_BYTES)
+            commands.tc[self.namespaces[host.name]].append(limit)
+        self._ecmp = Ecmp(topology)
+        self._plain_latency_s = self._ecmp.latency_s()
+        self.route_plain(commands)
+        self._condition(commands)
+        commands.run()
+        for name in self.addresses.keys() - self._queues.keys():
+            with self.namespaces[name].entered():
+                self._queues[name] = open_queue("nic")
+        self._restart_delay()
+        return wiring.base
+
+    def damage(self, damage: Damage, commands: Commands) -> None:
+        """Replace the damage in force, running `commands` along with what that takes."""
+        self._damage, before = damage, self._sides
+        self._sides = sides(damage.partitions)
+        self._condition(commands)
+        commands.run()
+        if self._sides != before:
+            self._restart_delay()
+
+    def rates(self) -> list[float]:
+        """The true bytes a second of each directed link, with headers."""
+        exists = self.wiring.topology.rate > 0
+        return (exists * [0 if end.is_cut else end.shaped_to for end in self.wiring.ends]).tolist()
+
+    def route_plain(self, commands: Commands) -> None:
+        topology, routes = self.wiring.topology, self.wiring.routes
+        for name, choices in zip(
+            topology.names, self._ecmp.choices(self.weighted_ecmp), strict=True
+        ):
+            source = f"src {self.addresses[name]} " if name in self.addresses else ""
+            wanted: dict[str, str] = {}
+            for choice, targets in sorted(choices.items(), key=lambda item: -len(item[1])):
+                # The commonest choice becomes the default.
+                prefixes = [self.addresses[topology.names[host]] for host in targets]
+                hops = source + routes.next_hops(choice)
+                wanted |= dict.fromkeys(prefixes if wanted else [str(PLAIN_NETWORK)], hops)
+            old, lines = self._plain_routes.get(name, {}), commands.ip[self.namespaces[name]]
+            lines += (
+                f"route replace {to} {via}" for to, via in wanted.items() if old.get(to) != via
+            )
+            lines += (f"route delete {to}" for to in old if to not in wanted)
+            self._plain_routes[name] = wanted
+
+    def _lay(self, topology: Topology, commands: Commands) -> Wiring:
+        base = self._next_base
+        plan = AddressPlan(topology, base)
+        if plan.end > int(ROUTE_NETWORK.broadcast_address):
+            raise InputError(
+                f"the testbed's addresses ({ROUTE_NETWORK}) have no room for this wiring"
+            )
+        self._next_base = plan.next_base
+        for name in topology.names:
+            if name not in self.namespaces:
+                # With one seed everywhere, each tier would repeat the last one's choice.
+                seed = {"ipv4.fib_multipath_hash_seed": zlib.crc32(name.encode()) or 1}
+                self.namespaces[name] = Namespace.create(wires.SYSCTLS | seed)
+        for host in topology.hosts:
+            if host.name not in self.addresses:
+                self._equip(host.name, commands)
+        ends = list(self._cables(topology, commands))
+        routes = StaticRoutes(plan, lambda link: ends[link].interface)
+        for link, end in enumerate(ends):
+            end.next_hops.append(dotted(plan.link_address(link)))
+            commands.ip[self.namespaces[end.node]] += _neighbours(end)
+        for node, name in enumerate(topology.names):
+            first_table = FIRST_PORT_TABLE + self._tables[name]
+            commands.ip[self.namespaces[name]] += routes.commands(node, first_table)
+            self._tables[name] += len(routes.links_out(node))
+        return Wiring(topology, base, routes, ends)
+
+    def _equip(self, host: str, commands: Commands) -> None:
+        namespace = self.namespaces[host]
+        self.addresses[host] = address = str(PLAIN_NETWORK[len(self.addresses) + 1])
+        self._plain_owners[address] = host
+        self._management.attach(host, namespace, commands)
+        commands.wire(namespace, PLAIN_INTERFACE, namespace, "nic")
+        commands.ip[namespace] += [
+            f"address add {address}/32 dev {PLAIN_INTERFACE}",
+            neighbour(PLAIN_INTERFACE),
+            f"route add default via {GATEWAY} dev {PLAIN_INTERFACE} onlink src {address} "
+            f"table {HOLD_TABLE}",
+        ]
+
+    def _cables(self, topology: Topology, commands: Commands) -> Iterator[End]:
+        parallels: Counter[frozenset[str]] = Counter()
+        for link in topology.links:
+            pair = frozenset((link.tail, link.head))
+            parallels[pair] += 1
+            keys = (link.tail, link.head, parallels[pair]), (link.head, link.tail, parallels[pair])
+            if keys[0] not in self._ends:
+                name = f"link{len(self._ends) // 2}"
+                commands.wire(self.namespaces[link.tail], name, self.namespaces[link.head], name)
+                self._ends |= {key: End(key[0], key[1], name) for key in keys}
+            yield from (self._ends[key] for key in keys)
+
+    def _condition(self, commands: Commands) -> None:
+        """Bring each link's rate and state into line with the topology and the damage."""
+        for end in self._ends.values():
+            namespace, at_host = self.namespaces[end.node], end.node in self.addresses
+            rate = end.rate_bytes_per_s * self._damage.factors.get(end, 1.0)
+            if rate != end.shaped_to:
+                end.shaped_to = rate
+                queue_bytes = HOST_QUEUE_BYTES if at_host else SWITCH_QUEUE_BYTES
+                commands.tc[namespace].append(wires.shaper(end.interface, rate, queue_bytes))
+            # Senders enforce a partition; this keeps others' packets from passing through it.
+            crosses = at_host and end.peer in self.addresses and self._apart(end.node, end.peer)
+            if end.is_cut != (crosses or end in self._damage.cut):
+                end.is_cut = not end.is_cut
+                commands.ip[namespace] += _neighbours(end)
+
+    def _apart(self, host: str, other: str) -> bool:
+        return self._sides.get(host) != self._sides.get(other)
+
+    def _restart_delay(self) -> None:
+        """Workers are forks that see the fabric as it is now, so any change needs new ones."""
+        topology = self.wiring.topology
+        longest_s = max(self._plain_latency_s.max(), topology.latency_ps.max(initial=0) / PS_PER_S)
+        holding = set(self._queues) if self._sides or longest_s > NEGLIGIBLE_S else set()
+        if holding or self._holding:
+            sending = np.sum(topology.rate, where=topology.tail < len(topology.hosts))
+            self.delay.restart(list(self._queues.values()), self._latency_s, float(sending))
+        commands = Commands()
+        for host in holding ^ self._holding:
+            verb = "add" if host in holding else "delete"
+            commands.ip[self.namespaces[host]] += (
+                f"rule {verb} iif lo to {network} lookup {HOLD_TABLE} priority {HOLD_TABLE}"
+                for network in (ROUTE_NETWORK, PLAIN_NETWORK)
+            )
+        commands.run()
+        self._holding = holding
+
+    def _latency_s(self, source: int, target: int) -> float | None:
+        try:
+            hosts, latency_s = self._journey(source, target)
+        except LookupError:
+            return None  # no host has that address
+        return None if self._apart(*hosts) else latency_s
+
+    def _journey(self, source: int, target: int) -> tuple[Sequence[str], float]:
+        for wiring in self._wirings.values():
+            plan, topology = wiring.routes.plan, wiring.topology
+            if plan.start <= min(source, target) and max(source, target) < plan.end:
+                route = plan.route_of(source, target)
+                hosts = wiring.ends[route[0]].node, wiring.ends[route[-1]].peer
+                return hosts, sum(topology.latency_ps.item(link) for link in route) / PS_PER_S
+        hosts = self._owner(source), self._owner(target)
+        return hosts, self._plain_latency_s.item(*(self.wiring.topology.index[h] for h in hosts))
+
+    def _owner(self, address: int) -> str:
+        for wiring in self._wirings.values():
+            if wiring.routes.plan.start <= address < wiring.routes.plan.end:
+                return wiring.ends[wiring.routes.plan.locate(address)[0]].peer
+        return self._plain_owners[dotted(address)]
+
+
+def _neighbours(end: End) -> list[str]:
+    mac = wires.WRONG_MAC if end.is_cut else wires.MAC
+    return [neighbour(end.interface, address, mac) for address in end.next_hops]

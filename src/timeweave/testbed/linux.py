@@ -1,0 +1,206 @@
+"""Namespaces and the few system calls that Python 3.11 does not wrap."""
+
+from __future__ import annotations
+
+import ctypes
+import gc
+import os
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import traceback
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from itertools import pairwise
+from pathlib import Path
+
+from timeweave.errors import TimeweaveError
+
+NEW_MOUNTS, NEW_USER, NEW_PIDS, NEW_NETWORK = 0x20000, 0x10000000, 0x20000000, 0x40000000
+_SET_DEATH_SIGNAL, _SET_NAME = 1, 15
+_PRIVATE_TREE, _NO_SUID_DEV_EXEC = 0x44000, 0xE
+_PACKAGES = {"ip": "iproute2", "tc": "iproute2", "nsenter": "util-linux", "setpriv": "util-linux"}
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+class CannotShape(TimeweaveError):
+    """This machine lacks something that shaped links need."""
+
+
+def _call(name: str, *arguments: object) -> None:
+    if getattr(_libc, name)(*arguments) != 0:
+        raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")
+
+
+def program(name: str) -> str:
+    """The path of a system program, also where an ordinary user's PATH leaves out sbin."""
+    found = shutil.which(name) or shutil.which(name, path="/usr/sbin:/sbin:/usr/bin:/bin")
+    if found is None:
+        raise CannotShape(f"the program `{name}` is missing (Debian's package {_PACKAGES[name]})")
+    return found
+
+
+def isolate() -> bool:
+    """Give this process a network of its own, and its future children a pid namespace.
+
+    The first child becomes that namespace's init: when it ends, the kernel kills all the others.
+    Returns whether that took a user namespace, which root does without so as to keep its access
+    to other users' files. The caller must have one thread, and can start no more.
+    """
+    with suppress(PermissionError):
+        _call("unshare", NEW_NETWORK | NEW_PIDS)
+        return False
+    uid, gid = os.geteuid(), os.getegid()
+    try:
+        _call("unshare", NEW_USER | NEW_NETWORK | NEW_PIDS)
+        Path("/proc/self/setgroups").write_text("deny")
+        Path("/proc/self/uid_map").write_text(f"0 {uid} 1")
+        Path("/proc/self/gid_map").write_text(f"0 {gid} 1")
+    except OSError as error:
+        raise CannotShape(
+            f"this user may not create namespaces ({error.strerror}); check the sysctls "
+            "user.max_user_namespaces and kernel.apparmor_restrict_unprivileged_userns"
+        ) from error
+    return True
+
+
+def mount_own_proc() -> None:
+    """Make /proc agree with the pids that this process sees, unless a container forbids it."""
+    with suppress(PermissionError):
+        _call("unshare", NEW_MOUNTS)
+        _call("mount", None, b"/", None, ctypes.c_ulong(_PRIVATE_TREE), None)
+        _call("mount", b"proc", b"/proc", b"proc", ctypes.c_ulong(_NO_SUID_DEV_EXEC), None)
+
+
+def fork(name: str, work: Callable[[], object], keep: Iterable[int] = ()) -> int:
+    """Run `work` in a child that leads its own process group and dies with the caller.
+
+    It shows as `name` in `top`, and holds no files but the standard three and those in `keep`.
+    """
+    sys.stdout.flush()
+    if pid := os.fork():
+        with suppress(PermissionError, ProcessLookupError):
+            os.setpgid(pid, pid)  # on both sides, so that the group exists whichever runs first
+        return pid
+    code = 1
+    try:
+        os.setpgid(0, 0)
+        _call("prctl", _SET_NAME, name.encode(), 0, 0, 0)
+        _call("prctl", _SET_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL), 0, 0, 0)
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        gc.freeze()  # or collecting an inherited socket would close a reused descriptor
+        for low, high in pairwise([2, *sorted(keep), os.sysconf("SC_OPEN_MAX")]):
+            os.closerange(low + 1, high)
+        work()
+        code = 0
+    except SystemExit as request:
+        code = request.code if isinstance(request.code, int) else int(request.code is not None)
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        with suppress(OSError):
+            sys.stdout.flush()
+        os._exit(code)
+
+
+def signal_group(leader: int, number: int) -> bool:
+    """Returns whether the group still had a process."""
+    try:
+        os.killpg(leader, number)
+    except ProcessLookupError:
+        return False
+    return True
+
+
+def allow_many_files() -> None:
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+
+
+class Namespace:
+    """A network namespace that has no name, and so lasts only as long as its users."""
+
+    def __init__(self) -> None:
+        """A handle on the caller's present one."""
+        self.fd = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+        self.path = f"/proc/{os.getpid()}/fd/{self.fd}"
+        self.identity = os.readlink(self.path)
+
+    @classmethod
+    def create(cls, sysctls: Mapping[str, object]) -> Namespace:
+        with _returning():
+            _call("unshare", NEW_NETWORK)
+            set_sysctls(sysctls)
+            return cls()
+
+    def join(self) -> None:
+        _call("setns", self.fd, NEW_NETWORK)
+
+    @contextmanager
+    def entered(self) -> Iterator[None]:
+        with _returning():
+            self.join()
+            yield
+
+
+@contextmanager
+def _returning() -> Iterator[None]:
+    home = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+    try:
+        yield
+    finally:
+        _call("setns", home, NEW_NETWORK)
+        os.close(home)
+
+
+def set_sysctls(values: Mapping[str, object]) -> None:
+    """Set those of this network namespace's settings that the kernel has."""
+    for name, value in values.items():
+        path = Path("/proc/sys/net", name.replace(".", "/"))
+        try:
+            if path.exists():
+                path.write_text(str(value))
+        except OSError as error:
+            raise CannotShape(f"cannot set net.{name} in a namespace: {error.strerror}") from error
+
+
+def run_batches(name: str, batches: Iterable[tuple[Namespace, Iterable[str]]]) -> None:
+    """Feed lines of commands to `ip` or `tc` in each namespace, a process for each core."""
+    running: deque[tuple[subprocess.Popen[bytes], list[str]]] = deque()
+    command, cores = [program(name), "-batch", "-"], len(os.sched_getaffinity(0))
+
+    def finish_oldest() -> None:
+        process, lines = running.popleft()
+        complaint = process.communicate()[1].decode().strip()
+        if process.returncode:
+            cause, _, number = complaint.partition("\nCommand failed -:")
+            line = lines[int(number) - 1] if number.isdecimal() else "-batch"
+            raise CannotShape(f"`{name} {line}` failed: {cause}")
+
+    for namespace, commands in batches:
+        if lines := list(commands):
+            with open(os.memfd_create("commands"), "w+") as file, namespace.entered():
+                file.write("\n".join(lines) + "\n")
+                file.seek(0)
+                process = subprocess.Popen(command, stdin=file, stderr=subprocess.PIPE)
+            running.append((process, lines))
+        if len(running) > cores:
+            finish_oldest()
+    while running:
+        finish_oldest()
+
+
+def processes_in(namespaces: Iterable[Namespace]) -> set[int]:
+    """The other processes that are inside any of these."""
+    wanted, found = {namespace.identity for namespace in namespaces}, set()
+    for entry in os.listdir("/proc") if wanted else ():
+        if entry.isdecimal():
+            with suppress(OSError):
+                if os.readlink(f"/proc/{entry}/ns/net") in wanted:
+                    found.add(int(entry))
+    return found - {os.getpid()}

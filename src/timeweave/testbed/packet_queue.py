@@ -1,0 +1,102 @@
+"""A netfilter queue: the kernel holds packets, shows their addresses, and waits for verdicts.
+
+The one rule that it needs is written over netlink, so neither iptables nor nft need be installed.
+"""
+
+from __future__ import annotations
+
+import os
+import socket
+import struct
+
+from timeweave.testbed.linux import CannotShape
+
+MAX_HELD_PACKETS = 1 << 18
+REPORT_BYTES = 256  # room for one packet's report
+REPORT_KIND, PACKET = slice(4, 6), struct.pack("H", 0x300)
+REPORT_ID = slice(24, 28)  # the first attribute of a report starts with the packet's id
+REPORT_ADDRESSES = slice(-8, None)  # the last is its IP header, which ends with source and target
+
+_NETFILTER, _SOL_NETLINK, _NO_ENOBUFS, _RCVBUFFORCE = 12, 270, 5, 33
+_REQUEST, _ACK, _CREATE = 0x1, 0x4, 0x400
+_BATCH_BEGIN, _BATCH_END, _NFTABLES = 16, 17, 10
+_NEW_TABLE, _NEW_CHAIN, _NEW_RULE = 0xA00, 0xA03, 0xA06
+_VERDICT, _CONFIGURE = 0x301, 0x302
+_PREROUTING = 0
+_FAIL_OPEN, _WHOLE_GSO = 1, 4
+
+
+def _attribute(kind: int, value: int | str | bytes) -> bytes:
+    if isinstance(value, int):
+        value = value.to_bytes(4, "big")
+    elif isinstance(value, str):
+        value = value.encode() + b"\0"
+    return struct.pack("HH", 4 + len(value), kind) + value + bytes(-len(value) % 4)
+
+
+def _nested(kind: int, *attributes: bytes) -> bytes:
+    return _attribute(kind | 0x8000, b"".join(attributes))
+
+
+def _message(kind: int, flags: int, *attributes: bytes, resource: int = 0) -> bytes:
+    body = struct.pack("!BBH", socket.AF_INET, 0, resource) + b"".join(attributes)
+    return struct.pack("IHHII", 16 + len(body), kind, _REQUEST | flags, 0, 0) + body
+
+
+def _expression(name: str, *attributes: bytes) -> bytes:
+    return _nested(1, _attribute(1, name), _nested(2, *attributes))
+
+
+# A verdict is one of these followed by the packet's id. Several may be sent at once.
+DROP, ACCEPT = (_message(_VERDICT, 0, _attribute(2, struct.pack("!II", v, 0)))[:-4] for v in (0, 1))
+
+
+def _request(channel: socket.socket, messages: bytes, need: str) -> None:
+    channel.send(messages)
+    (code,) = struct.unpack_from("i", channel.recv(4096), 16)
+    if code:
+        raise CannotShape(f"delaying packets needs the kernel's {need}: {os.strerror(-code)}")
+
+
+def open_queue(interface: str) -> socket.socket:
+    """Hold every IPv4 packet that arrives on an interface of the caller's namespace."""
+    try:
+        channel = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETFILTER)
+    except OSError as error:
+        raise CannotShape(f"delaying packets needs the kernel's nfnetlink: {error}") from error
+    channel.setsockopt(_SOL_NETLINK, _NO_ENOBUFS, 1)
+    try:
+        channel.setsockopt(socket.SOL_SOCKET, _RCVBUFFORCE, 1 << 24)
+    except PermissionError:
+        channel.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
+
+    table, chain = _attribute(1, "timeweave"), "delay"
+    hook = _nested(4, _attribute(1, _PREROUTING), _attribute(2, 0))
+    index = struct.pack("I", socket.if_nametoindex(interface))
+    rule = _nested(
+        4,
+        _expression("meta", _attribute(1, 1), _attribute(2, 4)),  # register 1 = input interface
+        _expression("cmp", _attribute(1, 1), _attribute(2, 0), _nested(3, _attribute(1, index))),
+        _expression("target", _attribute(1, "NFQUEUE"), _attribute(2, 0), _attribute(3, bytes(8))),
+    )
+    batch = (
+        _message(_BATCH_BEGIN, 0, resource=_NFTABLES),
+        _message(_NEW_TABLE, _CREATE, table),
+        _message(_NEW_CHAIN, _CREATE, table, _attribute(3, chain), hook, _attribute(7, "filter")),
+        _message(_NEW_RULE, _CREATE | _ACK, table, _attribute(2, chain), rule),
+        _message(_BATCH_END, 0, resource=_NFTABLES),
+    )
+    _request(channel, b"".join(batch), "nf_tables, nft_compat and xt_NFQUEUE")
+
+    # If the reader falls far behind, packets pass early, which does less harm than losing them.
+    flags = _FAIL_OPEN | _WHOLE_GSO
+    settings = (
+        _attribute(1, struct.pack("!BxH", 1, socket.AF_INET)),  # bind to queue 0
+        _attribute(2, struct.pack("!IB", 20, 2)),  # copy each packet's first 20 bytes
+        _attribute(3, MAX_HELD_PACKETS),
+        _attribute(4, flags),
+        _attribute(5, flags),
+    )
+    _request(channel, _message(_CONFIGURE, _ACK, *settings), "nfnetlink_queue")
+    channel.setblocking(False)
+    return channel

@@ -1,0 +1,86 @@
+"""The commands and settings from which the testbed's networks are made."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterable
+from ipaddress import IPv4Network
+
+from timeweave.testbed.linux import Namespace, run_batches
+
+MTU = 9000
+FRAME_BYTES = MTU + 14
+PAYLOAD_EFFICIENCY = (MTU - 52) / FRAME_BYTES  # TCP with timestamps, in full frames
+
+# Both come from the range that RFC 2544 sets aside for benchmarks, so they hide no real host.
+PLAIN_NETWORK = IPv4Network("198.18.0.0/16")
+MANAGEMENT_NETWORK = IPv4Network("198.19.0.0/16")
+PLAIN_INTERFACE = "plain"
+
+# Every interface has one MAC address and no ARP. Frames sent to another are dropped on arrival.
+MAC, WRONG_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
+GATEWAY = "169.254.0.1"  # stands for the far end of a wire that needs no address of its own
+
+SYSCTLS = {
+    "ipv6.conf.all.disable_ipv6": 1,
+    "ipv6.conf.default.disable_ipv6": 1,
+    "ipv4.ip_forward": 1,
+    "ipv4.ip_default_ttl": 255,
+    **{
+        f"ipv4.conf.{scope}.{name}": value
+        for scope in ("all", "default")
+        for name, value in (("rp_filter", 0), ("accept_local", 1), ("send_redirects", 0))
+    },
+    "ipv4.fib_multipath_hash_policy": 3,
+    "ipv4.fib_multipath_hash_fields": 0x37,  # addresses, protocol and ports
+    "ipv4.tcp_congestion_control": "reno",
+    "ipv4.tcp_early_retrans": 0,  # tail-loss probes mistake a queue for a loss
+    "ipv4.tcp_slow_start_after_idle": 0,
+    "ipv4.tcp_no_metrics_save": 1,  # so that one run cannot affect the next
+}
+
+BURST_S = 2e-3
+
+
+def shaper(interface: str, bytes_per_s: float, queue_bytes: int, frame: int = FRAME_BYTES) -> str:
+    """The `tc` command for a token bucket with a drop-tail queue."""
+    burst = int(min(max(2 * frame, bytes_per_s * BURST_S), 1 << 30))
+    bits_per_s = max(round(8 * bytes_per_s), 8)
+    bucket = f"rate {bits_per_s}bit burst {burst} limit {queue_bytes}"
+    return f"qdisc replace dev {interface} root tbf {bucket}"
+
+
+def neighbour(interface: str, address: str = GATEWAY, mac: str = MAC) -> str:
+    return f"neigh replace {address} lladdr {mac} dev {interface} nud permanent"
+
+
+class Commands:
+    """Work for `ip` and `tc`, gathered so that each namespace needs one process of each."""
+
+    def __init__(self) -> None:
+        self.ip: defaultdict[Namespace, list[str]] = defaultdict(list)
+        self.tc: defaultdict[Namespace, list[str]] = defaultdict(list)
+        self._pairs: list[tuple[Namespace, str]] = []
+
+    def wire(self, one: Namespace, name: str, other: Namespace, other_name: str) -> None:
+        """Join two namespaces by a veth pair."""
+        ends = (one, name), (other, other_name)
+        near, far = (
+            f"name {interface} netns {namespace.path} address {MAC} mtu {MTU} "
+            "numtxqueues 1 numrxqueues 1"
+            for namespace, interface in ends
+        )
+        self._pairs.append((one, f"link add {near} type veth peer {far}"))
+        for namespace, interface in ends:
+            self.ip[namespace].append(f"link set {interface} arp off up")
+
+    def run(self) -> None:
+        run_batches("ip", self._pair_batches())
+        run_batches("ip", self.ip.items())
+        run_batches("tc", self.tc.items())
+
+    def _pair_batches(self, size: int = 64) -> Iterable[tuple[Namespace, list[str]]]:
+        """Short batches, because `ip` keeps a file open for every namespace that it is given."""
+        for start in range(0, len(self._pairs), size):
+            batch = self._pairs[start : start + size]
+            yield batch[0][0], [command for _, command in batch]
