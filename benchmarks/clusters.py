@@ -162,7 +162,7 @@ def build(name: str, seed: int = 1) -> Workload:
 
 
 def write(workload: Workload, folder: Path, **more_keys: object) -> Path:
-    """Save a workload's topology, hosts and volume as a folder, with any more workload.json keys."""
+    """Save a workload's topology, hosts and volume as a folder, with more workload.json keys."""
     save_topology(workload.topology, folder / "topology.json")
     job: dict[str, object] = {"collective": workload.collective}
     if workload.hosts != whole_cluster(workload.topology, workload.collective).hosts:

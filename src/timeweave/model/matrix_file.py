@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import csv
+import re
 import tokenize
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -12,15 +14,17 @@ from timeweave.errors import InputError
 from timeweave.model.documents import PathLike, naming, read_text, require
 from timeweave.model.limits import MAX_MATRIX_RANKS, MAX_MATRIX_TEXT_BYTES, MAX_TOTAL_BYTES
 
+_MAX_HEADING_ROWS = 16
+_GROUPED = re.compile(r"(?<!\S)[1-9]\d{0,2}\.\d{3}(?!\S)")
+
 
 def load_matrix(path: PathLike) -> np.ndarray:
-    """Read `.npy`, `.csv`, or (under any other name) rows of numbers parted by white space."""
+    """Read a `.npy` file or, under any other name, CSV or rows parted by white space."""
     with naming(path):
-        suffix = Path(path).suffix.lower()
-        if suffix == ".npy":
+        if Path(path).suffix.lower() == ".npy":
             return check_matrix(_map_npy(path))
         text = read_text(path, MAX_MATRIX_TEXT_BYTES)
-        return check_matrix(_parse_rows(text, commas=suffix == ".csv"))
+        return check_matrix(_parse_table(text))
 
 
 def check_matrix(matrix: np.ndarray) -> np.ndarray:
@@ -55,23 +59,65 @@ def _map_npy(path: PathLike) -> np.ndarray:
         raise InputError(f"not a complete .npy file of numbers ({error})") from None
 
 
-def _parse_rows(text: str, commas: bool) -> np.ndarray:
+def _parse_table(text: str) -> np.ndarray:
+    """Rows of numbers, perhaps under a title and a heading row, and beside a column of labels."""
     rows: list[np.ndarray] = []
-    for number, line in enumerate(text.splitlines(), 1):
-        line = line.partition("#")[0].strip().rstrip(", \t")
-        if not line:
-            continue
+    heading: list[str] = []
+    labels: list[str] = []
+    table = list(_split(text))
+    _check_ranks(len(table) - _MAX_HEADING_ROWS)
+    require(table, "the file holds no numbers")
+    while len(table) > max(1, len(table[-1][1]) - 1) and _is_heading(table[0][1]):
+        heading = table.pop(0)[1]
+    if not heading and len(table) == len(table[0][1]) + 1 and _counts_up(table[0][1]):
+        heading = table.pop(0)[1]  # as pandas writes with index=False
+    first_cells = [cells[0] for _, cells in table]
+    if len(table[0][1]) == len(table) + 1 and (
+        _counts_up(first_cells) or not any(map(_is_number, first_cells))
+    ):
+        labels = first_cells
+    for number, cells in table:
         with naming(f"line {number}"):
-            try:
-                cells = next(csv.reader([line], skipinitialspace=True)) if commas else line.split()
-            except csv.Error as error:
-                raise InputError(str(error)) from None
-            _check_ranks(max(len(cells), len(rows) + 1))
-            rows.append(_parse_cells(cells))
-            width = len(rows[0])
+            width = len(table[0][1])
             require(len(cells) == width, f"{len(cells)} entries, but the first row has {width}")
-    require(rows, "the file holds no numbers")
+            rows.append(_parse_cells(cells[bool(labels) :]))
+    for names in (labels, heading[-len(rows) :]):
+        numbers = [tuple(map(int, re.findall(r"\d{1,18}", name))) for name in names]
+        require(numbers == sorted(numbers), "the labels are not in rank order; sort by rank")
     return np.stack(rows)
+
+
+def _split(text: str) -> Iterator[tuple[int, list[str]]]:
+    """Each line's number and cells. The first of ; tab and comma that the data holds parts them."""
+    lines = [line.partition("#")[0].rstrip(" \t,;") for line in text.splitlines()]
+    last = next((line for line in reversed(lines) if line), "")
+    delimiter = next((mark for mark in ";\t," if mark in last.strip()), None)
+    if delimiter == "\t" and all(map(_is_number, last.split())):
+        delimiter = None  # tabs only line the numbers up
+    for number, line in enumerate(lines, 1):
+        try:
+            cells = next(csv.reader([line], delimiter=delimiter)) if delimiter else line.split()
+        except csv.Error as error:
+            raise InputError(f"line {number}: {error}") from None
+        if cells:
+            _check_ranks(len(cells) - 1)
+            yield number, cells
+
+
+def _is_number(cell: str) -> bool:
+    return bool(re.match(r"\s*[-+]?(\.?\d[\d.,eE+-]*|nan|inf)\s*$", cell, re.I))
+
+
+def _is_heading(cells: list[str]) -> bool:
+    """A title, names for the columns, or their numbers after a corner that is no number."""
+    if _is_number(cells[0]):
+        return False
+    return not any(map(_is_number, cells)) or _counts_up(cells[1:])
+
+
+def _counts_up(cells: list[str]) -> bool:
+    numbers = [cell.strip() for cell in cells]
+    return any(numbers == [str(i + first) for i in range(len(cells))] for first in (0, 1))
 
 
 def _parse_cells(cells: list[str]) -> np.ndarray:
@@ -80,6 +126,8 @@ def _parse_cells(cells: list[str]) -> np.ndarray:
         row = np.array(cells, float)
     except ValueError as error:
         cell = str(error).rpartition(": ")[2][:40]
-        raise InputError(f"{cell} is not a number; a matrix has no headings or gaps") from None
+        raise InputError(f"{cell} is not a number; write plain bytes, and 0 for none") from None
+    if "." in (line := " ".join(cells)) and (grouped := _GROUPED.search(line)):
+        raise InputError(f"the point in {grouped[0]} may mark thousands or decimals; leave it out")
     require(not (row >= 2**53).any(), "an entry is past the limit of 2^53 bytes")
     return row

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Iterable
 
 import numpy as np
@@ -47,3 +48,14 @@ def find_cables(topology: Topology, one: str, other: str, entry: int | None = No
         return entries
     require(entry in entries, f"link {entry} does not join {one!r} and {other!r}; {entries} do")
     return [entry]
+
+
+def named_links(topology: Topology) -> list[tuple[str, str, int]]:
+    """A name for each link that outlives rewiring: its ends, and its place among parallel links."""
+    seen: Counter[tuple[str, str]] = Counter()
+    names = []
+    for link in topology.links:
+        for ends in ((link.tail, link.head), (link.head, link.tail)):
+            names.append((*ends, seen[ends]))
+            seen[ends] += 1
+    return names

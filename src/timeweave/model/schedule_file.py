@@ -138,5 +138,6 @@ def _workload_from(fields: _WorkloadFields, matrix: np.ndarray) -> Workload:
     with naming("its workload"):
         side = sum(fields.ranks) if len(matrix) else 0
         require(side >= 0 and len(matrix) == side**2, "the matrix is not ranks x ranks")
-        values = msgspec.structs.asdict(fields) | {"topology": topology}
+        values = msgspec.structs.asdict(fields)
+        values["topology"] = topology
         return check_workload(Workload(**values, matrix=matrix.reshape(side, -1) if side else None))

@@ -33,3 +33,10 @@ def format_size(count: float) -> str:
     units = ("B", "KiB", "MiB", "GiB", "TiB", "PiB")
     power = sum(count >= 1024**step for step in range(1, len(units)))
     return f"{count / 1024**power:.4g} {units[power]}"
+
+
+def format_time(seconds: float) -> str:
+    """A duration for people, such as `403.2 ms`."""
+    units = ("s", "ms", "us", "ns")
+    power = sum(0 < seconds < 1000.0**-step for step in range(len(units) - 1))
+    return f"{seconds * 1000**power:.5g} {units[power]}"

@@ -34,7 +34,7 @@ def flight_bound(workload: Workload) -> float:
 
 
 def _bound_from_prices(workload: Workload, price: np.ndarray) -> float:
-    """Each byte pays at least its cheapest path, and the links earn at most price . rate a second."""
+    """Each byte pays at least its cheapest path; the links earn at most price . rate a second."""
     insist(price.shape == workload.rate.shape, "the certificate needs one price for each link")
     insist(np.all(np.isfinite(price) & (price >= 0)), "a link's price is negative or not finite")
     price = np.where(workload.rate > 0, price, 0)

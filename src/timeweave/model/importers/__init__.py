@@ -1,0 +1,1 @@
+"""Topologies from the descriptions that clusters already have."""

@@ -1,0 +1,131 @@
+"""Slurm's topology.conf and `scontrol show topology`, for the tree and block plugins."""
+
+from __future__ import annotations
+
+import graphlib
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from timeweave.errors import InputError
+from timeweave.model import hostlist
+from timeweave.model.documents import naming, require, unknown
+from timeweave.model.importers.survey import Cable, Survey
+from timeweave.model.limits import MAX_HOSTS, MAX_LINKS
+
+SIGNATURE = re.compile(r"^[ \t]*(SwitchName|BlockName)[ \t]*=", re.M | re.I)
+KEYS = (
+    *("SwitchName", "Switches", "Nodes", "LinkSpeed", "Level"),
+    *("BlockName", "BlockIndex", "BlockSize", "BlockSizes", "AggregatedBlock"),
+)
+_SETTING = re.compile(r'\s*(\w+)\s*=\s*(?!\w+=)("[^"]*"|[^\s"]*)')
+
+
+@dataclass
+class _Switch:
+    line: int
+    hosts: list[str]
+    children: list[str]
+    link_speed: str
+
+
+def read_slurm(text: str) -> Survey:
+    """Slurm knows no rates (`LinkSpeed` has no unit), so every cable's is left to ask."""
+    switches: dict[str, _Switch] = {}
+    blocks, listed = [], 0
+    for number, line in _lines(text):
+        with naming(f"line {number}"):
+            settings = _settings(line)
+            name = settings.get("switchname") or settings.get("blockname")
+            if name is None:
+                about_blocks = {"blocksizes", "aggregatedblock"} & settings.keys()
+                require(about_blocks, "it has no SwitchName or BlockName")
+                continue
+            require(name not in switches, f"{name!r} is defined twice")
+            hosts, children = (
+                list(dict.fromkeys(hostlist.expand(settings.get(key, ""))))
+                for key in ("nodes", "switches")
+            )
+            is_leaf = settings.get("level", "0") == "0"
+            require(is_leaf or children or not hosts, "a switch above level 0 lists no Switches")
+            listed += len(hosts) + len(children)
+            require(listed <= 16 * MAX_LINKS, f"more than {16 * MAX_LINKS:,} names are listed")
+            switches[name] = _Switch(number, hosts, children, settings.get("linkspeed", ""))
+            blocks += [name] * ("blockname" in settings)
+    require(len(blocks) in (0, len(switches)), "it mixes switches and blocks; import one topology")
+    survey = Survey()
+    if len(blocks) > 1:
+        taken = {*switches, *(host for switch in switches.values() for host in switch.hosts)}
+        core = "core"
+        while core in taken:
+            core += "_"
+        switches[core] = _Switch(0, [], blocks, "")
+        survey.notes.append(f"Slurm does not say what joins blocks: each has one uplink to {core}")
+    _connect(switches, survey)
+    return survey
+
+
+def _lines(text: str) -> Iterator[tuple[int, str]]:
+    """Lines without comments, joined where one ends in a backslash."""
+    pending: list[str] = []
+    for number, line in enumerate([*text.splitlines(), ""], 1):
+        line = line.partition("#")[0].rstrip()
+        pending.append(line.lstrip() if pending and pending[-1].endswith(",") else line)
+        if line.endswith("\\"):
+            pending[-1] = pending[-1][:-1]
+            continue
+        if whole := "".join(pending).strip():
+            yield number - len(pending) + 1, whole
+        pending = []
+
+
+def _settings(line: str) -> dict[str, str]:
+    require(line.split()[0].lower() != "include", "Include is not followed; join the files first")
+    settings: dict[str, str] = {}
+    position = 0
+    while position < len(line):
+        match = _SETTING.match(line, position)
+        if not match:
+            raise InputError(f"expected Key=value at {line[position:].strip()[:60]!r}")
+        key, value, position = match[1].lower(), match[2].strip('"'), match.end()
+        if key not in map(str.lower, KEYS):
+            raise unknown("key", match[1], KEYS)
+        require(key not in settings, f"{match[1]} appears twice")
+        if value not in ("", "(null)"):
+            settings[key] = value
+    return settings
+
+
+def _connect(switches: dict[str, _Switch], survey: Survey) -> None:
+    """`scontrol` lists every host below a switch; only those below none of its children attach."""
+    for switch in switches.values():
+        with naming(f"line {switch.line}"):
+            for child in switch.children:
+                if child not in switches:
+                    raise unknown("switch", child, switches)
+            for host in switch.hosts:
+                require(host not in switches, f"{host!r} names both a node and a switch")
+    sorter = graphlib.TopologicalSorter({name: s.children for name, s in switches.items()})
+    try:
+        upwards = list(sorter.static_order())
+    except graphlib.CycleError as error:
+        raise InputError(f"switches contain each other: {', '.join(error.args[1])}") from None
+    bit: dict[str, int] = {}
+    below: dict[str, int] = {}  # a bit for each host
+    level: dict[str, int] = {}
+    for name in upwards:
+        switch, inherited = switches[name], 0
+        level[name] = 1 + max((level[child] for child in switch.children), default=-1)
+        for child in switch.children:
+            inherited |= below[child]
+            tier = f"{level[child]:03} {switches[child].link_speed}"
+            survey.cables.append(Cable(child, name, tier=tier))
+        below[name] = inherited
+        for host in switch.hosts:
+            mask = bit.setdefault(host, 1 << len(bit))
+            if not inherited & mask:
+                below[name] |= mask
+                survey.cables.append(Cable(host, name, tier=switch.link_speed))
+        require(len(survey.cables) <= MAX_LINKS, f"more than the limit of {MAX_LINKS:,} links")
+        require(len(bit) <= MAX_HOSTS, f"more than the limit of {MAX_HOSTS:,} hosts")
+    survey.hosts, survey.switches = set(bit), set(switches)

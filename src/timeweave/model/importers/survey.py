@@ -1,0 +1,98 @@
+"""What a cluster's own description tells us, and what must be asked before it is a topology."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Literal
+
+from timeweave.model import hostlist
+from timeweave.model.documents import require, unknown
+from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.model.topology_file import check_topology
+
+Kind = Literal["host", "uplink"]
+
+
+@dataclass
+class Cable:
+    lower: str  # a host, or the switch nearer to the hosts
+    upper: str
+    gbps: float | None = None
+    tier: str = ""  # cables of one kind and tier are likely to share a rate
+
+
+@dataclass
+class Survey:
+    hosts: set[str] = field(default_factory=set)
+    switches: set[str] = field(default_factory=set)
+    cables: list[Cable] = field(default_factory=list)
+    notes: list[str] = field(default_factory=list)  # what was left out or assumed
+
+    def keep_hosts(self, names: Sequence[str]) -> None:
+        for name in names:
+            if name not in self.hosts:
+                raise unknown("host", name, self.hosts)
+        dropped = self.hosts - set(names)
+        self.hosts -= dropped
+        self.cables = [c for c in self.cables if dropped.isdisjoint((c.lower, c.upper))]
+
+    def fill(self, kind: Kind, gbps: float, switches: Sequence[str] | None = None) -> None:
+        """Give a rate to the cables that lack one: the host links or uplinks of some switches."""
+        for name in switches or ():
+            if name not in self.switches | self.hosts:
+                raise unknown("switch", name, self.switches)
+        chosen = set(switches or self.switches | self.hosts)
+        for cable in self.cables:
+            its_kind, switch = self._owner(cable)
+            if cable.gbps is None and its_kind == kind and switch in chosen:
+                cable.gbps = gbps
+
+    def questions(self) -> list[tuple[Kind, list[str]]]:
+        """The groups of switches whose host links or uplinks still lack a rate."""
+        groups: dict[tuple[Kind, str], set[str]] = {}
+        for cable in self.cables:
+            if cable.gbps is None:
+                kind, switch = self._owner(cable)
+                groups.setdefault((kind, cable.tier), set()).add(switch)
+        return [(key[0], sorted(groups[key], key=natural_order)) for key in sorted(groups)]
+
+    def _owner(self, cable: Cable) -> tuple[Kind, str]:
+        return ("host", cable.upper) if cable.lower in self.hosts else ("uplink", cable.lower)
+
+    def topology(self, make_host: Callable[[str], Host], latency_us: float) -> Topology:
+        """Nodes and links are sorted by name, so the order of the file's lines does not matter."""
+        require(self.hosts, "it describes no hosts")
+        order = {name: natural_order(name) for name in self.hosts | self.switches}
+        cables = sorted(self.cables, key=lambda c: (order[c.lower], order[c.upper], c.gbps))
+        return check_topology(
+            Topology(
+                tuple(map(make_host, sorted(self.hosts, key=order.__getitem__))),
+                tuple(Link(c.lower, c.upper, c.gbps or 0.0, latency_us) for c in cables),
+                tuple(map(Switch, sorted(self.switches, key=order.__getitem__))),
+            )
+        )
+
+    def islands(self) -> list[list[str]]:
+        """The groups of hosts that can reach each other, largest first."""
+        group = {name: [name] for name in self.hosts | self.switches}
+        for cable in self.cables:
+            small, large = sorted((group[cable.lower], group[cable.upper]), key=len)
+            if small is not large:
+                large += small
+                group.update(dict.fromkeys(small, large))
+        found: dict[int, list[str]] = {}
+        for host in sorted(self.hosts, key=natural_order):
+            found.setdefault(id(group[host]), []).append(host)
+        return sorted(found.values(), key=len, reverse=True)
+
+
+def natural_order(name: str) -> str:
+    """A key that puts `node2` before `node10`."""
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(20), name) + "\0" + name
+
+
+def brief(names: Sequence[str]) -> str:
+    text = hostlist.compress(names)
+    return text if len(text) <= 100 else f"{text[:97]}..."
