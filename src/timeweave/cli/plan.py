@@ -3,13 +3,19 @@
 from __future__ import annotations
 
 import json
+import os
 import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import asdict, replace
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
+
+if TYPE_CHECKING:
+    from timeweave.model.workload import Workload
 
 
 @contextmanager
@@ -24,25 +30,109 @@ def progress_bar() -> Iterator[Callable[[str, float], None]]:
     columns = TextColumn("{task.description}", markup=False), BarColumn(), TimeElapsedColumn()
     with Progress(*columns, console=Console(stderr=True), transient=True) as bar:
         # The total is just out of reach, since rich stops the clock of a task that completes.
-        task = bar.add_task("starting", total=1.001)
+        task = bar.add_task("loading", total=1.001)
         yield lambda stage, fraction: bar.update(task, description=stage, completed=fraction)
+
+
+def _constrained(
+    workload: Workload,
+    avoid: tuple[tuple[str, str], ...],
+    no_relay: tuple[str, ...],
+    message_cost_us: float | None,
+) -> Workload:
+    """The workload with the flags' limits added to those of its file."""
+    from timeweave.model.documents import naming
+    from timeweave.model.names import find_cables, find_hosts
+    from timeweave.model.workload_checks import check_workload
+
+    if not avoid and not no_relay and message_cost_us is None:
+        return workload
+    with naming("--avoid"):
+        cables = [cable for ends in avoid for cable in find_cables(workload.topology, *ends)]
+    with naming("--no-relay"):
+        hosts = [host for text in no_relay for host in find_hosts(workload.topology, text)]
+    links = [2 * cable + back for cable in cables for back in (0, 1)]
+    if message_cost_us is not None:
+        workload = replace(workload, message_cost_s=message_cost_us / 1e6)
+    return check_workload(
+        replace(
+            workload,
+            avoid_links=tuple(sorted({*workload.avoid_links, *links})),
+            no_relay=tuple(sorted({*workload.no_relay, *hosts})),
+        )
+    )
 
 
 @click.command()
 @click.argument("workload_dir", type=click.Path(path_type=Path))
-@click.option("-o", "--output", required=True, type=click.Path(dir_okay=False, path_type=Path))
+@click.option(
+    "-o",
+    "--output",
+    required=True,
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Where to write the schedule.",
+)
 @click.option("--chunks", type=click.IntRange(1), help="Chunks for each shard, or for each pair.")
 @click.option("--epochs", type=click.IntRange(1), help="Time steps in the schedule.")
+@click.option(
+    "--time-limit",
+    type=click.FloatRange(0),
+    metavar="SECONDS",
+    help="Stop improving after this long, and keep the best schedule so far.",
+)
+@click.option(
+    "--avoid", nargs=2, multiple=True, metavar="NODE NODE", help="Use no link between these two."
+)
+@click.option("--no-relay", multiple=True, metavar="HOSTS", help="These hosts pass nothing on.")
+@click.option(
+    "--message-cost-us", type=click.FloatRange(0), help="The least time between a host's sends."
+)
+@click.option("--exact", is_flag=True, help="Also solve the integer program (a few hosts only).")
 @click.option("--json", "as_json", is_flag=True, help="Print one JSON object.")
-def plan(workload_dir: Path, output: Path, chunks: int | None, epochs: int | None, as_json: bool) -> None:
+def plan(
+    workload_dir: Path,
+    output: Path,
+    chunks: int | None,
+    epochs: int | None,
+    time_limit: float | None,
+    avoid: tuple[tuple[str, str], ...],
+    no_relay: tuple[str, ...],
+    message_cost_us: float | None,
+    exact: bool,
+    as_json: bool,
+) -> None:
     """Plan and verify a schedule for the workload in WORKLOAD_DIR."""
-    from timeweave.model.schedule_file import save_schedule
-    from timeweave.model.workload_file import load_workload
-    from timeweave.plan import api
-    from timeweave.plan.options import Options
-
     began = time.monotonic()
+    if not output.parent.is_dir():  # found out now, not after a long plan
+        raise click.BadParameter(f"there is no folder {output.parent}", param_hint="--output")
+    # Idle BLAS threads spin, and take the cores from the planner's own.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     with progress_bar() as progress:
-        schedule, verdict = api.plan(load_workload(workload_dir), Options(chunks, epochs, None, progress))
-    version = save_schedule(schedule, output)
-    click.echo(json.dumps({"version": version, "ratio": verdict.ratio, "plan_s": time.monotonic() - began}))
+        from timeweave.model.schedule_file import save_schedule
+        from timeweave.model.units import format_time
+        from timeweave.model.workload_file import load_workload
+        from timeweave.plan import api
+        from timeweave.plan.options import Options
+
+        workload = _constrained(load_workload(workload_dir), avoid, no_relay, message_cost_us)
+        deadline = None if time_limit is None else began + time_limit
+        options = Options(chunks, epochs, deadline, progress, exact=exact)
+        schedule, verdict = api.plan(workload, options)
+        limited = options.expired()
+        progress("writing", 1.0)
+        version = save_schedule(schedule, output)
+    plan_s = time.monotonic() - began
+    if as_json:
+        made = {"version": version, "method": schedule.method, "epochs": schedule.epochs}
+        run = {"gap": verdict.ratio - 1, "time_limit_reached": limited, "plan_s": plan_s}
+        click.echo(json.dumps(made | {"fallback": schedule.fallback} | asdict(verdict) | run))
+        return
+    click.echo(f"Wrote version {version} to {output}: verified, planned in {plan_s:.1f} s")
+    click.echo(
+        f"  finishes in {format_time(verdict.finish_s)}, at most {verdict.ratio - 1:.2%} above the "
+        f"best possible (lower bound {format_time(verdict.bound_s)})"
+    )
+    grid = f"{schedule.epochs} epochs" if schedule.epochs else "continuous time"
+    click.echo(f"  {verdict.chunks:,} chunks, {verdict.sends:,} sends, {grid}: {schedule.method}")
+    if limited:
+        click.echo("  the time limit was reached; more time may narrow the gap")

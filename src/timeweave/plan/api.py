@@ -1,53 +1,126 @@
-"""Planning as the rest of the system sees it: a workload in, a verified schedule out."""
+"""Planning as the rest of the system sees it: a workload in, a verified schedule out.
+
+A planner is imported only when it runs, since loading compiled code is much of a short plan's time.
+"""
 
 from __future__ import annotations
 
+import time
+import warnings
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
 
+from timeweave.errors import InputError, InvalidSchedule
+from timeweave.model.limits import MAX_SENDS
 from timeweave.model.schedule import Schedule
 from timeweave.model.workload import Workload
-from timeweave.plan.build import empty_schedule, moves_nothing
+from timeweave.plan.build import deliveries, empty_schedule, moves_nothing
 from timeweave.plan.options import Options
 from timeweave.verify import Verdict, verify
-from timeweave.verify.bound import lower_bound
+from timeweave.verify.bound import flight_bound, lower_bound
 
 NO_OPTIONS = Options()
+ROUTES_AT_ONCE = 16  # on a port; a schedule with more must be faster by CROWDED_PENALTY to win
+CROWDED_PENALTY = 1.05
+# List scheduling runs on a workload of up to this many deliveries whose ratio is above this,
+LIST_SCHEDULED = ((1_300, 1.002), (5_000, 1.025))
+# and up to this many if latency and the cost of messages come to this share of the bound.
+MAX_SMALL_DELIVERIES, SMALL_SHARE = 270_000, 0.05
+MAX_RETIMED_SENDS = 150_000
+EXACT_HEADROOM = 1.4  # the exact solver's grid spans this times the best finish so far
+
+
+class PlannerBug(RuntimeWarning):
+    """A planner made a schedule that the verifier rejected. It was thrown away."""
+
+
+class Contest:
+    """The best verified schedule so far."""
+
+    def __init__(self, options: Options) -> None:
+        self.options = options
+        self.crowded_penalty = CROWDED_PENALTY
+        self.best: tuple[Schedule, Verdict] | None = None
+        self.failure: InputError | InvalidSchedule | None = None
+
+    @property
+    def finish_s(self) -> float:
+        return self.best[1].finish_s if self.best else np.inf
+
+    def enter(self, planner: Callable[[], Schedule | None]) -> None:
+        if self.best and self.options.expired():
+            return
+        try:
+            schedule = planner()
+            if schedule is None:
+                return
+            self.options.progress("verifying", 1.0)
+            verdict = verify(schedule)
+        except InputError as refusal:  # another method may still manage
+            self.failure = self.failure or refusal
+        except InvalidSchedule as damage:
+            self.failure = self.failure or damage
+            warnings.warn(f"a candidate schedule was invalid: {damage}", PlannerBug, stacklevel=2)
+        else:
+            if self.best is None or self._score(verdict) < self._score(self.best[1]):
+                self.best = schedule, verdict
+
+    def winner(self) -> tuple[Schedule, Verdict]:
+        if self.best is None:
+            raise self.failure or InputError("no method found a schedule for this workload")
+        return self.best
+
+    def _score(self, verdict: Verdict) -> float:
+        crowded = verdict.routes_at_once_per_port > ROUTES_AT_ONCE
+        return verdict.finish_s * (self.crowded_penalty if crowded else 1)
 
 
 def plan(workload: Workload, options: Options = NO_OPTIONS) -> tuple[Schedule, Verdict]:
-    """The fastest verified schedule of the methods that suit this workload."""
+    """The fastest verified schedule of the methods that suit this workload.
+
+    The result depends only on the arguments, unless `options.deadline` cuts the search short.
+    """
     if moves_nothing(workload):
         schedule = empty_schedule(workload)
-    elif workload.collective == "all-to-all":
-        from timeweave.plan.alltoall import plan_all_to_all
-
-        schedule = plan_all_to_all(workload, options)
-    else:
-        from timeweave.plan.gather import plan_gather
-
-        schedule = plan_gather(workload, options)
-    return schedule, verify(schedule)
+        return schedule, verify(schedule)
+    _refuse_too_many_sends(workload, options)
+    contest = Contest(options)
+    contest.enter(lambda: plan_on_grid(workload, options))
+    if options.epochs is None and _suits_list_scheduling(workload, contest):
+        _enter_list_scheduling(workload, contest)
+    if options.exact:
+        _enter_exact(workload, contest)
+    if contest.best is None and options.chunks is None and options.epochs is None:
+        contest.enter(lambda: plan_quickly(workload))
+    return contest.winner()
 
 
 def plan_fallback(workload: Workload) -> tuple[Schedule, Verdict]:
     """A verified schedule that takes little time to plan, labelled as a fallback."""
     if moves_nothing(workload):
         return plan(workload)
+    contest = Contest(NO_OPTIONS)
+    contest.enter(lambda: plan_quickly(workload))
+    if contest.best is None:
+        return plan(workload, Options(deadline=time.monotonic()))
+    return contest.best
+
+
+def plan_on_grid(workload: Workload, options: Options) -> Schedule:
+    """The scalable planner's schedule, not yet verified."""
     if workload.collective == "all-to-all":
-        from timeweave.plan.alltoall import quick_all_to_all
+        from timeweave.plan.alltoall import plan_all_to_all
 
-        schedule = quick_all_to_all(workload)
-    else:
-        from timeweave.plan.gather import quick_gather
+        return plan_all_to_all(workload, options)
+    from timeweave.plan.gather import plan_gather
 
-        schedule = quick_gather(workload)
-    schedule = replace(schedule, fallback=True)
-    return schedule, verify(schedule)
+    return plan_gather(workload, options)
 
 
 def certificate(workload: Workload, options: Options = NO_OPTIONS) -> np.ndarray:
+    """Link prices or a cut, from which the verifier derives a lower bound."""
     if workload.collective == "all-to-all":
         from timeweave.plan.alltoall import bound_prices
 
@@ -63,4 +136,73 @@ def bound_s(workload: Workload) -> float:
 
 
 def warm_up() -> None:
-    """Compile every kernel."""
+    """Compile every kernel, or load it from the cache, so that no later plan waits for that."""
+    from timeweave.plan.warm import warm_here
+
+    warm_here()
+
+
+def plan_quickly(workload: Workload) -> Schedule:
+    """The fallback schedule, not yet verified."""
+    if workload.collective == "all-to-all":
+        from timeweave.plan.alltoall import quick_all_to_all
+
+        return replace(quick_all_to_all(workload), fallback=True)
+    from timeweave.plan.gather import quick_gather
+
+    return replace(quick_gather(workload), fallback=True)
+
+
+def _refuse_too_many_sends(workload: Workload, options: Options) -> None:
+    sends = deliveries(workload) * min(options.chunks or 1, int(workload.demand.max()))
+    if sends > MAX_SENDS:
+        raise InputError(f"this plan needs {sends:,} sends, and the limit is {MAX_SENDS:,}")
+
+
+def _suits_list_scheduling(workload: Workload, contest: Contest) -> bool:
+    count = deliveries(workload) * (contest.options.chunks or 1)
+    if count > MAX_SMALL_DELIVERIES or contest.best is None:
+        return count <= MAX_SMALL_DELIVERIES
+    # It fits each route to the exact counts, which neither varying counts nor ECMP would honour.
+    if workload.varying or workload.topology.routing == "ecmp":
+        return False
+    verdict = contest.best[1]
+    if any(count <= most and verdict.ratio > ratio for most, ratio in LIST_SCHEDULED):
+        return True
+    return verdict.ratio > 1.002 and _is_small(workload, verdict.bound_s)
+
+
+def _is_small(workload: Workload, bound: float) -> bool:
+    """Whether a few hops' latency and the cost of the messages matter beside the bytes."""
+    cost_s = workload.message_cost_s * deliveries(workload) / len(workload.hosts)
+    return 4 * flight_bound(workload) + cost_s > SMALL_SHARE * bound
+
+
+def _enter_list_scheduling(workload: Workload, contest: Contest) -> None:
+    from timeweave.plan.small.planner import SmallPlanner, retime
+
+    options, gridded = contest.options, contest.best
+    proof = gridded[0].certificate if gridded else certificate(workload, options)
+    bound = gridded[1].bound_s if gridded else lower_bound(workload, proof)
+    if gridded and gridded[1].sends <= MAX_RETIMED_SENDS:
+        contest.enter(lambda: retime(gridded[0], options, bound))
+    # Small messages cannot flood a queue, so they may all go at once if that is faster.
+    if small := _is_small(workload, bound):
+        contest.crowded_penalty = 1.0
+    contest.enter(
+        lambda: SmallPlanner(workload, options, proof, bound, small).search(contest.finish_s)
+    )
+
+
+def _enter_exact(workload: Workload, contest: Contest) -> None:
+    from timeweave.plan.exact import solve_exactly
+    from timeweave.plan.small.planner import retime
+
+    options, (schedule, verdict) = contest.options, contest.winner()
+    options.progress("integer program", 0.0)
+    horizon_s = verdict.finish_s * EXACT_HEADROOM
+    if solution := solve_exactly(workload, options, horizon_s, schedule.certificate):
+        contest.options = replace(options, deadline=None)  # what it found by the limit still counts
+        contest.enter(lambda: solution.schedule)
+        if options.epochs is None:
+            contest.enter(lambda: retime(solution.schedule, options, verdict.bound_s))

@@ -75,3 +75,9 @@ def empty_schedule(workload: Workload) -> Schedule:
         certificate=certificate,
         method="nothing to move",
     )
+
+
+def deliveries(workload: Workload) -> int:
+    """The fewest sends that the workload needs."""
+    streams = int(np.count_nonzero(workload.demand))
+    return streams if workload.collective == "all-to-all" else streams * (len(workload.hosts) - 1)

@@ -1,24 +1,3 @@
-"""The one way that planners compile a function."""
+from timeweave.kernel import kernel
 
-from __future__ import annotations
-
-from collections.abc import Callable
-from contextlib import suppress
-from typing import Any, TypeVar
-
-import numba
-
-Function = TypeVar("Function", bound=Callable[..., Any])
-
-
-def kernel(function: Function) -> Function:
-    """Compile on first use, release the GIL while running, and keep the code for the next process.
-
-    Numba keeps it beside the source or, in a read-only install, in the user's cache folder. A user
-    with neither compiles in every process: a shared folder would run other users' code. Numba
-    notices a change only to a kernel's own file, not to the file of one that it calls.
-    """
-    compiled = numba.njit(nogil=True, error_model="numpy")(function)
-    with suppress(RuntimeError):  # no folder is writable
-        compiled.enable_caching()
-    return compiled
+__all__ = ["kernel"]

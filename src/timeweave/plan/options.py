@@ -22,6 +22,7 @@ class Options:
     deadline: float | None = None  # on `time.monotonic()`: stop improving, finish a valid schedule
     progress: Callable[[str, float], None] = _ignore_progress  # a stage's name, and 0 to 1
     warm_prices: np.ndarray | None = None  # link prices from a plan for nearly the same workload
+    exact: bool = False  # also solve the whole integer program, which only a few hosts allow
 
     def __post_init__(self) -> None:
         for name, value in (("chunks", self.chunks), ("epochs", self.epochs)):

@@ -1,0 +1,1 @@
+"""Planning in continuous time, for messages so small that latency or the cost of a send rules."""

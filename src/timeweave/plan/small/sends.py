@@ -1,0 +1,100 @@
+"""A schedule with its times left out, and the way to and from that form."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from timeweave.model.schedule import Schedule
+from timeweave.model.topology import PS_PER_S
+from timeweave.model.workload import Workload
+from timeweave.plan.small.shapes import Chunks
+
+
+class Sends(NamedTuple):
+    """Resources are links, then each host's turn to send, then each host's relay buffer."""
+
+    chunk: np.ndarray
+    size: np.ndarray
+    parent: np.ndarray  # the send nearer the chunk's root, which is an earlier row, or -1
+    inward: bool  # whether a send comes before its parent, as in a reduce-scatter
+    route: np.ndarray
+    sender: np.ndarray  # a resource
+    buffer: np.ndarray  # the resource that holds the chunk between a send and its children, or -1
+    cost_ps: int
+    route_offsets: np.ndarray
+    route_links: np.ndarray
+    route_rate: np.ndarray
+    route_latency_ps: np.ndarray
+    capacity: np.ndarray
+
+
+def uses_buffer(workload: Workload) -> np.ndarray:
+    """For each host, whether relaying takes room. An all-gather's hosts keep every chunk anyway."""
+    return ~workload.in_job | (workload.collective != "all-gather")
+
+
+def relay_room(workload: Workload) -> np.ndarray:
+    """The largest chunk that each host may pass on."""
+    room = np.where(uses_buffer(workload), workload.topology.relay_buffer, 2**62)
+    room[list(workload.no_relay)] = 0
+    return room
+
+
+def assemble(
+    workload: Workload,
+    chunks: Chunks,
+    routes: tuple[np.ndarray, np.ndarray],
+    sends: tuple[np.ndarray, np.ndarray],
+    times_ps: tuple[np.ndarray, np.ndarray],
+    certificate: np.ndarray,
+    method: str,
+) -> Schedule:
+    """`routes` is offsets and links, `sends` chunks and routes, and `times_ps` starts and ends."""
+    inward = workload.collective == "reduce-scatter"
+    ends = (chunks.target, chunks.root) if inward else (chunks.root, chunks.target)
+    return Schedule(
+        workload, *ends, chunks.offset, chunks.size, *routes, *sends, *times_ps, certificate, method
+    )
+
+
+def untimed(schedule: Schedule) -> tuple[Schedule, Sends]:
+    """The schedule with parents before their children, and its sends in that order."""
+    workload, topology = schedule.workload, schedule.workload.topology
+    links, hosts = len(workload.rate), len(topology.hosts)
+    inward = workload.collective == "reduce-scatter"
+    order = np.argsort(schedule.send_start_ps * (-1 if inward else 1), kind="stable")
+    columns = ("send_chunk", "send_route", "send_start_ps", "send_end_ps")
+    schedule = replace(
+        schedule, **{name: getattr(schedule, name)[order].astype(np.int64) for name in columns}
+    )
+    chunk, route = schedule.send_chunk, schedule.send_route
+    offsets = schedule.route_offsets.astype(np.int64)
+    route_links = schedule.route_links.astype(np.int64)
+    sender = topology.tail[route_links[offsets[:-1]]][route]
+    receiver = topology.head[route_links[offsets[1:] - 1]][route]
+    near, far = (receiver, sender) if inward else (sender, receiver)
+
+    reached = chunk * hosts + far
+    by_reached = np.argsort(reached)
+    found = np.searchsorted(reached, chunk * hosts + near, sorter=by_reached)
+    found = by_reached[np.minimum(found, len(chunk) - 1)]
+    parent = np.where(reached[found] == chunk * hosts + near, found, -1)
+    holds = np.isin(np.arange(len(chunk)), parent) & uses_buffer(workload)[far]
+    return schedule, Sends(
+        chunk=chunk,
+        size=schedule.chunk_bytes[chunk].astype(np.int64),
+        parent=parent,
+        inward=inward,
+        route=route,
+        sender=links + sender,
+        buffer=np.where(holds, links + hosts + far, -1),
+        cost_ps=int(np.ceil(workload.message_cost_s * PS_PER_S)),
+        route_offsets=offsets,
+        route_links=route_links,
+        route_rate=np.minimum.reduceat(workload.rate[route_links], offsets[:-1]),
+        route_latency_ps=np.add.reduceat(topology.latency_ps[route_links], offsets[:-1]),
+        capacity=np.concatenate([workload.rate, np.ones(hosts), topology.relay_buffer]),
+    )

@@ -1,0 +1,89 @@
+"""Compile the kernels by planning small workloads. `python -m timeweave.plan.warm` fills the cache.
+
+Numba compiles one function at a time in a process, so that command gives each part its own.
+"""
+
+from __future__ import annotations
+
+import multiprocessing
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from importlib import import_module
+
+import numpy as np
+
+from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.model.workload import Collective, Workload
+from timeweave.plan import api
+from timeweave.plan.small.planner import SmallPlanner
+from timeweave.plan.small.sends import assemble
+from timeweave.plan.small.shapes import cut_chunks
+from timeweave.verify import verify
+
+
+def _samples(*collectives: Collective) -> Iterator[Workload]:
+    """Two racks with a spare cable and tight buffers, and a ring that only relays can cross."""
+    hosts = tuple(Host(f"h{i}", relay_buffer_bytes=1 << 20) for i in range(4))
+    racks = [Link(host.name, f"s{i // 2}", 100, 1) for i, host in enumerate(hosts)]
+    racks += [Link("s0", "s1", 25, 1)]
+    ring = [Link(hosts[i - 1].name, host.name, 100, 1) for i, host in enumerate(hosts)]
+    switches = (Switch("s0"), Switch("s1"))
+    for collective in collectives:
+        for links in (racks, racks + ring[:1], ring):
+            topology = Topology(hosts, tuple(links), switches if links is not ring else ())
+            yield Workload(topology, collective, (0, 1, 2, 3), (1,) * 4, size=4 << 20)
+
+
+def _warm_package(package: str, *collectives: Collective) -> None:
+    if extra := getattr(import_module(f"timeweave.plan.{package}"), "warm_up", None):
+        extra()
+    for workload in _samples(*collectives):
+        api.plan_on_grid(workload, api.NO_OPTIONS)
+        api.plan_quickly(workload)
+    api.plan_on_grid(replace(workload, message_cost_s=1e-6), api.NO_OPTIONS)
+
+
+def _warm_all_to_all() -> None:
+    _warm_package("alltoall", "all-to-all")
+
+
+def _warm_gather() -> None:
+    _warm_package("gather", "all-gather", "reduce-scatter")
+
+
+def _warm_small() -> None:
+    workload = next(_samples("all-gather"))
+    SmallPlanner(workload, api.NO_OPTIONS, np.zeros(0), 1e-4).attempt(1, "free")
+
+
+def _warm_verifier() -> None:
+    cable = Topology((Host("a"), Host("b")), (Link("a", "b", 100, 1),))
+    workload = Workload(cable, "all-to-all", (0, 1), (1, 1), size=2)
+    both = np.arange(2)
+    routes, times_ps = (np.arange(3), both), (np.zeros(2, np.int64), np.full(2, 1000))
+    chunks = cut_chunks(workload, 1)
+    verify(assemble(workload, chunks, routes, (both, both), times_ps, np.ones(2), "by hand"))
+
+
+PARTS: tuple[Callable[[], None], ...] = (
+    _warm_all_to_all,
+    _warm_gather,
+    _warm_small,
+    _warm_verifier,
+)
+
+
+def warm_here() -> None:
+    for part in PARTS:
+        part()
+
+
+def main() -> None:
+    with ProcessPoolExecutor(len(PARTS), multiprocessing.get_context("spawn")) as pool:
+        for done in [pool.submit(part) for part in PARTS]:
+            done.result()
+
+
+if __name__ == "__main__":
+    main()
