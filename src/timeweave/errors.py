@@ -19,3 +19,7 @@ class CollectiveError(TimeweaveError):
 
 class OutcomeUnknown(CollectiveError):
     """This rank holds its result but could not learn whether the step committed."""
+
+
+class Unavailable(TimeweaveError):
+    """The controllers cannot answer now. A change may or may not have taken effect."""

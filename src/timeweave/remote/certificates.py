@@ -21,12 +21,17 @@ def _host_name(host: str) -> x509.GeneralName:
         return x509.DNSName(host)
 
 
-def make_certificates(hosts: Sequence[str]) -> tuple[bytes, bytes, bytes]:
+def make_certificates(
+    hosts: Sequence[str], seed: bytes | None = None
+) -> tuple[bytes, bytes, bytes]:
     """The authority's certificate, the controllers' certificate and its key, as PEM.
 
-    The authority's own key is dropped, so nothing else can ever be signed.
+    The authority's own key is dropped, so nothing else can ever be signed; unless it is derived
+    from a secret `seed`, so that all who know the seed trust each other's certificates.
     """
     ca_key, key = (ec.generate_private_key(ec.SECP256R1()) for _ in range(2))
+    if seed is not None:
+        ca_key = ec.derive_private_key(int.from_bytes(seed[:31]) + 1, ec.SECP256R1())
     ca_name, name = (
         x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, text)])
         for text in ("timeweave authority", "timeweave controller")

@@ -18,6 +18,7 @@ from typing import Any, TypeVar, overload
 import msgspec
 
 from timeweave.errors import TimeweaveError
+from timeweave.errors import Unavailable as Unavailable
 from timeweave.remote.statedir import StateDir, split_address
 
 HEARTBEAT_S = 0.5
@@ -28,10 +29,6 @@ PATIENCE_HEADER = "Timeweave-Patience"  # seconds for which the caller wants hea
 LEADER_HEADER = "Timeweave-Leader"  # a follower's hint: the index of the controller to ask
 
 T = TypeVar("T")
-
-
-class Unavailable(TimeweaveError):
-    """No controller could answer in time. The request may or may not have taken effect."""
 
 
 class Refused(TimeweaveError):
@@ -186,6 +183,8 @@ class Controllers:
                 connection.sock.settimeout(timeout_s)
                 with self._state.controller_socket(index) as name:
                     connection.sock.connect(name)
+                if self._tls:
+                    connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=host)
             else:
                 connection.connect()
         except BaseException:

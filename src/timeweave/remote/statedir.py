@@ -87,7 +87,10 @@ class StateDir:
         Path(path).mkdir(0o700, parents=True, exist_ok=True)
         for name, data in files.items():
             _write_private(Path(path, name), data)
-        return cls(path)
+        state = cls(path)
+        for scope in ("api", "metrics"):  # for tools that cannot derive them, such as curl
+            _write_private(Path(path, f"{scope}-token"), state.key(scope).hex().encode())
+        return state
 
     def key(self, purpose: str) -> bytes:
         """32 bytes that reveal neither the secret nor the key for any other purpose."""

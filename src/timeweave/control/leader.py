@@ -1,0 +1,150 @@
+"""One term of one controller as the leader. Nothing in it outlives the term."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+from dataclasses import dataclass
+
+from timeweave.control.catalog import Catalog
+from timeweave.control.cluster import ClusterState
+from timeweave.control.groups import Groups
+from timeweave.control.jobs import Jobs
+from timeweave.control.needs import Priority
+from timeweave.control.planning import Planning
+from timeweave.control.pool import Pool
+from timeweave.control.rendezvous import Rendezvous
+from timeweave.control.slices import Slices
+from timeweave.control.versions import Versions
+from timeweave.model.topology import Topology
+from timeweave.remote import admin
+from timeweave.remote.connection import Refused
+from timeweave.remote.messages import GroupOrders, GroupReport
+
+log = logging.getLogger(__name__)
+
+MAX_WAIT_S = 20.0
+CONFIRM_EVERY_S = 1.0
+TRIM_EVERY_S = 10.0
+
+
+@dataclass(frozen=True)
+class Seed:
+    """What an empty store starts from."""
+
+    topology: Topology
+    slowdown: float = 1.0
+    address_base: str | None = None
+    mtu: int = 9000
+
+
+class Leader:
+    def __init__(
+        self, index: int, catalog: Catalog, pool: Pool, slices: Slices, solve_limit_s: float
+    ) -> None:
+        self._index, self.catalog, self._pool = index, catalog, pool
+        self.cluster = cluster = ClusterState(catalog)
+        self.groups = groups = Groups(catalog, cluster)
+        self.planning = planning = Planning(catalog, cluster, groups, pool, slices, solve_limit_s)
+        self.jobs = Jobs(catalog, cluster, planning, pool)
+        self.versions = Versions(catalog, groups, planning)
+        self.rendezvous = Rendezvous(catalog.store)
+
+    async def load(self, seed: Seed | None) -> None:
+        await self.cluster.load()
+        if seed and not self.cluster.settings.wirings:
+            async with self.catalog.stored(seed.topology.to_json()) as file:
+                self.cluster.replace_topology(seed.topology, file, seed.address_base)
+                self.cluster.change(slowdown=seed.slowdown, mtu=seed.mtu)
+            await self.catalog.settle()
+
+    async def keep_house(self) -> None:
+        """Agents' signs of life never touch the store, so a cut-off leader must check by itself."""
+        while True:
+            for _ in range(round(TRIM_EVERY_S / CONFIRM_EVERY_S)):
+                await asyncio.sleep(CONFIRM_EVERY_S)
+                await self.catalog.settle()
+            await self.versions.trim()
+
+    async def sync(self, report: GroupReport) -> GroupOrders:
+        deadline_s = time.monotonic() + min(MAX_WAIT_S, report.wait_s)
+        with self.groups.attending(report) as (name, changed):
+            if changed:
+                self.planning.poke()
+                await self.planning.next_update()
+            while True:
+                orders = self.planning.assignments.orders(name, report)
+                if orders.tag != report.seen or time.monotonic() >= deadline_s:
+                    return orders
+                await self.planning.next_update(deadline_s - time.monotonic())
+
+    async def apply(self, topology: Topology, base: str | None, check_only: bool) -> admin.Applied:
+        chosen_base, _ = self.cluster.addresses_for(topology, base)
+        self._check_jobs_fit(topology)
+        if not check_only:
+            async with self.catalog.stored(topology.to_json()) as file:
+                self._check_jobs_fit(topology)  # a job may have come while the file was stored
+                self.cluster.replace_topology(topology, file, base)
+                self.planning.poke()
+                self.planning.refresh()
+        return admin.Applied(self.cluster.settings.revision, topology.wiring, chosen_base)
+
+    def drain(self, request: admin.Drain) -> admin.Drained:
+        cluster, assignments = self.cluster, self.planning.assignments
+        cluster.require_topology()
+        self.planning.refresh()
+        connected = [n for n in assignments.needs.values() if assignments.reach(n.demand).connected]
+        change = cluster.drains_with(request.target, request.undo)
+        before = {field: getattr(cluster.settings, field) for field in change}
+        cluster.change(**change)
+        for need in connected:
+            if not assignments.reach(need.demand).connected:
+                cluster.change(**before)
+                raise Refused(f"that would disconnect the hosts of the job {need.job!r}", 409)
+        log.info("drain", extra={"target": request.target, "undo": request.undo})
+        self.planning.poke()
+        hosts = set(cluster.settings.drained_hosts)
+        jobs = {n.job for n in assignments.needs.values() if hosts.intersection(n.demand.hosts)}
+        return admin.Drained(sorted(hosts), cluster.drained_cables(), sorted(jobs))
+
+    async def roll_back(self, request: admin.Rollback) -> admin.JobInfo:
+        """An old version is checked like an upload, since the topology may have changed."""
+        plan = self.versions.find(request.version)
+        schedule = await self.catalog.blobs.get(plan.version)
+        return await self.jobs.publish(request.job or plan.job, schedule)
+
+    def status(self) -> admin.Status:
+        cluster, jobs = self.cluster, self.jobs.all()
+        cluster.require_topology()
+        needs, solving = self.planning.assignments.needs.values(), self.planning.queue.solving
+        under_way = {solve.demand for solve in solving}
+        return admin.Status(
+            self._index,
+            cluster.settings.revision,
+            cluster.topology.wiring,
+            cluster.hosts(),
+            [
+                admin.SlowLink(link, cluster.topology.link_name(link), factor)
+                for link, factor in cluster.slow_links().items()
+            ],
+            cluster.drained_cables(),
+            jobs,
+            versions=len({plan.version for plan in self.catalog.plans.values()}),
+            fallbacks=sum(plan.fallback for job in jobs for plan in job.plans),
+            queue=admin.QueueInfo(
+                sum(need.priority is not None and need.demand not in under_way for need in needs),
+                len(solving),
+                sum(need.priority is Priority.FIRST for need in needs),
+                self._pool.size,
+            ),
+        )
+
+    def _check_jobs_fit(self, topology: Topology) -> None:
+        self.planning.poke()
+        self.planning.refresh()
+        ranks = {host.name: host.ranks for host in topology.hosts}
+        for job, demand in self.planning.assignments.needs:
+            for host in demand.hosts:
+                if not ranks.get(host):
+                    raise Refused(f"the job {job!r} has ranks on {host!r}; reshape it first", 409)

@@ -1,0 +1,66 @@
+"""A controller's Prometheus metrics."""
+
+from __future__ import annotations
+
+from collections import Counter as Tally
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+from prometheus_client import REGISTRY, Counter, Histogram, generate_latest
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector, CollectorRegistry
+
+from timeweave.remote.admin import Health, Status
+
+REQUESTS = Counter("timeweave_requests", "API requests", ["route", "status"])
+SOLVES = Counter("timeweave_solves", "Solves that ended", ["kind", "outcome"])
+SOLVE_SECONDS = Histogram(
+    "timeweave_solve_seconds",
+    "From the start of a solve to its publication",
+    ["kind"],
+    buckets=(0.05, 0.1, 0.25, 0.5, 1, 2, 4, 8, 16, 32, 64, 128),
+)
+
+
+def _gauge(name: str, text: str, labels: list[str], values: Mapping) -> GaugeMetricFamily:
+    gauge = GaugeMetricFamily(f"timeweave_{name}", text, labels=labels)
+    for label_values, value in values.items():
+        gauge.add_metric(label_values, value)
+    return gauge
+
+
+@dataclass(eq=False)
+class _Snapshot(Collector):
+    health: Health
+    status: Status | None  # only the leader has one
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        status = self.status
+        yield _gauge("ready", "1 if this controller is ready", [], {(): self.health.ready})
+        yield _gauge("leader", "1 if this controller leads", [], {(): status is not None})
+        if status is None:
+            return
+        states = Tally(host.state for host in status.hosts)
+        hosts = {(state,): states[state] for state in ("live", "silent", "drained")}
+        yield _gauge("hosts", "Hosts by state", ["state"], hosts)
+        factors = {(str(slow.link), slow.name): slow.factor for slow in status.slow_links}
+        yield _gauge("link_factor", "The rate left on a slow link", ["link", "name"], factors)
+        shares = {(job.name,): job.share for job in status.jobs}
+        yield _gauge("job_share", "A job's share of its most contended link", ["name"], shares)
+        for name, text, value in (
+            ("jobs", "Active jobs", len(status.jobs)),
+            ("groups", "Running groups", sum(job.groups for job in status.jobs)),
+            ("versions", "Stored versions", status.versions),
+            ("fallbacks", "Fallback schedules that jobs have now", status.fallbacks),
+            ("queue_waiting", "Schedules waiting for a worker", status.queue.waiting),
+            ("queue_solving", "Solves under way", status.queue.solving),
+            ("queue_unanswered", "Requests with no version yet", status.queue.unanswered),
+            ("workers", "Warm planner processes", status.queue.workers),
+        ):
+            yield _gauge(name, text, [], {(): value})
+
+
+def render(health: Health, status: Status | None) -> bytes:
+    registry = CollectorRegistry()
+    registry.register(_Snapshot(health, status))
+    return generate_latest(REGISTRY) + generate_latest(registry)

@@ -1,0 +1,185 @@
+"""The leader's planning loop: see what is needed, start solves, and publish what they find."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import time
+
+from msgspec.structs import replace
+
+from timeweave.control import metrics, tasks
+from timeweave.control.assignment import Assignments
+from timeweave.control.catalog import Catalog
+from timeweave.control.cluster import ClusterState
+from timeweave.control.groups import Groups
+from timeweave.control.needs import Need, Priority
+from timeweave.control.pool import Pool, WorkerDied
+from timeweave.control.queue import Queue, Solving
+from timeweave.control.records import Basis, Demand, Plan
+from timeweave.control.slices import Slices
+from timeweave.errors import InputError, TimeweaveError
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.1
+WORKER_DEATHS_ALLOWED = 2
+BUDGET_PART = 0.5  # of the time limit, after which the planner is asked to finish
+MIN_FALLBACK_LIMIT_S = 60.0
+FIRST_RETRY_S, LAST_RETRY_S = 2.0, 600.0
+
+
+class Planning:
+    def __init__(
+        self,
+        catalog: Catalog,
+        cluster: ClusterState,
+        groups: Groups,
+        pool: Pool,
+        slices: Slices,
+        solve_limit_s: float,
+    ) -> None:
+        self._catalog, self._cluster, self._groups = catalog, cluster, groups
+        self._pool, self._slices, self._solve_limit_s = pool, slices, solve_limit_s
+        self.assignments = Assignments(catalog, cluster, groups)
+        self.queue = Queue(pool.lanes)
+        self.submits: dict[asyncio.Future[TimeweaveError], tuple[str, Demand]] = {}
+        self._stale = True
+        self._poked = asyncio.Event()
+        self._updated = asyncio.Event()
+
+    def poke(self) -> None:
+        """Say that something has changed. Changes that come together cost one update."""
+        self._stale = True
+        self._poked.set()
+
+    def refresh(self) -> None:
+        """Bring the assignments up to date with the records, now."""
+        if self._stale:
+            self._stale = False
+            self.assignments.update()
+            self._updated.set()
+            self._updated = asyncio.Event()
+
+    async def next_update(self, timeout_s: float | None = None) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._updated.wait()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as solves:
+            while True:
+                self._poked.clear()
+                began_s = time.monotonic()
+                self._stale |= self._cluster.notice_silence() | self._groups.notice_silence()
+                self.refresh()
+                needs = self.assignments.needs.values()
+                for solve in self.queue.start_some(needs, began_s, self.assignments.reshared_s):
+                    solves.create_task(self._solve(solve))
+                # However often it is poked, this loop leaves most of the time to requests.
+                await asyncio.sleep(2 * (time.monotonic() - began_s))
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(TICK_S):
+                        await self._poked.wait()
+
+    async def problem(self, demand: Demand, basis: Basis) -> tasks.Problem:
+        cluster, blobs = self._cluster, self._catalog.blobs
+        text = cluster.text if basis.topology == cluster.file else await blobs.get(basis.topology)
+        matrix = await blobs.get(demand.matrix) if demand.matrix else b""
+        return tasks.Problem(text, cluster.settings.slowdown, basis, demand, matrix)
+
+    async def _solve(self, solve: Solving) -> None:
+        kind = "fallback" if solve.fallback else solve.priority.name.lower()
+        fields = {"job": solve.job, "kind": kind, "hosts": len(solve.demand.hosts)}
+        began_s, took_s = time.monotonic(), None
+        try:
+            verified = await self._run_worker(solve)
+            plan = await self._publish(solve, verified)
+        except TimeweaveError as error:
+            log.warning("solve failed", extra=fields | {"error": str(error)})
+            metrics.SOLVES.labels(kind, "failed").inc()
+            self._blame(solve, error)
+        else:
+            took_s = time.monotonic() - began_s
+            found = {"version": plan.version, "ratio": plan.facts.ratio, "took_s": round(took_s, 3)}
+            log.info("planned", extra=fields | found)
+            metrics.SOLVES.labels(kind, "published").inc()
+            metrics.SOLVE_SECONDS.labels(kind).observe(took_s)
+        self.queue.finish(solve, took_s)
+        self.poke()
+
+    async def _run_worker(self, solve: Solving) -> tasks.Verified:
+        # A solve that ran out of time gets longer on its next tries.
+        limit_s = self._solve_limit_s * 2 ** min(solve.failures, 3)
+        if solve.fallback:
+            limit_s = max(limit_s, MIN_FALLBACK_LIMIT_S)
+        previous = await self._previous(solve)
+        problem = await self.problem(solve.demand, solve.basis)
+        task = tasks.Solve(problem, solve.fallback, BUDGET_PART * limit_s, previous)
+        priority = Priority.REPAIR if solve.fallback else solve.priority
+        for _ in range(WORKER_DEATHS_ALLOWED):
+            with contextlib.suppress(WorkerDied):
+                return await self._pool.run(task, tasks.Verified, limit_s, priority)
+        return await self._pool.run(task, tasks.Verified, limit_s, priority)
+
+    async def _previous(self, solve: Solving) -> bytes:
+        """The schedule whose prices a repair starts from."""
+        need = self.assignments.needs.get((solve.job, solve.demand))
+        plan = need.plan if need and solve.priority is Priority.REPAIR else None
+        if plan is None or plan.basis is None or plan.basis.topology != solve.basis.topology:
+            return b""
+        if solve.fallback or plan.facts.fallback or plan.demand.collective != "all-to-all":
+            return b""
+        return await self._catalog.blobs.get(plan.version)
+
+    async def _publish(self, solve: Solving, verified: tasks.Verified) -> Plan:
+        size_bytes, demand = len(verified.schedule), solve.demand
+        async with self._catalog.stored(verified.schedule) as version:
+            needs = self._needs_of(demand)
+            plan = Plan(
+                version, demand, solve.basis, verified.facts, solve.job, size_bytes, time.time()
+            )
+            if not needs:
+                return plan  # nobody wants it any more, and its matrix may have been swept
+            known = self._catalog.plans.get(plan.key)
+            self._catalog.plans[plan.key] = replace(
+                plan, acknowledged=bool(known and known.acknowledged)
+            )
+            for need in needs:
+                need.solved = solve.basis.topology == need.conditions.topology
+                need.hopeless = False
+                if not plan.facts.fallback:
+                    need.forgive()
+                elif not solve.fallback:
+                    _put_off(need, "the planner found only a fallback")
+                if need.running:
+                    self._slices.prepare(version)
+            return plan
+
+    def _blame(self, solve: Solving, error: TimeweaveError) -> None:
+        """After a failed solve comes a fallback. If that fails too, the request is turned down."""
+        for need in self._needs_of(solve.demand):
+            now = need.conditions
+            if not now.same_links(solve.basis, now.shares > 0):
+                continue
+            _put_off(need, str(error))
+            need.hopeless = solve.fallback or isinstance(error, InputError)
+            job = self._catalog.jobs.get(need.job)
+            if need.hopeless and job and job.wanted == need.demand:
+                if job.plan:
+                    self._catalog.jobs[need.job] = replace(job, wanted=None)
+                else:
+                    del self._catalog.jobs[need.job]
+                for rejection, request in self.submits.items():
+                    if request == (need.job, need.demand) and not rejection.done():
+                        rejection.set_result(error)
+
+    def _needs_of(self, demand: Demand) -> list[Need]:
+        self.refresh()
+        return [need for need in self.assignments.needs.values() if need.demand == demand]
+
+
+def _put_off(need: Need, error: str) -> None:
+    wait_s = min(FIRST_RETRY_S * 2 ** min(need.failures, 16), LAST_RETRY_S)
+    need.failures, need.retry_at_s, need.error = need.failures + 1, time.monotonic() + wait_s, error

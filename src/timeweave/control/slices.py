@@ -1,0 +1,52 @@
+"""Each host's slice of a version, cut once by a worker and then served from memory."""
+
+from __future__ import annotations
+
+import asyncio
+from collections import OrderedDict
+
+from timeweave.control import tasks
+from timeweave.control.blobs import Blobs
+from timeweave.control.pool import Pool, TaskFailed
+from timeweave.errors import Unavailable
+from timeweave.remote.connection import Refused
+
+CACHE_BYTES = 256 << 20
+CUT_LIMIT_S = 300.0
+
+
+class Slices:
+    def __init__(self, blobs: Blobs, pool: Pool) -> None:
+        self._blobs, self._pool = blobs, pool
+        self._cuts: OrderedDict[str, asyncio.Task[dict[str, bytes]]] = OrderedDict()
+        self._sizes_bytes: dict[str, int] = {}
+
+    def prepare(self, version: str) -> asyncio.Task[dict[str, bytes]]:
+        """Start cutting, unless that is done or under way."""
+        if version not in self._cuts:
+            self._cuts[version] = asyncio.create_task(self._cut(version))
+            self._cuts[version].add_done_callback(lambda cut: self._account(version, cut))
+        self._cuts.move_to_end(version)
+        return self._cuts[version]
+
+    async def get(self, version: str, host: str) -> bytes:
+        slices = await asyncio.shield(self.prepare(version))
+        if host not in slices:
+            raise Refused(f"version {version} has no host {host!r}", 404)
+        return slices[host]
+
+    async def _cut(self, version: str) -> dict[str, bytes]:
+        task = tasks.Cut(await self._blobs.get(version), version)
+        try:
+            return await self._pool.run(task, dict[str, bytes], CUT_LIMIT_S)
+        except TaskFailed as error:
+            raise Unavailable(f"cannot cut version {version}: {error}") from error
+
+    def _account(self, version: str, cut: asyncio.Task[dict[str, bytes]]) -> None:
+        if cut.cancelled() or cut.exception():
+            del self._cuts[version]
+            return
+        self._sizes_bytes[version] = sum(map(len, cut.result().values()))
+        for old in [other for other in self._cuts if other in self._sizes_bytes]:
+            if old != version and sum(self._sizes_bytes.values()) > CACHE_BYTES:
+                del self._cuts[old], self._sizes_bytes[old]

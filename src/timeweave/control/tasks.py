@@ -1,0 +1,70 @@
+"""What a controller and its workers say to each other: msgpack, each message after its length."""
+
+from __future__ import annotations
+
+import struct
+
+import msgspec
+
+from timeweave.control.records import Basis, Demand, Facts
+
+LENGTH = struct.Struct("<Q")
+
+
+class Problem(msgspec.Struct):
+    topology: bytes
+    slowdown: float
+    basis: Basis
+    demand: Demand
+    matrix: bytes
+
+
+class Solve(msgspec.Struct, tag=True):
+    """The answer is Verified."""
+
+    problem: Problem
+    fallback: bool
+    budget_s: float  # stop improving after this long
+    previous: bytes = b""  # an earlier schedule, whose prices are a good start
+
+
+class Bound(msgspec.Struct, tag=True):
+    """The answer is a number of seconds."""
+
+    problem: Problem
+
+
+class Check(msgspec.Struct, tag=True):
+    """Verify somebody's schedule against the cluster's topology. The answer is Checked."""
+
+    schedule: bytes
+    topology: bytes
+
+
+class Cut(msgspec.Struct, tag=True):
+    """The answer maps host names to their slices."""
+
+    schedule: bytes
+    version: str
+
+
+class Verified(msgspec.Struct):
+    schedule: bytes
+    facts: Facts
+
+
+class Checked(msgspec.Struct):
+    facts: Facts
+    demand: Demand
+    matrix: bytes
+
+
+class Reply(msgspec.Struct):
+    """A worker's first reply is empty, and says that it is ready."""
+
+    answer: msgspec.Raw = msgspec.Raw(b"\xc0")
+    error: str = ""
+    bad_input: bool = False  # the task itself is at fault, so trying again would not help
+
+
+Task = Solve | Bound | Check | Cut

@@ -1,0 +1,166 @@
+"""A planner process: `python -m timeweave.control.worker`, with tasks on standard input.
+
+Only workers load the solver, and only they touch the inside of a schedule, so a controller stays
+small and responsive, and outlives any solve.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import logging
+import os
+import signal
+import sys
+import time
+from dataclasses import replace
+from functools import lru_cache
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+import numpy as np
+
+from timeweave.control import tasks
+from timeweave.control.demands import demand_of, workload_of
+from timeweave.control.records import Facts, pack_by_link
+from timeweave.errors import InputError, InvalidSchedule
+from timeweave.logs import set_up_logs
+from timeweave.model.documents import require
+from timeweave.model.schedule import Schedule
+from timeweave.model.schedule_file import decode_schedule, encode_schedule
+from timeweave.model.topology import Topology
+from timeweave.model.topology_file import decode_topology
+from timeweave.model.workload import Workload
+from timeweave.model.workload_checks import check_workload
+from timeweave.plan import api
+from timeweave.plan.options import Options
+from timeweave.protocol.slices import SliceCutter
+from timeweave.verify import Verdict, verify
+
+log = logging.getLogger("timeweave.control.worker")
+
+PR_SET_PDEATHSIG = 1
+
+
+@lru_cache(maxsize=2)
+def _topology(text: bytes, slowdown: float = 1.0) -> Topology:
+    return decode_topology(text).slowed(slowdown) if slowdown != 1 else decode_topology(text)
+
+
+def _workload(problem: tasks.Problem) -> Workload:
+    """The demand on the rates that are really the job's."""
+    topology, basis = _topology(problem.topology, problem.slowdown), problem.basis
+    part = basis.factors * basis.shares
+    closed = part == 0
+    if (part[~closed] != 1).any():
+        topology = topology.with_rates(topology.rate * np.where(closed, 1, part))
+    workload = workload_of(problem.demand, topology, problem.matrix)
+    # Spread traffic can speed up on the same routes while the other jobs idle.
+    contended = bool(((basis.shares > 0) & (basis.shares < 1)).any())
+    avoided = tuple(np.flatnonzero(closed & (topology.rate > 0)).tolist())
+    varying = workload.varying or contended
+    return check_workload(replace(workload, varying=varying, avoid_links=avoided))
+
+
+def _facts(schedule: Schedule, verdict: Verdict) -> Facts:
+    topology = schedule.workload.topology
+    taken = np.zeros(len(schedule.route_offsets) - 1, bool)
+    taken[schedule.send_route] = True
+    used = np.zeros(len(topology.rate), bool)
+    used[schedule.route_links[np.repeat(taken, np.diff(schedule.route_offsets))]] = True
+    return Facts(
+        topology.wiring,
+        pack_by_link(used),
+        schedule.method,
+        bool(schedule.fallback),
+        float(verdict.finish_s),
+        float(verdict.bound_s),
+        min(float(verdict.ratio), sys.float_info.max),  # JSON has no infinity
+    )
+
+
+def solve(task: tasks.Solve) -> tasks.Verified:
+    deadline = time.monotonic() + task.budget_s
+    workload = _workload(task.problem)
+    if task.fallback:
+        schedule, verdict = api.plan_fallback(workload)
+    else:
+        prices = decode_schedule(task.previous).certificate if task.previous else None
+        schedule, verdict = api.plan(workload, Options(deadline=deadline, warm_prices=prices))
+    return tasks.Verified(encode_schedule(schedule), _facts(schedule, verdict))
+
+
+def check(task: tasks.Check) -> tasks.Checked:
+    """A file carries its own topology, and could claim any rates; so the cluster's is put in."""
+    schedule, topology = decode_schedule(task.schedule), _topology(task.topology)
+    workload = schedule.workload
+    require(
+        workload.topology.wiring == topology.wiring,
+        "the schedule was planned for other hosts, switches or links than this cluster's",
+    )
+    require(
+        (workload.topology.relay_buffer <= topology.relay_buffer).all(),
+        "the schedule was planned for larger relay buffers than this cluster's",
+    )
+    try:
+        verdict = verify(schedule)
+        verify(replace(schedule, workload=replace(workload, topology=topology)))
+    except InvalidSchedule as error:
+        raise InputError(f"the schedule is not valid on this cluster: {error}") from None
+    return tasks.Checked(_facts(schedule, verdict), *demand_of(workload))
+
+
+def cut(task: tasks.Cut) -> dict[str, bytes]:
+    schedule = decode_schedule(task.schedule)
+    cutter = SliceCutter(schedule, task.version)
+    hosts = schedule.workload.topology.hosts
+    return {host.name: cutter.cut(index) for index, host in enumerate(hosts)}
+
+
+def perform(task: tasks.Task) -> object:
+    match task:
+        case tasks.Solve():
+            return solve(task)
+        case tasks.Check():
+            return check(task)
+        case tasks.Cut():
+            return cut(task)
+        case tasks.Bound():
+            return float(api.bound_s(_workload(task.problem)))
+
+
+def _reply_to(request: bytes) -> tasks.Reply:
+    try:
+        answer = perform(msgspec.msgpack.decode(request, type=tasks.Task))
+        return tasks.Reply(msgspec.Raw(msgspec.msgpack.encode(answer)))
+    except InputError as error:
+        return tasks.Reply(error=str(error), bad_input=True)
+    except Exception as error:
+        log.exception("task failed")
+        return tasks.Reply(error=f"{type(error).__name__}: {error}")
+
+
+def _send(pipe: BinaryIO, reply: tasks.Reply) -> None:
+    data = msgspec.msgpack.encode(reply)
+    pipe.write(tasks.LENGTH.pack(len(data)))
+    pipe.write(data)
+    pipe.flush()
+
+
+def main() -> None:
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)  # no solve outlives its controller
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    with contextlib.suppress(OSError):  # when memory runs out, lose a worker and not an agent
+        Path("/proc/self/oom_score_adj").write_text("1000")
+    set_up_logs(worker=os.getpid())
+    replies = os.fdopen(os.dup(1), "wb")
+    os.dup2(2, 1)  # solvers print
+    api.warm_up()
+    _send(replies, tasks.Reply())
+    while header := sys.stdin.buffer.read(tasks.LENGTH.size):
+        _send(replies, _reply_to(sys.stdin.buffer.read(*tasks.LENGTH.unpack(header))))
+
+
+if __name__ == "__main__":
+    main()

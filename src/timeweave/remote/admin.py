@@ -1,0 +1,139 @@
+"""The JSON bodies that commands and controllers exchange."""
+
+from __future__ import annotations
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from timeweave.model.workload import Collective
+
+DEFAULT_JOB = "default"
+MAX_UPLOAD_BYTES = 512 << 20  # a schedule, or a job with its matrix
+
+Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=1e3)]
+NamedLink = tuple[str, str, int]  # from, to, and its place among the links between those two
+
+
+class Health(msgspec.Struct):
+    ready: bool
+    index: int
+    leader: int | None
+    detail: str = ""  # why it is not ready
+
+
+class JobRequest(msgspec.Struct, forbid_unknown_fields=True):
+    collective: Collective
+    hosts: tuple[str, ...] = ()  # in rank order; default: every undrained host that has ranks
+    ranks: tuple[int, ...] = ()  # for each of `hosts`; default: all that it has
+    size: int | None = None
+    matrix: bytes | None = None  # row by row, as little-endian unsigned integers of one width
+    varying: bool = False
+    avoid_links: tuple[NamedLink, ...] = ()
+    no_relay: tuple[str, ...] = ()
+    message_cost_s: float | None = None  # default: what an agent spends on a frame
+    weight: Weight | None = None  # default: the job's present weight, or 1
+    wait: bool = True  # False: answer as soon as the request is durable
+
+
+class VersionInfo(msgspec.Struct):
+    version: str
+    fallback: bool
+    job: str  # the one that it was first published for
+    collective: Collective
+    hosts: int
+    ranks: int
+    size: int | None
+    method: str
+    finish_s: float
+    bound_s: float  # on the share of the links that it was planned for
+    ratio: float
+    published_at: float  # Unix time
+    in_use: bool
+
+
+class PlanInfo(msgspec.Struct):
+    """One of the schedules that a job needs."""
+
+    collective: Collective
+    size: int | None
+    version: str  # empty until one is published
+    fallback: bool
+    current: bool  # False while a better one is due
+    finish_s: float | None
+    bound_s: float | None
+    error: str
+    bound_alone_s: float | None = None  # with no other job; only from GET /v1/jobs/{name}/bounds
+
+
+class JobInfo(msgspec.Struct):
+    name: str
+    version: str  # empty until the first is published, and for a job that was never submitted
+    fallback: bool
+    submitted: bool
+    pending: bool  # its latest request has no schedule yet
+    pinned: bool  # an operator chose its version
+    weight: float
+    share: float  # of its most contended link
+    groups: int
+    history: list[str]  # the versions that it was given by request, oldest first
+    plans: list[PlanInfo]
+
+
+class Rollback(msgspec.Struct, forbid_unknown_fields=True):
+    version: str
+    job: str = ""  # default: the one that the version was published for
+
+
+class Collect(msgspec.Struct, forbid_unknown_fields=True):
+    versions: list[str] = []  # default: every version that is not in use
+    keep: Annotated[int, msgspec.Meta(ge=0)] = 0  # spare this many of the newest unused ones
+
+
+class Applied(msgspec.Struct):
+    revision: int
+    wiring: str
+    address_base: str | None
+
+
+class Drain(msgspec.Struct, forbid_unknown_fields=True):
+    target: str
+    undo: bool = False
+
+
+class Drained(msgspec.Struct):
+    hosts: list[str]
+    links: list[str]
+    jobs: list[str]  # those that still have ranks on a drained host
+
+
+class HostInfo(msgspec.Struct):
+    name: str
+    state: Literal["live", "silent", "drained"]
+    heard_s_ago: float | None
+
+
+class SlowLink(msgspec.Struct):
+    link: int
+    name: str
+    factor: float
+
+
+class QueueInfo(msgspec.Struct):
+    waiting: int
+    solving: int
+    unanswered: int  # of the schedules that are needed, those with no version yet
+    workers: int
+
+
+class Status(msgspec.Struct):
+    leader: int
+    revision: int
+    wiring: str
+    hosts: list[HostInfo]
+    slow_links: list[SlowLink]
+    drained_links: list[str]
+    jobs: list[JobInfo]
+    versions: int
+    fallbacks: int  # fallback schedules that some job has now
+    queue: QueueInfo
