@@ -55,7 +55,7 @@ class Table(_Message):
     coming: list[str] = []
 
 
-class Pace(_Message, frozen=True):
+class Pace(_Message):
     stretch: float  # real seconds for each planned second
     lead_s: float  # how far ahead of the timetable frames leave
     late_s: float  # a frame is late when its acknowledgement is overdue by this much
@@ -73,6 +73,7 @@ class Orders(_Message, tag=1):
     factors: dict[int, float]  # the share left of each link that is slow or under suspicion
     audit: bool  # some pair's counts disagree: find it
     failure: str  # if set, no step after `committed` will ever commit
+    unreachable: tuple[str, ...]  # the hosts whose silence caused the failure
     table: Table | None = None  # left out for a member that has seen it
 
 
@@ -135,7 +136,16 @@ class ProbeResult(_Message, tag=9):
 
 
 Message = (
-    Status | Orders | Counts | Receipt | Knock | Gone | Claim | ProbeOrder | ProbePacket | ProbeResult
+    Status
+    | Orders
+    | Counts
+    | Receipt
+    | Knock
+    | Gone
+    | Claim
+    | ProbeOrder
+    | ProbePacket
+    | ProbeResult
 )
 encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Message).decode

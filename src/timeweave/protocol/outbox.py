@@ -126,10 +126,10 @@ class Outbox:
                 for frame in waiting:
                     self.submit(frame)
         for frame in self._in_flight():
-            flow = frame.flow
-            stuck = flow and any(self._keep.get(link) == 0 for link in flow.path)
-            if flow and stuck and self.path_for(frame.edge) != flow.path:
-                self._abandon(frame, flow)
+            taken = frame.flow
+            stuck = taken and any(self._keep.get(link) == 0 for link in taken.path)
+            if taken and stuck and self.path_for(frame.edge) != taken.path:
+                self._abandon(frame, taken)
                 self._resend(frame, ())
 
     def on_ack(self, serial: int) -> None:
@@ -211,7 +211,9 @@ class Outbox:
     def _has_room(self, relay: int, length: int) -> bool:
         credit = self._part.relay_credit.get(relay)
         if credit is None:
-            credit = self._fabric.topology.hosts[relay].relay_buffer_bytes // len(self._roster.hosts)
+            credit = self._fabric.topology.hosts[relay].relay_buffer_bytes // len(
+                self._roster.hosts
+            )
         return not self._through[relay] or self._through[relay] + length <= credit
 
     def _transmit(self, frame: Frame, flow: Flow) -> None:

@@ -5,10 +5,11 @@ from __future__ import annotations
 from collections.abc import Callable
 from itertools import count
 
+from timeweave.model.membership import Member
 from timeweave.protocol import datagrams
 from timeweave.protocol.datagrams import Message, Way
 from timeweave.protocol.fabric import Fabric, Penalties
-from timeweave.protocol.slices import Slice
+from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.world import LANE_BYTES, World
 
 
@@ -48,11 +49,25 @@ class Site:
     def pass_on(self, way: Way, body: bytes) -> None:
         self.world.datagram(way[:LANE_BYTES], datagrams.seal(way[LANE_BYTES:], body, self.key))
 
-    def way(
+    def path(
         self, fabric: Fabric, source: str, target: str, penalties: Penalties, salt: int
-    ) -> Way | None:
+    ) -> Path | None:
         index = fabric.topology.index
         if source not in index or target not in index:
             return None
-        path = fabric.find(index[source], index[target], penalties, salt)
+        return fabric.find(index[source], index[target], penalties, salt)
+
+    def way(
+        self, fabric: Fabric, source: str, target: str, penalties: Penalties, salt: int
+    ) -> Way | None:
+        path = self.path(fabric, source, target, penalties, salt)
         return None if path is None else fabric.describe(path).way
+
+    def knock(self, peer: Member) -> None:
+        """Find out whether a silent host's agent has stopped, or started again."""
+        fabric, salt = self.fabric, next(self.serials)
+        if way := self.way(fabric, self.host, peer.host, {}, salt):
+            way_back = self.way(fabric, peer.host, self.host, {}, salt) or b""
+            self.post(way, datagrams.Knock(peer.host, peer.incarnation, way_back))
+            if len(way) == LANE_BYTES:
+                self.world.open(way)

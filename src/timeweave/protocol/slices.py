@@ -117,7 +117,10 @@ class Edges:
         inward = workload.collective == "reduce-scatter"
         near, far = (target, source) if inward else (source, target)  # to the root of its tree
         if workload.collective == "all-to-all":
-            stops, goes_on = far == schedule.chunk_target[chunk], near != schedule.chunk_origin[chunk]
+            stops, goes_on = (
+                far == schedule.chunk_target[chunk],
+                near != schedule.chunk_origin[chunk],
+            )
         else:
             stops, goes_on = workload.in_job[far], ~workload.in_job[near]
 

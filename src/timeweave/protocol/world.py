@@ -34,7 +34,7 @@ class World(Protocol):
         """Send a datagram, which may be lost, repeated or late."""
 
     def fetch_slice(self, version: str) -> None:
-        """Call `Node.slice_loaded` when the slice comes, or `Node.slice_failed`."""
+        """Call `Node.slice_loaded` when the slice comes; keep trying while it is wanted."""
 
     def follow(self, group: int, report: GroupReport | None) -> None:
         """Keep passing the controllers' orders for this report to `Node.on_group_orders`."""
@@ -49,10 +49,11 @@ class Client(Protocol):
 
     name: object  # the same for all of one process's groups
 
-    def held(self, step: int, version: str, fallback: bool) -> None: ...
+    def held(self, step: int, version: str, fallback: bool) -> bool:
+        """False if the client can no longer be told."""
 
     def committed(self, step: int) -> None: ...
 
-    def failed(self, reason: str, certain: bool) -> None: ...
+    def failed(self, reason: str, certain: bool, unreachable: tuple[str, ...]) -> None: ...
 
     def beat(self) -> None: ...

@@ -1,0 +1,50 @@
+"""Datagrams over one UDP socket, each from its lane's own source address."""
+
+from __future__ import annotations
+
+import contextlib
+import socket
+import struct
+from collections.abc import Callable
+from functools import lru_cache
+
+from timeweave.agent.lanes import ANY, unpack_lane
+from timeweave.protocol.datagrams import MAX_DATAGRAM_BYTES
+from timeweave.protocol.world import Lane
+
+IP_PKTINFO, SO_TIMESTAMPNS = 8, 35
+BUFFER_BYTES = 4 << 20  # the kernel grants no more than net.core.rmem_max
+BATCH = 64
+_TIMESPEC = struct.Struct("ll")
+
+
+@lru_cache(8192)
+def _addressing(lane: Lane) -> tuple[list[tuple[int, int, bytes]], tuple[str, int]]:
+    source, destination = unpack_lane(lane)
+    info = struct.pack("i4s4x", 0, socket.inet_aton(source))
+    return [] if source == ANY else [(socket.IPPROTO_IP, IP_PKTINFO, info)], destination
+
+
+class Packets:
+    def __init__(self, sock: socket.socket) -> None:
+        self.socket = sock
+        self._buffer = memoryview(bytearray(MAX_DATAGRAM_BYTES))
+        sock.setblocking(False)
+        sock.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
+
+    def send(self, lane: Lane, data: bytes) -> None:
+        source, destination = _addressing(lane)
+        with contextlib.suppress(OSError):  # the same as a loss, which the protocol repairs
+            self.socket.sendmsg([data], source, 0, destination)
+
+    def read(self, deliver: Callable[[bytes, float], None]) -> None:
+        """Deliver what has come, each with the kernel's time of its arrival."""
+        for _ in range(BATCH):
+            try:
+                size, notes, _, _ = self.socket.recvmsg_into([self._buffer], 64)
+            except OSError:
+                return
+            seconds, nanoseconds = _TIMESPEC.unpack(notes[0][2])
+            deliver(bytes(self._buffer[:size]), seconds % 86400 + nanoseconds / 1e9)

@@ -1,0 +1,124 @@
+"""Starts an agent and joins its protocol to sockets, the clock and the controllers."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import gc
+import logging
+import resource
+import secrets
+import signal
+import socket
+import time
+from collections.abc import Callable
+
+import uvloop
+
+from timeweave.agent.clients import Connection
+from timeweave.agent.errands import Errands
+from timeweave.agent.packets import Packets
+from timeweave.agent.streams import Streams
+from timeweave.errors import TimeweaveError
+from timeweave.protocol.node import Node
+from timeweave.protocol.world import Lane, Parts
+from timeweave.remote.connection import Controllers
+from timeweave.remote.messages import Registration
+from timeweave.remote.statedir import StateDir
+
+log = logging.getLogger(__name__)
+
+BACKLOG = 4096
+PORT_TRIES = 20
+
+
+class RealWorld:
+    def __init__(self, streams: Streams, packets: Packets, errands: Errands) -> None:
+        self._loop, self._streams = asyncio.get_running_loop(), streams
+        self.now = time.monotonic
+        self.reset, self.release_buffers = streams.reset, streams.release_buffers
+        self.datagram = packets.send
+        self.fetch_slice, self.follow = errands.fetch_slice, errands.follow
+        self.report_links = errands.report_links
+
+    def after(self, delay_s: float, action: Callable[[], None]) -> None:
+        self._loop.call_later(delay_s, action)
+
+    def send(self, lane: Lane, parts: Parts, done: Callable[[], None] | None = None) -> None:
+        self._streams.open(lane).send(parts, done)
+
+    def open(self, lane: Lane) -> None:
+        self._streams.open(lane)
+
+    def log(self, event: str, **fields: object) -> None:
+        log.info(event, extra=fields)
+
+
+def _bind(address: str, port: int) -> tuple[socket.socket, socket.socket]:
+    """A TCP listener and a UDP socket with the same port number; any free one for 0."""
+    for _ in range(1 if port else PORT_TRIES):
+        with contextlib.ExitStack() as stack:
+            try:
+                listener = stack.enter_context(
+                    socket.create_server((address, port), backlog=BACKLOG)
+                )
+                datagrams = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+                datagrams.bind(listener.getsockname())
+            except OSError as error:
+                problem = error
+            else:
+                listener.setblocking(False)
+                stack.pop_all()
+                return listener, datagrams
+    raise TimeweaveError(f"cannot listen on {address}:{port}: {problem.strerror}")
+
+
+async def _serve(state: StateDir, host: str, listen: str, advertise: str, port: int) -> None:
+    loop = asyncio.get_running_loop()
+    stopped: asyncio.Future[None] = loop.create_future()
+
+    def crash(_: object, context: dict) -> None:
+        # After a bug the state cannot be trusted. Peers hear of a dead agent at once.
+        if not stopped.done():
+            stopped.set_exception(context.get("exception") or RuntimeError(context["message"]))
+
+    loop.set_exception_handler(crash)
+    for number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(number, asyncio.current_task().cancel)  # type: ignore[union-attr]
+
+    door = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+    try:
+        door.bind(state.agent_socket(host))
+    except OSError as error:
+        raise TimeweaveError(f"an agent for host {host} is already running here") from error
+    door.listen(BACKLOG)
+    listener, datagrams = _bind(listen, port)
+    incarnation, key = secrets.randbits(53), state.key("data")[:32]
+    registration = Registration(host, incarnation, advertise, listener.getsockname()[1])
+    errands = Errands(Controllers(state), registration)
+    streams, packets = Streams(listener, incarnation, key), Packets(datagrams)
+    fabric = await errands.join()
+    node = errands.node = Node(RealWorld(streams, packets, errands), host, incarnation, key, fabric)
+
+    def lane_failed(lane: Lane, refused: bool) -> None:
+        node.lane_failed(lane, errands.directory.host_of(lane) if refused else None)
+
+    streams.on_frame, streams.on_acks, streams.on_failure = node.on_frame, node.on_acks, lane_failed
+    streams.start()
+    loop.add_reader(datagrams.fileno(), packets.read, node.on_datagram)
+    secret = state.key("ipc").hex()
+    loop.add_reader(
+        door.fileno(), lambda: Connection(door.accept()[0], node, secret, errands.prepare)
+    )
+    gc.freeze()  # so that no collection in the middle of a step has much to scan
+    gc.set_threshold(20_000)
+    log.info("ready", extra={"port": registration.port, "incarnation": incarnation})
+    await stopped
+
+
+def serve(state: StateDir, host: str, listen: str, advertise: str, port: int) -> None:
+    """Run until SIGTERM or SIGINT."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    with contextlib.suppress(asyncio.CancelledError):
+        uvloop.run(_serve(state, host, listen, advertise, port))

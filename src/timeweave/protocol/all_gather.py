@@ -1,0 +1,57 @@
+"""All-gather on one host. Offsets count bytes in the output, from which frames are passed on."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+
+from timeweave.protocol.calls import HostCall
+from timeweave.protocol.frames import Header
+from timeweave.protocol.outbox import Frame, Outbox
+from timeweave.protocol.slices import Edge, Slice
+from timeweave.protocol.transfer import LOCAL_PIECE_BYTES, Transfer, fitted, pieces, window
+from timeweave.protocol.world import Parts
+
+
+class AllGather(Transfer):
+    def __init__(self, call: HostCall, part: Slice, outbox: Outbox) -> None:
+        super().__init__(call, part, outbox)
+        self._block = len(call.data[0])
+        self._onward: dict[tuple[int, int], list[Frame]] = {  # for each piece yet to come
+            piece: [] for edge in part.receives for piece in self._pieces(edge)
+        }
+        self.missing = len(self._onward)
+        for edge in part.sends:
+            for frame in self.add_frames(edge, self._pieces(edge), self._read):
+                if edge.stream != self.roster.me:
+                    frame.waits += 1
+                    self._onward[frame.offset, frame.length].append(frame)
+
+    def receive(self, header: Header, payload: memoryview) -> None:
+        onward = self._onward.pop((header.offset, len(payload)), None)
+        if onward is not None:
+            self._write(header.offset, payload)
+            self.missing -= 1
+            for frame in onward:
+                self.unblock(frame)
+
+    def local_work(self) -> Iterator[None]:
+        for rank, data in zip(self.call.own, self.call.data, strict=True):
+            for start, count in pieces(0, self._block, LOCAL_PIECE_BYTES // len(self.call.out)):
+                self._write(rank * self._block + start, data[start : start + count])
+                yield
+
+    def _pieces(self, edge: Edge) -> list[tuple[int, int]]:
+        ranks = self.roster.ranks(edge.stream)
+        low, high = fitted(edge, len(ranks) * self._block)
+        base = ranks.start * self._block
+        return pieces(base + low, base + high, self.part.summary.frame_bytes)
+
+    def _read(self, frame: Frame) -> Parts:
+        if frame.edge.stream == self.roster.me:
+            own_offset = frame.offset - self.call.own.start * self._block
+            return window(self.call.data, own_offset, frame.length)
+        return [self.call.out[0][frame.offset : frame.offset + frame.length]]
+
+    def _write(self, offset: int, payload: memoryview) -> None:
+        for out in self.call.out:
+            out[offset : offset + len(payload)] = payload

@@ -1,0 +1,113 @@
+"""All-to-all on one host. Offsets count bytes in the stream between a pair of hosts."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
+
+from timeweave.errors import CollectiveError
+from timeweave.protocol.calls import HostCall
+from timeweave.protocol.frames import Header
+from timeweave.protocol.outbox import Frame, Outbox
+from timeweave.protocol.slices import Slice
+from timeweave.protocol.transfer import (
+    LOCAL_PIECE_BYTES,
+    Transfer,
+    fitted,
+    pieces,
+    scatter,
+    unplanned,
+    window,
+)
+from timeweave.protocol.world import Parts
+
+
+class AllToAll(Transfer):
+    def __init__(self, call: HostCall, part: Slice, outbox: Outbox) -> None:
+        super().__init__(call, part, outbox)
+        roster = self.roster
+        if call.counts is None:
+            starts = np.arange(roster.size + 1) * (call.size // roster.size)
+            starts = np.broadcast_to(starts, (len(call.data), 2, roster.size + 1))
+        else:
+            starts = np.zeros((len(call.data), 2, roster.size + 1), np.int64)
+            np.cumsum(call.counts, axis=2, out=starts[:, :, 1:])
+        by_host = starts[:, :, roster.firsts]
+        self._data_starts = by_host[:, 0].T  # host x local rank
+        self._out_starts = starts[:, 1].T  # rank x local rank
+        self._sent, self._expected = np.diff(by_host.sum(axis=0)).tolist()
+        self._seen: set[tuple[int, int]] = set()
+        self.missing = sum(self._expected) - self._expected[roster.me]
+
+        planned = {roster.me, *(edge.peer for edge in part.sends)}
+        self._unplanned = []
+        for peer, size in enumerate(self._sent):
+            if size and peer not in planned:
+                if not (path := outbox.fresh_path(peer, 0)):
+                    raise CollectiveError(f"no path leads to host {roster.hosts[peer]}")
+                self._unplanned.append(unplanned(peer, path)._replace(end_s=part.summary.finish_s))
+        frame_bytes = part.summary.frame_bytes
+        for edge in part.sends + self._unplanned:
+            self.add_frames(
+                edge, pieces(*fitted(edge, self._sent[edge.peer]), frame_bytes), self._read
+            )
+
+    def receive(self, header: Header, payload: memoryview) -> None:
+        source, offset = header.source, header.offset
+        # A frame out of range means that the counts disagree, which the root will find.
+        if (source, offset) not in self._seen and offset + len(payload) <= self._expected[source]:
+            self._seen.add((source, offset))
+            scatter(payload, window(self._inbound(source), offset, len(payload)))
+            self.missing -= len(payload)
+
+    def local_work(self) -> Iterator[None]:
+        me = self.roster.me
+        if self._sent[me] != self._expected[me]:
+            return
+        inbound, offset = self._inbound(me), 0
+        for segment in self._outbound(me):
+            for start, count in pieces(0, len(segment), LOCAL_PIECE_BYTES):
+                scatter(segment[start : start + count], window(inbound, offset + start, count))
+                if len(segment) > LOCAL_PIECE_BYTES // 8:
+                    yield
+            offset += len(segment)
+
+    def exact_load(self) -> dict[int, float] | None:
+        """A sender counts the first half of each path and its receiver the rest.
+
+        So on a tree of switches a host reports only its own ports and its rack's links.
+        """
+        if self.call.counts is None and not self.part.summary.from_matrix:
+            return None
+        load: dict[int, float] = defaultdict(float)
+        for edge in self.part.sends:
+            size = edge.length * self._sent[edge.peer] / edge.stream_bytes
+            for link in edge.path[: len(edge.path) // 2]:
+                load[link] += size
+        for edge in self.part.receives:
+            size = edge.length * self._expected[edge.peer] / edge.stream_bytes
+            for link in edge.path[len(edge.path) // 2 :]:
+                load[link] += size
+        for edge in self._unplanned:
+            for link in edge.path:
+                load[link] += self._sent[edge.peer]
+        return load
+
+    def _read(self, frame: Frame) -> Parts:
+        return window(self._outbound(frame.edge.peer), frame.offset, frame.length)
+
+    def _outbound(self, peer: int) -> list[memoryview]:
+        starts, ends = self._data_starts[peer : peer + 2].tolist()
+        return [data[a:b] for data, a, b in zip(self.call.data, starts, ends, strict=True)]
+
+    def _inbound(self, peer: int) -> list[memoryview]:
+        firsts, outs = self.roster.firsts, self.call.out
+        rows = self._out_starts[firsts[peer] : firsts[peer + 1] + 1].tolist()
+        return [
+            out[a:b]
+            for starts, ends in pairwise(rows)
+            for out, a, b in zip(outs, starts, ends, strict=True)
+        ]

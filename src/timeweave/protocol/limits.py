@@ -1,0 +1,13 @@
+"""How long agents wait, in wall-clock seconds. Together these keep the 30-second promise."""
+
+TICK_S = 0.25
+KNOCK_AFTER_S = 1.5  # of silence, before asking whether a host's agent is gone
+MEMBER_SILENCE_S = 20.0
+ROOT_SILENCE_S = 23.0  # longer, so that a root that still speaks gets to name the culprit
+MISMATCH_WAIT_S = 1.0  # for the other calls, to tell which rank is the odd one
+AUDIT_WAIT_S = 5.0
+BORROW_AFTER_S = 5.0
+PLAN_WAIT_S = 28.0
+STEP_LIMIT_S, STEP_LIMIT_RATIO = 30.0, 20  # a step fails once it has run for both
+TELLING_S = 0.5  # taken off the arrival timeout, for the verdict to reach every rank
+REMEMBER_S = 120.0  # how long a broken group's verdict is kept for members that wake late

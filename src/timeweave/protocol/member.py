@@ -1,0 +1,372 @@
+"""One host's part in one generation of a group: its clients' calls, and the root's orders."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import asdict, dataclass, field
+
+from timeweave.errors import InputError, TimeweaveError
+from timeweave.protocol import limits
+from timeweave.protocol.calls import HostCall, RankCall, Roster, name_ranks
+from timeweave.protocol.datagrams import Counts, Orders, Pace, Status, Table
+from timeweave.protocol.frames import Header
+from timeweave.protocol.site import Site
+from timeweave.protocol.step import EARLY_BYTES, Step
+from timeweave.protocol.uplink import Uplink
+from timeweave.protocol.world import Client
+
+MAX_QUEUED_CALLS = 1024
+MAX_BLAME = 32  # late frames in one status
+HISTORY = 32
+
+
+@dataclass
+class Attachment:
+    ranks: list[int]
+    calls: deque[list[RankCall]] = field(default_factory=deque)
+
+
+@dataclass
+class Record:
+    """One step as this host saw it. Times are on its own clock."""
+
+    step: int
+    call: str
+    called_s: float
+    version: str = ""
+    paced_s: float | None = None
+    held_s: float | None = None
+    committed_s: float | None = None
+    resends: int = 0
+
+
+class Member:
+    def __init__(self, site: Site, roster: Roster, busy_in: Callable[[Client], str]) -> None:
+        self._site, self._world, self.roster, self._busy_in = site, site.world, roster, busy_in
+        self.clients: dict[Client, Attachment] = {}
+        self.number = roster.membership.committed_step + 1  # of the first uncommitted step
+        self.step: Step | None = None
+        self.table = Table()
+        self.history: deque[Record] = deque(maxlen=HISTORY)
+        self.ended_s: float | None = None  # when the group broke here
+        self._arrival_timeout_s = 0.0
+        self._call: HostCall | None = None
+        self._first_call_s: float | None = None
+        self._held = False
+        self._orders: Orders | None = None
+        self._table_ready = 0
+        self._last_paces: dict[str, tuple[Pace, int]] = {}  # by version, with the call's size
+        self._early: list[tuple[Header, bytes]] = []
+        self._early_bytes = 0
+        self._late: list[list[int]] = []
+        self._fault = ""  # found here; the root must hear of it
+        self._failure = ""  # what the clients were told
+        self._audited_s = float("-inf")
+        self._ticked_s = self._world.now()
+        self._uplink = Uplink(site, roster, self._status)
+        self._uplink.send(awaiting=True, wants_reply=True)
+        self._world.after(limits.TICK_S, self._tick)
+
+    def attach(self, client: Client, launch_ids: tuple[int, ...], arrival_timeout_s: float) -> None:
+        own = self.roster.membership.members[self.roster.me].ranks
+        free = dict(zip(own, self.roster.ranks(self.roster.me), strict=True))
+        taken = {rank for attachment in self.clients.values() for rank in attachment.ranks}
+        if self._failure:
+            client.failed(self._failure, True, ())
+        elif not launch_ids or any(i not in free or free[i] in taken for i in launch_ids):
+            raise InputError(f"ranks {launch_ids} are not free ranks of host {self._site.host}")
+        else:
+            self.clients[client] = Attachment([free[i] for i in launch_ids])
+            self._arrival_timeout_s = max(self._arrival_timeout_s, arrival_timeout_s)
+
+    def call(self, client: Client, calls: list[RankCall]) -> None:
+        if not (attachment := self.clients.get(client)):
+            return
+        queued = len(attachment.calls)
+        if len(calls) != len(attachment.ranks) or calls[0].step != self.number + queued:
+            self.leave(client, f"called step {calls[0].step} out of turn")
+        elif queued >= MAX_QUEUED_CALLS:
+            self.leave(client, f"has more than {MAX_QUEUED_CALLS} calls in flight")
+        else:
+            attachment.calls.append(calls)
+            self._take_calls()
+
+    def leave(self, client: Client, reason: str) -> None:
+        if attachment := self.clients.get(client):
+            self.fault(f"{name_ranks(attachment.ranks)} on host {self._site.host} {reason}")
+
+    def fault(self, reason: str) -> None:
+        """Break the group. If this host holds the step, only the root can say what became of it."""
+        if not self._fault and self.ended_s is None:
+            self._fault = reason
+            self._uplink.send(awaiting=True, wants_reply=True)
+            if not self._held:
+                self._fail(reason, certain=True)
+
+    def host_gone(self, position: int) -> None:
+        reason = f"{self.roster.name(position)} is dead: its agent has stopped"
+        if position:
+            self.fault(reason)
+        else:
+            self._fail(reason, certain=False)
+
+    def on_orders(self, orders: Orders) -> None:
+        self._uplink.heard()
+        if self._orders and orders.serial < self._orders.serial:
+            return
+        self._orders = orders
+        if self.ended_s is not None:
+            return
+        if orders.committed == self.number and self._held:
+            self._commit()
+        if orders.failure or self._fault:
+            if orders.failure or not self._held:
+                self._fail(orders.failure or self._fault, True, orders.unreachable)
+            return
+        if orders.table and orders.table.revision > self.table.revision:
+            self.table = orders.table
+            self.load_slices()
+        self._uplink.avoid(orders.wiring, orders.factors)
+        self._take_calls()
+        self._begin()
+        self._obey()
+
+    def load_slices(self) -> None:
+        if self.ended_s is not None or self._table_ready == self.table.revision:
+            return
+        absent = {*self.table.active.values(), *self.table.coming} - self._site.slices.keys()
+        for version in sorted(absent):
+            self._world.fetch_slice(version)
+        if not absent:
+            self._table_ready = self.table.revision
+            self._uplink.send()
+
+    def on_frame(self, header: Header, payload: memoryview) -> bool:
+        """False if the frame is needed but there is no room for it yet."""
+        if self.ended_s is not None or header.step < self.number:
+            return True
+        if self.step and header.step == self.number:
+            self.step.receive(header, payload)
+        elif self._early_bytes + len(payload) <= EARLY_BYTES:
+            self._early.append((header, bytes(payload)))
+            self._early_bytes += len(payload)
+        else:
+            return False
+        return True
+
+    def on_counts(self, counts: Counts) -> None:
+        call = self._call
+        if not call or call.counts is None or counts.step != self.number:
+            return
+        if problem := call.disagreement(counts.source, counts.counts):
+            self.fault(problem)
+
+    def on_late(self, blame: list[list[int]]) -> None:
+        self._late = blame[:MAX_BLAME]
+        self._uplink.doubt(blame)
+        self._uplink.send(wants_reply=True)
+        self._late = []
+
+    def _take_calls(self) -> None:
+        """Make the host's call, once each of its ranks has made its own."""
+        if self._call or self.ended_s is not None:
+            return
+        ranks = {
+            rank: call
+            for attachment in self.clients.values()
+            if attachment.calls
+            for rank, call in zip(attachment.ranks, attachment.calls[0], strict=True)
+        }
+        if ranks and self._first_call_s is None:
+            self._first_call_s = self._world.now()
+        own = self.roster.ranks(self.roster.me)
+        if len(ranks) == len(own):
+            try:
+                self._call = HostCall(self.roster, [ranks[rank] for rank in own])
+            except InputError as error:
+                self.fault(str(error))
+                return
+            self.history.append(Record(self.number, self._call.signature, self._world.now()))
+            self._begin(announce=False)
+            self._uplink.send(awaiting=True)
+            self._obey()
+
+    def _begin(self, announce: bool = True) -> None:
+        call = self._call
+        if self.step or not call or not (version := self.table.active.get(call.key)):
+            return
+        part = self._site.slices[version]
+        ranks = [len(member.ranks) for member in self.roster.membership.members]
+        summary = part.summary
+        if (summary.collective, summary.hosts, summary.ranks) != (
+            call.collective,
+            self.roster.hosts,
+            ranks,
+        ):
+            self.fault(f"version {version} is for another collective or other hosts")
+            return
+        try:
+            self.step = Step(self._site, self.number, call, part, self._check_held, self.on_late)
+        except TimeweaveError as error:
+            self.fault(f"host {self._site.host}: {error}")
+            return
+        self.history[-1].version = version
+        self._shed()
+        if announce and self.step.load:
+            self._uplink.send()
+        early, self._early, self._early_bytes = self._early, [], 0
+        for header, payload in early:
+            self.on_frame(header, memoryview(payload))
+
+    def _shed(self) -> bool:
+        orders, step = self._orders, self.step
+        if not orders or not step or orders.wiring != step.summary.wiring:
+            return False
+        return step.shed(orders.factors)
+
+    def _obey(self) -> None:
+        orders, step, call = self._orders, self.step, self._call
+        if orders and orders.audit and call:
+            self._audit(call)
+        if not orders or not step or not call:
+            return
+        if self._shed():
+            self._uplink.send()
+        version = step.summary.version
+        if pace := self._pace:
+            if self.history[-1].paced_s is None:
+                self.history[-1].paced_s = self._world.now()
+                self._uplink.relax()
+            self._last_paces[version] = pace, call.size
+            step.set_pace(pace, checked=True)
+            self._check_held()
+        elif version in self._last_paces:
+            pace, size = self._last_paces[version]
+            scale = (call.size + 1) / (size + 1)
+            step.set_pace(Pace(pace.stretch * scale, pace.lead_s, pace.late_s, 0), checked=False)
+
+    @property
+    def bad_links(self) -> dict[int, float]:
+        return self._uplink.bad
+
+    @property
+    def _pace(self) -> Pace | None:
+        orders = self._orders
+        return orders.pace if orders and orders.committed + 1 == self.number else None
+
+    def _audit(self, call: HostCall) -> None:
+        site = self._site
+        if self._world.now() > self._audited_s + 1:
+            self._audited_s = self._world.now()
+            for position, host in enumerate(self.roster.hosts):
+                counts = Counts(
+                    self.roster.id, self.number, self.roster.me, call.counts_for(position)
+                )
+                site.post(site.way(site.fabric, site.host, host, {}, next(site.serials)), counts)
+
+    def _check_held(self) -> None:
+        step, call = self.step, self._call
+        if self._held or not step or not call or not step.whole:
+            return
+        # Data from every host proves that their calls match, unless counts can leave some out.
+        if self._pace or (call.size and call.counts is None):
+            self.history[-1].held_s = self._world.now()
+            for client in list(self.clients):
+                if not client.held(self.number, step.summary.version, step.summary.fallback):
+                    self.leave(client, "has left")
+                    return
+            self._held = True
+            self._uplink.send(awaiting=True)
+
+    def _commit(self) -> None:
+        self.history[-1].committed_s = self._world.now()
+        self._close_step()
+        for client, attachment in self.clients.items():
+            attachment.calls.popleft()
+            client.committed(self.number)
+        self.number += 1
+        self._uplink.relax()
+
+    def _close_step(self) -> None:
+        if self.step:
+            self.history[-1].resends = self.step.outbox.resends
+            self.step.close()
+        self.step = self._call = self._first_call_s = None
+        self._held = False
+
+    def _fail(self, reason: str, certain: bool, unreachable: tuple[str, ...] = ()) -> None:
+        if self.ended_s is not None:
+            return
+        self.ended_s, self._failure = self._world.now(), reason
+        if self._first_call_s is not None:
+            recent = [asdict(record) for record in self.history]
+            self._world.log(
+                "failed", group=self.roster.membership.group, reason=reason, recent=recent
+            )
+        certain = certain or not self._held
+        self._close_step()
+        self._early.clear()
+        clients, self.clients = self.clients, {}
+        for client in clients:
+            client.failed(reason, certain, unreachable)
+
+    def _status(self) -> Status | None:
+        """None once the root needs to hear no more."""
+        now = self._world.now()
+        if self.ended_s is not None:
+            told = self._orders and self._orders.failure
+            if told or now > self.ended_s + limits.ROOT_SILENCE_S:
+                return None
+        status = Status(
+            self.roster.id,
+            self.roster.me,
+            next(self._site.serials),
+            b"",
+            False,
+            self.number,
+            self.table.revision,
+            self._table_ready,
+            self._arrival_timeout_s,
+            self._fault or self._failure,
+            -1.0 if self._first_call_s is None else now - self._first_call_s,
+        )
+        if call := self._call:
+            status.signature, status.key = call.signature, call.key
+            status.size, status.balance = call.size, call.balance
+        else:
+            status.absent = self._absent()
+        if step := self.step:
+            status.version, status.held = step.summary.version, self._held
+            status.load, status.late = step.load, self._late
+        return status
+
+    def _absent(self) -> str:
+        absent, elsewhere = set(self.roster.ranks(self.roster.me)), ""
+        for client, attachment in self.clients.items():
+            if attachment.calls:
+                absent -= set(attachment.ranks)
+            else:
+                elsewhere = elsewhere or self._busy_in(client)
+        waiting = f" (waiting in group {elsewhere})" if elsewhere else ""
+        return f"{name_ranks(absent)} on host {self._site.host}{waiting}"
+
+    def _tick(self) -> None:
+        if self.ended_s is not None:
+            return
+        now = self._world.now()
+        stalled, self._ticked_s = now > self._ticked_s + 8 * limits.TICK_S, now
+        self._world.after(2 * limits.TICK_S, self._tick)
+        for client, attachment in self.clients.items():
+            if attachment.calls:
+                client.beat()
+        silent_s = 0 if stalled else now - self._uplink.heard_s
+        if silent_s > limits.ROOT_SILENCE_S:
+            self._fail(
+                f"host {self._site.host} heard nothing from {self.roster.name(0)} for "
+                f"{limits.ROOT_SILENCE_S:.0f} s: one of them is dead, frozen or cut off",
+                False,
+                (self.roster.hosts[0],),
+            )
+        elif silent_s > limits.KNOCK_AFTER_S:
+            self._site.knock(self.roster.membership.members[0])

@@ -1,0 +1,195 @@
+"""One agent's protocol: takes events from its world and hands them to its groups."""
+
+from __future__ import annotations
+
+from functools import partial
+
+import msgspec
+
+from timeweave.errors import InputError
+from timeweave.model.membership import Membership
+from timeweave.protocol import datagrams, frames, limits
+from timeweave.protocol.calls import Roster
+from timeweave.protocol.datagrams import Message
+from timeweave.protocol.fabric import ETHERNET_BYTES, Fabric
+from timeweave.protocol.member import Member
+from timeweave.protocol.probes import Prober
+from timeweave.protocol.root import Root
+from timeweave.protocol.site import Site
+from timeweave.protocol.slices import Slice
+from timeweave.protocol.world import LANE_BYTES, Client, Lane, World
+from timeweave.remote.messages import GroupOrders
+
+UDP_IP_BYTES = 28
+SWEEP_S = 5.0
+
+
+class Node:
+    def __init__(
+        self, world: World, host: str, incarnation: int, key: bytes, fabric: Fabric
+    ) -> None:
+        self._world = world
+        self.site = Site(world, host, incarnation, key, fabric, self._on_message)
+        self.members: dict[int, Member] = {}
+        self._roots: dict[int, Root] = {}
+        self._prober = Prober(self.site)
+        world.after(SWEEP_S, self._sweep)
+
+    def attach(
+        self, client: Client, membership: Membership, ranks: tuple[int, ...], timeout_s: float
+    ) -> Member:
+        """Join a client to a generation. It then calls and leaves through the Member."""
+        site = self.site
+        if not any(
+            (m.host, m.incarnation) == (site.host, site.incarnation) for m in membership.members
+        ):
+            raise InputError(f"the agent of host {site.host} has restarted since the group formed")
+        roster = Roster(membership, site.host)
+        if roster.id not in self.members:
+            if roster.me == 0:
+                self._roots[roster.id] = Root(site, roster)
+            self.members[roster.id] = Member(site, roster, self._busy_in)
+        self.members[roster.id].attach(client, ranks, timeout_s)
+        return self.members[roster.id]
+
+    def fabric_loaded(self, fabric: Fabric, newest: bool) -> None:
+        self.site.fabrics[fabric.topology.wiring] = fabric
+        if newest:
+            self.site.fabric = fabric
+
+    def slice_loaded(self, part: Slice) -> None:
+        """The fabric of the slice's wiring must have been loaded."""
+        fabric = self.site.fabrics[part.summary.wiring]
+        for edge in part.sends:
+            fabric.describe(edge.path)  # now, so that no step pays for it
+        self.site.slices[part.summary.version] = part
+        for member in self.members.values():
+            member.load_slices()
+
+    def wants_slice(self, version: str) -> bool:
+        return version in self._versions_in_use()
+
+    def on_group_orders(self, group: int, orders: GroupOrders) -> None:
+        if root := self._roots.get(group):
+            root.on_group_orders(orders)
+
+    def on_frame(self, frame: memoryview) -> bytes:
+        """Take a whole frame. Returns what to write back on its connection. Raises Corrupt."""
+        site = self.site
+        header, lanes, payload = frames.unpack_frame(frame, site.seed)
+        if lanes:
+            self._forward(header, lanes, payload)
+            return b""
+        member = self.members.get(header.group)
+        if not member or not member.on_frame(header, payload):
+            return b""
+        if not header.detour:
+            return frames.pack_ack(header.serial, site.seed)
+        sender = member.roster.hosts[header.source]
+        salt = header.source if header.detour == 1 else header.serial + header.detour
+        way = site.way(site.fabric, site.host, sender, member.bad_links, salt)
+        site.post(way, datagrams.Receipt(header.serial))
+        return b""
+
+    def on_acks(self, data: bytes) -> None:
+        """Take a whole number of acknowledgements. Raises Corrupt."""
+        for serial in frames.unpack_acks(data, self.site.seed):
+            self._acknowledge(serial)
+
+    def lane_failed(self, lane: Lane, refused_by: str | None = None) -> None:
+        """A connection broke; `refused_by` is its host, if nothing listens there."""
+        for member in self.members.values():
+            if member.step and (blame := member.step.outbox.lane_failed(lane)):
+                member.on_late(blame)
+        if refused_by:
+            self._host_gone(refused_by, None)
+
+    def on_datagram(self, data: bytes, arrived_s: float) -> None:
+        """`arrived_s` is on any clock, and as near to the wire as can be had."""
+        if not (opened := datagrams.unseal(data, self.site.key)):
+            return
+        way, body = opened
+        if way:
+            self.site.pass_on(way, body)
+            return
+        try:
+            message = datagrams.decode(body)
+        except msgspec.DecodeError:
+            return  # from an agent of another release
+        if isinstance(message, datagrams.ProbePacket):
+            self._prober.receive(message, arrived_s, len(data) + UDP_IP_BYTES + ETHERNET_BYTES)
+        else:
+            self._on_message(message)
+
+    def _on_message(self, message: Message) -> None:
+        site = self.site
+        match message:
+            case datagrams.Status(group=group) if group in self._roots:
+                self._roots[group].on_status(message)
+            case datagrams.Orders(group=group) if group in self.members:
+                self.members[group].on_orders(message)
+            case datagrams.Counts(group=group) if group in self.members:
+                self.members[group].on_counts(message)
+            case datagrams.Receipt():
+                self._acknowledge(message.serial)
+            case datagrams.Knock(host=site.host) if message.incarnation != site.incarnation:
+                site.post(message.way_back, datagrams.Gone(site.host, message.incarnation))
+            case datagrams.Gone():
+                self._host_gone(message.host, message.incarnation)
+            case datagrams.Claim():
+                for root in self._roots.values():
+                    root.on_claim(message)
+            case datagrams.ProbeOrder():
+                self._prober.send(message)
+            case datagrams.ProbeResult():
+                for root in self._roots.values():
+                    root.watch.on_result(message)
+
+    def _acknowledge(self, serial: int) -> None:
+        if on_ack := self.site.awaiting_ack.get(serial):
+            on_ack(serial)
+
+    def _forward(self, header: frames.Header, lanes: bytes, payload: memoryview) -> None:
+        """Senders' credit keeps a relay inside its buffer; past that it drops, and they resend."""
+        site = self.site
+        if site.relayed_bytes and site.relayed_bytes + len(payload) > site.relay_buffer_bytes:
+            return
+        site.relayed_bytes += len(payload)
+        onward = frames.pack_header(
+            header._replace(lanes=header.lanes - 1), lanes[LANE_BYTES:], site.seed
+        )
+        self._world.send(
+            lanes[:LANE_BYTES], [onward + payload], partial(self._forwarded, len(payload))
+        )
+
+    def _forwarded(self, size: int) -> None:
+        self.site.relayed_bytes -= size
+
+    def _host_gone(self, host: str, incarnation: int | None) -> None:
+        for member in self.members.values():
+            for position, peer in enumerate(member.roster.membership.members):
+                if peer.host == host and incarnation in (None, peer.incarnation):
+                    member.host_gone(position)
+
+    def _busy_in(self, client: Client) -> str:
+        """The group in which a client's process has a call open."""
+        for member in self.members.values():
+            for other, attachment in member.clients.items():
+                if other.name == client.name and attachment.calls:
+                    return member.roster.membership.group
+        return ""
+
+    def _versions_in_use(self) -> set[str]:
+        tables = [member.table for member in self.members.values() if member.ended_s is None]
+        return {version for table in tables for version in (*table.active.values(), *table.coming)}
+
+    def _sweep(self) -> None:
+        self._world.after(SWEEP_S, self._sweep)
+        before_s = self._world.now() - limits.REMEMBER_S
+        for group, member in list(self.members.items()):
+            if member.ended_s is not None and member.ended_s < before_s:
+                del self.members[group]
+                if root := self._roots.pop(group, None):
+                    root.fail("the group has ended")
+        for version in self.site.slices.keys() - self._versions_in_use():
+            del self.site.slices[version]

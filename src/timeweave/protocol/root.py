@@ -1,0 +1,337 @@
+"""The root of a group: the one agent that decides whether each step commits.
+
+A step goes through: every host has called; the calls match and a version is active, so the root
+sets the pace; every host holds its result, so the root commits. A failure before that is final for
+the whole generation. The root never does both for one step, and it is never replaced within a
+generation, so no two hosts can hear different verdicts.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+
+from timeweave.protocol import datagrams, limits
+from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, plan_size
+from timeweave.protocol.datagrams import Claim, Orders, Pace, Status
+from timeweave.protocol.links import LinkWatch
+from timeweave.protocol.pacing import Rivals, add_loads, pace
+from timeweave.protocol.site import Site
+from timeweave.protocol.slices import Slice
+from timeweave.protocol.versions import Versions
+from timeweave.remote.messages import GroupOrders, GroupReport
+
+GATHER_S = 0.02  # reports that come this close together get one answer
+IDLE_S = 0.05  # a job that pauses for less keeps its share of the links
+PROBE_GAP_S = 1.0
+
+
+class Root:
+    def __init__(self, site: Site, roster: Roster) -> None:
+        self._site, self._world, self.roster = site, site.world, roster
+        self._committed = roster.membership.committed_step
+        self.failure = ""
+        self._unreachable: tuple[str, ...] = ()
+        self._latest: list[Status | None] = [None] * len(roster.hosts)
+        self._heard_s = [self._world.now()] * len(roster.hosts)
+        self._serial = 0
+        self._versions = Versions()
+        self._watches: dict[str, LinkWatch] = {}
+        self._wiring = site.fabric.topology.wiring  # of the latest step
+        self._rivals = Rivals({})
+        self._rival_hosts: list[str] = []
+        self._weight = 1.0
+        self._claim = b""
+        self._claimed_s = self._probed_s = self._ticked_s = self._world.now()
+        self._due: set[Callable[[], None]] = set()
+        self._begin_step()
+        self._follow()
+        self._world.after(limits.TICK_S, self._tick)
+
+    def _begin_step(self) -> None:
+        self._calls: dict[int, Status] = {}
+        self._held: set[int] = set()
+        self._first_call_s: float | None = None
+        self._phase_s = self._world.now()  # when the last call came, or the pace was first set
+        self._part: Slice | None = None
+        self._pace: Pace | None = None
+        self._limit_s = limits.STEP_LIMIT_S
+        self._audit = False
+
+    @property
+    def watch(self) -> LinkWatch:
+        return self._watch_for(self._wiring)
+
+    def _watch_for(self, wiring: str) -> LinkWatch:
+        if wiring not in self._watches:
+            changed = partial(self._soon, self._broadcast)
+            self._watches[wiring] = LinkWatch(self._site, self.roster, wiring, changed)
+        return self._watches[wiring]
+
+    def on_status(self, status: Status) -> None:
+        source, now = status.source, self._world.now()
+        before = self._latest[source]
+        if before and before.serial >= status.serial:
+            return
+        self._latest[source], self._heard_s[source] = status, now
+        serial = self._serial
+        if status.fault:
+            self.fail(status.fault)
+        elif not self.failure:
+            if status.step == self._committed + 1:
+                self._note(status, now)
+            if not before or status.table_ready > before.table_ready:
+                self._activate()
+        if serial == self._serial and (status.wants_reply or not before):
+            self._tell([status])
+
+    def on_group_orders(self, orders: GroupOrders) -> None:
+        if self.failure:
+            return
+        self._weight, self._rival_hosts = orders.weight, orders.rivals
+        if orders.wiring in self._site.fabrics:
+            self._watch_for(orders.wiring).adopt(orders.link_factors, orders.drained_links)
+        if self._versions.assign(orders.assignments):
+            self._broadcast()
+            self._follow()
+
+    def on_claim(self, claim: Claim) -> None:
+        if claim.group != self.roster.id and self._rivals.hear(claim, self._world.now()):
+            self._soon(self._repace)
+
+    def fail(self, reason: str, unreachable: tuple[str, ...] = ()) -> None:
+        if not self.failure:
+            self.failure, self._unreachable, self._pace = reason, unreachable, None
+            self._world.follow(self.roster.id, None)
+            self._broadcast()
+            self._release_links()
+
+    def _note(self, status: Status, now: float) -> None:
+        if status.waited_s >= 0 and self._first_call_s is None:
+            self._first_call_s = now - status.waited_s
+        if not status.signature:
+            return
+        before = self._calls.get(status.source)
+        self._calls[status.source] = status
+        if status.held:
+            self._held.add(status.source)
+        if not before:
+            self._phase_s = now
+            self._start()
+        elif self._pace:
+            if status.load != before.load:
+                self._soon(self._repace)
+            if status.late:
+                self.watch.blame(status.late)
+                self._soon(self.watch.judge, self._pace.late_s / 8)
+        if self._pace and len(self._held) == len(self._latest):
+            self._commit()
+
+    def _start(self) -> None:
+        """Set the pace, if every call is in and a version is ready."""
+        calls = self._calls
+        if len(calls) < len(self._latest) or self._pace or self._audit or self._calls_differ():
+            return
+        if sum(call.balance for call in calls.values()) % 2**64:
+            self._audit = True
+            self._broadcast()
+            return
+        key, size = calls[0].key, self._mean_size()
+        if self._versions.want(key, plan_size(size, self.roster.size)):
+            self._follow()
+        if version := self._versions.table.active.get(key):
+            self._part = self._site.slices[version]
+            self._wiring, self._phase_s = self._part.summary.wiring, self._world.now()
+            self._set_pace()
+            if len(self._held) < len(self._latest):
+                self._broadcast()
+
+    def _calls_differ(self) -> bool:
+        if len({call.signature for call in self._calls.values()}) > 1:
+            signatures = sorted((i, call.signature) for i, call in self._calls.items())
+            self.fail(mismatch((self.roster.ranks(i), signature) for i, signature in signatures))
+        return bool(self.failure)
+
+    def _mean_size(self) -> int:
+        if self._calls[0].key != VARYING_KEY:
+            return self._calls[0].size
+        sizes = (call.size * len(self.roster.ranks(i)) for i, call in self._calls.items())
+        return sum(sizes) // self.roster.size
+
+    def _set_pace(self) -> None:
+        assert self._part
+        summary, fabric = self._part.summary, self._site.fabrics[self._wiring]
+        load = add_loads((call.load for call in self._calls.values()), len(fabric.rate))
+        if self._calls[0].key != VARYING_KEY and not summary.from_matrix:
+            load = load + self._part.link_bytes * (self._calls[0].size / max(summary.size, 1))
+        share = self._rivals.share(self._weight, fabric) if self._rivals.claims else 1.0
+        self._pace = pace(summary, fabric, load, self.watch.factors, share)
+        self._limit_s = max(self._limit_s, limits.STEP_LIMIT_RATIO * self._pace.duration_s)
+        if self._rival_hosts:
+            self._claim_links(np.flatnonzero(load > 0).astype(np.int32).tobytes())
+
+    def _repace(self) -> None:
+        if before := self._pace:
+            self._set_pace()
+            if abs(self._pace.stretch / before.stretch - 1) > 0.005:
+                self._broadcast()
+            else:
+                self._pace = before
+
+    def _commit(self) -> None:
+        assert self._part
+        if any(call.version != self._part.summary.version for call in self._calls.values()):
+            self.fail("the hosts ran different versions")
+            return
+        self._committed += 1
+        self._begin_step()
+        switched = self._versions.activate(self._ready_revision(), replace=True)
+        self._broadcast()
+        if switched:
+            self._follow()
+        self.watch.forget_blame()
+        self._probe(0 if self.watch.has_suspects else PROBE_GAP_S)
+        if self._claim:
+            self._soon(self._release_links, IDLE_S)
+
+    def _activate(self) -> None:
+        table = self._versions.table
+        if table.coming and self._versions.activate(self._ready_revision(), replace=False):
+            self._start()
+            if not self._pace:
+                self._broadcast()
+
+    def _ready_revision(self) -> int:
+        return min(status.table_ready if status else 0 for status in self._latest)
+
+    def _probe(self, gap_s: float) -> None:
+        if self.watch.factors and self._world.now() >= self._probed_s + gap_s:
+            self._probed_s = self._world.now()
+            self.watch.probe(among_rivals=bool(self._rivals.claims))
+
+    def _claim_links(self, links: bytes) -> None:
+        now, site = self._world.now(), self._site
+        if links != self._claim or (links and now > self._claimed_s + 1):
+            self._claim, self._claimed_s = links, now
+            claim = Claim(self.roster.id, next(site.serials), self._wiring, self._weight, links)
+            for host in self._rival_hosts:
+                site.post(site.way(site.fabric, site.host, host, {}, claim.serial % 4), claim)
+
+    def _release_links(self) -> None:
+        if not self._pace:
+            self._claim_links(b"")
+
+    def _follow(self) -> None:
+        keys = list(self._versions.wanted.values())
+        report = GroupReport(self.roster.membership, keys, self._versions.in_use)
+        self._world.follow(self.roster.id, report)
+
+    def _soon(self, action: Callable[[], None], delay_s: float = GATHER_S) -> None:
+        def run() -> None:
+            self._due.remove(action)
+            if not self.failure:
+                action()
+
+        if action not in self._due:
+            self._due.add(action)
+            self._world.after(delay_s, run)
+
+    def _broadcast(self) -> None:
+        self._serial += 1
+        self._tell([status for status in self._latest if status])
+
+    def _tell(self, members: list[Status]) -> None:
+        orders = Orders(
+            self.roster.id,
+            self._serial,
+            self._committed,
+            self._pace,
+            self._wiring,
+            self.watch.factors,
+            self._audit,
+            self.failure,
+            self._unreachable,
+        )
+        bodies = [datagrams.encode(orders)]
+        orders.table = self._versions.table
+        bodies.append(datagrams.encode(orders))
+        for status in members:
+            if status.way_back:
+                self._site.pass_on(
+                    status.way_back, bodies[status.table_seen < orders.table.revision]
+                )
+            elif status.source == 0:
+                self._site.post(b"", orders)
+
+    def _tick(self) -> None:
+        if self.failure:
+            return
+        now = self._world.now()
+        stalled, self._ticked_s = now > self._ticked_s + 4 * limits.TICK_S, now
+        self._world.after(limits.TICK_S, self._tick)
+        if self._rivals.expire(now):
+            self._repace()
+        self._claim_links(self._claim)
+        if self._pace is None:
+            self._probe(2 * PROBE_GAP_S)
+        if not stalled:  # else what the members said meanwhile is still unread
+            self._check_silence(now)
+            if self._first_call_s is not None and not self.failure:
+                self._check_step(now, now - self._first_call_s)
+
+    def _check_silence(self, now: float) -> None:
+        quiet = [i for i, at_s in enumerate(self._heard_s) if now > at_s + limits.KNOCK_AFTER_S]
+        silent = [i for i in quiet if now > self._heard_s[i] + limits.MEMBER_SILENCE_S]
+        if silent and self._first_call_s is not None:
+            self.fail(
+                f"{abridge([self.roster.name(i) for i in silent])} gave no sign of life for "
+                f"{limits.MEMBER_SILENCE_S:.0f} s: dead, frozen or cut off",
+                tuple(self.roster.hosts[i] for i in silent),
+            )
+        for i in quiet[:: 1 + len(quiet) // 16]:
+            self._site.knock(self.roster.membership.members[i])
+
+    def _check_step(self, now: float, waited_s: float) -> None:
+        phase_s, roster = now - self._phase_s, self.roster
+        if len(self._calls) < len(self._latest):
+            timeout_s = max(status.arrival_timeout_s for status in self._latest if status)
+            if phase_s > limits.MISMATCH_WAIT_S and self._calls_differ():
+                return
+            if waited_s > timeout_s - limits.TELLING_S:
+                absent = [
+                    status.absent if status and status.absent else roster.name(i)
+                    for i, status in enumerate(self._latest)
+                    if i not in self._calls
+                ]
+                self.fail(
+                    f"late: {abridge(absent)} did not call step {self._committed + 1} "
+                    f"within {timeout_s:g} s of the other ranks"
+                )
+        elif self._audit:
+            if phase_s > limits.AUDIT_WAIT_S:
+                self.fail("counts do not match: a rank sends what another does not expect")
+        elif not self._pace:
+            self._check_plan(phase_s)
+        elif phase_s > self._limit_s:
+            waiting = [roster.hosts[i] for i in self._calls if i not in self._held]
+            self.fail(
+                f"too slow: after {phase_s:.0f} s of a step planned for "
+                f"{self._pace.duration_s:.2g} s, {abridge(waiting)} still lacked data; "
+                f"slow links: {abridge(self.watch.describe()) or 'none found'}"
+            )
+
+    def _check_plan(self, waited_s: float) -> None:
+        key = self._calls[0].key
+        if error := self._versions.errors.get(key):
+            self.fail(f"no schedule: {error}")
+        elif waited_s > limits.BORROW_AFTER_S and self._versions.borrow(key):
+            self._start()
+        elif waited_s > limits.PLAN_WAIT_S:
+            revision = self._versions.table.revision
+            behind = [s.source for s in self._latest if s and s.table_ready < revision]
+            cause = "the controllers published none"
+            if behind:
+                cause = f"{abridge([self.roster.name(i) for i in behind])} could not fetch it"
+            self.fail(f"no schedule after {limits.PLAN_WAIT_S:.0f} s: {cause}")

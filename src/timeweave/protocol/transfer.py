@@ -1,0 +1,102 @@
+"""What the three collectives have in common on one host."""
+
+from __future__ import annotations
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import pairwise
+
+from timeweave.model.fit import fit
+from timeweave.protocol.calls import HostCall
+from timeweave.protocol.frames import Header
+from timeweave.protocol.outbox import Frame, Outbox
+from timeweave.protocol.slices import Edge, Path, Slice
+from timeweave.protocol.world import Parts
+
+LOCAL_PIECE_BYTES = 2 << 20  # the most that a host copies before it looks at its sockets again
+
+
+def window(segments: Iterable[memoryview], offset: int, length: int) -> list[memoryview]:
+    """A byte range of segments laid end to end."""
+    found = []
+    for segment in segments:
+        size = len(segment)
+        if offset < size:
+            found.append(segment[offset : offset + length])
+            length -= size - offset
+            if length <= 0:
+                break
+        offset = max(offset - size, 0)
+    return found
+
+
+def scatter(payload: memoryview, segments: Iterable[memoryview]) -> None:
+    at = 0
+    for segment in segments:
+        end = at + len(segment)
+        segment[:] = payload[at:end]
+        at = end
+
+
+def pieces(low: int, high: int, most: int) -> list[tuple[int, int]]:
+    """Cut [low, high) evenly into as few (start, count) as hold at most `most` each."""
+    if high - low <= most:
+        return [(low, high - low)] if high > low else []
+    count = -(-(high - low) // most)
+    cuts = (low + (high - low) * i // count for i in range(count + 1))
+    return [(start, end - start) for start, end in pairwise(cuts)]
+
+
+def fitted(edge: Edge, stream_units: int) -> tuple[int, int]:
+    """The part of a stream of this many units that an edge carries."""
+    return (
+        fit(edge.offset, edge.stream_bytes, stream_units),
+        fit(edge.offset + edge.length, edge.stream_bytes, stream_units),
+    )
+
+
+def unplanned(peer: int, path: Path) -> Edge:
+    """An edge for a whole stream that the schedule has no send for."""
+    return Edge(peer, peer, 0, 0, 1, 1, 0.0, 0.0, 0.0, False, 0.5, path)
+
+
+class Transfer(ABC):
+    """Turns a slice and a call into frames, and arriving frames into the result."""
+
+    def __init__(self, call: HostCall, part: Slice, outbox: Outbox) -> None:
+        self.call, self.roster, self.part, self.outbox = call, call.roster, part, outbox
+        self.frames: list[Frame] = []
+        self.missing = 0  # of the result, from the network, in any unit
+
+    @abstractmethod
+    def receive(self, header: Header, payload: memoryview) -> None:
+        """Take a checked frame, which may be a repeat. `payload` is valid only in this call."""
+
+    @abstractmethod
+    def local_work(self) -> Iterator[None]:
+        """Do the part that stays inside the host, a piece at a time."""
+
+    def exact_load(self) -> dict[int, float] | None:
+        """This host's share of each link's bytes; None if the planned ones, scaled, will do."""
+        return None
+
+    def unblock(self, frame: Frame) -> None:
+        frame.waits -= 1
+        if not frame.waits:
+            self.outbox.submit(frame)
+
+    def add_frames(
+        self,
+        edge: Edge,
+        cuts: Sequence[tuple[int, int]],
+        read: Callable[[Frame], Parts],
+        width: int = 1,
+    ) -> list[Frame]:
+        """Spread an edge's frames evenly over its time."""
+        gap_s = (edge.end_s - edge.start_s) / max(len(cuts), 1)
+        added = [
+            Frame(edge, offset, count * width, edge.start_s + (i + edge.phase) * gap_s, read)
+            for i, (offset, count) in enumerate(cuts)
+        ]
+        self.frames += added
+        return added

@@ -1,0 +1,76 @@
+"""Which version runs each kind of call, as a group's root decides it.
+
+A version is announced as coming, and becomes active once every member holds its slice. It replaces
+another only as a step commits; no member begins the next step before it hears of that commit, so
+all of them change at the same step.
+"""
+
+from __future__ import annotations
+
+from timeweave.model.workload import Collective
+from timeweave.protocol.calls import VARYING_KEY
+from timeweave.protocol.datagrams import Table
+from timeweave.remote.messages import Assignment, PlanKey
+
+REGROWTH = 8  # changing counts are planned anew once they are this many times the planned size
+
+
+class Versions:
+    def __init__(self) -> None:
+        self.table = Table()
+        self.wanted: dict[str, PlanKey] = {}
+        self.errors: dict[str, str] = {}
+        self._coming: dict[str, tuple[str, int]] = {}  # the version, and the revision that named it
+
+    @property
+    def in_use(self) -> list[str]:
+        return sorted({*self.table.active.values(), *self.table.coming})
+
+    def want(self, key: str, size: int) -> bool:
+        """True if the controllers must be asked."""
+        if key in self.wanted and size < REGROWTH * self.wanted[key].size:
+            return False
+        collective: Collective = key.split()[0]  # type: ignore[assignment]
+        self.wanted[key] = PlanKey(collective, size, key == VARYING_KEY)
+        return True
+
+    def assign(self, assignments: list[Assignment]) -> bool:
+        """True if the table changed."""
+        given = {assignment.key: assignment for assignment in assignments}
+        before = dict(self._coming)
+        for key, plan_key in self.wanted.items():
+            assignment = given.get(plan_key, Assignment(plan_key))
+            self.errors[key] = assignment.error
+            if assignment.version == self.table.active.get(key):
+                self._coming.pop(key, None)
+            elif assignment.version and assignment.version != self._coming.get(key, ("",))[0]:
+                self._coming[key] = assignment.version, self.table.revision + 1
+        return self._coming != before and self._revise({})
+
+    def activate(self, ready_revision: int, replace: bool) -> bool:
+        """Bring in what every member holds; over an active version only if `replace`."""
+        due = {
+            key: version
+            for key, (version, revision) in self._coming.items()
+            if revision <= ready_revision and (replace or key not in self.table.active)
+        }
+        for key in due:
+            del self._coming[key]
+        return bool(due) and self._revise(due)
+
+    def borrow(self, key: str) -> bool:
+        """While no controller answers, run a new size on the nearest size's version."""
+        wanted = self.wanted[key]
+        usable = {
+            abs(other.size - wanted.size): self.table.active[other_key]
+            for other_key, other in self.wanted.items()
+            if other_key in self.table.active and other.collective == wanted.collective
+            # Partial sums larger than planned could overflow a relay.
+            if other.size >= wanted.size or wanted.collective != "reduce-scatter"
+        }
+        return bool(usable) and self._revise({key: usable[min(usable)]})
+
+    def _revise(self, activated: dict[str, str]) -> bool:
+        coming = [version for version, _ in self._coming.values()]
+        self.table = Table(self.table.revision + 1, self.table.active | activated, coming)
+        return True

@@ -1,0 +1,174 @@
+"""One random history of steps and faults for each seed. `python -m` runs many of them."""
+
+from __future__ import annotations
+
+import argparse
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from functools import lru_cache, partial
+from random import Random
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
+
+from tests.graphs import random_workload
+from tests.simulation.job import Controller, Job, Version, require
+from tests.simulation.network import Network
+from timeweave.plan.api import plan, plan_fallback
+
+SEEDS_A_WORKLOAD = 100
+STEPS = 3
+BLOCK_BYTES = 4096
+STEP_S = 0.4  # rates are scaled so that a planned step takes about this long
+HARMLESS = ("none", "loss", "corruption", "resets", "pause", "degrade", "cut", "switch", "relay")
+FATAL = ("kill", "restart", "freeze", "isolate", "leave")
+
+
+@lru_cache(4)
+def versions(number: int) -> list[Version]:
+    """Two different verified schedules for a random workload."""
+    workload = random_workload(number, max_hosts=7, block_bytes=BLOCK_BYTES)
+    finish_s = plan_fallback(workload)[1].finish_s
+    topology = workload.topology.slowed(STEP_S / finish_s if finish_s else 1)
+    workload = replace(workload, topology=topology, message_cost_s=0.0)
+    return [Version(plan(workload)[0], "best"), Version(plan_fallback(workload)[0], "fallback")]
+
+
+def connected_without(network: Network, links: list[int]) -> bool:
+    """Whether the job's hosts can still reach each other by what the job may use."""
+    topology, workload = network.topology, network.controller.current.schedule.workload
+    live = (workload.rate > 0) & (np.array(network.factor) > 0)
+    live[links] = False
+    live &= ~np.isin(topology.tail, workload.no_relay) | np.isin(topology.tail, workload.hosts)
+    if np.isin(workload.no_relay, workload.hosts).any():
+        return False
+    shape = (len(topology.names),) * 2
+    graph = csr_array((np.ones(live.sum()), (topology.tail[live], topology.head[live])), shape)
+    return len(set(connected_components(graph, connection="strong")[1][list(workload.hosts)])) == 1
+
+
+def inject(job: Job, kind: str, random: Random, state: dict) -> None:
+    network, workload = job.network, job.workload
+    host = network.hosts[random.choice(workload.hosts)]
+    topology = network.topology
+    cable = 2 * random.randrange(len(topology.links)) if topology.links else None
+    outside = [other for other in network.hosts if other.index not in workload.hosts]
+
+    def ports(index: int) -> list[int]:
+        return np.flatnonzero((topology.tail == index) | (topology.head == index)).tolist()
+
+    def set_factor(links: list[int], factor: float) -> None:
+        for link in links:
+            network.factor[link] = factor
+
+    if kind in ("loss", "corruption", "resets"):
+        setattr(network, kind, random.choice([0.02, 0.1, 0.2 if kind == "loss" else 0.05]))
+    elif kind == "pause":
+        host.pause()
+        network.at(network.now + random.uniform(0, 8), host.resume)
+    elif kind == "degrade" and cable is not None:
+        set_factor([cable, cable + 1], random.uniform(0.2, 0.8))
+    elif kind == "cut" and cable is not None and not state["dead_relay"]:
+        set_factor([cable, cable + 1], 0)
+        state["cut"] = True
+        if not connected_without(network, []):
+            network.at(
+                network.now + random.uniform(0, 4), partial(set_factor, [cable, cable + 1], 1)
+            )
+    elif kind == "switch":
+        network.controller.publish(state["other"])
+    elif kind == "relay" and outside and not state["cut"] and not state["dead_relay"]:
+        relay = random.choice(outside)
+        if connected_without(network, ports(relay.index)):
+            state["dead_relay"] = True
+            random.choice([relay.kill, relay.pause])()
+    elif kind in FATAL:
+        state.setdefault("fatal_s", network.now)
+        victims = [client for client in job.clients if client.host is host]
+        if kind == "leave":
+            random.choice(victims).leave()
+        elif kind == "isolate":
+            set_factor(ports(host.index), 0)
+        elif kind == "freeze":
+            state["frozen"].update(victims)
+            host.pause()
+            network.at(network.now + random.uniform(10, 50), host.resume)
+        else:
+            job.running.difference_update(victims)
+            host.kill()
+            if kind == "restart":
+                network.at(network.now + random.expovariate(1), host.start)
+
+
+def run_history(seed: int) -> Job:
+    """Raises Violation if a promise breaks."""
+    random = Random(seed)
+    first, other = random.sample(versions(seed // SEEDS_A_WORKLOAD), 2)
+    workload = first.schedule.workload
+    network = Network(workload.topology, seed, Controller(first))
+    ranks, rng = sum(workload.ranks), np.random.default_rng(seed)
+    dtype = np.dtype(random.choice(["float32", "float32", "int32", "bfloat16"]))
+
+    def shape(_: int) -> int | np.ndarray:
+        if workload.collective == "all-to-all" and random.random() < 0.5:
+            matrix = rng.integers(0, BLOCK_BYTES, (ranks, ranks)) * rng.integers(0, 3, ranks)
+            return matrix * (rng.random((ranks, ranks)) < 0.7)
+        return random.choice([0, 1, 509, 512, random.randrange(BLOCK_BYTES // 8)])
+
+    job = Job(network, STEPS, shape, dtype, skew_s=random.choice([0, 0.01, 0.5]))
+    kinds = random.sample(HARMLESS, random.choice([1, 2, 3]))
+    kinds += random.sample(FATAL, random.choice([0, 0, 1, 2]))
+    state = {"other": other, "frozen": set(), "cut": False, "dead_relay": False}
+    for kind in kinds:
+        network.at(random.uniform(0, 2 * STEP_S), partial(inject, job, kind, random, state))
+
+    def finished() -> bool:
+        for host in network.hosts:
+            if host.node and (held := host.node.site.relayed_bytes):
+                require(held <= max(host.node.site.relay_buffer_bytes, 16384), "a relay overflowed")
+        return not job.running
+
+    network.run(STEPS * 40, finished)
+    story = f"seed {seed}, {workload.collective}, faults {kinds}"
+    require(not job.running, f"a rank hangs: {story}")
+    for client in job.clients:
+        if client.failure:
+            require(
+                "fatal_s" in state, f"a harmless fault failed a step: {story}: {client.failure}"
+            )
+            in_time = client.failed_s <= state["fatal_s"] + 30 or client in state["frozen"]
+            require(in_time, f"a failure came after more than 30 s: {story}: {client.failure}")
+    return job
+
+
+def run_workload(number: int) -> Counter[str]:
+    tally: Counter[str] = Counter()
+    for seed in range(number * SEEDS_A_WORKLOAD, (number + 1) * SEEDS_A_WORKLOAD):
+        try:
+            job = run_history(seed)
+        except Exception as error:
+            print(f"seed {seed}: {error!r}"[:400], flush=True)
+            tally["violations"] += 1
+        else:
+            tally["failed in time" if any(c.failure for c in job.clients) else "completed"] += 1
+    return tally
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("histories", type=int)
+    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--processes", type=int)
+    arguments = parser.parse_args()
+    first = arguments.first // SEEDS_A_WORKLOAD
+    with ProcessPoolExecutor(arguments.processes) as pool:
+        numbers = range(first, first + arguments.histories // SEEDS_A_WORKLOAD)
+        tally = sum(pool.map(run_workload, numbers), Counter())
+    print(dict(tally))
+    raise SystemExit(tally["violations"] > 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,231 @@
+"""Simulated clients and a simulated controller, and the promises that they check as they go."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+
+from tests.simulation.network import Host, Network
+from timeweave.model.membership import Member, Membership
+from timeweave.model.schedule import Schedule
+from timeweave.protocol.calls import RankCall
+from timeweave.protocol.slices import Slice, SliceCutter
+from timeweave.protocol.sums import reference_reduce_scatter
+from timeweave.remote.messages import Assignment, GroupOrders
+
+
+class Violation(AssertionError):
+    """A promise was broken."""
+
+
+def require(holds: object, promise: str) -> None:
+    if not holds:
+        raise Violation(promise)
+
+
+class Version:
+    def __init__(self, schedule: Schedule, name: str) -> None:
+        self.schedule, self.name = schedule, name
+        cutter = SliceCutter(schedule, name)
+        self.slices = {host: Slice(cutter.cut(host)) for host in schedule.workload.hosts}
+
+
+class Controller:
+    """Serves one current version for every key, slowly and unevenly. `replan` may change it."""
+
+    def __init__(self, version: Version, replan=None) -> None:
+        self.versions, self.current, self._replan = {version.name: version}, version, replan
+        self.factors: dict[int, float] = {}
+        self.reports: list[tuple[float, dict[int, float]]] = []
+        self.weight, self.rivals = 1.0, []
+        self._followers: dict[int, tuple] = {}
+
+    def publish(self, version: Version) -> None:
+        self.versions[version.name] = self.current = version
+        for group in self._followers:
+            self._answer(group)
+
+    def fetch_slice(self, host: Host, version: str) -> None:
+        part = self.versions[version].slices[host.index]
+        host.after(host.network.random.expovariate(20), partial(host.node.slice_loaded, part))
+
+    def follow(self, host: Host, group: int, report) -> None:
+        self._followers.pop(group, None)
+        if report:
+            self._followers[group] = host, report
+            self._answer(group)
+
+    def report_links(self, host: Host, report) -> None:
+        self.reports.append((host.network.now, report.factors))
+        self.factors = {k: f for k, f in (self.factors | report.factors).items() if f < 1}
+        if self._replan:
+            host.network.at(host.network.now + 1, lambda: self.publish(self._replan(self.factors)))
+
+    def _answer(self, group: int) -> None:
+        host, report = self._followers[group]
+        orders = GroupOrders(
+            "",
+            [Assignment(key, self.current.name) for key in report.keys],
+            0,
+            host.network.topology.wiring,
+            dict(self.factors),
+            weight=self.weight,
+            rivals=self.rivals,
+        )
+        host.after(0.01, partial(host.node.on_group_orders, group, orders))
+
+
+@dataclass
+class StepData:
+    """Fresh inputs for one step, and what the ranks have made of them."""
+
+    data: list[np.ndarray]
+    out: list[np.ndarray]
+    counts: np.ndarray | None
+    op: str
+    called_s: dict[int, float] = field(default_factory=dict)  # by first rank of each client
+    committed_s: dict[int, float] = field(default_factory=dict)
+    version: str = ""
+    failed_for_certain: bool = False
+
+    @property
+    def duration_s(self) -> float:
+        return max(self.committed_s.values()) - max(self.called_s.values())
+
+
+class Job:
+    """Runs `steps` collectives. `shape(step)` gives elements a block, or a matrix of bytes."""
+
+    def __init__(self, network: Network, steps: int, shape, dtype="float32", skew_s=0.0) -> None:
+        self.network, self.step_count, self._shape = network, steps, shape
+        self.dtype, self.skew_s = np.dtype(dtype), skew_s
+        self.workload = workload = network.controller.current.schedule.workload
+        self.size = sum(workload.ranks)
+        self.steps: dict[int, StepData] = {}
+        self._rng = np.random.default_rng(network.random.getrandbits(32))
+        firsts = np.cumsum((0, *workload.ranks)).tolist()
+        hosts = [network.hosts[index] for index in workload.hosts]
+        members = tuple(
+            Member(host.name, host.incarnation, tuple(range(firsts[i], firsts[i + 1])))
+            for i, host in enumerate(hosts)
+        )
+        membership = Membership("job", "world", 0, members)
+        self.clients = [
+            Client(self, host, membership, ranks)
+            for host, member in zip(hosts, members, strict=True)
+            for ranks in (
+                [member.ranks] if network.random.random() < 0.7 else [(r,) for r in member.ranks]
+            )
+        ]
+        self.running = set(self.clients)
+
+    def step(self, number: int) -> StepData:
+        if number not in self.steps:
+            shape, ranks, counts, op = self._shape(number), self.size, None, ""
+            dtype, collective = self.dtype, self.workload.collective
+            if isinstance(shape, np.ndarray):
+                counts, dtype = shape, np.dtype(np.uint8)
+                sizes = list(zip(shape.sum(axis=1), shape.sum(axis=0), strict=True))
+            else:
+                data = shape if collective == "all-gather" else shape * ranks
+                sizes = [(data, shape if collective == "reduce-scatter" else shape * ranks)] * ranks
+            if collective == "reduce-scatter":
+                op = self.network.random.choice(["sum", "sum", "avg", "max"])
+            self.steps[number] = StepData(
+                [(self._rng.random(size) * 120).astype(dtype) for size, _ in sizes],
+                [np.full(size, 127, dtype) for _, size in sizes],
+                counts,
+                op,
+            )
+        return self.steps[number]
+
+    def expected(self, step: StepData) -> list[np.ndarray]:
+        if self.workload.collective == "all-gather":
+            return [np.concatenate(step.data)] * self.size
+        if self.workload.collective == "reduce-scatter":
+            schedule = self.network.controller.versions[step.version].schedule
+            return reference_reduce_scatter(schedule, step.data, step.op)
+        cuts = (
+            [self.size] * self.size if step.counts is None else step.counts.cumsum(axis=1)[:, :-1]
+        )
+        blocks = [np.split(data, cut) for data, cut in zip(step.data, cuts, strict=True)]
+        return [np.concatenate(column) for column in zip(*blocks, strict=True)]
+
+    def committed(self, step: StepData) -> None:
+        require(not step.failed_for_certain, "a step both committed and failed for certain")
+        if not step.committed_s:
+            for out, expected in zip(step.out, self.expected(step), strict=True):
+                require(out.tobytes() == expected.tobytes(), "success, but a receiver is wrong")
+            step.data = step.out = []
+
+
+class Client:
+    def __init__(self, job: Job, host: Host, membership: Membership, ranks: tuple) -> None:
+        self.job, self.host, self.ranks, self.name = job, host, ranks, ranks
+        self.number, self.failure, self.failed_s = 0, "", None
+        self.tamper = lambda calls: calls
+        self._holds = False
+        self.member = host.node.attach(self, membership, ranks, 30.0)
+        self._call_soon()
+
+    def leave(self) -> None:
+        if self in self.job.running:
+            self.job.running.remove(self)
+            self.host.after(0, partial(self.member.leave, self, "has left"))
+
+    def held(self, number: int, version: str, fallback: bool) -> bool:
+        step = self.job.steps[number]
+        require(step.version in ("", version), "hosts ran different versions of one step")
+        step.version, self._holds = version, True
+        return self in self.job.running
+
+    def committed(self, number: int) -> None:
+        require(number == self.number and self._holds, "a step committed out of turn")
+        step = self.job.steps[number]
+        self.job.committed(step)
+        step.committed_s[self.ranks[0]] = self.job.network.now
+        self.number, self._holds = number + 1, False
+        if self.number < self.job.step_count:
+            self._call_soon()
+        else:
+            self.leave()
+
+    def failed(self, reason: str, certain: bool, unreachable: tuple) -> None:
+        if self in self.job.running:
+            self.job.running.remove(self)
+            self.failure, self.failed_s = reason, self.job.network.now
+            if (certain or not self._holds) and (step := self.job.steps.get(self.number)):
+                require(not step.committed_s, "a step both committed and failed for certain")
+                step.failed_for_certain = True
+
+    def beat(self) -> None:
+        """Only a real client needs it."""
+
+    def _call_soon(self) -> None:
+        self.host.after(self.job.network.random.random() * self.job.skew_s, self._call)
+
+    def _call(self) -> None:
+        job = self.job
+        if self not in job.running:
+            return
+        step = job.step(self.number)
+        step.called_s[self.ranks[0]] = job.network.now
+        calls = [
+            RankCall(
+                self.number,
+                job.workload.collective,
+                step.data[rank].dtype.name,
+                step.op,
+                "",
+                step.data[rank].view(np.uint8).data.toreadonly(),
+                step.out[rank].view(np.uint8).data,
+                None
+                if step.counts is None
+                else np.concatenate([step.counts[rank], step.counts[:, rank]]),
+            )
+            for rank in self.ranks
+        ]
+        if calls := self.tamper(calls):
+            self.member.call(self, calls)
