@@ -14,7 +14,7 @@ import pytest
 
 from tests.storage.replicas import NoAnswer, Replicas, eventually
 from timeweave.control.replicated.etcd_client import EtcdClient
-from timeweave.remote.connection import Unavailable
+from timeweave.errors import Unavailable
 
 pytestmark = pytest.mark.cluster
 

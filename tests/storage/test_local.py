@@ -10,9 +10,8 @@ from timeweave.control.blobs import Blobs, LocalDisk, NoSuchBlob, blob_key
 from timeweave.control.sqlite_store import DamagedStore, SqliteStore
 from timeweave.control.storage import open_storage
 from timeweave.control.store import ABSENT, FORMAT_KEY, MAX_COMMIT_BYTES
-from timeweave.errors import InputError, TimeweaveError
+from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.model.schedule_file import version_of
-from timeweave.remote.connection import Unavailable
 from timeweave.remote.statedir import StateDir
 
 

@@ -23,9 +23,8 @@ from typing import Protocol
 
 from timeweave.control.disk import PARTIAL_SUFFIX, make_folder, write_durably
 from timeweave.control.store import ABSENT, Store
-from timeweave.errors import InputError
+from timeweave.errors import InputError, Unavailable
 from timeweave.model.schedule_file import version_of
-from timeweave.remote.connection import Unavailable
 
 log = logging.getLogger(__name__)
 

@@ -10,8 +10,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from timeweave.control.store import ABSENT, Entry, Store, StoreStatus
-from timeweave.errors import TimeweaveError
-from timeweave.remote.connection import Unavailable
+from timeweave.errors import TimeweaveError, Unavailable
 
 T = TypeVar("T")
 

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
-from timeweave.remote.connection import Unavailable
+from timeweave.errors import Unavailable
 
 T = TypeVar("T")
 

@@ -20,8 +20,7 @@ from pathlib import Path
 from timeweave.control.replicated.credentials import Credentials
 from timeweave.control.replicated.etcd_client import EtcdClient
 from timeweave.control.store import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
-from timeweave.errors import InputError
-from timeweave.remote.connection import Unavailable
+from timeweave.errors import InputError, Unavailable
 
 log = logging.getLogger(__name__)
 

@@ -12,7 +12,7 @@ from timeweave.control.replicated.neighbours import Neighbours
 from timeweave.control.replicated.peers import GENERATION_SHIFT, generation_of
 from timeweave.control.sqlite_store import SqliteStore
 from timeweave.control.store import ABSENT, MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Entry, Signal
-from timeweave.remote.connection import Unavailable
+from timeweave.errors import Unavailable
 
 ANSWER_WITHIN_S = 4.0  # outlasts one election
 PROBE_TIMEOUT_S = 1.0

@@ -30,7 +30,7 @@ from timeweave.control.replicated.peers import (
 )
 from timeweave.control.sqlite_store import SqliteStore
 from timeweave.control.store import Signal
-from timeweave.remote.connection import Unavailable
+from timeweave.errors import Unavailable
 
 log = logging.getLogger(__name__)
 

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from timeweave.control.replicated.peers import Peer, Report
 from timeweave.control.store import Signal
-from timeweave.remote.connection import Unavailable
+from timeweave.errors import Unavailable
 
 # Counted in failed calls and not in seconds, so that a pause of our own makes nobody a suspect.
 MISSES_TO_SUSPECT = 2

@@ -11,8 +11,7 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from timeweave.errors import InputError
-from timeweave.remote.connection import Unavailable
+from timeweave.errors import InputError, Unavailable
 from timeweave.remote.statedir import split_address
 
 T = TypeVar("T")

@@ -23,8 +23,7 @@ from pathlib import Path
 
 from timeweave.control.replicated.credentials import Credentials
 from timeweave.control.replicated.peers import Order, Peer, Phase, Report, peer_session
-from timeweave.errors import InputError
-from timeweave.remote.connection import Unavailable
+from timeweave.errors import InputError, Unavailable
 from timeweave.remote.statedir import StateDir
 
 log = logging.getLogger(__name__)
