@@ -1,34 +1,36 @@
-"""Expand time: choose the number of epochs and the chunks, and pack the chunks into the epochs."""
+"""Expand time: pack the chunks into epochs so that no link is much fuller in one than in another."""
 
 from __future__ import annotations
 
 import os
-from dataclasses import dataclass
-from math import ceil
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
 
 from timeweave.errors import InputError
-from timeweave.model.topology import PS_PER_S
-from timeweave.model.workload import Workload
-from timeweave.plan.alltoall.flow import busy_time
-from timeweave.plan.alltoall.legs import Legs
+from timeweave.model.limits import MAX_SENDS
+from timeweave.plan.alltoall.moves import Chunks, Splits, improve, place_all
 from timeweave.plan.alltoall.network import offsets_of, take_rows
-from timeweave.plan.alltoall.paths import Paths, link_bytes
-from timeweave.plan.alltoall.placing import ROUTES_AT_ONCE, Chunks, Grid, improve, place_all
-from timeweave.plan.alltoall.pressure import cells_at
+from timeweave.plan.alltoall.places import (
+    BUFFER_FULL,
+    ROUTES_AT_ONCE,
+    Grid,
+    Workspace,
+    new_workspace,
+)
+from timeweave.plan.alltoall.pressure import Cells, cells_at
+from timeweave.plan.alltoall.router import THREADS
+from timeweave.plan.alltoall.traffic import Traffic
 from timeweave.plan.build import split_evenly
 from timeweave.plan.options import Options
 
 DEBUG = os.environ.get("A2A_DEBUG")
-ROUTES_PER_EPOCH = 11.5  # on the busiest port, on average; the rest of its limit is for splits
-BUFFER_USE = 0.6  # of the busiest relay, on average, if no chunk waited
-EPOCHS_PER_RELAY = 8
-LATENCY_GAPS = 2e-3  # the share of the time that may go to gaps between epochs
-MOST_SENDS = 40_000_000
+WINDOW = 24
 MOST_CELLS = 60_000_000
 MOST_PASSES = 60
+MESSAGE_SHARE = 0.005  # of a host's time, on average, may go to the messages that splits add
+ADVICE = "ask for fewer chunks or epochs, or give the relays larger buffers"
 
 
 class Packing(NamedTuple):
@@ -39,166 +41,151 @@ class Packing(NamedTuple):
     size: np.ndarray
     offsets: np.ndarray
     epoch: np.ndarray
+    peak: float  # the mean over epochs of the fullest link's fill
+    buffer_peak: np.ndarray  # each host's fullest epoch
 
 
-@dataclass(frozen=True, eq=False)
-class Traffic:
-    """The chosen paths, and what they ask of each resource."""
+class Packer:
+    """`visits` counts the cells that it has worked on: a measure of time that is reproducible."""
 
-    workload: Workload
-    paths: Paths
-    legs: Legs
-    link_load: np.ndarray
-    relay_load: np.ndarray
-    time_s: float  # of the busiest link
-    depth: np.ndarray  # legs of each path
-    relay_latency_s: float  # of the longest leg that ends at a relay
+    def __init__(self, traffic: Traffic, epochs: int, options: Options) -> None:
+        workload = traffic.workload
+        links, hosts = len(workload.rate), len(workload.in_job)
+        if (links + hosts) * epochs > MOST_CELLS:
+            raise InputError(f"{epochs:,} epochs are too many for {links:,} links: {ADVICE}")
+        self.traffic, self.options, self.visits = traffic, options, 0.0
+        self.chunks = _first_chunks(traffic, epochs, options.chunks)
+        open_routes = np.zeros((links + hosts) * epochs, np.int32)
+        self.grid = Grid(epochs, traffic.lag(epochs), links, open_routes, WINDOW, 0, epochs)
+        room = np.concatenate([traffic.room(epochs), np.maximum(workload.topology.relay_buffer, 1)])
+        self.per_byte, self.fill = np.repeat(1 / room, epochs), np.zeros(len(open_routes))
+        path_links = np.diff(traffic.paths.offsets)
+        self._longest = int(traffic.depth.max()), int(path_links.max())
+        self._cells_per_chunk = path_links.mean() + 2 * (traffic.depth.mean() - 1)
+        self._splits_left = (MAX_SENDS - len(self.chunks.epoch)) // self._longest[0]
+        if workload.message_cost_s > 0:
+            messages = MESSAGE_SHARE * traffic.time_s / workload.message_cost_s
+            affordable = messages * len(workload.hosts) / traffic.depth.mean()
+            self._splits_left = int(min(self._splits_left, affordable))
 
-    @staticmethod
-    def of(workload: Workload, paths: Paths, legs: Legs) -> Traffic:
-        link_load, depth = link_bytes(paths, len(workload.rate)), np.diff(legs.offsets)
-        onward = np.ones(len(legs.route), bool)
-        onward[legs.offsets[1:] - 1] = False
-        routes, sizes = legs.route[onward], np.repeat(paths.size, depth - 1)
-        return Traffic(
-            workload,
-            paths,
-            legs,
-            link_load,
-            relay_load=np.bincount(legs.route_target[routes], sizes, len(workload.in_job)),
-            time_s=float(busy_time(link_load, workload.rate).max()),
-            depth=depth,
-            relay_latency_s=legs.route_latency_ps[routes].max(initial=0) / PS_PER_S,
+    def pack(self, tolerance: float, most_visits: float) -> Packing | None:
+        """Stop within `tolerance` of the static time. None if the buffers need more epochs."""
+        self._place()
+        links, best, best_score = self.grid.link_count, None, np.inf
+        stalled, splitting, sharpness = 0, False, 4.0
+        for number in range(MOST_PASSES):
+            by_epoch = self.fill.reshape(-1, self.grid.epochs)
+            peak, buffer_peak = by_epoch[:links].max(axis=0).mean(), by_epoch[links:].max(axis=1)
+            score = peak + 0.05 * (self.grid.open_routes.max() > ROUTES_AT_ONCE)
+            if DEBUG:
+                print(f"  pass {number} E {self.grid.epochs} lag {self.grid.lag} peak {peak:.5f} max {by_epoch[:links].max():.3f} buf {by_epoch[links:].max():.3f} fan {self.grid.open_routes.max()} chunks {len(self.chunks.size)} sharp {sharpness:.0f} split {splitting} visits {self.visits:.2g}")
+            excess = max(peak - 1, tolerance)
+            gained = (best_score - score) / excess if best else number < 8
+            if buffer_peak.max() <= BUFFER_FULL and score < best_score:
+                best, best_score = self._snapshot(peak, buffer_peak), score
+            stalled = 0 if gained > 0.03 else stalled + 1
+            tired = self.visits > most_visits or self.options.expired()
+            if best_score <= 1 + tolerance or stalled > 5 or (tired and (best or number > 3)):
+                break
+            self.options.progress("packing epochs", min(1.0, np.log(excess) / np.log(tolerance)))
+            splitting = number > 0
+            sharpness = min(3 * sharpness, 8 / excess)
+            cells = cells_at(self.fill, self.per_byte, sharpness, 1 + excess)
+            self._sweep(cells, 1 + excess / 3, splitting, number)
+        return best
+
+    def _place(self) -> None:
+        """Deepest and largest first. A quiet link counts as fuller, so that it is even too."""
+        traffic, chunks, grid = self.traffic, self.chunks, self.grid
+        use = np.maximum(traffic.link_load / traffic.room(1), 1e-3)
+        boost = np.ones(len(self.fill))
+        boost[: grid.link_count * grid.epochs] = np.repeat(use**-0.5, grid.epochs)
+        order = np.random.default_rng(0).permutation(len(chunks.size))
+        rank = 64 * np.minimum(traffic.depth[chunks.path], 500) + np.log2(chunks.size)
+        order = order[np.argsort(-rank.astype(np.int16)[order], kind="stable")]
+        cells = cells_at(self.fill, self.per_byte * boost, 4.0, 1.0)
+        place_all(traffic.legs, grid, cells, chunks, order, self._workspace())
+        self.fill /= boost
+        self.visits += len(order) * self._cells_per_chunk
+
+    def _sweep(self, cells: Cells, crowded: float, splitting: bool, seed: int) -> None:
+        """Offer every chunk a better place once, with a thread for each band of epochs.
+
+        Bands share no cell, so the result does not depend on the threads' timing. Chunks that
+        straddle two bands get their turn with the bands shifted, or else on one thread at the end.
+        """
+        chunks, epochs = self.chunks, self.grid.epochs
+        width = max(-(-epochs // THREADS), WINDOW // 2 + self._longest[0] * self.grid.lag)
+        waiting, splits = chunks.size > 0, []
+        layouts = [np.arange((seed * 0.382 + half) % 1 * width, epochs, width) for half in (0, 0.5)]
+        if epochs < 2 * width or len(chunks.epoch) < 50_000:
+            layouts = []
+        for cuts in (*layouts, ()):
+            edges = np.unique(np.array([0, *cuts, epochs], int))
+            band_at = np.repeat(np.arange(len(edges) - 1, dtype=np.int8), np.diff(edges))
+            begins, ends = chunks.epoch[chunks.offsets[:-1]], chunks.epoch[chunks.offsets[1:] - 1]
+            band_of = np.where(band_at[begins] == band_at[ends], band_at[begins], np.int8(-1))
+            total, jobs = max(1, np.count_nonzero(waiting)), []
+            for band in range(len(edges) - 1):
+                members = np.flatnonzero(waiting & (band_of == band))
+                room = splitting * min(len(members), self._splits_left * len(members) // total)
+                splits.append(self._room_for_splits(room))
+                grid = self.grid._replace(first=int(edges[band]), end=int(edges[band + 1]))
+                arguments = members, band_of, crowded, seed, splits[-1], self._workspace()
+                jobs.append((self.traffic.legs, grid, cells, chunks, *arguments))
+            with ThreadPoolExecutor(len(jobs)) as pool:
+                offers = sum(pool.map(lambda job: improve(*job), jobs))
+            self.visits += offers * self._cells_per_chunk * (1 + splitting) + total
+            self._splits_left -= sum(int(room.used[0]) for room in splits[-len(jobs) :])
+            waiting &= band_of < 0
+            if not waiting.any():
+                break
+        self._adopt(splits)
+
+    def _room_for_splits(self, count: int) -> Splits:
+        return Splits(
+            np.zeros(2, np.int64),
+            *np.empty((3, count), np.int64),
+            np.empty(int(count * self.traffic.depth.mean()) + self._longest[0], np.int32),
         )
 
-    def lag(self, epochs: int) -> int:
-        """Epochs from one leg to the next: 2 lets an epoch hide the latency, instead of a gap."""
-        gaps = self.relay_latency_s * epochs / self.time_s
-        return 2 if gaps > LATENCY_GAPS and epochs >= 4 * self.depth.max() else 1
+    def _adopt(self, splits: list[Splits]) -> None:
+        old = self.chunks
+        parent = np.concatenate([room.parent[: room.used[0]] for room in splits])
+        if len(parent):
+            path = np.concatenate([old.path, old.path[parent]])
+            old.twin[parent] = len(old.path) + np.arange(len(parent))
+            self.chunks = Chunks(
+                path=path,
+                size=np.concatenate([old.size, *(room.size[: room.used[0]] for room in splits)]),
+                twin=np.concatenate([old.twin, parent]),
+                quota=np.concatenate([old.quota, *(room.quota[: room.used[0]] for room in splits)]),
+                offsets=offsets_of(self.traffic.depth[path]),
+                epoch=np.concatenate([old.epoch, *(room.epoch[: room.used[1]] for room in splits)]),
+            )
 
-    def epochs_needed(self) -> int:
-        """Enough to respect the ports' limit on routes, to fit the buffers and to fill the pipe."""
-        legs = self.legs
-        switched = np.diff(legs.route_offsets) > 1
-        ports = legs.route_links[[legs.route_offsets[:-1], legs.route_offsets[1:] - 1]]
-        routes = np.bincount(ports[:, switched].ravel()).max(initial=1)
-        epochs = 1 if routes <= ROUTES_AT_ONCE else ceil(routes / ROUTES_PER_EPOCH)
-        if self.depth.max() == 1:
-            return epochs
-        refills = (self.relay_load / np.maximum(self.workload.topology.relay_buffer, 1)).max()
-        for _ in range(2):
-            lag = self.lag(epochs)
-            pipe = EPOCHS_PER_RELAY * (self.depth.max() - 1)
-            epochs = max(epochs, pipe, ceil(refills * (lag + 1) / BUFFER_USE))
-        return int(epochs)
+    def _workspace(self) -> Workspace:
+        return new_workspace(self.grid, *self._longest)
 
-
-def pack(
-    traffic: Traffic, epochs: int, options: Options, tolerance: float, effort: float
-) -> Packing | None:
-    """Fill the epochs evenly, or return None if the relays' buffers need more of them.
-
-    Stops within `tolerance` of the static time, or after about `effort` table entries.
-    """
-    workload, legs = traffic.workload, traffic.legs
-    links, hosts = len(workload.rate), len(workload.in_job)
-    if (links + hosts) * epochs > MOST_CELLS:
-        raise InputError(f"{epochs} epochs are too many for {links} links: {_ADVICE}")
-    room = np.where(workload.rate > 0, workload.rate, np.inf) * traffic.time_s / epochs
-    buffer = np.maximum(workload.topology.relay_buffer, 1).astype(float)
-    chunks = _first_chunks(traffic, room, epochs, options)
-    count = int(chunks.count[0])
-    crossings = np.diff(traffic.paths.offsets) + 2 * (traffic.depth - 1)
-    window = int(np.clip(effort / 8 / crossings[chunks.path[:count]].sum(), 12, 48))
-    open_routes = np.zeros((links + hosts) * epochs, np.int32)
-    grid = Grid(epochs, traffic.lag(epochs), links, window, 1 + 1e-12, open_routes)
-
-    # At first a quiet link counts as fuller than it is, so that its load is spread over time too.
-    use = np.maximum(traffic.link_load / room / epochs, 1e-3)
-    per_byte = np.repeat(1 / np.concatenate([room, buffer]), epochs)
-    boost = np.repeat(np.concatenate([use**-0.5, np.ones(hosts)]), epochs)
-    fill = np.zeros(len(per_byte))
-    shuffled = np.random.default_rng(0).permutation(count)
-    rank = np.log2(chunks.size[shuffled]).astype(np.int16) + 64 * np.minimum(
-        traffic.depth[chunks.path[shuffled]], 500
-    ).astype(np.int16)
-    order = shuffled[np.argsort(-rank, kind="stable")]
-    place_all(legs, grid, cells_at(fill, per_byte * boost, 4.0, 1.0), chunks, order)
-    fill /= boost
-
-    best, best_peak, stalled, splitting, sharpness = None, np.inf, 0, False, 4.0
-    entries_per_offer = window * crossings.mean() + 300
-    for number in range(MOST_PASSES + 1):
-        by_epoch = fill.reshape(-1, epochs)
-        peak = by_epoch[:links].max(axis=0).mean()
-        fits = by_epoch[links:].max() <= grid.buffer_full
-        score = peak + (open_routes.max() > ROUTES_AT_ONCE) * 0.02
-        if DEBUG:
-            print(f"  pass {number} E {epochs} lag {grid.lag} peak {peak:.5f} max {by_epoch[:links].max():.3f} buf {by_epoch[links:].max():.3f} fan {open_routes.max()} chunks {chunks.count[0]} sharp {sharpness:.0f} split {splitting} effort {effort:.2g}")
-        gained = (best_peak - score) / max(peak - 1, tolerance)
-        stalled = 0 if gained > 0.03 else stalled + 1
-        splitting |= gained < 0.2
-        if fits and score < best_peak:
-            best, best_peak = _snapshot(chunks, epochs), score
-        tired = effort <= 0 or options.expired()
-        if best_peak <= 1 + tolerance or stalled > 6 or (tired and (best or number > 3)):
-            break
-        options.progress("packing epochs", number / MOST_PASSES)
-        excess = max(peak - 1, tolerance)
-        sharpness = min(2.5 * sharpness, 8 / excess)
-        cells = cells_at(fill, per_byte, sharpness, 1 + excess)
-        crowded = 1 + min(excess / 4, tolerance)
-        split_cost = 0.02 if splitting else np.inf
-        offers = improve(legs, grid, cells, chunks, crowded, split_cost, number)
-        effort -= offers * entries_per_offer * (1 + splitting) + 100 * chunks.count[0]
-    return best
+    def _snapshot(self, peak: float, buffer_peak: np.ndarray) -> Packing:
+        chunks, live = self.chunks, np.flatnonzero(self.chunks.size)
+        places = take_rows(chunks.offsets, chunks.epoch, live)
+        path, size = chunks.path[live], chunks.size[live]
+        return Packing(self.grid.epochs, path, size, *places, peak, buffer_peak)
 
 
-_ADVICE = "ask for fewer chunks or epochs, or give the relays larger buffers"
-
-
-def _first_chunks(traffic: Traffic, room: np.ndarray, epochs: int, options: Options) -> Chunks:
-    """Cut each path's bytes only as far as it takes to fit a cell and a share of a buffer."""
-    workload, paths, legs = traffic.workload, traffic.paths, traffic.legs
-    largest = np.minimum.reduceat(room[paths.links], paths.offsets[:-1])
-    pieces = np.minimum(np.ceil(paths.size / largest * (1 - 1e-9)), epochs)
-    holds = workload.topology.relay_buffer[legs.route_source[legs.route]]
-    holds[legs.offsets[:-1]] = np.iinfo(np.int64).max
-    holds = np.minimum.reduceat(holds, legs.offsets[:-1])
-    pieces = np.maximum(pieces, np.ceil(paths.size / np.maximum(holds // 4, 1)))
-    pieces = np.clip(pieces, 1, paths.size)
-
+def _first_chunks(traffic: Traffic, epochs: int, per_pair: int | None) -> Chunks:
+    paths, pieces = traffic.paths, traffic.pieces(epochs)
     pair = np.cumsum(np.diff(paths.pair, prepend=paths.pair[0]) != 0)
-    splits_left = np.full(pair[-1] + 1, MOST_SENDS)
-    if options.chunks is not None:
-        spare, wanted = options.chunks - np.bincount(pair), np.bincount(pair, pieces - 1)
-        pieces = 1 + np.floor((pieces - 1) * np.minimum(1, spare / np.maximum(wanted, 1))[pair])
-        splits_left = options.chunks - np.bincount(pair, pieces).astype(np.int64)
-    if (sends := (pieces * traffic.depth).sum()) > MOST_SENDS:
-        raise InputError(f"the schedule would have {sends:.3g} sends: {_ADVICE}")
-    path, _, size = split_evenly(paths.size, pieces.astype(np.int64))
-
-    spare_count = 0 if epochs == 1 else min(len(path), 500_000) + 20_000
-    if workload.message_cost_s > 0:
-        affordable = 0.004 * traffic.time_s / workload.message_cost_s * len(workload.hosts)
-        spare_count = int(min(spare_count, affordable))
+    if per_pair is not None:
+        spare, wanted = per_pair - np.bincount(pair), np.bincount(pair, pieces - 1).astype(int)
+        pieces = 1 + (pieces - 1) * np.minimum(spare, wanted)[pair] // np.maximum(wanted, 1)[pair]
+    if (sends := (pieces * traffic.depth).sum(dtype=float)) > MAX_SENDS:
+        raise InputError(f"the schedule would have {sends:,.0f} sends: {ADVICE}")
+    path, _, size = split_evenly(paths.size, pieces)
+    quota = np.full(len(path), 2**62)
+    if per_pair is not None:
+        _, _, quota = split_evenly(np.full(pair[-1] + 1, per_pair), np.bincount(pair[path]))
+    twin = np.arange(len(path)) + (np.diff(path, append=-1) == 0)
     offsets = offsets_of(traffic.depth[path])
-    return Chunks(
-        count=np.array([len(path)]),
-        path=np.pad(path, (0, spare_count)),
-        size=np.pad(size, (0, spare_count)),
-        twin=np.pad(
-            np.where(np.diff(path, append=-1) == 0, np.arange(1, len(path) + 1), -1),
-            (0, spare_count),
-        ),
-        offsets=np.pad(offsets, (0, spare_count)),
-        epoch=np.zeros(offsets[-1] + ceil(spare_count * offsets[-1] / len(path)), np.int32),
-        splits_left=splits_left,
-        path_pair=pair,
-    )
-
-
-def _snapshot(chunks: Chunks, epochs: int) -> Packing:
-    live = np.flatnonzero(chunks.size)
-    offsets, epoch = take_rows(chunks.offsets, chunks.epoch, live)
-    return Packing(epochs, chunks.path[live], chunks.size[live], offsets, epoch)
+    return Chunks(path, size, twin, quota, offsets, np.zeros(offsets[-1], np.int32))

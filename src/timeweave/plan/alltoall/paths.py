@@ -14,14 +14,17 @@ from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.flow import Flow
 from timeweave.plan.alltoall.network import take_rows
 from timeweave.plan.alltoall.pressure import (
+    SPLIT_COST,
     Cells,
     add_bytes,
     best_transfer,
     cells_at,
     cost_of_adding,
     fullest,
+    shuffled,
+    slope,
 )
-from timeweave.kernel import kernel
+from timeweave.plan.alltoall.inner import inner_kernel
 from timeweave.plan.options import Options
 
 TOLERANCE = 4e-4
@@ -29,6 +32,7 @@ DRAWS = 400_000  # in all, shared among the pairs by their bytes
 DRAWS_PER_PAIR = (3, 256)
 WHOLE_PASSES = 6
 MOST_PASSES = 150
+NEW_PATH_HANDICAP = 1.1
 
 
 class Paths(NamedTuple):
@@ -68,17 +72,11 @@ def choose_paths(workload: Workload, flow: Flow, options: Options, quick: bool) 
     return Paths(pair[used], *take_rows(offsets, links, used), best_size[used])
 
 
-@kernel
 def link_bytes(paths: Paths, link_count: int) -> np.ndarray:
-    load = np.zeros(link_count)
-    for path, size in enumerate(paths.size):
-        if size:
-            for crossing in range(paths.offsets[path], paths.offsets[path + 1]):
-                load[paths.links[crossing]] += size
-    return load
+    return np.bincount(paths.links, np.repeat(paths.size, np.diff(paths.offsets)), link_count)
 
 
-@kernel
+@inner_kernel
 def _move_bytes(
     paths: Paths, firsts: np.ndarray, cells: Cells, crowded: float, most_paths: int, seed: int
 ) -> None:
@@ -86,33 +84,36 @@ def _move_bytes(
     _, offsets, links, size = paths
     pairs = len(firsts) - 1
     for turn in range(pairs):
-        pair = (turn * 2_147_483_647 + seed * 7919) % pairs  # a prime stride visits them all
+        pair = shuffled(turn, pairs, seed)
         first, end = firsts[pair], firsts[pair + 1]
         for path in range(first, end):
             source = links[offsets[path] : offsets[path + 1]]
             if size[path] == 0 or end - first == 1 or fullest(cells.fill, source) <= crowded:
                 continue
-            # A new chunk must earn its keep: a third of the pressure of the fullest link.
-            may_split = np.count_nonzero(size[first:end]) < most_paths
-            split_cost = 0.3 * np.exp(-2.0)
-            best, best_moved, best_saved = path, 0, 0.0
+            # Whole: the path where the bytes cost least. In part: where the first byte does.
+            add_bytes(cells, source, -size[path])
+            whole, least, in_use = path, cost_of_adding(cells, source, size[path]), 0
             for other in range(first, end):
-                sink = links[offsets[other] : offsets[other + 1]]
-                if other == path:
-                    continue
-                moved, saved = best_transfer(cells, source, sink, size[path])
-                if 0 < moved < size[path] and size[other] == 0:
-                    saved = saved - split_cost if may_split else 0.0
-                    add_bytes(cells, source, -size[path])
-                    whole = cost_of_adding(cells, source, size[path])
-                    whole -= cost_of_adding(cells, sink, size[path])
-                    add_bytes(cells, source, size[path])
-                    if whole > saved:
-                        moved, saved = size[path], whole
-                if saved > best_saved:
-                    best, best_moved, best_saved = other, moved, saved
-            if best_moved:
-                add_bytes(cells, source, -best_moved)
-                add_bytes(cells, links[offsets[best] : offsets[best + 1]], best_moved)
-                size[path] -= best_moved
-                size[best] += best_moved
+                in_use += size[other] > 0
+                cost = cost_of_adding(cells, links[offsets[other] : offsets[other + 1]], size[path])
+                if cost < least * (1 - 1e-9):
+                    whole, least = other, cost
+            add_bytes(cells, links[offsets[whole] : offsets[whole + 1]], size[path])
+            if whole != path:
+                size[whole], size[path] = size[whole] + size[path], 0
+            if whole != path or most_paths == 1:
+                continue
+            part, least = path, slope(cells, source)
+            for other in range(first, end):
+                if size[other] or in_use < most_paths:
+                    cost = slope(cells, links[offsets[other] : offsets[other + 1]])
+                    cost *= 1 if size[other] else NEW_PATH_HANDICAP
+                    if cost < least:
+                        part, least = other, cost
+            sink = links[offsets[part] : offsets[part + 1]]
+            moved, saved = best_transfer(cells, source, sink, size[path])
+            if saved > (0 if size[part] else SPLIT_COST):
+                add_bytes(cells, source, -moved)
+                add_bytes(cells, sink, moved)
+                size[path] -= moved
+                size[part] += moved

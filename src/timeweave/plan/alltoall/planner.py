@@ -10,8 +10,8 @@ from timeweave.errors import InputError
 from timeweave.model.schedule import Schedule
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.flow import best_flow, unpriced_flow
-from timeweave.plan.alltoall.grid import Packing, Traffic, pack
-from timeweave.plan.alltoall.legs import cut_into_legs
+from timeweave.plan.alltoall.grid import Packing, Packer
+from timeweave.plan.alltoall.traffic import Traffic
 from timeweave.plan.alltoall.paths import choose_paths
 from timeweave.plan.alltoall.timing import Sends, time_epochs
 from timeweave.plan.options import Options
@@ -20,17 +20,21 @@ from timeweave.plan.options import Options
 def plan_all_to_all(workload: Workload, options: Options) -> Schedule:
     flow, certificate = best_flow(workload, options)
     paths = choose_paths(workload, flow, options, quick=False)
-    traffic = Traffic.of(workload, paths, cut_into_legs(workload.topology, paths))
-    packing = _pack_to_fit(traffic, options, 1.5e-3, 1e9)
+    traffic = Traffic(workload, paths)
+    packing = _pack_to_fit(traffic, options, 1e-3, 3e7)
     return _schedule(traffic, packing, time_epochs(traffic, packing), certificate, "priced flow")
 
 
 def quick_all_to_all(workload: Workload) -> Schedule:
     flow, certificate = unpriced_flow(workload)
     paths = choose_paths(workload, flow, Options(), quick=True)
-    traffic = Traffic.of(workload, paths, cut_into_legs(workload.topology, paths))
+    traffic = Traffic(workload, paths)
     packing = _pack_to_fit(traffic, Options(), 0.1, 0)
     return _schedule(traffic, packing, time_epochs(traffic, packing), certificate, "short paths")
+
+
+def pack(t,e,o,tol,ef):
+    return Packer(t,e,o).pack(tol,ef)
 
 
 def _pack_to_fit(traffic: Traffic, options: Options, tolerance: float, effort: float) -> Packing:

@@ -10,9 +10,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from timeweave.kernel import kernel
+from timeweave.plan.alltoall.inner import inner_kernel
 
-LARGEST_EXPONENT = 340.0  # the product of two such terms is still a finite number
+LARGEST_EXPONENT = 320.0  # the product of two such terms is still a finite number
+SPLIT_COST = 0.02  # what a new chunk must save, where a cell at the level has a pressure of 1
 
 
 class Cells(NamedTuple):
@@ -30,19 +31,24 @@ def cells_at(fill: np.ndarray, per_byte: np.ndarray, sharpness: float, level: fl
     return Cells(fill, per_byte, np.exp(exponent), float(sharpness), float(level), scratch)
 
 
-@kernel
+@inner_kernel
 def bounded_exp(exponent: float) -> float:
     return np.exp(min(max(exponent, -LARGEST_EXPONENT), LARGEST_EXPONENT))
 
 
-@kernel
-def add_bytes(cells: Cells, chosen: np.ndarray, size: int) -> None:
+@inner_kernel
+def add_bytes(cells: Cells, chosen: np.ndarray, size: int) -> float:
+    """Returns the change in the potential."""
+    change = 0.0
     for cell in chosen:
         cells.fill[cell] += size * cells.per_byte[cell]
-        cells.pressure[cell] = bounded_exp(cells.sharpness * (cells.fill[cell] - cells.level))
+        pressure = bounded_exp(cells.sharpness * (cells.fill[cell] - cells.level))
+        change += pressure - cells.pressure[cell]
+        cells.pressure[cell] = pressure
+    return change
 
 
-@kernel
+@inner_kernel
 def cost_of_adding(cells: Cells, chosen: np.ndarray, size: int) -> float:
     cost = 0.0
     for cell in chosen:
@@ -51,7 +57,16 @@ def cost_of_adding(cells: Cells, chosen: np.ndarray, size: int) -> float:
     return cost
 
 
-@kernel
+@inner_kernel
+def slope(cells: Cells, chosen: np.ndarray) -> float:
+    """What one more byte would cost, over the sharpness."""
+    total = 0.0
+    for cell in chosen:
+        total += cells.pressure[cell] * cells.per_byte[cell]
+    return total
+
+
+@inner_kernel
 def fullest(fill: np.ndarray, chosen: np.ndarray) -> float:
     most = 0.0
     for cell in chosen:
@@ -59,7 +74,7 @@ def fullest(fill: np.ndarray, chosen: np.ndarray) -> float:
     return most
 
 
-@kernel
+@inner_kernel
 def best_transfer(
     cells: Cells, source: np.ndarray, sink: np.ndarray, most: int
 ) -> tuple[int, float]:
@@ -103,7 +118,13 @@ def best_transfer(
     return (min(int(moved), most), saved) if saved > 0 else (0, 0.0)
 
 
-@kernel
+@inner_kernel
+def shuffled(turn: int, count: int, seed: int) -> int:
+    """A permutation of `range(count)` that scatters neighbours: a stride that is a large prime."""
+    return (turn * 2_654_435_761 + seed * 7919) % count
+
+
+@inner_kernel
 def scramble(value: int) -> float:
     """A number in [0, 1) that looks unrelated to its neighbours'."""
     mixed = np.uint64(value + 1) * np.uint64(0x9E3779B97F4A7C15)

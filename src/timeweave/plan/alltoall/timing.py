@@ -7,7 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from timeweave.model.topology import PS_PER_S
-from timeweave.plan.alltoall.grid import Packing, Traffic
+from timeweave.plan.alltoall.grid import Packing
+from timeweave.plan.alltoall.traffic import Traffic
 from timeweave.plan.alltoall.legs import Legs
 from timeweave.plan.alltoall.network import offsets_of, take_rows
 from timeweave.kernel import kernel

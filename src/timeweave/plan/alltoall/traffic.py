@@ -1,0 +1,107 @@
+"""What the chosen paths ask of each resource, and the epochs and chunks that follow from it."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from functools import cached_property
+from math import ceil
+
+import numpy as np
+
+from timeweave.model.topology import PS_PER_S
+from timeweave.model.workload import Workload
+from timeweave.plan.alltoall.flow import busy_time
+from timeweave.plan.alltoall.legs import Legs, cut_into_legs
+from timeweave.plan.alltoall.paths import Paths, link_bytes
+from timeweave.plan.alltoall.places import ROUTES_AT_ONCE
+
+ROUTES_PER_EPOCH = 12  # on the busiest port, on average; the rest of its limit is for splits
+BUFFER_USE = 0.65  # of the busiest relay, on average, if no chunk waited
+EPOCHS_PER_RELAY = 8
+LATENCY_GAPS = 3e-3  # the share of the time that may go to gaps between epochs
+
+
+@dataclass(frozen=True, eq=False)
+class Traffic:
+    workload: Workload
+    paths: Paths
+
+    @cached_property
+    def legs(self) -> Legs:
+        return cut_into_legs(self.workload.topology, self.paths)
+
+    @cached_property
+    def depth(self) -> np.ndarray:
+        """How many legs each path has."""
+        return np.diff(self.legs.offsets)
+
+    @cached_property
+    def link_load(self) -> np.ndarray:
+        return link_bytes(self.paths, len(self.workload.rate))
+
+    @cached_property
+    def time_s(self) -> float:
+        """How long the busiest link is busy."""
+        return float(busy_time(self.link_load, self.workload.rate).max())
+
+    @cached_property
+    def _relay_routes(self) -> np.ndarray:
+        """The route of every leg that ends at a relay."""
+        return np.delete(self.legs.route, self.legs.offsets[1:] - 1)
+
+    @cached_property
+    def relay_latency_s(self) -> float:
+        return float(self.legs.route_latency_ps[self._relay_routes].max(initial=0)) / PS_PER_S
+
+    def room(self, epochs: int) -> np.ndarray:
+        """Bytes that fill one epoch of each link, if the schedule takes no longer than it must."""
+        return np.where(self.workload.rate > 0, self.workload.rate, np.inf) * self.time_s / epochs
+
+    def lag(self, epochs: int) -> int:
+        """Epochs from one leg to the next: with 2, an epoch hides the latency instead of a gap."""
+        gaps = self.relay_latency_s * epochs / self.time_s
+        depth = int(self.depth.max())
+        return 2 if gaps > LATENCY_GAPS and epochs >= 4 * depth else 1
+
+    def epochs_needed(self) -> int:
+        """Enough to respect the ports' limit on routes, to fit the buffers and to fill the pipe."""
+        legs, depth = self.legs, int(self.depth.max())
+        switched = np.diff(legs.route_offsets) > 1
+        ports = legs.route_links[[legs.route_offsets[:-1], legs.route_offsets[1:] - 1]]
+        routes = np.bincount(ports[:, switched].ravel()).max(initial=1)
+        epochs = 1 if routes <= ROUTES_AT_ONCE else ceil(routes / ROUTES_PER_EPOCH)
+        if depth > 1:
+            buffer = np.maximum(self.workload.topology.relay_buffer, 1)
+            sizes = np.repeat(self.paths.size, self.depth - 1)
+            passing = np.bincount(legs.route_target[self._relay_routes], sizes, len(buffer))
+            # An epoch shorter than the latency only adds a gap.
+            useful = self.time_s / max(self.relay_latency_s, 1e-12)
+            epochs = max(epochs, depth, int(min(EPOCHS_PER_RELAY * (depth - 1), useful)))
+            for _ in range(2):
+                refills = (passing / buffer).max() * (self.lag(epochs) + 1)
+                epochs = max(epochs, ceil(refills / BUFFER_USE))
+        return self._roundest(epochs)
+
+    def _roundest(self, least: int) -> int:
+        """About that many epochs, chosen so that whole chunks of the usual size fill them best."""
+        sample = self.paths.size[:: len(self.paths.size) // 1000 + 1]
+        usual = np.median(sample)
+        if least == 1 or np.mean(sample == usual) < 0.9:
+            return least
+        candidates = np.unique(np.linspace(least, least * 1.3, 64).astype(int))
+        chunks = self.link_load[:, None] / usual / candidates
+        needed = np.ceil(chunks * 0.995) * usual / self.room(1)[:, None] * candidates
+        best = np.flatnonzero(needed.max(axis=0) < 1.005)
+        return int(candidates[best[0]]) if len(best) else least
+
+    def pieces(self, epochs: int) -> np.ndarray:
+        """The fewest chunks for each path that fit one epoch of its links, and its relays."""
+        paths, legs = self.paths, self.legs
+        largest = np.minimum.reduceat(self.room(epochs)[paths.links], paths.offsets[:-1])
+        pieces = np.minimum(np.ceil(paths.size / largest * (1 - 1e-9)), epochs)
+        if self.depth.max() > 1:
+            holds = self.workload.topology.relay_buffer[legs.route_source[legs.route]]
+            holds[legs.offsets[:-1]] = np.iinfo(np.int64).max
+            holds = np.minimum.reduceat(holds, legs.offsets[:-1])
+            pieces = np.maximum(pieces, np.ceil(paths.size / np.maximum(holds // 4, 1)))
+        return np.clip(pieces, 1, paths.size).astype(np.int64)
