@@ -37,8 +37,9 @@ def _call(name: str, *arguments: object) -> None:
 
 
 def program(name: str) -> str:
-    """The path of a system program, also where an ordinary user's PATH leaves out sbin."""
-    found = shutil.which(name) or shutil.which(name, path="/usr/sbin:/sbin:/usr/bin:/bin")
+    """The path of a system program: on PATH, in sbin, or beside Python, where set-up puts it."""
+    others = "/usr/sbin", "/sbin", "/usr/bin", "/bin", str(Path(sys.executable).parent)
+    found = shutil.which(name, path=os.pathsep.join((*os.get_exec_path(), *others)))
     if found is None:
         raise CannotShape(f"the program `{name}` is missing (Debian's package {_PACKAGES[name]})")
     return found
