@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from timeweave.kernel import kernel
@@ -56,8 +58,10 @@ def _bound_from_cut(workload: Workload, inside: np.ndarray) -> float:
     return float(workload.demand[inside[: len(topology.hosts)]].sum() / crossing)
 
 
-def _cheapest_paths(workload: Workload, length: np.ndarray) -> tuple[float, float]:
-    """Over the pairs that talk: the sum of bytes x distance, and the largest distance."""
+def distances(
+    workload: Workload, length: np.ndarray, hosts: np.ndarray
+) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+    """Some of `hosts` at a time, with `distance[any host, source]` over the allowed paths."""
     topology = workload.topology
     usable = np.flatnonzero(workload.rate)
     usable = usable[np.argsort(topology.tail[usable], kind="stable")]
@@ -65,13 +69,18 @@ def _cheapest_paths(workload: Workload, length: np.ndarray) -> tuple[float, floa
     head, length = topology.head[usable], length[usable]
     forwards = np.ones(len(topology.names), bool)
     forwards[list(workload.no_relay)] = False
-    members = np.flatnonzero(workload.in_job)
-    total = longest = 0.0
-    for sources in np.split(members, range(SOURCES_AT_ONCE, len(members), SOURCES_AT_ONCE)):
+    for sources in np.split(hosts, range(SOURCES_AT_ONCE, len(hosts), SOURCES_AT_ONCE)):
         distance = np.full((len(forwards), len(sources)), np.inf)
         _relax(first, head, length, forwards, sources, distance)
+        yield sources, distance[: len(topology.hosts)]
+
+
+def _cheapest_paths(workload: Workload, length: np.ndarray) -> tuple[float, float]:
+    """Over the pairs that talk: the sum of bytes x distance, and the largest distance."""
+    total = longest = 0.0
+    for sources, distance in distances(workload, length, np.flatnonzero(workload.in_job)):
         sent = workload.demand[sources].T if workload.demand.ndim == 2 else workload.in_job[:, None]
-        used = np.where(sent > 0, distance[: len(topology.hosts)], 0)
+        used = np.where(sent > 0, distance, 0)
         longest = max(longest, float(used.max()))
         insist(longest < np.inf, "a host cannot reach another that needs its bytes")
         total += float((used * sent).sum())
