@@ -142,7 +142,8 @@ def _fill_rates(survey: Survey, kind: Kind, flags: tuple[str, ...]) -> None:
     from timeweave.model import hostlist
     from timeweave.model.documents import naming
 
-    for flag in sorted(flags[::-1], key=lambda flag: "=" not in flag):  # named ones, then the last
+    # The first rate that a cable gets stays: so named switches go first, and later flags.
+    for flag in sorted(flags, key=lambda flag: "=" in flag)[::-1]:
         switches, _, gbps = flag.rpartition("=")
         with naming(f"--{kind}-gbps"):
             survey.fill(kind, _parse_gbps(gbps), hostlist.expand(switches))

@@ -1,0 +1,168 @@
+"""`timeweave place`: propose hosts and a rank order for a job."""
+
+from __future__ import annotations
+
+import io
+import json
+from dataclasses import replace
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+if TYPE_CHECKING:
+    from timeweave.model.topology import Topology
+    from timeweave.model.workload import Collective, Workload
+    from timeweave.plan.place.search import Placement
+
+PATH = click.Path(path_type=Path)
+DEFAULT_BLOCK_BYTES = 1 << 20
+
+
+@click.command("place")
+@click.argument("source", type=PATH)
+@click.option(
+    "--free", metavar="LIST", help="The free hosts, as a Slurm host list.  [default: all]"
+)
+@click.option("--hosts", type=click.IntRange(1), help="How many hosts the job needs.")
+@click.option("--ranks", type=click.IntRange(1), help="How many ranks the job needs.")
+@click.option("--matrix", type=PATH, help="The job's all-to-all traffic, ranks x ranks bytes.")
+@click.option("--collective", type=click.Choice(["all-to-all", "all-gather", "reduce-scatter"]))
+@click.option("--size", help="Bytes of one rank's larger buffer.  [default: 1MiB for each rank]")
+@click.option("--regroup", is_flag=True, help="Also move single ranks of the matrix between hosts.")
+@click.option("--hostfile", type=PATH, help="Write each rank's host on a line, for SLURM_HOSTFILE.")
+@click.option("-o", "--output", type=PATH, help="Write the placed job as a new workload folder.")
+@click.option("--json", "as_json", is_flag=True, help="Print one JSON object.")
+def place_command(
+    source: Path,
+    free: str | None,
+    hosts: int | None,
+    ranks: int | None,
+    matrix: Path | None,
+    collective: Collective | None,
+    size: str | None,
+    regroup: bool,
+    hostfile: Path | None,
+    output: Path | None,
+    as_json: bool,
+) -> None:
+    """Propose hosts and a rank order that lower a job's bound, and print them as a host list.
+
+    SOURCE is a topology, with --hosts, --ranks or --matrix for the job; or a workload folder.
+    """
+    from timeweave.model import hostlist
+    from timeweave.model.documents import naming, require, write_atomically
+    from timeweave.model.names import find_hosts
+    from timeweave.model.topology_file import load_topology
+    from timeweave.model.workload_file import load_workload
+    from timeweave.plan.place.search import place
+
+    shapes = sum(option is not None for option in (hosts, ranks, matrix))
+    require(
+        shapes == 1 or (not shapes and source.is_dir()), "give one of --hosts, --ranks and --matrix"
+    )
+    require(
+        shapes or not (size or collective), "--size and --collective go with --hosts or --ranks"
+    )
+    require(
+        not regroup or as_json or output, "--regroup needs --json or -o, to give the ranks' roles"
+    )
+    if output and output.exists():
+        require(
+            output.is_dir() and not any(output.iterdir()), f"{output} exists; choose a new folder"
+        )
+    topology = load_topology(source)
+    with naming("--free"):
+        spare = range(len(topology.hosts)) if free is None else find_hosts(topology, free)
+    if shapes:
+        job = _job(topology, list(spare), hosts, ranks, matrix, collective or "all-to-all", size)
+    else:
+        job = load_workload(source, topology)
+    before, after = place(job, spare, regroup)
+
+    names = [topology.names[host] for host in after.workload.hosts]
+    if hostfile:
+        lines = (f"{name}\n" * count for name, count in zip(names, job.ranks, strict=True))
+        write_atomically(hostfile, "".join(lines).encode())
+    if output:
+        _save(after, job, names, None if shapes else source, regroup, output)
+    if as_json:
+        bounds = {"bound_before_s": before.bound_s, "bound_s": after.bound_s}
+        roles = {"roles": after.roles.tolist()} if regroup else {}
+        click.echo(
+            json.dumps({"hosts": names, "hostlist": hostlist.compress(names)} | bounds | roles)
+        )
+        return
+    start = (
+        "as the workload stands"
+        if not shapes and before.workload.hosts == job.hosts
+        else "on the first free hosts"
+    )
+    click.echo(
+        f"bound: {before.bound_s * 1e3:.5g} ms {start}, {after.bound_s * 1e3:.5g} ms as placed",
+        err=True,
+    )
+    click.echo(hostlist.compress(names))
+
+
+def _job(
+    topology: Topology,
+    free: list[int],
+    hosts: int | None,
+    ranks: int | None,
+    matrix_path: Path | None,
+    collective: Collective,
+    size: str | None,
+) -> Workload:
+    """The job on the first free hosts that suit it."""
+    from timeweave.model.documents import naming, require
+    from timeweave.model.matrix_file import load_matrix
+    from timeweave.model.units import parse_size
+    from timeweave.model.workload import Workload
+    from timeweave.plan.place.search import usable_hosts
+    from timeweave.plan.place.starts import first_hosts
+
+    blank = Workload(topology, collective, (), ())
+    matrix = load_matrix(matrix_path) if matrix_path else None
+    require(matrix is None or size is None, "give --size or --matrix, not both")
+    chosen = first_hosts(
+        topology, usable_hosts(blank, free), hosts, ranks if matrix is None else len(matrix)
+    )
+    counts = tuple(topology.hosts[host].ranks for host in chosen)
+    with naming("--size"):
+        size_bytes = DEFAULT_BLOCK_BYTES * sum(counts) if size is None else parse_size(size)
+    return replace(
+        blank,
+        hosts=chosen,
+        ranks=counts,
+        size=size_bytes if matrix is None else None,
+        matrix=matrix,
+    )
+
+
+def _save(
+    placement: Placement,
+    job: Workload,
+    names: list[str],
+    source: Path | None,
+    regroup: bool,
+    folder: Path,
+) -> None:
+    """A workload folder that keeps whatever else the source's workload.json said."""
+    import numpy as np
+
+    from timeweave.model.documents import parse_json, read_bytes, write_atomically
+    from timeweave.model.topology_file import save_topology
+
+    keys = parse_json(read_bytes(source / "workload.json")) if source else {}
+    keys |= {"collective": job.collective, "hosts": names}
+    if job.matrix is None:
+        keys["size"] = job.size
+    else:
+        keys["matrix"] = "matrix.npy"
+        np.save(matrix := io.BytesIO(), job.matrix[np.ix_(placement.roles, placement.roles)])
+        write_atomically(folder / "matrix.npy", matrix.getbuffer())
+    if regroup:
+        write_atomically(folder / "roles.json", json.dumps(placement.roles.tolist()).encode())
+    save_topology(job.topology, folder / "topology.json")
+    write_atomically(folder / "workload.json", json.dumps(keys).encode() + b"\n")

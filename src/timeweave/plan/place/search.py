@@ -1,0 +1,174 @@
+"""Anneal against the model, ask the planner for the true bound, and teach the model the gap."""
+
+from __future__ import annotations
+
+import os
+import time
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from timeweave.model.documents import require
+from timeweave.model.workload import Workload
+from timeweave.model.workload_checks import check_workload
+from timeweave.plan.api import certificate
+from timeweave.plan.build import moves_nothing
+from timeweave.plan.options import Options
+from timeweave.plan.place.anneal import Problem, anneal
+from timeweave.plan.place.bottlenecks import Bottlenecks, label_islands
+from timeweave.plan.place.starts import starts
+from timeweave.verify.bound import lower_bound
+
+MAX_FREE_HOSTS = 4096
+MAX_REGROUPED_RANKS = 4096
+MAX_ROUNDS = 8
+MODEL_GAP = 0.003  # a true bound this close to the modelled one teaches nothing
+CHAIN_WORK = 1_000_000_000  # about a nanosecond each
+CHAINS = ((1, 3e-3), (2, 3e-2), (4, 3e-2), (3, 1e-4))  # (log2 of the norm, first temperature)
+POLISH = (6, 1e-3)
+
+
+@dataclass(frozen=True, eq=False)
+class Placement:
+    workload: Workload  # the job on these hosts, in this order
+    bound_s: float
+    roles: np.ndarray  # for each rank, the rank of the original job whose traffic it takes
+
+
+def usable_hosts(job: Workload, free: Sequence[int]) -> list[int]:
+    """The free hosts with ranks, in the connected part of the cluster that has most such ranks."""
+    hosts = job.topology.hosts
+    free = [host for host in free if hosts[host].ranks]
+    require(free, "no free host has ranks")
+    island = label_islands(job, job.rate > 0, "strong")[free]
+    largest = np.bincount(island, [hosts[host].ranks for host in free]).argmax()
+    return [host for host, label in zip(free, island, strict=True) if label == largest]
+
+
+def place(
+    job: Workload, free: Sequence[int], regroup: bool = False, time_limit_s: float = 7.0
+) -> tuple[Placement, Placement]:
+    """The job as it stands, or else on the first free hosts; and the best placement found.
+
+    Each host is exchanged only for one with as many ranks. With `regroup`, single ranks of a
+    matrix move too. The answer is deterministic unless the time limit cuts the search short.
+    """
+    deadline = time.monotonic() + time_limit_s
+    hosts = np.array(usable_hosts(job, free))
+    require(len(hosts) <= MAX_FREE_HOSTS, f"at most {MAX_FREE_HOSTS:,} hosts may be free")
+    ranks = sum(job.ranks)
+    require(not regroup or job.matrix is not None, "only a job with a matrix can be regrouped")
+    require(
+        not regroup or ranks <= MAX_REGROUPED_RANKS,
+        f"at most {MAX_REGROUPED_RANKS:,} ranks can be regrouped",
+    )
+    if job.varying and job.matrix is not None:  # the hot receivers will move, so expect none
+        job = replace(job, matrix=np.repeat(-(-job.matrix.sum(axis=1) // ranks)[:, None], ranks, 1))
+    search = _Search(check_workload(_on_free_hosts(job, hosts.tolist())), hosts, deadline)
+    before = search.best
+    if before.bound_s > 0:
+        if regroup:
+            search.move_ranks()
+        search.move_hosts()
+    return before, search.best
+
+
+def _on_free_hosts(job: Workload, free: list[int]) -> Workload:
+    if set(job.hosts) <= set(free):
+        return job
+    spare = {
+        ranks: [host for host in reversed(free) if job.topology.hosts[host].ranks == ranks]
+        for ranks in set(job.ranks)
+    }
+    for ranks, needed in Counter(job.ranks).items():
+        found = f"{len(spare[ranks])} are free and connected"
+        require(
+            needed <= len(spare[ranks]),
+            f"the job needs {needed} hosts of {ranks} ranks, but {found}",
+        )
+    return replace(job, hosts=tuple(spare[ranks].pop() for ranks in job.ranks))
+
+
+class _Search:
+    def __init__(self, job: Workload, free: np.ndarray, deadline: float) -> None:
+        self.free, self.deadline = free, deadline
+        self.position = {host: position for position, host in enumerate(free.tolist())}
+        self.kinds = np.array([job.topology.hosts[host].ranks for host in free])
+        self.pool = Bottlenecks(job, free)
+        self.best = self._judge(job, np.arange(sum(job.ranks)))[0]
+
+    def move_hosts(self) -> None:
+        job, roles = self.best.workload, self.best.roles
+        members = list(job.hosts)
+        traffic, shard = np.zeros((len(members),) * 2), np.zeros(len(members))
+        if job.collective == "all-to-all":
+            traffic += job.demand[np.ix_(members, members)]
+        else:
+            shard += job.demand[members]
+        seat_host = np.arange(len(self.free))
+        for attempt in range(MAX_ROUNDS):
+            began = time.monotonic()
+            problem = Problem(
+                self.pool,
+                np.pad(traffic, (0, 1)),
+                np.append(shard, 0),
+                seat_host,
+                self.kinds,
+                self.pool.tolls,
+            )
+            seats = _solve(problem, self._seats(), attempt)
+            modelled_s = problem.modelled_bound_s(seats)
+            hosts = tuple(self.free[seats].tolist())
+            if attempt and modelled_s * (1 + MODEL_GAP) >= self.best.bound_s:
+                return
+            found, proof = self._judge(replace(job, hosts=hosts), roles)
+            self._keep(found)
+            out_of_time = 2 * time.monotonic() - began > self.deadline
+            if out_of_time or found.bound_s <= modelled_s * (1 + MODEL_GAP):
+                return
+            self.pool.learn(proof)
+
+    def move_ranks(self) -> None:
+        """Seat single ranks on the hosts that the job has; `move_hosts` may then find better."""
+        job = self.best.workload
+        assert job.matrix is not None
+        traffic = np.pad(job.matrix.astype(float), (0, 1))
+        np.fill_diagonal(traffic, 0)
+        seat_host = np.repeat(self._seats(), job.ranks)
+        no_kinds, no_tolls = np.zeros(len(seat_host), np.int64), self.pool.tolls[:0]
+        problem = Problem(self.pool, traffic, np.zeros(len(traffic)), seat_host, no_kinds, no_tolls)
+        roles = np.argsort(_solve(problem, np.arange(len(seat_host)), 0))
+        self._keep(self._judge(replace(job, matrix=job.matrix[np.ix_(roles, roles)]), roles)[0])
+
+    def _seats(self) -> np.ndarray:
+        return np.array([self.position[host] for host in self.best.workload.hosts])
+
+    def _keep(self, placement: Placement) -> None:
+        if placement.bound_s < self.best.bound_s:
+            self.best = placement
+
+    def _judge(self, job: Workload, roles: np.ndarray) -> tuple[Placement, np.ndarray]:
+        """The planner's bound. It has no deadline, since a hurried bound would flatter."""
+        if moves_nothing(job):
+            return Placement(job, 0.0, roles), np.zeros(0)
+        proof = certificate(check_workload(replace(job, varying=False)), Options())
+        return Placement(job, lower_bound(job, proof), roles), proof
+
+
+def _solve(problem: Problem, current: np.ndarray, attempt: int) -> np.ndarray:
+    items = len(current)
+    move_work = 100 + items * (0.5 + 3 * len(problem.tolls))
+    moves = int(min(CHAIN_WORK / move_work, 20_000 + 100 * items * len(problem.seat_host)))
+    ruled = [current, *starts(problem, problem.seat_kind[current])]
+    first = min(ruled, key=problem.modelled_bound_s)
+
+    def run(chain: int) -> np.ndarray:
+        seed = attempt * len(CHAINS) + chain
+        rough = anneal(problem, first, *CHAINS[chain], moves, seed)
+        return anneal(problem, rough, *POLISH, moves // 4, seed)
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+        return min([*threads.map(run, range(len(CHAINS))), first], key=problem.modelled_bound_s)
