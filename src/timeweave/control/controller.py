@@ -85,7 +85,7 @@ class Controller:
                 await leader.load(self._seed)
                 tasks.create_task(leader.planning.run())
                 tasks.create_task(leader.keep_house())
-                self.leader = leader
+                self.leader, self._trouble = leader, "it is shutting down"
                 log.info("leading")
                 await asyncio.Event().wait()
         except* TimeweaveError as errors:

@@ -136,7 +136,7 @@ class Leader:
                 sum(need.priority is not None and need.demand not in under_way for need in needs),
                 len(solving),
                 sum(need.priority is Priority.FIRST for need in needs),
-                self._pool.size,
+                self._pool.lanes,
             ),
         )
 

@@ -55,7 +55,7 @@ class _Snapshot(Collector):
             ("queue_waiting", "Schedules waiting for a worker", status.queue.waiting),
             ("queue_solving", "Solves under way", status.queue.solving),
             ("queue_unanswered", "Requests with no version yet", status.queue.unanswered),
-            ("workers", "Warm planner processes", status.queue.workers),
+            ("workers", "Solves that may run at once", status.queue.workers),
         ):
             yield _gauge(name, text, [], {(): value})
 

@@ -74,9 +74,13 @@ class Planning:
                 began_s = time.monotonic()
                 self._stale |= self._cluster.notice_silence() | self._groups.notice_silence()
                 self.refresh()
-                needs = self.assignments.needs.values()
-                for solve in self.queue.start_some(needs, began_s, self.assignments.reshared_s):
-                    solves.create_task(self._solve(solve))
+                if self._pool.warm:
+                    needs, reshared_s = self.assignments.needs.values(), self.assignments.reshared_s
+                    for solve in self.queue.start_some(needs, began_s, reshared_s):
+                        solves.create_task(self._solve(solve))
+                else:  # a fallback would come no sooner than a real solve, so patience is not spent
+                    for need in self.assignments.needs.values():
+                        need.since_s = began_s
                 # However often it is poked, this loop leaves most of the time to requests.
                 await asyncio.sleep(2 * (time.monotonic() - began_s))
                 with contextlib.suppress(TimeoutError):
@@ -117,11 +121,10 @@ class Planning:
         previous = await self._previous(solve)
         problem = await self.problem(solve.demand, solve.basis)
         task = tasks.Solve(problem, solve.fallback, BUDGET_PART * limit_s, previous)
-        priority = Priority.REPAIR if solve.fallback else solve.priority
         for _ in range(WORKER_DEATHS_ALLOWED):
             with contextlib.suppress(WorkerDied):
-                return await self._pool.run(task, tasks.Verified, limit_s, priority)
-        return await self._pool.run(task, tasks.Verified, limit_s, priority)
+                return await self._pool.run(task, tasks.Verified, limit_s)
+        return await self._pool.run(task, tasks.Verified, limit_s)
 
     async def _previous(self, solve: Solving) -> bytes:
         """The schedule whose prices a repair starts from."""

@@ -1,15 +1,19 @@
-"""Warm worker processes, each task under a limit of time and memory."""
+"""Warm worker processes, each task under a limit of time and memory.
+
+Loading the planner takes seconds, so one process, the nursery, does it once and forks the workers.
+A new worker then takes milliseconds, and they all share the planner's memory.
+"""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
-import heapq
-import itertools
 import logging
 import os
+import socket
 import sys
 from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -21,9 +25,8 @@ from timeweave.errors import InputError, TimeweaveError
 log = logging.getLogger(__name__)
 
 WORKER_COMMAND = (sys.executable, "-P", "-m", "timeweave.control.worker")
-KEPT_WARM = 2
 WATCH_EVERY_S = 0.1
-START_LIMIT_S = 900.0  # the very first start compiles the planner
+MAX_IDLE_BYTES = 1 << 30  # a worker that has grown past this is not kept
 
 T = TypeVar("T")
 
@@ -35,158 +38,142 @@ class TaskFailed(TimeweaveError):
 class WorkerDied(TaskFailed):
     """Perhaps through no fault of its task."""
 
+    def __init__(self) -> None:
+        super().__init__("the planner process died")
 
+
+@dataclass
 class _Worker:
-    def __init__(self, process: asyncio.subprocess.Process) -> None:
-        self.process = process
+    nursery: socket.socket
+    reader: asyncio.StreamReader
+    writer: asyncio.StreamWriter
+    pid: int = 0
 
-    async def receive(self) -> tasks.Reply:
-        assert self.process.stdout
-        try:
-            header = await self.process.stdout.readexactly(tasks.LENGTH.size)
-            data = await self.process.stdout.readexactly(*tasks.LENGTH.unpack(header))
-        except asyncio.IncompleteReadError:
-            raise WorkerDied("the planner process died") from None
-        return msgspec.msgpack.decode(data, type=tasks.Reply)
+    async def read_number(self) -> int:
+        return tasks.NUMBER.unpack(await self._read(tasks.NUMBER.size))[0]
 
     async def perform(self, task: tasks.Task, limit_s: float, limit_bytes: int) -> tasks.Reply:
-        assert self.process.stdin
-        data = msgspec.msgpack.encode(task)
-        self.process.stdin.write(tasks.LENGTH.pack(len(data)) + data)
-        reply = asyncio.create_task(self.receive())
-        # Counting looks, not the clock, spares a solve whose whole machine was paused.
+        exchange = asyncio.create_task(self._exchange(task))
         try:
+            # Counting looks, not the clock, spares a solve whose whole machine was paused.
             for _ in range(round(limit_s / WATCH_EVERY_S) + 1):
-                await asyncio.wait([reply], timeout=WATCH_EVERY_S)
-                if reply.done():
-                    return reply.result()
-                if self._resident_bytes() > limit_bytes:
+                await asyncio.wait([exchange], timeout=WATCH_EVERY_S)
+                if exchange.done():
+                    return exchange.result()
+                if self.resident_bytes() > limit_bytes:
                     raise TaskFailed(f"the planner passed its limit of {limit_bytes >> 20} MiB")
             raise TaskFailed(f"the planner passed its limit of {limit_s:g} s")
         finally:
-            reply.cancel()
+            exchange.cancel()
 
-    def kill(self) -> None:
-        with contextlib.suppress(ProcessLookupError):
-            self.process.kill()
+    def end(self) -> None:
+        """The nursery kills it: only a parent knows that a process id has not been reused."""
+        self.writer.transport.abort()
+        with contextlib.suppress(OSError):
+            self.nursery.send(tasks.NUMBER.pack(self.pid))
 
-    def _resident_bytes(self) -> int:
+    def resident_bytes(self) -> int:
         try:
-            pages = Path(f"/proc/{self.process.pid}/statm").read_text().split()[1]
+            pages = Path(f"/proc/{self.pid}/statm").read_text().split()[1]
         except OSError:
             return 0
         return int(pages) * os.sysconf("SC_PAGE_SIZE")
 
+    async def _exchange(self, task: tasks.Task) -> tasks.Reply:
+        data = msgspec.msgpack.encode(task)
+        self.writer.write(tasks.NUMBER.pack(len(data)) + data)
+        return msgspec.msgpack.decode(await self._read(await self.read_number()), type=tasks.Reply)
+
+    async def _read(self, count: int) -> bytes:
+        try:
+            return await self.reader.readexactly(count)
+        except (asyncio.IncompleteReadError, OSError):
+            raise WorkerDied from None
+
 
 class Pool:
-    """It grows with the load, and keeps one idle worker ahead of it, since a start takes seconds.
-
-    There is one more worker than there are `lanes` for solves, so that slices never wait for one.
-    """
+    """It starts any task at once; callers limit how many they run, to about `lanes`."""
 
     def __init__(
         self, lanes: int, memory_limit_bytes: int, command: Sequence[str] = WORKER_COMMAND
     ) -> None:
         self.lanes = max(lanes, 2)
-        self.warm = False
-        self._limit_bytes, self._command = memory_limit_bytes, command
-        self._lives: set[asyncio.Task[None]] = set()
-        self._starting = 0
-        self._closed = False
+        self._limit_bytes = memory_limit_bytes
         self._idle: list[_Worker] = []
-        self._waiters: list[tuple[int, int, asyncio.Future[_Worker]]] = []
-        self._arrivals = itertools.count()
-        self._grow()
+        self._nursery: socket.socket
+        self._warm = asyncio.Event()
+        self._keeper = asyncio.create_task(self._keep_nursery(command))
 
     @property
-    def size(self) -> int:
-        return len(self._lives) - self._starting
+    def warm(self) -> bool:
+        return self._warm.is_set()
 
-    async def run(self, task: tasks.Task, into: type[T], limit_s: float, priority: int = -1) -> T:
-        """Lower priorities go first. Raises InputError if the task is at fault, else TaskFailed."""
-        worker = await self._acquire(priority)
+    async def run(self, task: tasks.Task, into: type[T], limit_s: float) -> T:
+        """Raises InputError if the task is at fault, else TaskFailed."""
+        worker = await self._acquire()
         try:
             reply = await worker.perform(task, limit_s, self._limit_bytes)
         except BaseException:
-            worker.kill()
+            worker.end()
             raise
-        self._release(worker)
+        if len(self._idle) < self.lanes and worker.resident_bytes() < MAX_IDLE_BYTES:
+            self._idle.append(worker)
+        else:
+            worker.end()
         if reply.error:
             raise (InputError if reply.bad_input else TaskFailed)(reply.error)
         return msgspec.msgpack.decode(reply.answer, type=into)
 
     async def close(self) -> None:
-        self._closed = True
-        for life in self._lives:
-            life.cancel()
-        await asyncio.gather(*self._lives, return_exceptions=True)
+        self._keeper.cancel()
+        await asyncio.wait([self._keeper])
+        while self._idle:
+            self._idle.pop().end()
 
-    async def _acquire(self, priority: int) -> _Worker:
-        if self._idle:
+    async def _acquire(self) -> _Worker:
+        while self._idle:
             worker = self._idle.pop()
-            self._grow()
-            return worker
-        waiter: asyncio.Future[_Worker] = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._waiters, (priority, next(self._arrivals), waiter))
-        self._grow()
+            if not worker.reader.at_eof():
+                return worker
+            worker.end()
+        await self._warm.wait()
+        nursery, (ours, theirs) = self._nursery, socket.socketpair()
+        with theirs, contextlib.suppress(OSError):  # a dead nursery shows as a dead worker
+            socket.send_fds(nursery, [tasks.NUMBER.pack(0)], [theirs.fileno()])
+        worker = _Worker(nursery, *await asyncio.open_unix_connection(sock=ours, limit=1 << 22))
         try:
-            return await waiter
-        except asyncio.CancelledError:
-            if not waiter.cancelled():
-                self._release(waiter.result())
+            worker.pid = await worker.read_number()
+        except BaseException:
+            worker.end()
             raise
+        return worker
 
-    def _release(self, worker: _Worker) -> None:
-        while self._waiters:
-            waiter = heapq.heappop(self._waiters)[-1]
-            if not waiter.done():
-                waiter.set_result(worker)
-                return
-        self._idle.append(worker)
-
-    def _grow(self) -> None:
-        # The first worker starts alone, so that the others find its compiled kernels on disk.
-        most = 0 if self._closed else self.lanes + 1 if self.warm else 1
-        while len(self._lives) < most and (
-            len(self._lives) < KEPT_WARM or len(self._idle) + self._starting <= len(self._waiters)
-        ):
-            self._starting += 1
-            life = asyncio.create_task(self._live())
-            self._lives.add(life)
-            life.add_done_callback(self._replace)
-
-    def _replace(self, life: asyncio.Task[None]) -> None:
-        self._lives.discard(life)
-        self._grow()
-
-    async def _live(self) -> None:
-        """One worker's whole life."""
-        worker = None
-        try:
+    async def _keep_nursery(self, command: Sequence[str]) -> None:
+        while True:
             try:
+                await self._run_nursery(command)
+                log.error("the planner's nursery died")
+            except OSError as error:
+                log.error("the planner's nursery did not start", extra={"error": str(error)})
+            await asyncio.sleep(0.5)
+
+    async def _run_nursery(self, command: Sequence[str]) -> None:
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        # Workers are the parallelism; BLAS threads would spin against them, and forbid a fork.
+        environment = os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+        with ours:
+            with theirs:
                 process = await asyncio.create_subprocess_exec(
-                    *self._command,
-                    stdin=asyncio.subprocess.PIPE,
-                    stdout=asyncio.subprocess.PIPE,
-                    limit=1 << 22,
-                    # Workers are the parallelism; BLAS threads on top would spin against them.
-                    env={"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", **os.environ},
+                    *command, stdin=theirs.fileno(), stdout=sys.__stderr__, env=environment
                 )
-                worker = _Worker(process)
-                await asyncio.wait_for(worker.receive(), START_LIMIT_S)
-            except (OSError, WorkerDied) as error:
-                log.error("a planner process did not start", extra={"error": str(error)})
-                await asyncio.sleep(1)
-                return
+            try:
+                ours.setblocking(False)
+                if await asyncio.get_running_loop().sock_recv(ours, 1):
+                    self._nursery = ours
+                    self._warm.set()
+                await process.wait()
             finally:
-                self._starting -= 1
-            self.warm = True
-            self._release(worker)
-            self._grow()
-            await process.wait()
-        finally:
-            if worker:
-                if worker in self._idle:
-                    self._idle.remove(worker)
-                worker.kill()
-                await worker.process.wait()
+                self._warm.clear()
+                with contextlib.suppress(ProcessLookupError):
+                    process.kill()
+                await process.wait()

@@ -20,6 +20,7 @@ class Slices:
         self._blobs, self._pool = blobs, pool
         self._cuts: OrderedDict[str, asyncio.Task[dict[str, bytes]]] = OrderedDict()
         self._sizes_bytes: dict[str, int] = {}
+        self._lanes = asyncio.Semaphore(pool.lanes)
 
     def prepare(self, version: str) -> asyncio.Task[dict[str, bytes]]:
         """Start cutting, unless that is done or under way."""
@@ -38,7 +39,8 @@ class Slices:
     async def _cut(self, version: str) -> dict[str, bytes]:
         task = tasks.Cut(await self._blobs.get(version), version)
         try:
-            return await self._pool.run(task, dict[str, bytes], CUT_LIMIT_S)
+            async with self._lanes:
+                return await self._pool.run(task, dict[str, bytes], CUT_LIMIT_S)
         except TaskFailed as error:
             raise Unavailable(f"cannot cut version {version}: {error}") from error
 

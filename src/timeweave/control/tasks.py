@@ -8,7 +8,7 @@ import msgspec
 
 from timeweave.control.records import Basis, Demand, Facts
 
-LENGTH = struct.Struct("<Q")
+NUMBER = struct.Struct("<Q")
 
 
 class Problem(msgspec.Struct):
@@ -60,8 +60,6 @@ class Checked(msgspec.Struct):
 
 
 class Reply(msgspec.Struct):
-    """A worker's first reply is empty, and says that it is ready."""
-
     answer: msgspec.Raw = msgspec.Raw(b"\xc0")
     error: str = ""
     bad_input: bool = False  # the task itself is at fault, so trying again would not help

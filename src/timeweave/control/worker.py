@@ -1,4 +1,4 @@
-"""A planner process: `python -m timeweave.control.worker`, with tasks on standard input.
+"""The planner's processes: `python -m timeweave.control.worker`, which the pool starts.
 
 Only workers load the solver, and only they touch the inside of a schedule, so a controller stays
 small and responsive, and outlives any solve.
@@ -8,15 +8,16 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import gc
 import logging
 import os
 import signal
+import socket
 import sys
 import time
 from dataclasses import replace
 from functools import lru_cache
 from pathlib import Path
-from typing import BinaryIO
 
 import msgspec
 import numpy as np
@@ -141,25 +142,47 @@ def _reply_to(request: bytes) -> tasks.Reply:
         return tasks.Reply(error=f"{type(error).__name__}: {error}")
 
 
-def _send(pipe: BinaryIO, reply: tasks.Reply) -> None:
-    data = msgspec.msgpack.encode(reply)
-    pipe.write(tasks.LENGTH.pack(len(data)))
-    pipe.write(data)
-    pipe.flush()
+def _die_with_parent() -> None:
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def _work(channel: socket.socket) -> None:
+    _die_with_parent()
+    with contextlib.suppress(OSError):  # when memory runs out, lose a worker and not an agent
+        Path("/proc/self/oom_score_adj").write_text("1000")
+    channel.sendall(tasks.NUMBER.pack(os.getpid()))
+    requests = channel.makefile("rb")
+    while header := requests.read(tasks.NUMBER.size):
+        reply = msgspec.msgpack.encode(_reply_to(requests.read(*tasks.NUMBER.unpack(header))))
+        channel.sendall(tasks.NUMBER.pack(len(reply)) + reply)
 
 
 def main() -> None:
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)  # no solve outlives its controller
+    """Be the nursery: fork a worker for each socket that arrives, and kill it when told its id."""
+    _die_with_parent()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    with contextlib.suppress(OSError):  # when memory runs out, lose a worker and not an agent
-        Path("/proc/self/oom_score_adj").write_text("1000")
-    set_up_logs(worker=os.getpid())
-    replies = os.fdopen(os.dup(1), "wb")
-    os.dup2(2, 1)  # solvers print
+    set_up_logs(process="planner")
     api.warm_up()
-    _send(replies, tasks.Reply())
-    while header := sys.stdin.buffer.read(tasks.LENGTH.size):
-        _send(replies, _reply_to(sys.stdin.buffer.read(*tasks.LENGTH.unpack(header))))
+    gc.freeze()  # or a worker's first collection would copy every shared page
+    controller = socket.socket(fileno=0)
+    controller.send(b"!")
+    workers = set()
+    while True:
+        message, channels, _, _ = socket.recv_fds(controller, tasks.NUMBER.size, 1)
+        if not message:
+            return
+        if channels:
+            with socket.socket(fileno=channels[0]) as channel:
+                if (pid := os.fork()) == 0:
+                    try:
+                        _work(channel)
+                    finally:
+                        os._exit(0)
+            workers.add(pid)
+        elif (pid := tasks.NUMBER.unpack(message)[0]) in workers:
+            workers.remove(pid)
+            os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
 
 
 if __name__ == "__main__":

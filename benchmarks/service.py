@@ -1,0 +1,136 @@
+"""Real controller processes on loopback with no agents, for timing and testing the control plane."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from timeweave.errors import Unavailable
+from timeweave.model.membership import Member, Membership
+from timeweave.model.topology import Topology
+from timeweave.model.topology_file import save_topology
+from timeweave.remote.admin import JobInfo, JobRequest, Status
+from timeweave.remote.connection import Controllers
+from timeweave.remote.messages import GroupOrders, GroupReport, PlanKey
+from timeweave.remote.statedir import StateDir
+
+
+def free_addresses(count: int) -> list[str]:
+    """Loopback addresses for controllers, each of which takes three ports."""
+    while True:
+        first = random.SystemRandom().randrange(20_000, 32_000)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
+            for port in range(first, first + 3 * count):
+                held.enter_context(socket.create_server(("127.0.0.1", port)))
+            return [f"127.0.0.1:{first + 3 * index}" for index in range(count)]
+
+
+class Service:
+    """A client of controllers that some subclass runs."""
+
+    def __init__(self, folder: Path, topology: Topology, count: int = 1, tls: bool = False) -> None:
+        self.folder, self.topology = folder, topology
+        self.state = StateDir.create(folder / "state", free_addresses(count), tls)
+        self.call = Controllers(self.state).call
+
+    def wait_until_ready(self, index: int = 0, timeout_s: float = 500) -> None:
+        deadline = time.monotonic() + timeout_s
+        while not (health := self.call("GET", "/v1/health", only=index, timeout_s=60))["ready"]:
+            if time.monotonic() > deadline:
+                raise Unavailable(health["detail"])
+            time.sleep(0.05)
+
+    def submit(self, name: str, collective: str = "all-to-all", **fields: object) -> JobInfo:
+        request = JobRequest(collective, **fields)
+        return self.call("PUT", f"/v1/jobs/{name}", request, into=JobInfo, timeout_s=300)
+
+    def status(self) -> Status:
+        return self.call("GET", "/v1/status", into=Status)
+
+    def settle(self, timeout_s: float = 120) -> dict[str, JobInfo]:
+        """The jobs, once each has the best version that it is going to get."""
+        deadline = time.monotonic() + timeout_s
+        while (status := self.status()).queue.waiting or status.queue.solving:
+            if time.monotonic() > deadline:
+                raise Unavailable(f"the queue is still {status.queue}")
+            time.sleep(0.05)
+        return {job.name: job for job in status.jobs}
+
+
+class LocalService(Service):
+    def __init__(
+        self, folder: Path, topology: Topology, *flags: str, count: int = 1, tls: bool = False
+    ) -> None:
+        super().__init__(folder, topology, count, tls)
+        save_topology(topology, folder / "topology.json")
+        self._flags = flags
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def __enter__(self) -> LocalService:
+        with contextlib.ExitStack() as on_failure:
+            on_failure.push(self)
+            for index in range(len(self.state.controllers)):
+                self.start(index)
+            for index in self.processes:
+                self.wait_until_ready(index)
+            on_failure.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for index in list(self.processes):
+            self.kill(index)
+
+    def start(self, index: int) -> None:
+        command = [sys.executable, "-m", "timeweave", "controller", "--dir", self.state.path]
+        command += ["--index", str(index), "--data", self.folder / f"data-{index}"]
+        command += ["--topology", self.folder / "topology.json", *self._flags]
+        with open(self.folder / f"controller-{index}.log", "ab") as log:
+            self.processes[index] = subprocess.Popen(command, stderr=log, process_group=0)
+
+    def signal(self, index: int, number: signal.Signals) -> None:
+        os.killpg(self.processes[index].pid, number)
+
+    def kill(self, index: int) -> None:
+        self.signal(index, signal.SIGKILL)
+        self.processes.pop(index).wait()
+
+
+class Root:
+    """What a group's root says to the controllers."""
+
+    def __init__(self, service: Service, job: str, hosts: list[str], *keys: PlanKey) -> None:
+        topology, members, first = service.topology, [], 0
+        for name in hosts:
+            ranks = topology.hosts[topology.index[name]].ranks
+            members.append(Member(name, 1, tuple(range(first, first + ranks))))
+            first += ranks
+        self._service, self.keys = service, list(keys)
+        self._membership = Membership(job, os.urandom(4).hex(), 0, tuple(members))
+        self.in_use: list[str] = []
+        self.version = self._seen = ""
+
+    def sync(self, wait_s: float = 0.0) -> GroupOrders:
+        report = GroupReport(self._membership, self.keys, self.in_use, self._seen, wait_s)
+        orders = self._service.call("POST", "/v1/groups/sync", report, into=GroupOrders)
+        self._seen = orders.tag
+        return orders
+
+    def next_version(self, timeout_s: float = 120) -> str:
+        """Wait for the first key's version to change."""
+        deadline = time.monotonic() + timeout_s
+        while (version := self.sync(wait_s=1).assignments[0].version) == self.version:
+            if time.monotonic() > deadline:
+                raise Unavailable(f"the version is still {version!r}")
+        self.version = version
+        return version
+
+    def leave(self) -> None:
+        self.keys, self.in_use = [], []
+        self.sync()
