@@ -65,6 +65,10 @@ def up(
     topology = topology if isinstance(topology, Topology) else load_topology(topology)
     require(0 < slowdown < inf, "the slowdown must be a positive number")
     require(controllers in (0, 1, 3, 5), "a cluster has 1, 3 or 5 controllers")
+    if controllers > 1:
+        from timeweave.control.replicated.etcd_process import find_etcd
+
+        find_etcd()
     bed = Testbed(folder)
     settings = Settings(_document(topology), controllers, slowdown, shaped, weighted_ecmp, workers)
     _mark_as_ours(bed.folder)
@@ -87,7 +91,7 @@ def up(
         except Gone:
             raise bed._crash("the supervisor") from None
         if controllers:
-            bed._await(bed._controllers_ready, "the controllers to be ready")
+            bed._await(bed.controllers_ready, "the controllers to be ready")
             bed._call(messages.CopyDisks())
             bed.start_agents()
     except BaseException:
@@ -262,6 +266,21 @@ class Testbed:
         if lifeline := _lifelines.pop(self.folder, None):
             lifeline.close()
 
+    def controllers_ready(self) -> bool:
+        indices = range(self.describe().settings.controllers)
+        with suppress(Unavailable):
+            return all(self._ask("/v1/health", _Health, index).ready for index in indices)
+        return False
+
+    def leader(self) -> int:
+        """The leading controller among those that no fault has hit. Blocks during an election."""
+        deadline = time.monotonic() + ELECTION_TIMEOUT_S
+        while time.monotonic() < deadline:
+            for index in filter(self._leads, self.describe().unharmed_controllers):
+                return index
+            time.sleep(0.05)
+        raise Unavailable(f"no controller has led for {ELECTION_TIMEOUT_S:.0f} s")
+
     def start_agents(self) -> None:
         """Start an agent on each host that has never had one, and wait for those to register."""
         before = self.describe().pids
@@ -288,10 +307,6 @@ class Testbed:
         finally:
             controllers.close()
 
-    def _controllers_ready(self) -> bool:
-        indices = range(self.describe().settings.controllers)
-        return all(self._ask("/v1/health", _Health, index).ready for index in indices)
-
     def _await(self, ready: Callable[[], bool], what: str, watch: set[str] | None = None) -> None:
         deadline = time.monotonic() + READY_TIMEOUT_S
         while time.monotonic() < deadline:
@@ -312,24 +327,13 @@ class Testbed:
 
     def _holders(self, roles: Sequence[Role]) -> list[int]:
         """A different controller for each role, among those that no fault has hit."""
-        deadline = time.monotonic() + ELECTION_TIMEOUT_S
-        while True:
-            bed = self.describe()
-            free = bed.unharmed_controllers
-            require(len(roles) <= len(free), f"only {len(free)} controllers are free of faults")
-            require(roles.count("leader") <= 1, "there is only one leader")
-            require(
-                roles.count("follower") < bed.settings.controllers,
-                f"{bed.settings.controllers} controllers have too few followers for this fault",
-            )
-            leader = next(filter(self._leads, free), None)
-            followers = [index for index in free if index != leader]
-            if leader is not None or "leader" not in roles:
-                require(roles.count("follower") <= len(followers), "too few followers are left")
-                return [followers.pop() if r == "follower" else leader or 0 for r in roles]
-            if time.monotonic() > deadline:
-                raise Unavailable(f"no controller has led for {ELECTION_TIMEOUT_S:.0f} s")
-            time.sleep(0.05)
+        free = self.describe().unharmed_controllers
+        require(free, "no controller is left that a fault has not hit")
+        require(roles.count("leader") <= 1, "there is only one leader")
+        leader = self.leader() if "leader" in roles else next(filter(self._leads, free), None)
+        followers = [index for index in free if index != leader]
+        require(roles.count("follower") <= len(followers), "too few followers are left")
+        return [leader or 0 if role == "leader" else followers.pop() for role in roles]
 
     def _leads(self, index: int) -> bool:
         with suppress(Unavailable):

@@ -67,7 +67,7 @@ class Cluster:
         if settings.controllers:
             import_module("timeweave.cli.agent")
         if settings.shaped:
-            self._own_user = linux.isolate()
+            linux.isolate()
             alive, self._lifeline = os.pipe()
             self._init = linux.fork("timeweave-init", partial(_reap_until_closed, alive), [alive])
             self._management = Management()
@@ -128,12 +128,12 @@ class Cluster:
 
     def placement(self) -> Placement:
         hosts = [host.name for host in self._topology.hosts]
+        user = f"/proc/{os.getpid()}/ns/user"
         if not self._fabric:
-            return Placement(dict.fromkeys(hosts, Site([], LOOPBACK)), _free_ports(1, 1)[0])
-        user = [f"--user=/proc/{os.getpid()}/ns/user", "--preserve-credentials"] * self._own_user
+            return Placement(dict.fromkeys(hosts, Site(None, LOOPBACK)), _free_ports(1, 1)[0], user)
         namespaces, addresses = self._fabric.namespaces, self._management.addresses
-        sites = {h: Site([*user, f"--net={namespaces[h].path}"], addresses[h]) for h in hosts}
-        return Placement(sites, next(self._ports))
+        sites = {host: Site(namespaces[host].path, addresses[host]) for host in hosts}
+        return Placement(sites, next(self._ports), user)
 
     def inject(self, fault: Fault, controllers: list[int]) -> int:
         fault, ends = fault.resolved(self._topology), []

@@ -28,11 +28,11 @@ from timeweave.testbed.packet_queue import (
     REPORT_KIND,
 )
 
-TICK_S = 250e-6
+TICK_S = 500e-6
 NEGLIGIBLE_S = TICK_S / 2
 MAX_READS_PER_TICK = 64  # of each queue, so that a flood cannot hold up packets that are due
 MAX_VERDICT_BYTES = 1 << 16  # a netlink send must fit the socket's buffer
-BYTES_PER_S_PER_WORKER = 5e8  # of hosts' ports; a worker also does the kernel's forwarding
+BYTES_PER_S_PER_WORKER = 3e8  # of hosts' ports; a worker also does the kernel's forwarding
 
 # The seconds from one address to another, or None if a partition lies between them.
 Latency = Callable[[int, int], float | None]
@@ -63,8 +63,8 @@ class DelayLine:
             else:
                 self._poller.poll(1.0, 1)
                 released = int(time.monotonic() / TICK_S) - 1
+            self._note_arrivals()
             now = int(time.monotonic() / TICK_S)
-            self._note_arrivals(now)
             for tick in range(released, now + 1):
                 if tick in self._due:
                     self._release(self._due.pop(tick))
@@ -73,11 +73,12 @@ class DelayLine:
     def _retire(self, *_: object) -> None:
         self._retired = True
 
-    def _note_arrivals(self, now: int) -> None:
+    def _note_arrivals(self) -> None:
         known, due, read = self._known, self._due, os.read
         for _ in range(MAX_READS_PER_TICK):
             if self._retired or not (ready := self._poller.poll(0)):
                 return
+            now = int(time.monotonic() / TICK_S)
             for fd, _events in ready:
                 try:
                     report = read(fd, REPORT_BYTES)

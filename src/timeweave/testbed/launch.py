@@ -108,7 +108,11 @@ class Launch:
         self._done: Future[dict[int, int]] = Future()
         # The kernel kills a rank when the thread that started it ends, so one thread sees it out.
         threading.Thread(target=self._run, name="launch", daemon=True).start()
-        self._started.result()
+        try:
+            self._started.result()
+        except KeyboardInterrupt:
+            self.interrupt(signal.SIGKILL)
+            raise
 
     def __enter__(self) -> Launch:
         return self
@@ -170,8 +174,11 @@ class Launch:
                 self._done.set_result(dict(sorted(self._codes.items())))
 
     def _start(self, process: Process, **extra: str) -> None:
-        namespaces = self._placement.sites[process.host].namespaces
-        enter = [linux.program("nsenter"), *namespaces] if namespaces else []
+        enter, user = [], self._placement.user_namespace
+        if network := self._placement.sites[process.host].namespace:
+            enter = [linux.program("nsenter"), f"--net={network}"]
+            if not os.path.samefile(user, "/proc/self/ns/user"):
+                enter += [f"--user={user}", "--preserve-credentials"]
         with self._lock:
             if self._stopping:
                 return

@@ -45,16 +45,16 @@ def program(name: str) -> str:
     return found
 
 
-def isolate() -> bool:
+def isolate() -> None:
     """Give this process a network of its own, and its future children a pid namespace.
 
     The first child becomes that namespace's init: when it ends, the kernel kills all the others.
-    Returns whether that took a user namespace, which root does without so as to keep its access
-    to other users' files. The caller must have one thread, and can start no more.
+    That takes a user namespace, except for root, who would lose access to other users' files in
+    one. The caller must have one thread, and can start no more.
     """
     with suppress(PermissionError):
         _call("unshare", NEW_NETWORK | NEW_PIDS)
-        return False
+        return
     uid, gid = os.geteuid(), os.getegid()
     try:
         _call("unshare", NEW_USER | NEW_NETWORK | NEW_PIDS)
@@ -66,7 +66,6 @@ def isolate() -> bool:
             f"this user may not create namespaces ({error.strerror}); check the sysctls "
             "user.max_user_namespaces and kernel.apparmor_restrict_unprivileged_userns"
         ) from error
-    return True
 
 
 def mount_own_proc() -> None:

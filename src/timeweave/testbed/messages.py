@@ -44,13 +44,14 @@ class Description(msgspec.Struct):
 class Site(msgspec.Struct):
     """Where a host's ranks run."""
 
-    namespaces: list[str]  # arguments for nsenter; none when unshaped
+    namespace: str | None  # the path of its network namespace; None when unshaped
     management_address: str
 
 
 class Placement(msgspec.Struct):
     sites: dict[str, Site]
     free_port: int
+    user_namespace: str
 
 
 class Describe(msgspec.Struct, tag=True):

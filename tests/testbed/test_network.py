@@ -1,0 +1,185 @@
+"""Calibration: real packets on shaped links."""
+
+import socket
+import time
+from dataclasses import replace
+from itertools import permutations
+
+import numpy as np
+import pytest
+
+from tests.graphs import KINDS, random_topology
+from tests.testbed.meter import Meter, arrivals, two_racks
+from timeweave.errors import InputError
+from timeweave.model.faults import Fault
+from timeweave.model.topology import Host, Link, Topology
+from timeweave.testbed import api
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.fixture(scope="module")
+def racks(tmp_path_factory):
+    with api.up(two_racks(), tmp_path_factory.mktemp("bed"), controllers=0, slowdown=1000) as bed:
+        yield bed
+
+
+@pytest.fixture
+def meter(racks):
+    with Meter(racks) as meter:
+        yield meter
+    racks.heal()
+
+
+def test_each_route_has_its_own_latency(meter):
+    for way, latency_s in [
+        (meter.route(*"aLb"), 4e-3),
+        (meter.route(*"aLSMc"), 10e-3),
+        (("a", "b"), 4e-3),
+        (("d", "a"), 10e-3),
+    ]:
+        assert meter.round_trip_s(way) == pytest.approx(2 * latency_s, abs=1.5e-3)
+
+
+def test_tcp_gets_each_link_s_rate_less_headers(meter):
+    for names, rate in ("aLb", 12.5e6), ("aLTMd", 5e6):
+        measured = meter.bytes_per_s(meter.route(*names), int(0.6 * rate))
+        assert measured == pytest.approx(rate * meter.bed.efficiency, rel=0.05)
+
+
+def test_the_inside_of_a_host_is_limited(tmp_path):
+    hosts = Host("a", ranks=2, rank_gbps=20), Host("b")
+    topology = Topology(hosts, (Link("a", "b", 100),))
+    with api.up(topology, tmp_path, controllers=0, slowdown=1000) as bed, Meter(bed) as meter:
+        assert meter.bytes_per_s(("a", "a"), 4_000_000) == pytest.approx(5e6, rel=0.1)
+
+
+def test_delay_neither_reorders_nor_drops(meter):
+    near, far = meter.pair(meter.route(*"aLSMc"))
+    for first in range(0, 1000, 100):
+        for number in range(first, first + 100):
+            near.send(b"%d" % number)
+        assert [int(far.recv(8)) for _ in range(100)] == list(range(first, first + 100))
+
+
+def test_a_switch_s_queue_is_finite(meter):
+    near, far = meter.pair(meter.route(*"aLSMc"))
+    far.settimeout(0.3)
+    for _ in range(500):
+        near.send(bytes(8972))
+    received = 0
+    with pytest.raises(TimeoutError):
+        while far.recv(9000):
+            received += 1
+    # Two fifths pass while the port sends, and then the queue's 116 frames.
+    assert 116 < received < 400
+
+
+def test_degrading_and_slowing_multiply_and_undo_one_by_one(meter):
+    bed, route = meter.bed, meter.route(*"aLSMc")
+    healthy = bed.rates()
+    assert healthy == pytest.approx(meter.topology.rate / 1000)
+    half = bed.fault(Fault("degrade-link", tail="S", head="L", factor=0.5))
+    bed.fault(Fault("degrade-link", tail="L", head="S", factor=0.5))
+    assert meter.bytes_per_s(route, 800_000) == pytest.approx(1.25e6, rel=0.05)
+    bed.undo(half)
+    bed.fault(Fault("slow-host", host="a", factor=0.1))
+    shares = {meter.topology.link_name(k): s for k, s in enumerate(bed.rates() / healthy) if s < 1}
+    assert shares == pytest.approx({"L->S": 0.5, "S->L": 0.5, "a->L": 0.1})
+    assert meter.bytes_per_s(meter.route(*"aLb"), 800_000) == pytest.approx(1.25e6, rel=0.05)
+
+
+def test_a_cut_is_silent_and_ends_by_itself(meter):
+    pair = meter.pair(meter.route(*"aLSMc"))
+    meter.bed.fault(Fault("cut-link", tail="a", head="L", duration_s=1))
+    assert arrivals([pair, pair[::-1]]) == [False, False]
+    assert pair[0].getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
+    assert meter.bed.rates()[:2].tolist() == [0, 0]
+    time.sleep(1)
+    assert arrivals([pair, pair[::-1]], 5) == [True, True]
+
+
+def test_plain_flows_share_the_spines_evenly_or_by_capacity(tmp_path):
+    topology = two_racks()
+    rate = topology.rate.copy()
+    rate[-2:] /= 4  # between M and T
+    with (
+        api.up(topology.with_rates(rate), tmp_path, controllers=0, slowdown=1000) as bed,
+        Meter(bed) as meter,
+    ):
+        flows = [meter.pair(("a", "c")) for _ in range(256)]
+        bed.fault(Fault("cut-link", tail="L", head="S"))
+        assert np.mean(arrivals(flows)) == pytest.approx(0.5, abs=0.15)
+        bed.weigh_ecmp(True)
+        assert np.mean(arrivals(flows)) == pytest.approx(0.2, abs=0.12)
+
+
+@pytest.mark.parametrize("slowdown", [1, 1000])
+def test_hosts_that_are_cut_off_together_reach_only_each_other(tmp_path, slowdown):
+    with (
+        api.up(two_racks(), tmp_path, controllers=0, slowdown=slowdown) as bed,
+        Meter(bed) as meter,
+    ):
+        ways = list(permutations("abcd", 2))
+        pairs = [meter.pair(way) for way in ways]
+        pairs += [meter.pair(meter.route(*names)) for names in ("aLSMc", "aLSMd")]
+        control = bed.fault(Fault("partition", hosts=("a", "c"), plane="control"))
+        assert all(arrivals(pairs, 5))
+        bed.fault(Fault("partition", hosts=("a", "c"), plane="all"))
+        bed.undo(control)
+        together = [(one in "ac") == (other in "ac") for one, other in ways]
+        assert arrivals(pairs) == [*together, True, False]
+        bed.heal()
+        assert all(arrivals(pairs, 5))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_cut_stops_exactly_the_routes_that_use_it(tmp_path, kind):
+    rng = np.random.default_rng(5)
+    topology = random_topology(rng, kind, 6)
+    with api.up(topology, tmp_path, controllers=0) as bed, Meter(bed) as meter:
+        hosts = list(permutations(range(len(topology.hosts)), 2))
+        routes = [route for ends in hosts for route in meter.plan.table.routes(*ends)]
+        routes = [routes[i] for i in rng.permutation(len(routes))[:60]]
+        pairs = [meter.pair(route) for route in routes]
+        pairs += [pair[::-1] for pair in pairs]
+        plain = [meter.pair((topology.names[a], topology.names[b])) for a, b in hosts]
+        assert all(arrivals(pairs + plain, 5))
+        for cable in {route[len(route) // 2] // 2 for route in routes[:3]}:
+            link = topology.links[cable]
+            bed.fault(Fault("cut-link", tail=link.tail, head=link.head, link=cable))
+            spared = [cable not in {link // 2 for link in route} for route in routes]
+            assert arrivals(pairs, 0.2) == 2 * spared
+            bed.heal()
+
+
+def test_where_switches_hash_a_route_s_flows_spread(tmp_path):
+    topology = replace(two_racks(), routing="ecmp")
+    with api.up(topology, tmp_path, controllers=0, slowdown=1000) as bed, Meter(bed) as meter:
+        route = meter.route(*"aLSMc")
+        assert meter.round_trip_s(route) == pytest.approx(20e-3, abs=1.5e-3)
+        flows = [meter.pair(route) for _ in range(128)]
+        bed.fault(Fault("cut-link", tail="L", head="S"))
+        assert np.mean(arrivals(flows)) == pytest.approx(0.5, abs=0.2)
+
+
+def test_a_new_topology_is_laid_beside_the_old_one(tmp_path):
+    old = two_racks()
+    slower = two_racks(gbps=10)
+    new = replace(
+        slower, hosts=(Host("e"), *old.hosts), links=(Link("e", "L", 100, 6), *slower.links)
+    )
+    with api.up(old, tmp_path, controllers=0, slowdown=1000) as bed, Meter(bed) as before:
+        kept = before.pair(before.route(*"aLSMc"))
+        with pytest.raises(InputError), api.apply_topology(tmp_path, new):
+            raise InputError("the controllers refused it")
+        assert bed.rates() == pytest.approx(old.rate / 1000)
+        with api.apply_topology(tmp_path, new) as base:
+            assert base == before.plan.next_base
+        assert arrivals([kept, kept[::-1]], 5) == [True, True]
+        with Meter(bed) as after:
+            assert after.round_trip_s(("e", "d")) == pytest.approx(28e-3, abs=1.5e-3)
+            route = after.route(*"eLTMc")
+            assert after.bytes_per_s(route, 800_000) == pytest.approx(1.25e6, rel=0.05)
+        bed.fault(Fault("cut-link", tail="L", head="S"))
+        assert arrivals([kept]) == [False]
