@@ -6,6 +6,7 @@ import contextlib
 import os
 import select
 import socket
+import sys
 import time
 import weakref
 
@@ -62,6 +63,8 @@ class AgentSocket:
         _sockets.add(self._socket)
         self._socket.settimeout(min(timeout_s, SILENCE_S))
         self._socket.connect(state.agent_socket(self.host))
+        peer = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 4)
+        self.pid = int.from_bytes(peer, sys.byteorder)
         self._poll = select.poll()
         self._poll.register(self._socket, select.POLLIN)
         self.send(ipc.Hello(state.key("ipc").hex()))

@@ -128,7 +128,7 @@ class Channel:
         reason = f"{self._who} {what_it_did}"
         if self.failure is None and self._own_reason is None:
             self._own_reason = reason
-            self._agent.offer(ipc.Abort(reason[:4000]))
+            self._agent.offer(ipc.Abort(f"it {what_it_did}"[:4000]))  # the agent names the rank
         self._hurry.set()
         if threading.current_thread() is self._thread or not self._ended.wait(ABORT_ANSWER_S):
             self._hang_up(reason)

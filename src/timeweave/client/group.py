@@ -93,6 +93,7 @@ class Group:
     members: tuple[int, ...]  # the launch id of each rank
     hosts: tuple[str, ...]  # the host of each rank
     generation: int
+    agent_pid: int  # of this host's agent; 0 if this process cannot see it
     start: Calls  # the same collectives, returning at once
 
     def __init__(
@@ -114,6 +115,7 @@ class Group:
         self.size = len(self.members)
         self.ranks = tuple(map(self.members.index, self._identity.ranks))
         self.rank = self.ranks[0]
+        self.agent_pid = agent.pid
         sign = msgspec.structs.replace(
             self._request, ticket=secrets.token_hex(6), generation=self.generation, ready=False
         )

@@ -107,7 +107,8 @@ def _current(arrivals: Sequence[Join], generation: int) -> list[Join]:
     incarnation = {join.host: join.incarnation for join in arrivals}
     taken: set[int] = set()
     kept = []
-    for join in sorted(arrivals[::-1], key=lambda join: join.generation != generation):
+    newest_first = arrivals[::-1]
+    for join in sorted(newest_first, key=lambda join: join.generation != generation):
         if join.incarnation == incarnation[join.host] and taken.isdisjoint(join.ranks):
             taken.update(join.ranks)
             kept.append(join)

@@ -1,0 +1,151 @@
+"""`bench` and `demo`."""
+
+from __future__ import annotations
+
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+import click
+import msgspec
+
+from timeweave.errors import TimeweaveError
+from timeweave.model.units import parse_size
+from timeweave.model.workload_file import load_run, load_workload
+from timeweave.testbed import api
+from timeweave.testbed.bench import table
+from timeweave.testbed.bench.baselines import BASELINES, why_not
+from timeweave.testbed.bench.demo import show_demo
+from timeweave.testbed.bench.results import scaled
+from timeweave.testbed.bench.run import Bench, check_fits, compare, controllers_needed
+
+DEFAULT_STEPS = 20
+
+unshaped_option = click.option(
+    "--unshaped", is_flag=True, help="Use the loopback, with no link limits or delays."
+)
+
+
+@contextmanager
+def _testbed_folder(kept: Path | None = None) -> Iterator[Path]:
+    try:
+        with tempfile.TemporaryDirectory(prefix="timeweave-") as scratch:
+            yield kept or Path(scratch)
+    except api.CannotShape as error:
+        raise TimeweaveError(
+            f"this machine cannot shape links: {error}. "
+            "With --unshaped the bytes still move, but timings say nothing about the topology"
+        ) from error
+
+
+@click.command()
+@click.argument("workload_dir", type=click.Path(path_type=Path))
+@click.option("--size", help="One rank's larger buffer; a matrix is scaled to this mean row.")
+@click.option(
+    "--steps", type=click.IntRange(1), help=f"[default: the workload's, or {DEFAULT_STEPS}]"
+)
+@click.option("--slowdown", default=1000.0, show_default=True, help="Divide every rate by this.")
+@click.option(
+    "--warm-up", type=click.IntRange(0), default=1, show_default=True, help="Untimed steps."
+)
+@click.option(
+    "--baseline",
+    "baselines",
+    multiple=True,
+    type=click.Choice([*BASELINES, "all"]),
+    help="Also run this sender on the same links. Repeat it for several.",
+)
+@click.option("--baseline-steps", type=click.IntRange(1), default=5, show_default=True)
+@click.option("--controllers", type=click.Choice(["1", "3", "5"]), help="[default: as faults need]")
+@click.option("--plain-arrays", is_flag=True, help="Use ordinary arrays, which cost two copies.")
+@click.option("--reproducible", is_flag=True, help="Sum in rank order, whatever the schedule.")
+@unshaped_option
+@click.option("--dir", "kept", type=click.Path(path_type=Path), help="Keep the logs here.")
+@click.option("--json", "as_json", is_flag=True, help="Print JSON, with every step.")
+def bench(
+    workload_dir: Path,
+    size: str | None,
+    steps: int | None,
+    slowdown: float,
+    warm_up: int,
+    baselines: tuple[str, ...],
+    baseline_steps: int,
+    controllers: str | None,
+    plain_arrays: bool,
+    reproducible: bool,
+    unshaped: bool,
+    kept: Path | None,
+    as_json: bool,
+) -> None:
+    """Start a stand-in cluster, time WORKLOAD_DIR on it, check every byte, and stop it.
+
+    Exits with 1 if a byte is wrong or a fault's `expect` is not met.
+    """
+    workload = load_workload(workload_dir)
+    workload = scaled(workload, parse_size(size)) if size else workload
+    stated = load_run(workload_dir, workload.topology)
+    last_fault = max((fault.until_step or fault.at_step for fault in stated.faults), default=0)
+    steps = steps or stated.steps or max(DEFAULT_STEPS, last_fault + 5)
+    job = Bench(
+        workload, steps, warm_up, stated.reshuffle, stated.faults, plain_arrays, reproducible
+    )
+    check_fits(job)
+    say = partial(click.echo, err=True)
+    skipped = {}
+    names = list(BASELINES if "all" in baselines else dict.fromkeys(baselines))
+    for name in names:
+        if reason := why_not(name, workload, not unshaped):
+            skipped[name] = reason
+            say(f"Skipping {name}: {reason}.")
+    if unplayed := sum(fault.at_step >= steps for fault in stated.faults):
+        say(f"{unplayed} of the workload's faults come after the last step, and will not happen.")
+
+    links = "UNSHAPED links" if unshaped else f"slowdown {slowdown:g}"
+    title = (
+        f"{workload.collective}, {len(workload.hosts)} hosts, {sum(workload.ranks)} ranks, {links}"
+    )
+    say(f"Starting: {title}")
+    count = int(controllers or controllers_needed(stated.faults))
+    with (
+        _testbed_folder(kept) as folder,
+        api.up(
+            workload.topology, folder, controllers=count, slowdown=slowdown, shaped=not unshaped
+        ) as bed,
+    ):
+        others = {
+            name: replace(job, steps=min(steps, baseline_steps))
+            for name in names
+            if name not in skipped
+        }
+        results = compare(bed, job, others, say)
+
+    ok = all(result.ok for result in results)
+    if as_json:
+        ours, *theirs = (table.to_json(workload, result) for result in results)
+        setting = {
+            "collective": workload.collective,
+            "hosts": len(workload.hosts),
+            "ranks": sum(workload.ranks),
+            "shaped": not unshaped,
+            "slowdown": slowdown,
+        }
+        rest = {"ok": ok, "baselines": theirs, "skipped_baselines": skipped}
+        click.echo(msgspec.json.encode(setting | ours | rest))
+    else:
+        click.echo(
+            "\n".join([title, "", table.tables(workload, results), "", *table.notes(results)])
+        )
+    if not ok:
+        raise SystemExit(1)
+
+
+@click.command()
+@unshaped_option
+def demo(unshaped: bool) -> None:
+    """Start a small shaped cluster, then plan, verify, publish and run an all-to-all on it."""
+    with _testbed_folder() as folder:
+        if not show_demo(folder, not unshaped, click.echo):
+            raise SystemExit(1)

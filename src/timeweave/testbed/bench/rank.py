@@ -1,0 +1,109 @@
+"""The program that a benchmark runs on each host: `python -m ...rank FOLDER`."""
+
+from __future__ import annotations
+
+import contextlib
+import gc
+import os
+import resource
+import socket
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from timeweave.errors import CollectiveError, OutcomeUnknown
+from timeweave.testbed.bench import messages
+from timeweave.testbed.bench.messages import Checked, Spec, Timed
+from timeweave.testbed.bench.senders import GlooSender, MpiSender, Sender, TimeweaveSender
+from timeweave.testbed.bench.sockets import SocketSender
+from timeweave.testbed.messages import socket_name
+
+MAX_JOIN_TRIES = 1000
+
+T = TypeVar("T")
+
+
+def timed_step(sender: Sender, serial: int) -> Timed:
+    call_s = time.monotonic()
+    try:
+        return Timed(serial, call_s, *sender.run())
+    except CollectiveError as error:
+        unknown = isinstance(error, OutcomeUnknown)
+        return Timed(serial, call_s, time.monotonic(), error=str(error), unknown=unknown)
+
+
+def checked_step(sender: Sender, timed: Timed) -> Checked:
+    """A result must be exact, even one whose outcome is unknown; anything else must be poisoned."""
+    payload = sender.payload
+    if timed.error and not timed.unknown:
+        return Checked(timed.serial, 0, payload.unpoisoned_bytes())
+    checked = sum(out.nbytes for out in payload.outs)
+    peak = 0 if timed.error else sender.agent_peak_bytes()
+    return Checked(timed.serial, checked, payload.wrong_bytes(), peak)
+
+
+def _keep_trying(join: Callable[[], T], conductor: socket.socket) -> T:
+    """A host that was left out waits for the others' next reform, while the benchmark lasts."""
+    for _ in range(MAX_JOIN_TRIES):
+        try:
+            return join()
+        except CollectiveError as error:
+            print(error, file=sys.stderr, flush=True)
+        with contextlib.suppress(BlockingIOError):
+            if not conductor.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT):
+                sys.exit(0)
+    sys.exit(1)
+
+
+def _make_sender(spec: Spec, host: str, folder: Path) -> Sender:
+    if spec.sender == "timeweave":
+        return TimeweaveSender(spec)
+    if spec.sender == "gloo":
+        return GlooSender(spec, host, folder)
+    if spec.sender.startswith("mpi"):
+        return MpiSender(spec, host)
+    return SocketSender(spec, host, folder)
+
+
+def main(folder: Path) -> None:
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    spec = msgspec.json.decode((folder / messages.SPEC_FILE).read_bytes(), type=Spec)
+    under_mpirun = os.environ.get("OMPI_COMM_WORLD_RANK")
+    host = spec.hosts[int(under_mpirun)] if under_mpirun else os.environ["TIMEWEAVE_HOST"]
+    conductor = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    with socket_name(folder) as name:
+        conductor.connect(name)
+
+    def tell(report: messages.Report) -> None:
+        conductor.send(msgspec.msgpack.encode(report))
+
+    tell(messages.Hello(host))
+    sender = _keep_trying(lambda: _make_sender(spec, host, folder), conductor)
+    tell(sender.joined)
+    gc.freeze()
+    orders: msgspec.msgpack.Decoder[messages.Order] = msgspec.msgpack.Decoder(messages.Order)
+    timed = Timed(-1, 0, 0)
+    with contextlib.suppress(ConnectionError), contextlib.closing(sender):
+        while packet := conductor.recv(4096):
+            order = orders.decode(packet)
+            if isinstance(order, messages.Prepare):
+                sender.payload.prepare(order.step, order.serial)
+                tell(messages.Ready(order.serial))
+            elif isinstance(order, messages.Go):
+                time.sleep(max(0.0, order.at_s - time.monotonic()))
+                timed = timed_step(sender, order.serial)
+                tell(timed)
+            elif isinstance(order, messages.Check):
+                tell(checked_step(sender, timed))
+            else:
+                _keep_trying(sender.reform, conductor)
+                tell(sender.joined)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))

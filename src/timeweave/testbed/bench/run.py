@@ -1,0 +1,229 @@
+"""One benchmark: a workload on a running testbed, through Timeweave or a baseline."""
+
+from __future__ import annotations
+
+import os
+import sys
+import tempfile
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager, suppress
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import IO
+
+import msgspec
+import numpy as np
+
+from timeweave.control.demands import demand_of
+from timeweave.errors import Unavailable
+from timeweave.model.documents import require
+from timeweave.model.faults import Fault
+from timeweave.model.units import format_size
+from timeweave.model.workload import Workload
+from timeweave.remote.admin import JobInfo, JobRequest, VersionInfo
+from timeweave.remote.connection import Controllers
+from timeweave.remote.statedir import StateDir
+from timeweave.testbed.api import Launch, Testbed
+from timeweave.testbed.bench import baselines, results
+from timeweave.testbed.bench.conductor import SETUP_S, Attempt, Conductor, Stopped
+from timeweave.testbed.bench.crew import Crew
+from timeweave.testbed.bench.messages import SPEC_FILE, Spec
+from timeweave.testbed.bench.payload import Traffic
+from timeweave.testbed.bench.results import Bounds, Result
+from timeweave.testbed.bench.table import reporter
+from timeweave.testbed.bench.timeline import Timeline
+
+RANK_PROGRAM = [sys.executable, "-P", "-m", "timeweave.testbed.bench.rank"]
+RANK_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+RATE_FAULTS = ("degrade-link", "slow-host")  # the only ones that a baseline can live through
+
+
+@dataclass(frozen=True)
+class Bench:
+    workload: Workload  # at the topology's nominal rates
+    steps: int = 20
+    warm_up_steps: int = 1
+    reshuffle: bool = False
+    faults: Sequence[Fault] = ()
+    plain_arrays: bool = False
+    reproducible: bool = False
+    job: str = "bench"
+    on_attempt: Callable[[Attempt], None] = lambda attempt: None
+    together: Callable[[], object] = lambda: None  # called just before each step
+
+    @property
+    def hosts(self) -> tuple[str, ...]:
+        return tuple(self.workload.topology.names[host] for host in self.workload.hosts)
+
+
+def controllers_needed(faults: Sequence[Fault]) -> int:
+    """Enough for a majority to survive the faults that can be in force together."""
+    hit = [(fault, len(fault.controllers) + bool(fault.controller)) for fault in faults]
+    most = max(
+        (
+            sum(count for f, count in hit if f.at_step <= step < _last_step(f))
+            for step in {fault.at_step for fault in faults}
+        ),
+        default=0,
+    )
+    return min(5, 2 * most + 1)
+
+
+def _last_step(fault: Fault) -> float:
+    return fault.until_step or (fault.at_step + 1 if fault.duration_s else np.inf)
+
+
+def check_fits(bench: Bench) -> None:
+    """Refuse buffers that this machine cannot hold, before its kernel starts killing processes."""
+    workload, ranks = bench.workload, sum(bench.workload.ranks)
+    if workload.matrix is not None:
+        needed = 2 * int(workload.matrix.sum())
+    else:
+        assert workload.size is not None
+        needed = workload.size * (2 * ranks if workload.collective == "all-to-all" else ranks + 1)
+    needed *= 1 + bench.plain_arrays
+    memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    require(
+        needed < 0.8 * memory,
+        f"the ranks' buffers take {format_size(needed)}, and this machine has "
+        f"{format_size(memory)}: give a smaller --size",
+    )
+
+
+def compare(
+    bed: Testbed, bench: Bench, others: Mapping[str, Bench], say: Callable[[str], None]
+) -> list[Result]:
+    """Timeweave's result, and then each baseline's."""
+    with submitted(bed, bench):
+        found = [run(bed, replace(bench, on_attempt=reporter("timeweave", say)))]
+    for name, other in others.items():
+        found.append(run(bed, replace(other, on_attempt=reporter(name, say)), name))
+    return found
+
+
+@contextmanager
+def submitted(bed: Testbed, bench: Bench) -> Iterator[VersionInfo | None]:
+    """Have the controllers plan, verify and publish the job's schedule, and forget the job after.
+
+    Counts that change at every step have no schedule of their own: they are planned on first use.
+    """
+    if bench.reshuffle and bench.workload.matrix is not None:
+        yield None
+        return
+    demand, matrix = demand_of(bench.workload)
+    request = msgspec.structs.replace(
+        JobRequest(**msgspec.structs.asdict(demand)), matrix=matrix or None
+    )
+    path = f"/v1/jobs/{bench.job}"
+    with closing(Controllers(StateDir(bed.folder), outside=True)) as controllers:
+        job = controllers.call("PUT", path, request, into=JobInfo, timeout_s=SETUP_S)
+        versions = controllers.call("GET", "/v1/schedules", into=list[VersionInfo])
+        yield next(each for each in versions if each.version == job.version)
+        with suppress(Unavailable):  # the faults may have left no controller
+            controllers.call("DELETE", path, timeout_s=5)
+
+
+def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
+    """Blocks until the steps are done and checked, and leaves the testbed as it found it."""
+    if sender != "timeweave":
+        bench = replace(bench, faults=[f for f in bench.faults if f.kind in RATE_FAULTS])
+    if sender == "mpi":
+        algorithms = baselines.MPI_ALGORITHMS[bench.workload.collective]
+        tried = [run(bed, bench, f"mpi-{algorithm}") for algorithm in algorithms]
+        return min(tried, key=lambda r: (r.wrong_bytes == 0, r.time_s.p50 if r.time_s else np.inf))
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="timeweave-")))
+        traffic = Traffic.of(bench.workload, bench.reshuffle, folder)
+        settings = bed.describe().settings
+        topology = bench.workload.topology.slowed(settings.slowdown)
+        bounds = Bounds(replace(bench.workload, topology=topology), traffic)
+        spec = Spec(
+            sender,
+            traffic,
+            bench.hosts,
+            bench.plain_arrays,
+            bench.reproducible,
+            arrival_timeout_s=max(30.0, len(bench.hosts) / len(os.sched_getaffinity(0))),
+        )
+        (folder / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
+        first_bound_s = bounds.of(bench.hosts, bed.rates(), 0) if settings.shaped else None
+        crew = stack.enter_context(closing(Crew(folder)))
+        log = stack.enter_context((folder / "ranks.log").open("ab"))
+        launch = _start_ranks(stack, bed, bench, sender, folder, log)
+        timeline = Timeline(bed, bench.faults)
+        stack.callback(timeline.finish)
+        conductor = Conductor(
+            crew, timeline, bench.hosts, first_bound_s or 0.0, bench.on_attempt, bench.together
+        )
+        stopped = ""
+        try:
+            conductor.gather_ranks(lambda: len(launch.pids()) < len(launch.processes))
+            conductor.warm_up(bench.warm_up_steps)
+            for step in range(bench.steps):
+                conductor.step(step)
+        except Stopped as error:
+            last_words = Path(log.name).read_text(errors="replace").strip().splitlines()[-1:]
+            stopped = ": ".join([str(error), *last_words])
+        if sender.startswith("mpi"):  # its ranks are not the launch's own, so let them finish
+            crew.close()
+            with suppress(TimeoutError):
+                launch.wait(10)
+
+    attempts = [attempt for attempt in conductor.attempts if attempt.timed]
+    problems = results.judge(conductor.attempts, timeline.injections)
+    may_fail = any(e.fault.expect in ("fail", "complete-or-fail") for e in timeline.injections)
+    if stopped and not may_fail:
+        problems.append(stopped)
+    bounds_s = _bounds_s(bounds, attempts, timeline) if settings.shaped else [None] * len(attempts)
+    steps = map(results.step_result, attempts, bounds_s)
+    result = results.summarise(sender, list(steps), problems, stopped)
+    peaks = (each.agent_peak_bytes for attempt in attempts for each in attempt.checked.values())
+    result.agent_peak_bytes = max(peaks, default=0) or None
+    return result
+
+
+def _start_ranks(
+    stack: ExitStack, bed: Testbed, bench: Bench, sender: str, folder: Path, log: IO[bytes]
+) -> Launch:
+    def launch(command: list[str], hosts: Sequence[str] = bench.hosts) -> Launch:
+        started = bed.launch(
+            command,
+            hosts=hosts,
+            per_host=True,
+            job=bench.job,
+            rejoin=True,
+            env=RANK_ENVIRONMENT,
+            stdout=log,
+            stderr=log,
+        )
+        return stack.enter_context(started)
+
+    command, description = [*RANK_PROGRAM, str(folder)], bed.describe()
+    family, _, algorithm = sender.partition("-")
+    if family == "mpi":
+        pids = [pid for _, pid in sorted(launch(["sleep", "infinity"]).pids().items())]
+        shaped = description.settings.shaped
+        mpirun = baselines.mpirun_command(algorithm, bench.workload, pids, shaped, folder)
+        # Its ranks spin while they wait, and must not starve the processes that delay packets.
+        return launch(["nice", "-n", "19", *mpirun, *command], bench.hosts[:1])
+    if family not in ("timeweave", "gloo"):
+        baselines.write_wiring(sender, bench.workload, description, folder)
+    if sender == "weighted":
+        bed.weigh_ecmp(True)
+        stack.callback(bed.weigh_ecmp, description.settings.weighted_ecmp)
+    return launch(command)
+
+
+def _bounds_s(
+    bounds: Bounds, attempts: Sequence[Attempt], timeline: Timeline
+) -> list[float | None]:
+    """Worked out after the run, so that no solver competes with a step for the processors."""
+
+    def bound_s(attempt: Attempt) -> float | None:
+        end_s = max(each.return_s for each in attempt.timed.values())
+        rate = timeline.slowest_rates(attempt.start_s, end_s)
+        return bounds.of(attempt.hosts, rate * Testbed.efficiency, attempt.step)
+
+    with ThreadPoolExecutor(8 if bounds.traffic.reshuffle else 1) as threads:
+        return list(threads.map(bound_s, attempts))

@@ -1,0 +1,143 @@
+"""The benchmark with no testbed, for real machines. Start it once for each rank or each host:
+
+    python -m timeweave.testbed.bench.standalone WORKLOAD_DIR --steps 10
+
+Machines share no clock, so steps start after a barrier, and a step's time is the longest that any
+rank spent in the call. That is never less than from the last call to the last return.
+"""
+
+from __future__ import annotations
+
+import tempfile
+from contextlib import closing
+from dataclasses import replace
+from pathlib import Path
+
+import click
+import msgspec
+import numpy as np
+
+from timeweave.client.group import Group
+from timeweave.errors import CollectiveError, InputError, TimeweaveError
+from timeweave.model.units import parse_size
+from timeweave.model.workload_file import load_run, load_workload
+from timeweave.testbed.bench import results, table
+from timeweave.testbed.bench.messages import Spec
+from timeweave.testbed.bench.payload import Traffic
+from timeweave.testbed.bench.rank import checked_step, timed_step
+from timeweave.testbed.bench.results import StepResult
+from timeweave.testbed.bench.senders import TimeweaveSender
+
+MAX_TRIES = 5
+
+
+def _pool(group: Group, figures: list[float]) -> np.ndarray:
+    """Every process's figures, a row each. It also keeps their checking out of the next step."""
+    rows = np.zeros((len(group.ranks), len(figures)))
+    rows[0] = figures
+    outs = np.empty((len(group.ranks), group.size, len(figures)))
+    group.all_gather(list(outs), list(rows))
+    return outs[0]
+
+
+def _attempt(sender: TimeweaveSender, step: int, tries: int) -> StepResult:
+    group = sender.group
+    sender.payload.prepare(step, group.generation << 32 | step % 2**32)
+    group.barrier()
+    timed = timed_step(sender, tries)
+    if not timed.error:
+        group.barrier()
+    checked = checked_step(sender, timed)
+    if checked.wrong_bytes:
+        click.echo(f"rank {group.rank}, step {step}: {checked.wrong_bytes} BYTES WRONG", err=True)
+        if timed.error:
+            raise TimeweaveError("a failed step's output could be mistaken for a result")
+    if timed.error:
+        raise CollectiveError(timed.error)
+    own_s = timed.return_s - timed.call_s
+    rows = _pool(group, [own_s, checked.checked_bytes, checked.wrong_bytes])
+    _, checked_bytes, wrong_bytes = map(int, rows.sum(axis=0))
+    return StepResult(
+        *(step, "ok", float(rows[:, 0].max()), None, None, len(sender.joined.hosts), 0.0),
+        *(checked_bytes, wrong_bytes, timed.version, timed.fallback),
+        warm_up=step < 0,
+    )
+
+
+def _run_steps(sender: TimeweaveSender, first: int, end: int) -> list[tuple[StepResult, tuple]]:
+    """Each attempt, with the hosts that it ran on. After a failure the survivors go on."""
+    done, step, tries = [], first, 0
+    while step < end:
+        hosts = sender.joined.hosts
+        try:
+            if tries:
+                sender.reform()
+                step = int(_pool(sender.group, [step - first]).max()) + first
+                hosts = sender.joined.hosts
+            if step < end:
+                done.append((_attempt(sender, step, tries), hosts))
+            step, tries = step + 1, 0
+        except CollectiveError as error:
+            if (tries := tries + 1) == MAX_TRIES:
+                raise
+            failed = StepResult(step, "failed", 0, None, None, len(hosts), 0, 0, 0, "", False)
+            done.append((msgspec.structs.replace(failed, error=str(error)), hosts))
+        if sender.group.rank == 0 and done:
+            last = done[-1][0]
+            click.echo(f"step {last.step}: {last.error or f'{last.time_s:.4f} s'}", err=True)
+    return done
+
+
+@click.command(help=__doc__)
+@click.argument("workload_dir", type=click.Path(path_type=Path))
+@click.option("--size", help="Replaces the workload's size.")
+@click.option("--steps", type=click.IntRange(1), default=10, show_default=True)
+@click.option("--warm-up", type=click.IntRange(0), default=1, show_default=True)
+@click.option("--efficiency", default=1.0, help="The share of a link's rate left after headers.")
+@click.option("--slowdown", default=1.0, help="The cluster's, if it has one.")
+@click.option("--arrival-timeout", default=120.0, show_default=True)
+@click.option("--plain-arrays", is_flag=True)
+@click.option("--json", "as_json", is_flag=True)
+def main(
+    workload_dir: Path,
+    size: str | None,
+    steps: int,
+    warm_up: int,
+    efficiency: float,
+    slowdown: float,
+    arrival_timeout: float,
+    plain_arrays: bool,
+    as_json: bool,
+) -> None:
+    workload = load_workload(workload_dir)
+    workload = results.scaled(workload, parse_size(size)) if size else workload
+    reshuffle = load_run(workload_dir, workload.topology).reshuffle
+    with tempfile.TemporaryDirectory(prefix="timeweave-") as folder:
+        traffic = Traffic.of(workload, reshuffle, Path(folder))
+        spec = Spec("timeweave", traffic, (), plain_arrays, arrival_timeout_s=arrival_timeout)
+        with closing(TimeweaveSender(spec)) as sender:
+            if max(sender.group.members) >= sum(workload.ranks):
+                raise InputError(f"the workload has only {sum(workload.ranks)} ranks")
+            done = _run_steps(sender, -warm_up, steps)
+            peak_bytes = int(_pool(sender.group, [sender.agent_peak_bytes()]).max())
+    if sender.group.rank:
+        return
+    slowed = replace(workload, topology=workload.topology.slowed(slowdown))
+    bounds = results.Bounds(slowed, traffic)
+    for step, hosts in done:
+        step.bound_s = bounds.of(hosts, slowed.topology.rate * efficiency, step.step)
+        step.ratio = step.time_s / step.bound_s if step.bound_s and not step.error else None
+    result = results.summarise("timeweave", [step for step, _ in done], [], "")
+    result.agent_peak_bytes = peak_bytes or None
+    if as_json:
+        click.echo(msgspec.json.encode(table.to_json(workload, result)))
+    else:
+        click.echo("\n".join([table.tables(workload, [result]), "", *table.notes([result])]))
+    raise SystemExit(not result.ok)
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except TimeweaveError as error:
+        raise SystemExit(f"Error: {error}") from None
