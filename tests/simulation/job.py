@@ -53,7 +53,7 @@ class Controller:
 
     def follow(self, host: Host, group: int, report) -> None:
         self._followers.pop(group, None)
-        if report:
+        if report.wait_s:
             self._followers[group] = host, report
             self._answer(group)
 

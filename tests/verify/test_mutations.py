@@ -154,7 +154,7 @@ def test_a_send_that_serves_nobody_is_refused(collective, extra, message):
     workload = Workload(Topology(LINE.hosts, links), collective, (0, 1), (1, 1), 2)
     owners = [(0, -1), (1, -1)] if collective == "all-gather" else [(-1, 1), (-1, 0)]
     chunks, sends = [(*ends, 0, 1) for ends in owners], [(0, (0,), 0, NS), (1, (1,), 0, NS)]
-    assert verify(assemble(workload, chunks, sends)).ratio == pytest.approx(1)
+    assert verify(assemble(workload, chunks, sends)).finish_s == 1e-9
     with pytest.raises(InvalidSchedule, match=message):
         verify(assemble(workload, chunks, [*sends, extra]))
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import threading
 from collections.abc import Coroutine
@@ -71,11 +72,10 @@ class Errands:
         if version not in self._tasks:
             self._run(version, self._fetch_slice(version))
 
-    def follow(self, group: int, report: GroupReport | None) -> None:
+    def follow(self, group: int, report: GroupReport) -> None:
         if task := self._tasks.pop(group, None):
             task.cancel()
-        if report:
-            self._run(group, self._follow(group, report))
+        self._run(group, self._follow(group, report) if report.wait_s else self._sign_off(report))
 
     def report_links(self, report: LinkReport) -> None:
         self._reports.setdefault(report.wiring, {}).update(report.factors)
@@ -160,6 +160,10 @@ class Errands:
             else:
                 report = msgspec.structs.replace(report, seen=orders.tag)
                 self.node.on_group_orders(group, orders)
+
+    async def _sign_off(self, report: GroupReport) -> None:
+        with contextlib.suppress(TimeweaveError):  # the controllers also forget a silent group
+            await self._call("POST", "/v1/groups/sync", report, into=GroupOrders)
 
     async def _report_links(self) -> None:
         await asyncio.sleep(GATHER_S)

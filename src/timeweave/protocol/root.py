@@ -104,7 +104,7 @@ class Root:
     def fail(self, reason: str, unreachable: tuple[str, ...] = ()) -> None:
         if not self.failure:
             self.failure, self._unreachable, self._pace = reason, unreachable, None
-            self._world.follow(self.roster.id, None)
+            self._world.follow(self.roster.id, GroupReport(self.roster.membership, [], [], "", 0))
             self._broadcast()
             self._release_links()
 

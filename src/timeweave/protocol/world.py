@@ -36,8 +36,11 @@ class World(Protocol):
     def fetch_slice(self, version: str) -> None:
         """Call `Node.slice_loaded` when the slice comes; keep trying while it is wanted."""
 
-    def follow(self, group: int, report: GroupReport | None) -> None:
-        """Keep passing the controllers' orders for this report to `Node.on_group_orders`."""
+    def follow(self, group: int, report: GroupReport) -> None:
+        """Keep passing the controllers' orders for this report to `Node.on_group_orders`.
+
+        A report that does not wait is the group's last.
+        """
 
     def report_links(self, report: LinkReport) -> None: ...
 

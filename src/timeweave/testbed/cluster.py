@@ -19,6 +19,7 @@ from pathlib import Path
 import msgspec
 
 from timeweave.errors import InputError, TimeweaveError
+from timeweave.model.addresses import DEFAULT_BASE
 from timeweave.model.faults import Fault
 from timeweave.model.topology_file import decode_topology
 from timeweave.remote.statedir import StateDir
@@ -72,9 +73,10 @@ class Cluster:
             self._init = linux.fork("timeweave-init", partial(_reap_until_closed, alive), [alive])
             self._management = Management()
             self._fabric = Fabric(self._management, settings.weighted_ecmp)
-        self.rewire(settings.topology)
+            self._base = DEFAULT_BASE
         if settings.controllers:
-            self._start_controllers()
+            self._start_controllers()  # first, so that they get ready while the links are laid
+        self.rewire(settings.topology)
 
     def rewire(self, document: msgspec.Raw) -> str | None:
         """Make the networks match a topology, and return its address base."""
@@ -89,6 +91,7 @@ class Cluster:
 
     def start_agents(self) -> None:
         """On each host of the topology that has never had one."""
+        linux.trim_heap()
         listen, port = ("0.0.0.0", AGENT_PORT) if self._fabric else (LOOPBACK, 0)
         for host in self._topology.hosts if self.settings.controllers else ():
             node = self.nodes[host.name]
@@ -232,7 +235,7 @@ class Cluster:
         seed, disks = self.folder / "testbed" / "topology.json", self.folder / "testbed" / "disks"
         shutil.rmtree(disks, ignore_errors=True)
         disks.mkdir(parents=True)
-        seed.write_bytes(self._topology.to_json())
+        seed.write_bytes(settings.topology)
         shared = {"dir": self.folder, "topology": seed, "slowdown": settings.slowdown}
         shared |= {"address-base": self._base, "mtu": wires.MTU, "workers": settings.workers}
         for index, name in enumerate(names):

@@ -117,6 +117,13 @@ def signal_group(leader: int, number: int) -> bool:
     return True
 
 
+def trim_heap() -> None:
+    """Give freed memory back, so that it does not count against every later fork."""
+    gc.collect()
+    with suppress(AttributeError):  # only glibc has it
+        _libc.malloc_trim(0)
+
+
 def allow_many_files() -> None:
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))

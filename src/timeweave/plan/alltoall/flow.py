@@ -16,11 +16,13 @@ from timeweave.plan.alltoall.router import Router
 from timeweave.plan.options import Options
 
 TOLERANCE = 5e-4
+ROUGH = 1e-2  # how well a stage is balanced if the bound is still far off
 RELAY_GAIN = 3e-3  # relays cost epochs and buffers, so they must save more than this
 MEAN_PRICES_NATS = (2, 6, 16, 32, 64, 128, 256, 512)  # what an average byte pays, stage by stage
 STEPS_PER_STAGE = 72
 STEPS_PER_CHECK = 24
 MOST_ARC_VISITS = 2e10  # for one network: about a minute of one core
+RELAY_PRICE_NATS = 1.0
 BUFFER_TURNS = 256  # how often a plan may refill a relay's buffer
 
 
@@ -60,7 +62,7 @@ def best_flow(workload: Workload, options: Options) -> tuple[Flow, np.ndarray]:
     """The flow to schedule, and the certificate. Relays are used only where they pay."""
     certificate = port_certificate(workload)
     best: Flow | None = None
-    for router in _routers(workload):
+    for router in _routers(workload, options):
         flow = _balance(workload, router, certificate, options)
         if best is None or flow.time_s * (1 + RELAY_GAIN) < best.time_s:
             best = flow
@@ -68,7 +70,7 @@ def best_flow(workload: Workload, options: Options) -> tuple[Flow, np.ndarray]:
             break
     else:
         # The route table or the operator's constraints bind, and the bound knows of neither.
-        if not _is_physical(workload, router):
+        if workload.topology.switches or (router.relays != certificate.router.relays).any():
             _balance(workload, certificate.router, certificate, options)
     assert best is not None
     return best, certificate.price
@@ -77,19 +79,30 @@ def best_flow(workload: Workload, options: Options) -> tuple[Flow, np.ndarray]:
 def bound_prices(workload: Workload, options: Options) -> np.ndarray:
     """A price for each link, which makes the lower bound as high as it can be."""
     certificate = port_certificate(workload)
+    _require_connected(workload, certificate.router)
     _balance(workload, certificate.router, certificate, options)
     return certificate.price
 
 
-def unpriced_flow(workload: Workload) -> tuple[Flow, np.ndarray]:
+def quick_flow(workload: Workload) -> tuple[Flow, np.ndarray]:
     """Short paths in proportion to their rates, and a certificate from the links that they fill."""
-    router = next(_routers(workload))
-    price = np.zeros(len(workload.rate) + len(workload.in_job))
-    _, load = router.soft_flow(price)
-    busy_s = busy_time(load, workload.rate)
+    flow = _unpriced(workload, next(_routers(workload, Options())), RELAY_PRICE_NATS)
     certificate = port_certificate(workload)
-    certificate.offer(busy_s > 0.7 * busy_s.max(), busy_s.max() / (1 + TOLERANCE))
-    return Flow(router, price, load, busy_s.max()), certificate.price
+    certificate.offer(busy_time(flow.load, workload.rate) > 0.7 * flow.time_s, flow.time_s)
+    return flow, certificate.price
+
+
+def fewest_relays_flow(workload: Workload, options: Options) -> Flow:
+    return _unpriced(workload, next(_routers(workload, options)), 1000 * RELAY_PRICE_NATS)
+
+
+def _unpriced(workload: Workload, router: Router, relay_nats: float) -> Flow:
+    """Only relays have a price, and the more so the smaller their buffers are."""
+    buffer = np.maximum(workload.topology.relay_buffer, 1)
+    cramped = np.log(np.maximum(workload.demand.max() / buffer, 1))
+    price = np.concatenate([np.zeros(len(workload.rate)), relay_nats + 4 * cramped])
+    _, load = router.soft_flow(price)
+    return Flow(router, price, load, busy_time(load, workload.rate).max())
 
 
 def busy_time(load: np.ndarray, rate: np.ndarray) -> np.ndarray:
@@ -99,7 +112,7 @@ def busy_time(load: np.ndarray, rate: np.ndarray) -> np.ndarray:
 def port_certificate(workload: Workload) -> Certificate:
     """The bound from the busiest host's own ports, which is always positive."""
     topology, rate, hosts = workload.topology, workload.rate, len(workload.in_job)
-    router = Router(workload, physical_network(workload), np.ones(hosts, bool))
+    router = Router(workload, physical_network(workload), _may_relay(workload))
     certificate = Certificate(router, rate)
     for end, axis in ((topology.tail, 1), (topology.head, 0)):
         seconds = busy_time(workload.demand.sum(axis), np.bincount(end, rate, hosts)[:hosts])
@@ -109,26 +122,32 @@ def port_certificate(workload: Workload) -> Certificate:
     return certificate
 
 
-def _routers(workload: Workload) -> Iterator[Router]:
+def _may_relay(workload: Workload) -> np.ndarray:
+    return ~np.isin(np.arange(len(workload.in_job)), workload.no_relay)
+
+
+def _routers(workload: Workload, options: Options) -> Iterator[Router]:
     """The offered network without relays and then with them, where it joins every pair."""
-    topology, network = workload.topology, offered_network(workload)
-    relays = topology.relay_buffer > 0
-    relays[list(workload.no_relay)] = False
-    direct = Router(workload, network, np.zeros_like(relays))
+    network, buffer = offered_network(workload), workload.topology.relay_buffer
+    direct = Router(workload, network, np.zeros(len(buffer), bool))
     if direct.unreachable() is None:
         yield direct
-    relayed = Router(workload, network, relays)
-    if (pair := relayed.unreachable()) is not None:
-        origin, target = (topology.names[host] for host in pair)
+    if options.chunks is not None:
+        roomy = _may_relay(workload) & (buffer >= workload.demand.max() / options.chunks)
+        if (router := Router(workload, network, roomy)).unreachable() is None:
+            yield router
+            return
+    router = Router(workload, network, _may_relay(workload) & (buffer > 0))
+    _require_connected(workload, router)
+    yield router
+
+
+def _require_connected(workload: Workload, router: Router) -> None:
+    if (pair := router.unreachable()) is not None:
+        origin, target = (workload.topology.names[host] for host in pair)
         raise InputError(
-            f"{origin} cannot reach {target}: no chain of routes joins them "
-            "over the links and relays that this job may use"
+            f"{origin} cannot reach {target} over the routes and relays that this job may use"
         )
-    yield relayed
-
-
-def _is_physical(workload: Workload, router: Router) -> bool:
-    return not workload.topology.switches and bool(router.relays.all())
 
 
 def _balance(workload: Workload, router: Router, proof: Certificate, options: Options) -> Flow:
@@ -150,8 +169,6 @@ def _descend(
     workload: Workload, router: Router, capacity: np.ndarray, proof: Certificate, options: Options
 ) -> Flow:
     """Raise the prices stage by stage until the busiest resource's time meets a bound."""
-    if (pair := router is proof.router and router.unreachable()) is not None and pair:
-        next(_routers(workload))
     price = np.zeros(len(capacity))
     _, load = router.soft_flow(price)
     level_s = float((load / capacity).max())
@@ -168,24 +185,35 @@ def _descend(
     def is_proven() -> bool:
         return best.time_s <= max(own.bound_s, proof.bound_s) * (1 + TOLERANCE)
 
+    earlier = np.zeros(len(capacity))
     for stage, mean_price in enumerate(MEAN_PRICES_NATS):
         options.progress("balancing links", stage / len(MEAN_PRICES_NATS))
+        # Part of a price only offsets hops, and stays; the rest grows in step with the mean.
         worth = mean_price * volume / level_s
-        points = ascend(router, capacity, level_s / worth, price * worth / dot(price, capacity))
+        growth = np.maximum(price - earlier, 0) if stage > 1 else price
+        start = price if stage else earlier
+        start = start + growth * max(worth - dot(start, capacity), 0) / dot(growth, capacity)
+        earlier, near = (price if stage else earlier), False
+        points = ascend(router, capacity, level_s / worth, start)
         for step, point in enumerate(islice(points, STEPS_PER_STAGE), 1):
             if (time_s := float((point.load / capacity).max())) < best.time_s:
                 best = Flow(router, point.price, point.load, time_s)
             steps_left -= 1
             spent = steps_left <= 0 or options.expired()
-            settled = spent or _is_balanced(point, capacity, TOLERANCE / 2)
+            settled = spent or _is_balanced(point, capacity, TOLERANCE / 2 if near else ROUGH)
             if settled or step % STEPS_PER_CHECK == 0:
                 own.offer(point.price, best.time_s / (1 + TOLERANCE))
-            if settled or is_proven():
+                if stage:
+                    own.offer(np.maximum(point.price - earlier, 0), best.time_s / (1 + TOLERANCE))
+            if spent or is_proven():
                 break
-        if point.level_s > 0:
-            price, level_s = point.price, min(point.level_s, best.time_s)
-        if spent or is_proven():
+            if settled:
+                if near or max(own.bound_s, proof.bound_s) * (1 + 2 * ROUGH) < best.time_s:
+                    break
+                near = True
+        if spent or is_proven() or not (point.price > earlier).any():
             break
+        price, level_s = point.price, min(point.level_s, best.time_s)
     if own is not proof and own.bound_s > proof.bound_s:
         proof.offer(own.price, own.bound_s * (1 - 1e-9))
     return best

@@ -39,7 +39,7 @@ class Chunks(NamedTuple):
 
 
 class Splits(NamedTuple):
-    """Room for the chunks that one thread splits off."""
+    """Room for the chunks that one sweep splits off."""
 
     used: np.ndarray  # how many chunks, and how many epochs
     parent: np.ndarray
@@ -67,20 +67,15 @@ def improve(
     grid: Grid,
     cells: Cells,
     chunks: Chunks,
-    members: np.ndarray,
-    band_of: np.ndarray,
     crowded: float,
     seed: int,
     splits: Splits,
     work: Workspace,
 ) -> int:
-    """Offer a better place to each member that is in a crowded cell. Returns how many were.
-
-    The members lie within the grid's band, and nothing outside the band is read or written.
-    """
+    """Offer a better place to each chunk that is in a crowded cell. Returns how many were."""
     offers = 0
-    for turn in range(len(members)):
-        chunk = members[shuffled(turn, len(members), seed)]
+    for turn in range(len(chunks.size)):
+        chunk = shuffled(turn, len(chunks.size), seed)
         if chunks.size[chunk] == 0:
             continue
         path, twin = chunks.path[chunk], chunks.twin[chunk]
@@ -96,7 +91,7 @@ def improve(
         if peak <= crowded and not overflows:
             continue
         offers += 1
-        if twin != chunk and band_of[twin] == band_of[chunk] and chunks.size[twin]:
+        if twin != chunk and chunks.size[twin]:
             _trade(legs, grid, cells, chunks, chunk, source, work)
         size, salt = chunks.size[chunk], chunk * 4099 + seed
         if size == 0:

@@ -30,7 +30,8 @@ from timeweave.plan.options import Options
 TOLERANCE = 4e-4
 DRAWS = 400_000  # in all, shared among the pairs by their bytes
 DRAWS_PER_PAIR = (3, 256)
-WHOLE_PASSES = 6
+HURRIED_DRAWS = 20_000
+PATIENCE_LINKS = 10_000_000  # visited in all passes, after which it settles for less
 MOST_PASSES = 150
 NEW_PATH_HANDICAP = 1.1
 
@@ -44,32 +45,50 @@ class Paths(NamedTuple):
     size: np.ndarray  # bytes on each
 
 
-def choose_paths(workload: Workload, flow: Flow, options: Options, quick: bool) -> Paths:
+def choose_paths(workload: Workload, flow: Flow, options: Options, whole: bool = False) -> Paths:
+    """With `whole`, each pair gets a single path."""
     wanted = flow.router.wanted
     draws = np.clip(wanted * (DRAWS / wanted.sum(dtype=float)), *DRAWS_PER_PAIR).astype(np.int32)
-    draws = np.minimum(draws, 2) if quick else draws
+    if options.expired():
+        draws = np.minimum(draws, max(2, HURRIED_DRAWS // np.count_nonzero(wanted)))
     pair, offsets, links = flow.router.sample(flow.price, draws * (wanted > 0))
     firsts = np.flatnonzero(np.diff(pair, prepend=-1, append=-1))
     paths = Paths(pair, offsets, links, np.zeros(len(pair), np.int64))
     paths.size[firsts[:-1]] = wanted.ravel()[pair[firsts[:-1]]]
+    most_paths = 1 if whole else options.chunks or len(pair)
+    size = _level(workload, paths, firsts, flow.time_s, most_paths, options)
+    used = np.flatnonzero(size)
+    return Paths(pair[used], *take_rows(offsets, links, used), size[used])
 
-    per_byte = 1 / (np.where(workload.rate > 0, workload.rate, np.inf) * flow.time_s)
+
+def _level(
+    workload: Workload,
+    paths: Paths,
+    firsts: np.ndarray,
+    time_s: float,
+    most_paths: int,
+    options: Options,
+) -> np.ndarray:
+    """The bytes on each path once no link is busy for longer than `time_s`, or as near as it got."""
+    per_byte = 1 / (np.where(workload.rate > 0, workload.rate, np.inf) * time_s)
     fill = link_bytes(paths, len(per_byte)) * per_byte
-    best_size, best_peak, stalled = paths.size.copy(), fill.max(), 0
-    for number in range(2 if quick else MOST_PASSES):
-        if best_peak <= 1 + TOLERANCE or stalled > 12 or (number > 1 and options.expired()):
+    best_size, best_peak, stalled, splitting = paths.size.copy(), fill.max(), 0, False
+    for number in range(MOST_PASSES):
+        costly = number * len(paths.links) > PATIENCE_LINKS
+        if best_peak <= 1 + TOLERANCE * (3 if costly else 1) or stalled > (3 if costly else 12):
+            break
+        if options.expired() and number * len(paths.links) >= HURRIED_DRAWS:
             break
         options.progress("choosing paths", number / MOST_PASSES)
         peak = fill.max()
         excess = max(peak - 1, TOLERANCE)
         cells = cells_at(fill, per_byte, (4 + number % 3 * 3) / excess, peak)
-        most_paths = 1 if number < WHOLE_PASSES else options.chunks or len(pair)
-        _move_bytes(paths, firsts, cells, peak - 1.5 * excess, most_paths, number)
-        stalled = 0 if fill.max() < best_peak - excess / 50 else stalled + 1
-        if fill.max() < best_peak:
+        _move_bytes(paths, firsts, cells, peak - 1.5 * excess, most_paths**splitting, number)
+        gained = (best_peak - fill.max()) / excess
+        stalled, splitting = 0 if gained > 0.02 else stalled + 1, splitting or gained < 0.1
+        if gained > 0:
             best_size, best_peak = paths.size.copy(), fill.max()
-    used = np.flatnonzero(best_size)
-    return Paths(pair[used], *take_rows(offsets, links, used), best_size[used])
+    return best_size
 
 
 def link_bytes(paths: Paths, link_count: int) -> np.ndarray:

@@ -30,8 +30,6 @@ class Grid(NamedTuple):
     link_count: int
     open_routes: np.ndarray  # in each cell of a port that leads to a switch
     window: int  # how many epochs to try for a leg
-    first: int  # the band of epochs that this thread may use
-    end: int
 
 
 class Workspace(NamedTuple):
@@ -96,14 +94,14 @@ def find_place(
     legs: Legs, grid: Grid, cells: Cells, path: int, size: int, seed: int, work: Workspace
 ) -> float:
     """Put in `work.trial` the cheapest place in a random window, or anywhere if that is full."""
-    span = grid.end - grid.first - (legs.offsets[path + 1] - legs.offsets[path] - 1) * grid.lag
+    span = grid.epochs - (legs.offsets[path + 1] - legs.offsets[path] - 1) * grid.lag
     width = min(grid.window, span)
-    start = grid.first + min(max(int(scramble(seed) * span) - width // 2, 0), span - width)
+    start = min(max(int(scramble(seed) * span) - width // 2, 0), span - width)
     while True:
         cost = _cheapest_place(legs, grid, cells, path, size, start, width, work)
         if cost < CROWDED_PORT_COST or width == span:
             return cost
-        start, width = grid.first, span
+        start, width = 0, span
 
 
 @inner_kernel

@@ -3,56 +3,115 @@
 from __future__ import annotations
 
 from math import ceil
+from typing import NamedTuple
 
 import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.schedule import Schedule
+from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
-from timeweave.plan.alltoall.flow import best_flow, unpriced_flow
-from timeweave.plan.alltoall.grid import Packing, Packer
-from timeweave.plan.alltoall.traffic import Traffic
+from timeweave.plan.alltoall.flow import best_flow, fewest_relays_flow, quick_flow
+from timeweave.plan.alltoall.grid import Packer
+from timeweave.plan.alltoall.packing import Packing, repeated, subdivided
 from timeweave.plan.alltoall.paths import choose_paths
 from timeweave.plan.alltoall.timing import Sends, time_epochs
+from timeweave.plan.alltoall.traffic import Traffic
 from timeweave.plan.options import Options
+
+CLOSE_ENOUGH = 3e-3  # over the static time
+SEARCH_VISITS = 1.5e6  # no other number of epochs is tried once this much work is done
+MOST_EPOCHS = 2048  # in one round; relays that need more get the same round again and again
+
+
+class _Timed(NamedTuple):
+    traffic: Traffic
+    packing: Packing
+    sends: Sends
+    finish_s: float
+    visits: float
 
 
 def plan_all_to_all(workload: Workload, options: Options) -> Schedule:
     flow, certificate = best_flow(workload, options)
-    paths = choose_paths(workload, flow, options, quick=False)
-    traffic = Traffic(workload, paths)
-    packing = _pack_to_fit(traffic, options, 1e-3, 3e7)
-    return _schedule(traffic, packing, time_epochs(traffic, packing), certificate, "priced flow")
+    try:
+        traffic = Traffic(workload, choose_paths(workload, flow, options))
+        timed = _search_epochs(traffic, options)
+    except InputError:  # too few chunks or epochs for these relays: do with as few as can be
+        paths = choose_paths(workload, fewest_relays_flow(workload, options), options, whole=True)
+        timed = _expand(Traffic(workload, paths), options.epochs, options)
+    return _schedule(timed, certificate, "priced flow")
 
 
 def quick_all_to_all(workload: Workload) -> Schedule:
-    flow, certificate = unpriced_flow(workload)
-    paths = choose_paths(workload, flow, Options(), quick=True)
-    traffic = Traffic(workload, paths)
-    packing = _pack_to_fit(traffic, Options(), 0.1, 0)
-    return _schedule(traffic, packing, time_epochs(traffic, packing), certificate, "short paths")
+    """The same stages with no prices, and with hardly any search."""
+    flow, certificate = quick_flow(workload)
+    hurried = Options(deadline=-np.inf)
+    traffic = Traffic(workload, choose_paths(workload, flow, hurried))
+    return _schedule(_expand(traffic, None, hurried), certificate, "short paths")
 
 
-def pack(t,e,o,tol,ef):
-    return Packer(t,e,o).pack(tol,ef)
+def _search_epochs(traffic: Traffic, options: Options) -> _Timed:
+    """More epochs fill the pipe through relays sooner; fewer lose less to latency and messages."""
+    best = _expand(traffic, options.epochs, options)
+    packing_loss = best.packing.peak - 1
+    factor = 2 if best.finish_s / traffic.time_s - 1 < 2 * packing_loss else 0.5
+    visits, turned = best.visits, False
+    while options.epochs is None and visits < SEARCH_VISITS and not options.expired():
+        gap_s = best.finish_s - traffic.time_s - traffic.last_latency_s
+        if gap_s < CLOSE_ENOUGH * traffic.time_s:
+            break
+        epochs = max(ceil(best.packing.epochs * factor), traffic.fewest_epochs)
+        trial = best
+        if epochs != best.packing.epochs and epochs <= MOST_EPOCHS:
+            trial = _expand(traffic, epochs, options)
+            visits += trial.visits
+        if trial.finish_s < best.finish_s - gap_s / 10:
+            best = trial
+        elif turned:
+            break
+        else:
+            factor = 1 / factor
+        turned = True
+    return best
 
 
-def _pack_to_fit(traffic: Traffic, options: Options, tolerance: float, effort: float) -> Packing:
-    epochs = options.epochs or traffic.epochs_needed()
-    if epochs < traffic.depth.max():
-        raise InputError("too few epochs")
-    while (packing := pack(traffic, epochs, options, tolerance, effort)) is None:
-        if options.epochs:
-            raise InputError("too few epochs")
+def _expand(traffic: Traffic, epochs: int | None, options: Options) -> _Timed:
+    """Pack and time the traffic, in more epochs than those given if the buffers need them."""
+    if options.epochs is not None and options.epochs < traffic.depth.max():
+        raise InputError(
+            f"a chunk takes {traffic.depth.max()} sends in a row to reach its target, "
+            f"so it needs at least that many epochs, not {options.epochs}"
+        )
+    part, rounds = traffic, 1
+    if epochs is None and options.chunks is None and traffic.usual_epochs > MOST_EPOCHS:
+        rounds = ceil(traffic.usual_epochs / MOST_EPOCHS)
+        share = -(-traffic.paths.size // rounds)
+        part = Traffic(traffic.workload, traffic.paths._replace(size=share))
+    epochs, visits = epochs or part.usual_epochs, 0.0
+    while True:
+        packer = Packer(part, epochs, options)
+        packing = packer.pack()
+        visits += packer.visits
+        if packing is not None:
+            break
+        if options.epochs is not None:
+            raise InputError(f"the relays' buffers are too small for only {epochs} epochs")
         epochs = ceil(epochs * 1.5)
-    return packing
+    if rounds > 1:
+        packing = repeated(packing, traffic.paths.size, rounds)
+    if options.chunks is not None:
+        packing = subdivided(packing, traffic.paths.pair, options.chunks)
+    sends = time_epochs(traffic, packing)
+    finish_ps = (sends.end_ps + traffic.legs.route_latency_ps[sends.route]).max()
+    return _Timed(traffic, packing, sends, finish_ps / PS_PER_S, visits)
 
 
-def _schedule(
-    traffic: Traffic, packing: Packing, sends: Sends, certificate: np.ndarray, method: str
-) -> Schedule:
+def _schedule(timed: _Timed, certificate: np.ndarray, method: str) -> Schedule:
+    """A pair's chunks are numbered, and cut from its stream, in the order that they leave."""
+    traffic, packing, sends = timed[:3]
     pair = traffic.paths.pair[packing.path]
-    order = np.lexsort((sends.start_ps[packing.offsets[:-1]], pair))
+    order = np.argsort(pair * packing.epochs + packing.epoch[packing.offsets[:-1]], kind="stable")
     pair, size = pair[order], packing.size[order]
     before = np.cumsum(size) - size
     stream_start = np.maximum.accumulate(np.where(np.diff(pair, prepend=-1) != 0, before, 0))

@@ -1,4 +1,8 @@
-"""Turn epochs into picoseconds: each lasts as long as its fullest link needs."""
+"""Turn epochs into picoseconds: each lasts as long as its fullest link needs.
+
+Where messages have a cost, a host's sends start one message apart, so an epoch begins with a ramp.
+The sends of the epoch before may run on into that ramp for as long as their links have room.
+"""
 
 from __future__ import annotations
 
@@ -6,12 +10,17 @@ from typing import NamedTuple
 
 import numpy as np
 
+from timeweave.errors import InputError
+from timeweave.model.limits import MAX_TIME_PS
 from timeweave.model.topology import PS_PER_S
-from timeweave.plan.alltoall.grid import Packing
-from timeweave.plan.alltoall.traffic import Traffic
+from timeweave.plan.alltoall.inner import inner_kernel
 from timeweave.plan.alltoall.legs import Legs
 from timeweave.plan.alltoall.network import offsets_of, take_rows
-from timeweave.kernel import kernel
+from timeweave.plan.alltoall.packing import Packing
+from timeweave.plan.alltoall.places import ROUTES_AT_ONCE
+from timeweave.plan.alltoall.traffic import Traffic
+
+RAMP_STEPS = 64  # the most messages by which a send may outlast its epoch
 
 
 class Sends(NamedTuple):
@@ -19,104 +28,176 @@ class Sends(NamedTuple):
 
     route: np.ndarray
     size: np.ndarray
+    epoch: np.ndarray
     onward: np.ndarray  # whether the next send passes on what this one delivers
-    start_ps: np.ndarray
-    end_ps: np.ndarray
+    may_linger: np.ndarray  # past the end of its epoch
+    start_ps: np.ndarray  # from the start of its epoch, until the last step
+    end_ps: np.ndarray  # from the end of its epoch, likewise
 
 
-def untimed_sends(traffic: Traffic, packing: Packing) -> Sends:
-    _, route = take_rows(traffic.legs.offsets, traffic.legs.route, packing.path)
-    onward = np.ones(len(route), bool)
-    onward[packing.offsets[1:] - 1] = False
-    size = np.repeat(packing.size, np.diff(packing.offsets))
-    return Sends(route, size, onward, np.zeros_like(size), np.zeros_like(size))
+class _Links(NamedTuple):
+    ps_per_byte: np.ndarray
+    use: np.ndarray  # zero between calls
+    ramp_use: np.ndarray  # link x step of the next epoch's ramp: the share of its rate that is taken
+    ramp_routes: np.ndarray
 
 
 def time_epochs(traffic: Traffic, packing: Packing) -> Sends:
-    workload, sends = traffic.workload, untimed_sends(traffic, packing)
-    epoch = packing.epoch.astype(np.min_scalar_type(packing.epochs))  # small keys sort by radix
-    _time_epochs(
-        traffic.legs,
-        sends,
-        packing.epoch,
-        np.argsort(epoch, kind="stable"),
-        offsets_of(np.bincount(epoch, minlength=packing.epochs)),
-        PS_PER_S / np.where(workload.rate > 0, workload.rate, np.inf),
-        message_cost_ps(traffic),
-        len(workload.in_job),
-    )
+    workload, legs = traffic.workload, traffic.legs
+    message_ps = int(np.ceil(workload.message_cost_s * PS_PER_S))
+    latest_s = (traffic.time_s * packing.peak + traffic.relay_latency_s * packing.epochs) * 1.01
+    if (latest_s + workload.message_cost_s * len(packing.epoch)) * PS_PER_S > MAX_TIME_PS:
+        raise InputError(f"this all-to-all would take {latest_s:.3g} s, too long for a schedule")
+
+    _, route = take_rows(legs.offsets, legs.route, packing.path)
+    onward = np.ones(len(route), bool)
+    onward[packing.offsets[1:] - 1] = False
+    # Lingering must not delay the next leg, nor overfill the buffer that the chunk is leaving.
+    may_linger = ~onward | (np.diff(packing.epoch, append=0) > 1)
+    may_linger &= ~np.roll(onward, 1) | (packing.buffer_peak <= 0.5)[legs.route_source[route]]
+    size = np.repeat(packing.size, np.diff(packing.offsets))
+    sends = Sends(route, size, packing.epoch, onward, may_linger, *np.zeros((2, len(size)), int))
+
+    rate = np.where(workload.rate > 0, workload.rate, np.inf)
+    ramp = (len(rate), RAMP_STEPS if message_ps else 0)
+    links = _Links(PS_PER_S / rate, np.zeros(len(rate)), np.zeros(ramp), np.zeros(ramp, np.int32))
+    # A host's sends start in a shuffled order, so that no link gets only late ones.
+    order = np.random.default_rng(0).permutation(len(size)) if message_ps else np.arange(len(size))
+    keys = packing.epoch[order].astype(np.min_scalar_type(packing.epochs))  # these sort by radix
+    order = order[np.argsort(keys, kind="stable")]
+    firsts = offsets_of(np.bincount(packing.epoch, minlength=packing.epochs))
+    length_ps, begin_ps = np.zeros((2, packing.epochs), np.int64)
+    started = np.zeros(len(workload.in_job), np.int64)
+    _size_epochs(legs, sends, order, firsts, links, message_ps, started, length_ps)
+    _chain_epochs(legs, sends, order, firsts, length_ps, begin_ps)
     return sends
 
 
-def message_cost_ps(traffic: Traffic) -> int:
-    return int(np.ceil(traffic.workload.message_cost_s * PS_PER_S))
-
-
-@kernel
-def _time_epochs(
+@inner_kernel
+def _size_epochs(
     legs: Legs,
     sends: Sends,
-    epoch_of: np.ndarray,
-    by_epoch: np.ndarray,
+    order: np.ndarray,
     firsts: np.ndarray,
-    ps_per_byte: np.ndarray,
+    links: _Links,
     message_ps: int,
-    hosts: int,
+    started: np.ndarray,
+    length_ps: np.ndarray,
 ) -> None:
-    """An epoch starts once the one before has ended and what it passes on has arrived.
-
-    A host's sends start `message_ps` apart and end together, so a later one runs a little faster.
-    """
-    earliest = np.zeros(len(firsts), np.int64)
-    started, use = np.zeros(hosts, np.int64), np.zeros(len(ps_per_byte))
-    now = 0
-    for epoch in range(len(firsts) - 1):
-        members = by_epoch[firsts[epoch] : firsts[epoch + 1]]
+    """Last epoch first, since how long a send may linger depends on the next epoch's rates."""
+    next_steps = 0
+    for epoch in range(len(length_ps) - 1, -1, -1):
+        members, ramp_ps = order[firsts[epoch] : firsts[epoch + 1]], 0
         if len(members) == 0:
+            next_steps = 0
             continue
-        now, latest = max(now, earliest[epoch]), 0
-        started[:] = 0
         for send in members:
             source = legs.route_source[sends.route[send]]
-            sends.start_ps[send] = now + started[source] * message_ps
-            latest = max(latest, started[source] * message_ps)
+            sends.start_ps[send] = started[source] * message_ps
             started[source] += 1
-
-        # `short` is too short for the fullest link, and `long` is enough.
-        busy = _fullest_link(legs, sends, members, ps_per_byte, -1, use)
-        short = now + max(int(busy), latest + message_ps) - 1
-        long = now + latest + max(int(np.ceil(busy)), message_ps, 1)
-        while latest and long - short > max(1, (long - now) >> 14):
-            middle = (short + long) // 2
-            if _fullest_link(legs, sends, members, ps_per_byte, middle, use) <= 1:
-                long = middle
-            else:
-                short = middle
-        now = long
+            ramp_ps = max(ramp_ps, started[source] * message_ps)
         for send in members:
-            sends.end_ps[send] = now
-            if sends.onward[send]:
-                arrival = now + legs.route_latency_ps[sends.route[send]]
-                earliest[epoch_of[send + 1]] = max(earliest[epoch_of[send + 1]], arrival)
+            started[legs.route_source[sends.route[send]]] = 0
+
+        busy_ps = max(1, int(np.ceil(_fullest_link(legs, sends, members, links, -1))))
+        length_ps[epoch] = busy_ps
+        if message_ps == 0:
+            continue
+        least = max(busy_ps, ramp_ps)
+        for send in members:
+            if sends.may_linger[send]:
+                rate = sends.size[send] / (least - sends.start_ps[send])
+                steps = _linger(legs, sends.route[send], rate, next_steps, links)
+                sends.end_ps[send] = steps * message_ps
+        too_short, enough = least - 1, least + ramp_ps
+        while enough - too_short > max(1, enough >> 14):
+            middle = (too_short + enough) // 2
+            if _fullest_link(legs, sends, members, links, middle) <= 1:
+                enough = middle
+            else:
+                too_short = middle
+        length_ps[epoch], next_steps = enough, min(ramp_ps // message_ps, RAMP_STEPS)
+        _record_ramp(legs, sends, members, links, enough, message_ps, next_steps)
 
 
-@kernel
+@inner_kernel
 def _fullest_link(
+    legs: Legs, sends: Sends, members: np.ndarray, links: _Links, length_ps: int
+) -> float:
+    """The largest share of a link's rate in an epoch of that length; its busy time if -1."""
+    most = 0.0
+    for send in members:
+        route, lasts_ps = sends.route[send], length_ps + sends.end_ps[send] - sends.start_ps[send]
+        amount = sends.size[send] / (lasts_ps if length_ps >= 0 else 1)
+        for link in legs.route_links[legs.route_offsets[route] : legs.route_offsets[route + 1]]:
+            links.use[link] += amount * links.ps_per_byte[link]
+            most = max(most, links.use[link])
+    for send in members:
+        route = sends.route[send]
+        for link in legs.route_links[legs.route_offsets[route] : legs.route_offsets[route + 1]]:
+            links.use[link] = 0
+    return most
+
+
+@inner_kernel
+def _record_ramp(
     legs: Legs,
     sends: Sends,
     members: np.ndarray,
-    ps_per_byte: np.ndarray,
-    end_ps: int,
-    use: np.ndarray,
-) -> float:
-    """The largest share of a link's rate if the sends end at `end_ps`; its busy time if -1."""
-    use[:] = 0
-    most = 0.0
+    links: _Links,
+    length_ps: int,
+    message_ps: int,
+    steps: int,
+) -> None:
+    for link in range(len(links.use)):
+        for step in range(steps):
+            links.ramp_use[link, step], links.ramp_routes[link, step] = 0, 0
     for send in members:
-        route = sends.route[send]
-        amount = sends.size[send] / (end_ps - sends.start_ps[send] if end_ps >= 0 else 1)
-        for crossing in range(legs.route_offsets[route], legs.route_offsets[route + 1]):
-            link = legs.route_links[crossing]
-            use[link] += amount * ps_per_byte[link]
-            most = max(most, use[link])
-    return most
+        rate = sends.size[send] / (length_ps + sends.end_ps[send] - sends.start_ps[send])
+        _occupy(legs, sends.route[send], rate, sends.start_ps[send] // message_ps, steps, links)
+
+
+@inner_kernel
+def _linger(legs: Legs, route: int, rate: float, steps: int, links: _Links) -> int:
+    """Take the route's links for as many steps of the ramp as they have room, and say how many."""
+    begin, last = legs.route_offsets[route], legs.route_offsets[route + 1] - 1
+    for crossing in range(begin, last + 1):
+        link, is_port = legs.route_links[crossing], begin < last and crossing in (begin, last)
+        for step in range(steps):
+            crowded = is_port and links.ramp_routes[link, step] >= ROUTES_AT_ONCE
+            if crowded or links.ramp_use[link, step] + rate * links.ps_per_byte[link] > 1:
+                steps = step
+                break
+    _occupy(legs, route, rate, steps - steps, steps, links)
+    return steps
+
+
+@inner_kernel
+def _occupy(legs: Legs, route: int, rate: float, first: int, end: int, links: _Links) -> None:
+    for link in legs.route_links[legs.route_offsets[route] : legs.route_offsets[route + 1]]:
+        for step in range(first, end):
+            links.ramp_use[link, step] += rate * links.ps_per_byte[link]
+            links.ramp_routes[link, step] += 1
+
+
+@inner_kernel
+def _chain_epochs(
+    legs: Legs,
+    sends: Sends,
+    order: np.ndarray,
+    firsts: np.ndarray,
+    length_ps: np.ndarray,
+    begin_ps: np.ndarray,
+) -> None:
+    """An epoch begins once the one before has ended and what it passes on has arrived."""
+    now = 0
+    for epoch in range(len(length_ps)):
+        begin = max(now, begin_ps[epoch])
+        now = begin + length_ps[epoch]
+        for send in order[firsts[epoch] : firsts[epoch + 1]]:
+            sends.start_ps[send] += begin
+            sends.end_ps[send] += now
+            if sends.onward[send]:
+                arrival = sends.end_ps[send] + legs.route_latency_ps[sends.route[send]]
+                wanted, later = arrival - sends.start_ps[send + 1], sends.epoch[send + 1]
+                begin_ps[later] = max(begin_ps[later], wanted)

@@ -16,7 +16,7 @@ from timeweave.plan.alltoall.paths import Paths, link_bytes
 from timeweave.plan.alltoall.places import ROUTES_AT_ONCE
 
 ROUTES_PER_EPOCH = 12  # on the busiest port, on average; the rest of its limit is for splits
-BUFFER_USE = 0.65  # of the busiest relay, on average, if no chunk waited
+BUFFER_USE = 0.6  # of the busiest relay, on average, if no chunk waited
 EPOCHS_PER_RELAY = 8
 LATENCY_GAPS = 3e-3  # the share of the time that may go to gaps between epochs
 
@@ -53,6 +53,19 @@ class Traffic:
     def relay_latency_s(self) -> float:
         return float(self.legs.route_latency_ps[self._relay_routes].max(initial=0)) / PS_PER_S
 
+    @cached_property
+    def last_latency_s(self) -> float:
+        """About how long the last bytes are in flight."""
+        return float(self.legs.route_latency_ps.max()) / PS_PER_S
+
+    @cached_property
+    def smallest_buffer(self) -> np.ndarray:
+        """Among each path's relays."""
+        legs = self.legs
+        holds = self.workload.topology.relay_buffer[legs.route_source[legs.route]]
+        holds[legs.offsets[:-1]] = np.iinfo(np.int64).max
+        return np.minimum.reduceat(holds, legs.offsets[:-1])
+
     def room(self, epochs: int) -> np.ndarray:
         """Bytes that fill one epoch of each link, if the schedule takes no longer than it must."""
         return np.where(self.workload.rate > 0, self.workload.rate, np.inf) * self.time_s / epochs
@@ -63,24 +76,32 @@ class Traffic:
         depth = int(self.depth.max())
         return 2 if gaps > LATENCY_GAPS and epochs >= 4 * depth else 1
 
-    def epochs_needed(self) -> int:
-        """Enough to respect the ports' limit on routes, to fit the buffers and to fill the pipe."""
-        legs, depth = self.legs, int(self.depth.max())
+    @cached_property
+    def fewest_epochs(self) -> int:
+        """Enough for the ports' limit on routes, for the longest path and for the buffers."""
+        legs = self.legs
         switched = np.diff(legs.route_offsets) > 1
         ports = legs.route_links[[legs.route_offsets[:-1], legs.route_offsets[1:] - 1]]
         routes = np.bincount(ports[:, switched].ravel()).max(initial=1)
         epochs = 1 if routes <= ROUTES_AT_ONCE else ceil(routes / ROUTES_PER_EPOCH)
-        if depth > 1:
-            buffer = np.maximum(self.workload.topology.relay_buffer, 1)
-            sizes = np.repeat(self.paths.size, self.depth - 1)
-            passing = np.bincount(legs.route_target[self._relay_routes], sizes, len(buffer))
-            # An epoch shorter than the latency only adds a gap.
-            useful = self.time_s / max(self.relay_latency_s, 1e-12)
-            epochs = max(epochs, depth, int(min(EPOCHS_PER_RELAY * (depth - 1), useful)))
-            for _ in range(2):
-                refills = (passing / buffer).max() * (self.lag(epochs) + 1)
-                epochs = max(epochs, ceil(refills / BUFFER_USE))
-        return self._roundest(epochs)
+        return self._to_fit_buffers(max(epochs, int(self.depth.max())))
+
+    @cached_property
+    def usual_epochs(self) -> int:
+        """Also enough that filling the pipe through relays takes a small part of them."""
+        useful = self.time_s / max(self.relay_latency_s, 1e-12)  # a shorter epoch only adds a gap
+        pipe = int(min(EPOCHS_PER_RELAY * (self.depth.max() - 1), useful))
+        return self._roundest(self._to_fit_buffers(max(self.fewest_epochs, pipe)))
+
+    def _to_fit_buffers(self, epochs: int) -> int:
+        """A relay holds a chunk for at least `lag + 1` epochs."""
+        buffer = np.maximum(self.workload.topology.relay_buffer, 1)
+        sizes = np.repeat(self.paths.size, self.depth - 1)
+        passing = np.bincount(self.legs.route_target[self._relay_routes], sizes, len(buffer))
+        refills = (passing / buffer).max()
+        for _ in range(2 if refills > 1 else 0):
+            epochs = max(epochs, ceil(refills * (self.lag(epochs) + 1) / BUFFER_USE))
+        return epochs
 
     def _roundest(self, least: int) -> int:
         """About that many epochs, chosen so that whole chunks of the usual size fill them best."""
@@ -96,12 +117,8 @@ class Traffic:
 
     def pieces(self, epochs: int) -> np.ndarray:
         """The fewest chunks for each path that fit one epoch of its links, and its relays."""
-        paths, legs = self.paths, self.legs
+        paths = self.paths
         largest = np.minimum.reduceat(self.room(epochs)[paths.links], paths.offsets[:-1])
         pieces = np.minimum(np.ceil(paths.size / largest * (1 - 1e-9)), epochs)
-        if self.depth.max() > 1:
-            holds = self.workload.topology.relay_buffer[legs.route_source[legs.route]]
-            holds[legs.offsets[:-1]] = np.iinfo(np.int64).max
-            holds = np.minimum.reduceat(holds, legs.offsets[:-1])
-            pieces = np.maximum(pieces, np.ceil(paths.size / np.maximum(holds // 4, 1)))
-        return np.clip(pieces, 1, paths.size).astype(np.int64)
+        pieces = np.maximum(pieces, np.ceil(paths.size / np.maximum(self.smallest_buffer // 4, 1)))
+        return np.clip(pieces.astype(np.int64), 1, paths.size)

@@ -1,0 +1,63 @@
+"""Chunks with an epoch for each of their legs, and changes that keep every cell's load."""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+import numpy as np
+
+from timeweave.errors import InputError
+from timeweave.model.limits import MAX_SENDS
+from timeweave.plan.alltoall.network import take_rows
+from timeweave.plan.build import split_evenly
+
+ADVICE = "ask for fewer chunks or epochs, or give the relays larger buffers"
+
+
+class Packing(NamedTuple):
+    epochs: int
+    path: np.ndarray
+    size: np.ndarray
+    offsets: np.ndarray  # of each chunk's epochs
+    epoch: np.ndarray
+    peak: float  # the mean over epochs of the fullest link's fill
+    buffer_peak: np.ndarray  # the fill of each host's buffer in its fullest epoch
+
+    def taking(self, chunks: np.ndarray, size: np.ndarray) -> Packing:
+        offsets, epoch = take_rows(self.offsets, self.epoch, chunks)
+        return self._replace(path=self.path[chunks], size=size, offsets=offsets, epoch=epoch)
+
+
+def refuse_beyond_limit(sends: float) -> None:
+    if sends > MAX_SENDS:
+        raise InputError(f"the schedule would have {sends:,.0f} sends: {ADVICE}")
+
+
+def subdivided(packing: Packing, path_pair: np.ndarray, per_pair: int) -> Packing:
+    """Cut chunks where they are, the larger into more parts, until each pair has `per_pair`."""
+    order = np.argsort(packing.path, kind="stable")
+    firsts = np.flatnonzero(np.diff(path_pair[packing.path[order]], prepend=-1))
+    count, cuttable = np.diff(firsts, append=len(order)), packing.size[order] - 1
+    total = np.add.reduceat(cuttable, firsts)
+    cuts = np.minimum(per_pair - count, total).astype(float)
+    so_far = np.cumsum(cuttable) - np.repeat(np.cumsum(total) - total, count)
+    cuts_so_far = np.rint(so_far * np.repeat(cuts / np.maximum(total, 1), count))
+    cuts_so_far += np.repeat(np.cumsum(cuts) - cuts, count)
+    parts = 1 + np.diff(cuts_so_far, prepend=0).astype(np.int64)
+    refuse_beyond_limit((parts * np.diff(packing.offsets)[order]).sum(dtype=float))
+    chunk, _, size = split_evenly(packing.size[order], parts)
+    return packing.taking(order[chunk], size)
+
+
+def repeated(packing: Packing, path_bytes: np.ndarray, rounds: int) -> Packing:
+    """Run a packing `rounds` times in a row, each path only until its bytes run out."""
+    refuse_beyond_limit(float(len(packing.epoch)) * rounds)
+    order = np.argsort(packing.path, kind="stable")
+    path, size = packing.path[order], packing.size[order]
+    per_round = np.add.reduceat(size, np.flatnonzero(np.diff(path, prepend=-1)))
+    before = np.cumsum(size) - size - (np.cumsum(per_round) - per_round)[path]
+    left = path_bytes[path] - before - np.arange(rounds)[:, None] * per_round[path]
+    turn, chunk = np.nonzero(left > 0)
+    whole = packing.taking(order[chunk], np.minimum(size[chunk], left[turn, chunk]))
+    later = np.repeat(turn * packing.epochs, np.diff(whole.offsets)).astype(np.int32)
+    return whole._replace(epochs=packing.epochs * rounds, epoch=whole.epoch + later)

@@ -1,0 +1,87 @@
+"""The routes that `RouteTable` offers, as arrays that kernels can walk."""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+import numpy as np
+
+from timeweave.model.routes import RouteTable
+from timeweave.plan.gather.network import Network, group_by
+from timeweave.kernel import kernel
+
+
+class Fabric(NamedTuple):
+    """Ends of links are those of the `Network`, so they are swapped in a reduce-scatter."""
+
+    host_count: int
+    backward: bool
+    tail: np.ndarray
+    head: np.ndarray
+    rate: np.ndarray
+    edges: np.ndarray  # the switches that hosts are plugged into
+    edge_of: np.ndarray  # each node's position in `edges`, or -1
+    first_up: np.ndarray  # by edge, into `ups`
+    ups: np.ndarray  # ports from a host to a switch
+    first_down: np.ndarray
+    downs: np.ndarray  # ports from a switch to a host
+    cables: np.ndarray  # links from a host to a host
+    classes: np.ndarray  # how many route classes lead to each edge
+    next_link: np.ndarray  # [last edge, class, switch - host_count], or -1
+
+
+def fabric_of(network: Network) -> Fabric:
+    hosts, tail, head = network.host_count, network.tail, network.head
+    live = network.rate > 0
+    ups = np.flatnonzero(live & (tail < hosts) & (head >= hosts))
+    downs = np.flatnonzero(live & (tail >= hosts) & (head < hosts))
+    edges = np.union1d(head[ups], tail[downs])
+    edge_of = np.full(network.node_count, -1)
+    edge_of[edges] = np.arange(len(edges))
+    first_up, up_order = group_by(edge_of[head[ups]], len(edges))
+    first_down, down_order = group_by(edge_of[tail[downs]], len(edges))
+
+    table = RouteTable(network.workload.topology)
+    trees = [table.trees(last) for last in edges.tolist()]
+    classes = np.array([len(to_last) for to_last in trees], np.int64)
+    shape = (len(edges), classes.max(initial=0), network.node_count - hosts)
+    next_link = np.full(shape, -1, np.int32)
+    for edge, to_last in enumerate(trees):
+        for route_class, tree in enumerate(to_last):
+            next_link[edge, route_class, np.fromiter(tree, np.int64) - hosts] = list(tree.values())
+    return Fabric(
+        hosts, network.backward, tail, head, network.rate, edges, edge_of,
+        first_up, ups[up_order], first_down, downs[down_order],
+        np.flatnonzero(live & (tail < hosts) & (head < hosts)), classes, next_link,
+    )  # fmt: skip
+
+
+@kernel
+def walk(fabric: Fabric, first: int, last: int, route_class: int, path: np.ndarray) -> int:
+    """Put the links between two edges in `path`, in the order that bytes really take them.
+
+    Returns how many there are, or -1 if the class does not join the two or uses an avoided link.
+    """
+    if fabric.backward:
+        first, last = last, first
+    if route_class >= fabric.classes[last]:
+        return -1
+    switch, length = fabric.edges[first], 0
+    while switch != fabric.edges[last]:
+        link = fabric.next_link[last, route_class, switch - fabric.host_count]
+        if link < 0 or fabric.rate[link] == 0:
+            return -1
+        path[length] = link
+        length += 1
+        switch = fabric.tail[link] if fabric.backward else fabric.head[link]
+    return length
+
+
+def expand(fabric: Fabric, up: int, route_class: int, down: int) -> tuple[int, ...]:
+    """The route with these ports and this class. A cable is its own `up` and `down`."""
+    if up == down:
+        return (up,)
+    path = np.empty(len(fabric.edge_of), np.int64)
+    first, last = fabric.edge_of[fabric.head[up]], fabric.edge_of[fabric.tail[down]]
+    middle = path[: walk(fabric, first, last, route_class, path)].tolist()
+    return (down, *middle, up) if fabric.backward else (up, *middle, down)

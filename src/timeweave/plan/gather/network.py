@@ -1,0 +1,74 @@
+"""The workload as an all-gather.
+
+A reduce-scatter is an all-gather on the reversed graph, run backwards in time, so the rest of this
+package speaks only of copying. Links keep their numbers; only their ends are swapped.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from timeweave.errors import InputError
+from timeweave.model.topology import PS_PER_S
+from timeweave.model.workload import Workload
+
+UNLIMITED_BYTES = 2**62
+
+
+@dataclass(frozen=True, eq=False)
+class Network:
+    workload: Workload
+    backward: bool  # whether this is a reduce-scatter, seen in reverse
+    tail: np.ndarray
+    head: np.ndarray
+    shard: np.ndarray  # bytes that start at each host
+    relays: np.ndarray  # whether each host may pass on what it receives
+    room: np.ndarray  # bytes that each host may hold while they wait to be passed on
+
+    @classmethod
+    def of(cls, workload: Workload) -> Network:
+        topology = workload.topology
+        backward = workload.collective == "reduce-scatter"
+        tail, head = (topology.head, topology.tail) if backward else (topology.tail, topology.head)
+        relays = ~np.isin(np.arange(len(topology.hosts)), workload.no_relay)
+        # A member of an all-gather passes chunks on from its output, which costs no buffer.
+        keeps_all = workload.in_job & (not backward)
+        room = np.where(keeps_all, UNLIMITED_BYTES, topology.relay_buffer)
+        return cls(workload, backward, tail, head, workload.demand, relays, room)
+
+    @property
+    def host_count(self) -> int:
+        return len(self.shard)
+
+    @property
+    def node_count(self) -> int:
+        return len(self.workload.topology.names)
+
+    @property
+    def in_job(self) -> np.ndarray:
+        return self.workload.in_job
+
+    @property
+    def rate(self) -> np.ndarray:
+        return self.workload.rate
+
+    @property
+    def spacing_ps(self) -> int:
+        """The least time between the starts of one host's sends."""
+        return round(self.workload.message_cost_s * PS_PER_S)
+
+    def only_relays(self, allowed: np.ndarray) -> Network:
+        return replace(self, relays=self.relays & allowed)
+
+    def unreachable(self, origin: int, receiver: int, because: str = "") -> InputError:
+        names = self.workload.topology.names
+        source, target = (receiver, origin) if self.backward else (origin, receiver)
+        return InputError(f"no path leads from {names[source]} to {names[target]}{because}")
+
+
+def group_by(keys: np.ndarray, count: int) -> tuple[np.ndarray, np.ndarray]:
+    """`(first, order)`, where `order[first[k] : first[k + 1]]` lists the positions of key k."""
+    order = np.argsort(keys, kind="stable")
+    return np.searchsorted(keys[order], np.arange(count + 1)), order
