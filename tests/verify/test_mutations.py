@@ -104,6 +104,11 @@ DAMAGE = {
 }
 
 
+@pytest.fixture(autouse=True, params=[1, 1000])
+def sends_per_window(request, monkeypatch):
+    monkeypatch.setattr("timeweave.verify.windows.SENDS_PER_WINDOW", request.param)
+
+
 @pytest.mark.parametrize("collective", COLLECTIVES)
 def test_a_schedule_at_every_limit_passes(collective):
     verdict = verify(with_workload(tight(collective), message_cost_s=22e-9))

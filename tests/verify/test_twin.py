@@ -11,7 +11,7 @@ from tests.verify.replay import replay
 from timeweave.errors import InvalidSchedule
 from timeweave.verify import verify
 from timeweave.verify.bound import distances
-from timeweave.verify.capacity import time_order
+from timeweave.verify.windows import time_order
 
 
 def judged(schedule):
@@ -24,8 +24,10 @@ def judged(schedule):
     }
 
 
-@pytest.mark.parametrize("batch", range(4))
-def test_agrees_with_a_replay(batch):
+@pytest.mark.parametrize(("batch", "sends_at_once"), list(enumerate([1, 2, 7, 1000])))
+def test_agrees_with_a_replay(batch, sends_at_once, monkeypatch):
+    monkeypatch.setattr("timeweave.verify.windows.SENDS_PER_WINDOW", sends_at_once)
+    monkeypatch.setattr("timeweave.verify.delivery.SENDS_PER_BATCH", sends_at_once)
     accepted = refused = 0
     for seed in range(batch * 40, batch * 40 + 40):
         rng = random.Random(seed)
@@ -53,7 +55,7 @@ def test_distances_match_floyd_warshall(seed):
     assert np.array_equal(found.T, expected[:hosts, :hosts])
 
 
-@pytest.mark.parametrize("base", [0, 2**61])
-def test_times_that_differ_only_in_their_lowest_bits_are_ordered(base):
-    times = base + np.random.default_rng(0).integers(0, 3000, 5000)
+@pytest.mark.parametrize(("low", "high"), [(0, 1), (0, 2049), (2**61, 2**61 + 3000), (0, 2**62)])
+def test_the_radix_sort_is_a_stable_argsort(low, high):
+    times = np.random.default_rng(0).integers(low, high, 5000)
     assert np.array_equal(time_order(times), np.argsort(times, kind="stable"))

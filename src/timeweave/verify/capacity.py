@@ -1,6 +1,12 @@
-"""One sweep through time: link rates, relay buffers and the cost of a message."""
+"""Sweeps through time: link rates, relay buffers and the cost of a message.
+
+Each window of time is swept apart, with every send that touches it. Loads rise only when a send
+starts, and the window in which it starts holds every other send that is then under way.
+"""
 
 from __future__ import annotations
+
+from concurrent.futures import Executor
 
 import numpy as np
 
@@ -10,6 +16,7 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.verify.delivery import FREES_BUFFER, TAKES_BUFFER
 from timeweave.verify.routes import RouteEnds
+from timeweave.verify.windows import Windows, time_order
 
 # Just under a millionth. The sweep's own rounding stays below 2e-16 of a link's rate for each send.
 RATE_SLACK = 0.97e-6
@@ -17,59 +24,61 @@ RATE_SLACK = 0.97e-6
 OVER_RATE, OVER_BUFFER, TOO_SOON = range(1, 4)
 
 
-def time_order(times_ps: np.ndarray) -> np.ndarray:
-    """An argsort, several times faster: sort keys that carry their index in their low bits."""
-    if np.all(times_ps[1:] >= times_ps[:-1]):
-        return np.arange(len(times_ps), dtype=np.int32)
-    index_bits = len(times_ps).bit_length()
-    dropped_bits = max(0, int(times_ps.max()).bit_length() + index_bits - 63)
-    keys = times_ps >> dropped_bits
-    keys <<= index_bits
-    keys |= np.arange(len(keys), dtype=np.int32)
-    keys.sort()
-    keys &= (1 << index_bits) - 1
-    order = keys.astype(np.int32)
-    if dropped_bits:
-        nearly_sorted = np.take(times_ps, order, out=keys, mode="clip")
-        if np.any(nearly_sorted[1:] < nearly_sorted[:-1]):
-            order = order[np.argsort(nearly_sorted, kind="stable")]
-    return order
-
-
 def check_capacity(
+    schedule: Schedule, ends: RouteEnds, effects: np.ndarray, windows: Windows, pool: Executor
+) -> tuple[int, int]:
+    """Returns the most bytes in any relay buffer, and the most routes at once on any port."""
+    changes = np.zeros((len(windows.opens_ps) + 1, len(schedule.workload.in_job)), np.int64)
+    sends = (schedule.send_chunk, schedule.send_route, effects, windows.last)
+    _tally(*sends, schedule.chunk_bytes, ends.source, ends.destination, changes)
+    held = changes.cumsum(axis=0)  # before each window, counting only sends that are over by then
+
+    def check(window: int) -> np.ndarray:
+        sends, opens_ps = windows.sends_in(window), windows.opens_ps[window]
+        return _check_window(schedule, ends, effects, sends, opens_ps, held[window])
+
+    fullest, widest = np.max(list(pool.map(check, range(len(windows.opens_ps)))), axis=0)
+    return int(fullest), int(widest)
+
+
+def message_cost_ps(schedule: Schedule) -> int:
+    return round(schedule.workload.message_cost_s * PS_PER_S)
+
+
+def _check_window(
     schedule: Schedule,
     ends: RouteEnds,
     effects: np.ndarray,
-    by_start: np.ndarray,
-    by_end: np.ndarray,
-) -> tuple[int, int]:
-    """Returns the most bytes in any relay buffer, and the most routes at once on any port."""
+    sends: np.ndarray,
+    opens_ps: int,
+    held: np.ndarray,
+) -> np.ndarray:
     workload, topology = schedule.workload, schedule.workload.topology
-    load = np.zeros(len(workload.rate))
-    held = np.zeros(len(topology.hosts), np.int64)
-    peaks = np.zeros(2, np.int64)
+    start_ps, end_ps = schedule.send_start_ps[sends], schedule.send_end_ps[sends]
+    load, peaks = np.zeros(len(workload.rate)), np.zeros(2, np.int64)
     problem, send, place = _sweep(
-        by_start,
-        by_end,
-        schedule.send_start_ps,
-        schedule.send_end_ps,
-        schedule.send_chunk,
-        schedule.send_route,
-        schedule.chunk_bytes,
+        time_order(start_ps),
+        time_order(end_ps),
+        start_ps,
+        end_ps,
+        schedule.chunk_bytes[schedule.send_chunk[sends]],
+        schedule.send_route[sends],
+        effects[sends],
         schedule.route_offsets,
         schedule.route_links,
         ends.source,
         ends.destination,
-        effects,
         workload.rate * (1 + RATE_SLACK) / PS_PER_S,
         topology.relay_buffer,
-        round(workload.message_cost_s * PS_PER_S),
+        message_cost_ps(schedule),
+        opens_ps,
+        np.zeros(len(ends.source), np.int32),
         load,
         held,
         peaks,
     )
     if not problem:
-        return int(peaks[0]), int(peaks[1])
+        return peaks
     if problem == OVER_RATE:
         share = load[place] * PS_PER_S / workload.rate[place]
         cause = f"link {topology.link_name(place)} carries {share:.7g} times its rate"
@@ -79,7 +88,28 @@ def check_capacity(
     else:
         cost = f"the message cost of {workload.message_cost_s * 1e6:g} us"
         cause = f"{topology.names[place]} starts two sends closer together than {cost}"
-    raise InvalidSchedule(f"{cause} (send {send}, at {schedule.send_start_ps[send]:,} ps)")
+    raise InvalidSchedule(f"{cause} (send {sends[send]}, at {start_ps[send]:,} ps)")
+
+
+@kernel
+def _tally(
+    send_chunk: np.ndarray,
+    send_route: np.ndarray,
+    effects: np.ndarray,
+    last_window: np.ndarray,
+    chunk_bytes: np.ndarray,
+    source: np.ndarray,
+    destination: np.ndarray,
+    changes: np.ndarray,
+) -> None:
+    """Book what each send does to relay buffers under the window after its last."""
+    for send in range(len(effects)):
+        effect = effects[send]
+        if effect:
+            route, size = send_route[send], chunk_bytes[send_chunk[send]]
+            window = last_window[send] + 1
+            changes[window, destination[route]] += size * (effect & TAKES_BUFFER > 0)
+            changes[window, source[route]] -= size * (effect & FREES_BUFFER > 0)
 
 
 @kernel
@@ -88,23 +118,23 @@ def _sweep(
     by_end: np.ndarray,
     start_ps: np.ndarray,
     end_ps: np.ndarray,
-    send_chunk: np.ndarray,
+    send_bytes: np.ndarray,
     send_route: np.ndarray,
-    chunk_bytes: np.ndarray,
+    effects: np.ndarray,
     offsets: np.ndarray,
     links: np.ndarray,
     source: np.ndarray,
     destination: np.ndarray,
-    effects: np.ndarray,
     limit_bytes_per_ps: np.ndarray,
     relay_buffer: np.ndarray,
-    message_cost_ps: int,
+    cost_ps: int,
+    opens_ps: int,
+    sends_on_route: np.ndarray,
     load: np.ndarray,
     held: np.ndarray,
     peaks: np.ndarray,
 ) -> tuple[int, int, int]:
     """Start each send once all that end by then have ended. Return a problem, send and place."""
-    sends_on_route = np.zeros(len(source), np.int32)
     routes_on_link = np.zeros(len(load), np.int32)
     free_at_ps = np.zeros(len(held), np.int64)
     ended = 0
@@ -113,7 +143,7 @@ def _sweep(
         while end_ps[by_end[ended]] <= now_ps:  # stops at `send` itself, if not before
             old = by_end[ended]
             ended += 1
-            route, size = send_route[old], chunk_bytes[send_chunk[old]]
+            route, size = send_route[old], send_bytes[old]
             first, stop = offsets[route], offsets[route + 1]
             pace = size / (end_ps[old] - start_ps[old])
             for hop in range(first, stop):
@@ -125,7 +155,7 @@ def _sweep(
                 routes_on_link[links[first]] -= 1
                 routes_on_link[links[stop - 1]] -= stop - first > 1
 
-        route, size = send_route[send], chunk_bytes[send_chunk[send]]
+        route, size = send_route[send], send_bytes[send]
         first, stop = offsets[route], offsets[route + 1]
         pace = size / (end_ps[send] - now_ps)
         for hop in range(first, stop):
@@ -136,14 +166,15 @@ def _sweep(
         if effects[send] & TAKES_BUFFER:
             host = destination[route]
             held[host] += size
-            peaks[0] = max(peaks[0], held[host])
-            if held[host] > relay_buffer[host]:
-                return OVER_BUFFER, send, host
-        if message_cost_ps:
+            if now_ps >= opens_ps:  # before that, `held` mixes two moments
+                peaks[0] = max(peaks[0], held[host])
+                if held[host] > relay_buffer[host]:
+                    return OVER_BUFFER, send, host
+        if cost_ps:
             host = source[route]
             if now_ps < free_at_ps[host]:
                 return TOO_SOON, send, host
-            free_at_ps[host] = now_ps + message_cost_ps
+            free_at_ps[host] = now_ps + cost_ps
         sends_on_route[route] += 1
         if sends_on_route[route] == 1:
             routes_on_link[links[first]] += 1

@@ -8,6 +8,8 @@ rules out cycles, since each send takes time.
 
 from __future__ import annotations
 
+from concurrent.futures import Executor
+
 import numpy as np
 
 from timeweave.errors import InvalidSchedule
@@ -15,6 +17,7 @@ from timeweave.kernel import kernel
 from timeweave.model.schedule import Schedule
 from timeweave.verify.routes import RouteEnds
 
+SENDS_PER_BATCH = 1 << 16
 TAKES_BUFFER = 1  # as it starts, the send takes room in its destination's relay buffer
 FREES_BUFFER = 2  # as it ends, the send frees room in its source's
 
@@ -39,34 +42,45 @@ PROBLEMS = {  # problem: (where data is copied, where it is summed)
 }
 
 
-def check_delivery(schedule: Schedule, ends: RouteEnds) -> tuple[np.ndarray, int, int]:
+def check_delivery(
+    schedule: Schedule, ends: RouteEnds, pool: Executor
+) -> tuple[np.ndarray, int, int]:
     """Returns what each send does to relay buffers, the last arrival, and the relayed sends."""
-    workload = schedule.workload
+    workload, chunks = schedule.workload, len(schedule.chunk_bytes)
     summed = workload.collective == "reduce-scatter"
     may_relay = np.ones(len(workload.in_job), bool)
     may_relay[list(workload.no_relay)] = False
     effects = np.zeros(len(schedule.send_chunk), np.uint8)
-    totals = np.zeros(2, np.int64)
-    problem, chunk, host = _check_trees(
-        *_group(schedule.send_chunk, len(schedule.chunk_bytes)),
-        schedule.chunk_target if summed else schedule.chunk_origin,
-        schedule.chunk_target if workload.collective == "all-to-all" else np.empty(0, np.int64),
-        summed,
-        schedule.send_route,
-        schedule.send_start_ps,
-        schedule.send_end_ps,
-        ends.destination if summed else ends.source,
-        ends.source if summed else ends.destination,
-        ends.latency_ps,
-        workload.in_job,
-        may_relay,
-        effects,
-        totals,
-    )
-    if problem:
-        name = workload.topology.names[host]
-        raise InvalidSchedule(PROBLEMS[problem][summed].format(host=name, chunk=f"chunk {chunk}"))
-    return effects, int(totals[0]), int(totals[1])
+    first, grouped = _group(schedule.send_chunk, chunks)
+
+    def check(low: int, high: int) -> np.ndarray:
+        sends = grouped[first[low] : first[high]].astype(np.int64)
+        their_effects, totals = np.zeros(len(sends), np.uint8), np.zeros(2, np.int64)
+        problem, chunk, host = _check_trees(
+            first[low : high + 1] - first[low],
+            (schedule.chunk_target if summed else schedule.chunk_origin)[low:high],
+            schedule.chunk_target[low : high if workload.collective == "all-to-all" else low],
+            summed,
+            schedule.send_route[sends],
+            schedule.send_start_ps[sends],
+            schedule.send_end_ps[sends],
+            ends.destination if summed else ends.source,
+            ends.source if summed else ends.destination,
+            ends.latency_ps,
+            workload.in_job,
+            may_relay,
+            their_effects,
+            totals,
+        )
+        if problem:
+            names = {"host": workload.topology.names[host], "chunk": f"chunk {low + chunk}"}
+            raise InvalidSchedule(PROBLEMS[problem][summed].format(**names))
+        effects[sends] = their_effects
+        return totals
+
+    cuts = np.linspace(0, chunks, 2 + len(effects) // SENDS_PER_BATCH, dtype=np.int64)
+    finishes_ps, relayed = np.array(list(pool.map(check, cuts[:-1], cuts[1:]))).T
+    return effects, int(finishes_ps.max()), int(relayed.sum())
 
 
 @kernel
@@ -88,7 +102,6 @@ def _group(send_chunk: np.ndarray, chunks: int) -> tuple[np.ndarray, np.ndarray]
 @kernel
 def _check_trees(
     first: np.ndarray,
-    sends: np.ndarray,
     roots: np.ndarray,
     targets: np.ndarray,
     summed: bool,
@@ -113,8 +126,7 @@ def _check_trees(
     for chunk in range(len(roots)):
         root, covered = roots[chunk], 0
         target = targets[chunk] if len(targets) else -1
-        for slot in range(first[chunk], first[chunk + 1]):
-            send = sends[slot]
+        for send in range(first[chunk], first[chunk + 1]):
             host = route_outer[send_route[send]]
             if host == root:
                 return ROOT, chunk, host
@@ -124,8 +136,7 @@ def _check_trees(
             covered += host == target if target >= 0 else in_job[host]
             totals[0] = max(totals[0], end_ps[send] + latency_ps[send_route[send]])
 
-        for slot in range(first[chunk], first[chunk + 1]):
-            send = sends[slot]
+        for send in range(first[chunk], first[chunk + 1]):
             host = route_inner[send_route[send]]
             if host == root:
                 continue
@@ -149,8 +160,7 @@ def _check_trees(
                     return MISSED, chunk, host
             return MISSED, chunk, target
 
-        for slot in range(first[chunk], first[chunk + 1]):
-            send = sends[slot]
+        for send in range(first[chunk], first[chunk + 1]):
             host = route_outer[send_route[send]]
             needed = host == target if target >= 0 else in_job[host]
             if branch[host] < 0:

@@ -2,17 +2,19 @@
 
 from __future__ import annotations
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.verify.bound import lower_bound
-from timeweave.verify.capacity import RATE_SLACK, check_capacity, time_order
+from timeweave.verify.capacity import RATE_SLACK, check_capacity, message_cost_ps
 from timeweave.verify.columns import checked_columns, insist
 from timeweave.verify.delivery import check_delivery
 from timeweave.verify.routes import check_routes
 from timeweave.verify.tiling import check_tiling
+from timeweave.verify.windows import cut_into_windows
 
 
 @dataclass(frozen=True)
@@ -38,17 +40,16 @@ def verify(schedule: Schedule) -> Verdict:
         return Verdict(chunks=len(schedule.chunk_bytes))
 
     # Results are read in a fixed order, so the same damage always gives the same message.
-    with ThreadPoolExecutor(4) as pool:
+    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
         tiling = pool.submit(check_tiling, schedule)
-        by_start = pool.submit(time_order, schedule.send_start_ps)
-        by_end = pool.submit(time_order, schedule.send_end_ps)
+        windows = pool.submit(cut_into_windows, schedule, message_cost_ps(schedule))
         bound = pool.submit(lower_bound, workload, schedule.certificate)
         ends = check_routes(schedule)
         try:
-            effects, finish_ps, relayed = check_delivery(schedule, ends)
+            effects, finish_ps, relayed = check_delivery(schedule, ends, pool)
         finally:
             tiling.result()  # a wrong chunk explains a wrong tree, so it is reported instead
-        held, routes = check_capacity(schedule, ends, effects, by_start.result(), by_end.result())
+        held, routes = check_capacity(schedule, ends, effects, windows.result(), pool)
         finish_s, bound_s = finish_ps / PS_PER_S, bound.result()
     insist(bound_s > 0, "the certificate proves no bound above zero")
     insist(bound_s <= finish_s * (1 + RATE_SLACK), "the schedule finishes before its lower bound")
