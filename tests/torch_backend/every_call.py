@@ -1,0 +1,182 @@
+"""One rank of a job that makes and checks every torch.distributed call."""
+
+import sys
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed._functional_collectives as functional
+from torch.distributed import ReduceOp
+from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.tensor import Partial, Replicate, Shard, distribute_tensor
+from torch.nn.parallel import DistributedDataParallel
+
+
+def data(rank, *shape, dtype=torch.float32, salt=0):
+    """What `rank` contributes: small integers, so that any order of summing is exact."""
+    generator = torch.Generator().manual_seed(1000 * salt + rank)
+    return torch.randint(-3, 4, shape, generator=generator).to(dtype)
+
+
+def same(got, expected):
+    torch.testing.assert_close(got, expected, rtol=0, atol=0)
+
+
+def single_tensors(group):
+    rank, size = group.rank(), group.size()
+    for salt, dtype in enumerate([torch.float32, torch.bfloat16, torch.int64, torch.float16]):
+        everyone = torch.stack([data(r, size * 5, 3, dtype=dtype, salt=salt) for r in range(size)])
+        own, block = everyone[rank], slice(5 * rank, 5 * rank + 5)
+
+        out = torch.empty_like(own)
+        dist.all_to_all_single(out, own, group=group)
+        same(out, everyone[:, block].flatten(0, 1))
+        out = torch.empty_like(everyone.flatten(0, 1))
+        dist.all_gather_single(out, own, group=group)
+        same(out, everyone.flatten(0, 1))
+        out = torch.empty_like(own[block])
+        dist.reduce_scatter_single(out, own, group=group)
+        same(out, everyone.sum(0)[block])
+        strided = own.clone().t()
+        dist.all_reduce(strided, group=group)
+        same(strided, everyone.sum(0).t())
+        out = own.clone()
+        dist.broadcast(out, group_src=size - 1, group=group)
+        same(out, everyone[-1])
+    dist.barrier(group)
+
+
+def reductions(rank, size):
+    everyone = torch.stack([data(r, 7) for r in range(size)])
+    flags = everyone > -2
+    for op, values, expected in [
+        (ReduceOp.AVG, everyone, everyone.mean(0)),
+        (ReduceOp.MIN, everyone, everyone.amin(0)),
+        (ReduceOp.MAX, everyone, everyone.amax(0)),
+        (ReduceOp.PRODUCT, everyone, everyone.prod(0)),
+        (ReduceOp.SUM, ~flags, (~flags).any(0)),
+        (ReduceOp.MIN, flags, flags.all(0)),
+        (ReduceOp.SUM, everyone[:, 0], everyone[:, 0].sum()),
+        (ReduceOp.SUM, everyone * 1j, everyone.sum(0) * 1j),
+    ]:
+        out = values[rank].clone()
+        dist.all_reduce(out, op)
+        same(out, expected)
+    out = torch.nn.Parameter(everyone[rank].clone())
+    dist.reduce(out, dst=1)
+    same(out.data, everyone.sum(0) if rank == 1 else everyone[rank])
+
+
+def splits(rank, size):
+    for salt in range(3):
+        rows = data(0, size, size, dtype=torch.int64, salt=salt).clamp(min=0) * salt
+        blocks = [[data(s, int(rows[s, d]), 4, salt=d) for d in range(size)] for s in range(size)]
+        expected = [blocks[source][rank] for source in range(size)]
+        out = torch.empty_like(torch.cat(expected))
+        sent = torch.cat(blocks[rank])
+        dist.all_to_all_single(out, sent, rows[:, rank].tolist(), rows[rank].tolist())
+        same(out, torch.cat(expected))
+        outs = [torch.empty_like(block) for block in expected]
+        dist.all_to_all(outs, blocks[rank])
+        same(outs, expected)
+    tokens = [data(r, size, 8).to(torch.float8_e4m3fn) for r in range(size)]
+    out = torch.empty_like(tokens[0])
+    dist.all_to_all_single(out, tokens[rank])
+    same(out.float(), torch.stack([block.float()[rank] for block in tokens]))
+
+
+def lists(rank, size):
+    uneven = [data(r, r + 1, 2) for r in range(size)]
+    outs = [torch.empty_like(tensor) for tensor in uneven]
+    dist.all_gather(outs, uneven[rank])
+    same(outs, uneven)
+    out = torch.empty_like(uneven[rank])
+    dist.reduce_scatter(out, [tensor * (rank + 1) for tensor in uneven])
+    same(out, uneven[rank] * sum(range(size + 1)))
+
+    even = [data(r, 3) for r in range(size)]
+    outs = [torch.empty(3) for _ in even] if rank == 2 else None
+    dist.gather(even[rank], outs, dst=2)
+    same(outs, even if rank == 2 else None)
+    out = torch.empty(3)
+    dist.scatter(out, even if rank == 1 else None, src=1)
+    same(out, even[rank])
+
+    objects = [None] * size
+    dist.all_gather_object(objects, {"rank": "x" * rank})
+    assert objects == [{"rank": "x" * r} for r in range(size)]
+
+
+def coalesced(rank, size):
+    kinds = [(3, torch.float32), (2, torch.int64), (5, torch.float32)]
+    everyone = [torch.stack([data(r, size * n, dtype=t) for r in range(size)]) for n, t in kinds]
+    own = [stack[rank] for stack in everyone]
+    world = dist.group.WORLD
+    same(functional.all_reduce_coalesced(own, "sum", world), [s.sum(0) for s in everyone])
+    same(functional.all_gather_into_tensor_coalesced(own, world), [s.flatten() for s in everyone])
+    outs = [torch.empty(n, dtype=dtype) for n, dtype in kinds]
+    with dist._coalescing_manager():
+        for out, tensor in zip(outs, own, strict=True):
+            dist.reduce_scatter_single(out, tensor)
+    same(outs, [stack.sum(0).chunk(size)[rank] for stack in everyone])
+
+
+def in_flight(rank, size):
+    tensors = [data(rank, 1000, salt=salt) for salt in range(4)]
+    works = [dist.all_reduce(tensor, async_op=True) for tensor in tensors]
+    same(works[-1].get_future().wait(), tensors[-1:])
+    for salt, work in reversed(list(enumerate(works))):
+        assert work.wait() and work.is_completed() and work.receipts[0].version
+        same(tensors[salt], sum(data(r, 1000, salt=salt) for r in range(size)))
+
+
+def subgroups(rank, size):
+    for ranks in ([0, 2, 3], [1], [3, 0]):
+        group = dist.new_group(ranks, sort_ranks=False)
+        if rank in ranks:
+            assert group.rank() == ranks.index(rank)
+            single_tensors(group)
+            dist.destroy_process_group(group)
+    mesh = init_device_mesh("cpu", (2, size // 2))
+    whole = data(0, 6, 4)
+    sharded = distribute_tensor(whole, mesh, [Shard(0), Shard(1)])
+    same(sharded.full_tensor(), whole)
+    partial = sharded.from_local(whole, mesh, [Partial(), Replicate()])
+    same(partial.redistribute(mesh, [Shard(0), Replicate()]).full_tensor(), 2 * whole)
+
+
+def hook_that_waits_in_its_callback(rank, size):
+    model = DistributedDataParallel(torch.nn.Linear(64, 64), find_unused_parameters=True)
+    state = powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2)
+    model.register_comm_hook(state, powerSGD_hook.powerSGD_hook)
+    for step in range(3):
+        model(data(rank, 4, 64, salt=step)).square().sum().backward()
+    gradients = [torch.empty(64, 64) for _ in range(size)]
+    dist.all_gather(gradients, model.module.weight.grad)
+    same(gradients, gradients[:1] * size)
+
+
+def mistakes(rank, size):
+    """One rank's mistake fails every rank at once, and leaves other groups working."""
+    tensor = torch.ones(4)
+    with pytest.raises(Exception, match="BXOR"):
+        dist.all_reduce(tensor, ReduceOp.BXOR if rank == 1 else ReduceOp.SUM, dist.new_group())
+    same(tensor, torch.ones(4))
+    outs = [torch.zeros(2 + (rank == 3)) for _ in range(size)]
+    with pytest.raises(Exception, match="rank 3"):
+        dist.all_gather(outs, torch.ones_like(outs[0]), dist.new_group())
+    assert all(out.isnan().all() for out in outs)
+    dist.barrier()
+
+
+if __name__ == "__main__":
+    torch.set_num_threads(1)
+    dist.init_process_group("timeweave")
+    single_tensors(dist.group.WORLD)
+    for check in (reductions, splits, lists, coalesced, in_flight, subgroups):
+        check(dist.get_rank(), dist.get_world_size())
+    hook_that_waits_in_its_callback(dist.get_rank(), dist.get_world_size())
+    mistakes(dist.get_rank(), dist.get_world_size())
+    dist.destroy_process_group()
+    assert "numba" not in sys.modules

@@ -1,0 +1,87 @@
+"""The torch.distributed backend, in real jobs."""
+
+import importlib.util
+import json
+import re
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from timeweave.model.faults import parse_fault
+from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.testbed import api
+
+pytestmark = [
+    pytest.mark.cluster,
+    pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="PyTorch is optional"),
+]
+
+HERE = Path(__file__).parent
+EXAMPLES = HERE.parents[1] / "examples" / "torch"
+TOPOLOGY = Topology(
+    (Host("a", ranks=2), Host("b", ranks=1), Host("c", ranks=1)),
+    tuple(Link(host, "switch", 100, 1) for host in "abc"),
+    (Switch("switch"),),
+)
+
+
+@pytest.fixture(scope="module")
+def bed(tmp_path_factory):
+    with api.up(TOPOLOGY, tmp_path_factory.mktemp("state"), shaped=False, workers=2) as bed:
+        yield bed
+
+
+def run(bed, folder, command, **options) -> str:
+    with (folder / "output").open("w") as output:
+        codes = bed.launch(list(map(str, command)), stdout=output, **options).wait(400)
+    assert set(codes.values()) == {0}
+    return (folder / "output").read_text()
+
+
+def test_importing_torch_registers_the_name_and_loads_nothing_more():
+    program = "import sys, torch; print(torch.distributed.Backend.TIMEWEAVE, *sys.modules)"
+    name, *modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    assert name == "timeweave"
+    assert "timeweave.client.group" not in modules
+
+
+def test_every_call(bed, tmp_path):
+    run(bed, tmp_path, [sys.executable, HERE / "every_call.py"])
+
+
+@pytest.mark.parametrize("example", ["ddp", "fsdp", "moe"])
+def test_an_example_learns_as_it_does_on_gloo(bed, tmp_path, example):
+    flags = ["--json", "--width=63", "--batch=50"]
+    result = json.loads(run(bed, tmp_path, [sys.executable, EXAMPLES / f"{example}.py", *flags]))
+    losses = result["timeweave"]["losses"]
+    assert losses == pytest.approx(result["gloo"]["losses"], rel=1e-5)
+    assert losses[-1] < 0.9 * losses[0]
+
+
+def test_under_torchrun(bed, tmp_path):
+    torchrun = (
+        'exec "$0" -m torch.distributed.run --nnodes 3 --node-rank $RANK '
+        "--nproc-per-node $((RANK == 0 ? 2 : 1)) "
+        '--master-addr $MASTER_ADDR --master-port $MASTER_PORT "$1" --width 32'
+    )
+    command = ["sh", "-c", torchrun, sys.executable, EXAMPLES / "ddp.py"]
+    assert "The losses differ by at most" in run(bed, tmp_path, command, per_host=True)
+
+
+@pytest.mark.parametrize("wrapper", ["ddp", "fsdp"])
+def test_a_killed_host_raises_in_every_survivor(tmp_path, wrapper):
+    with api.up(TOPOLOGY, tmp_path / "state", shaped=False, workers=2) as bed:
+        script = HERE / "train_until_failure.py"
+        launch = bed.launch([sys.executable, str(script), wrapper, str(tmp_path)])
+        deadline_s = time.monotonic() + 200
+        while not (tmp_path / "training").exists():
+            assert time.monotonic() < deadline_s
+            time.sleep(0.05)
+        bed.fault(parse_fault('{"kind": "kill-host", "host": "b"}'))
+        codes = launch.wait(30)
+    for rank in (0, 1, 3):
+        assert codes[rank] == 0
+        assert re.search(r"\bb\b", (tmp_path / f"error{rank}").read_text().splitlines()[0])
