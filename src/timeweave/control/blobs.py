@@ -14,10 +14,11 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import os
 import re
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Protocol
 
@@ -29,9 +30,12 @@ from timeweave.model.schedule_file import version_of
 log = logging.getLogger(__name__)
 
 PREFIX = "blobs/"
+_NAME = re.compile(r"[0-9a-f]{8,128}")
 _PENDING, _STORED = b"pending", b"stored"
 _ABANDONED_AFTER_S = 600.0
 _REPAIR_EVERY_S = 5.0
+_COPIES_AT_ONCE = 8
+_ASK_ANOTHER_AFTER_S = 0.5
 _RECHECK_AFTER_S = 3600.0  # how long a copy's last good hash is trusted without a reader
 
 
@@ -72,21 +76,23 @@ class LocalDisk:
         """The file, or None if it is missing or damaged."""
         return await asyncio.to_thread(self._read, name)
 
-    async def lacking(self, names: list[str]) -> list[str]:
-        return await asyncio.to_thread(lambda: [name for name in names if not self._holds(name)])
+    def lacking(self, names: list[str]) -> list[str]:
+        """Those that are missing, or that fail a hash check which has come due."""
+        present, due_s = set(os.listdir(self._folder)), time.monotonic() - _RECHECK_AFTER_S
+        good = present & {name for name, at_s in self._checked_s.copy().items() if at_s > due_s}
+        return [name for name in names if name not in good and self._read(name) is None]
 
     def sweep(self, keep: set[str], listed_s: float) -> None:
         """Delete the files not in `keep`, but for those written since that list was asked for."""
-        for path in self._folder.iterdir():
+        for name in filter(_NAME.fullmatch, set(os.listdir(self._folder)) - keep):
             with self._lock:
-                wanted = path.name in keep or self._written_s.get(path.name, 0.0) >= listed_s
-                if not wanted and path.suffix != PARTIAL_SUFFIX:
-                    path.unlink(missing_ok=True)
-                    self._written_s.pop(path.name, None)
-                    self._checked_s.pop(path.name, None)
+                if self._written_s.get(name, 0.0) < listed_s:
+                    self._path(name).unlink(missing_ok=True)
+                    self._written_s.pop(name, None)
+                    self._checked_s.pop(name, None)
 
     def _path(self, name: str) -> Path:
-        if not re.fullmatch(r"[0-9a-f]{8,128}", name):
+        if not _NAME.fullmatch(name):
             raise NoSuchBlob(f"{name!r} is not a version")
         return self._folder / name
 
@@ -107,16 +113,11 @@ class LocalDisk:
         self._checked_s.pop(name, None)
         return None
 
-    def _holds(self, name: str) -> bool:
-        checked_s = self._checked_s.get(name)
-        if checked_s is not None and time.monotonic() - checked_s < _RECHECK_AFTER_S:
-            return self._path(name).exists()
-        return self._read(name) is not None
-
 
 class Blobs:
     def __init__(self, store: Store, local: LocalDisk, peers: Sequence[Disk] = ()) -> None:
-        self._store, self._local, self._peers = store, local, peers
+        self._store, self._local, self._peers = store, local, list(peers)
+        self._repairing = asyncio.Lock()
         self._writes: set[asyncio.Task[None]] = set()
         self._pending_since_s: dict[tuple[str, int], float] = {}
 
@@ -156,17 +157,18 @@ class Blobs:
 
     async def repair(self) -> dict[str, str]:
         """Make this disk match the list. Returns why, for each file that it could not restore."""
+        async with self._repairing:
+            return await self._repair()
+
+    async def _repair(self) -> dict[str, str]:
         listed_s = time.monotonic()
         listed = {entry.key.removeprefix(PREFIX): entry for entry in await self._store.scan(PREFIX)}
         await asyncio.to_thread(self._local.sweep, set(listed), listed_s)
 
-        failures = {}
+        failures: dict[str, str] = {}
         stored = [name for name, entry in listed.items() if entry.value == _STORED]
-        for name in await self._local.lacking(stored):
-            try:
-                await self._local.write(name, await self._fetch(name))
-            except Unavailable as error:
-                failures[name] = str(error)
+        lacking = iter(await asyncio.to_thread(self._local.lacking, stored))
+        await asyncio.gather(*(self._restore(lacking, failures) for _ in range(_COPIES_AT_ONCE)))
 
         pending = [(e.key, e.revision) for e in listed.values() if e.value == _PENDING]
         self._pending_since_s = {put: self._pending_since_s.get(put, listed_s) for put in pending}
@@ -179,7 +181,7 @@ class Blobs:
         seen = 0
         reported: dict[str, str] = {}
         while True:
-            with contextlib.suppress(Unavailable):
+            with contextlib.suppress(Unavailable, OSError):
                 failures = await self.repair()
                 for name in failures.keys() - reported.keys():
                     log.warning("cannot restore version %s yet: %s", name, failures[name])
@@ -212,13 +214,30 @@ class Blobs:
         if not write.cancelled():
             write.exception()
 
+    async def _restore(self, names: Iterator[str], failures: dict[str, str]) -> None:
+        for name in names:
+            try:
+                await self._local.write(name, await self._fetch(name))
+            except Unavailable as error:
+                failures[name] = str(error)
+
     async def _fetch(self, name: str) -> bytes:
-        """The first good copy. All peers are asked at once, so a frozen one delays nothing."""
-        reads = [asyncio.create_task(_good_copy(peer, name)) for peer in self._peers]
+        """The first good copy. The next peer is asked as soon as one fails or is slow."""
+        unasked = list(self._peers)
+        reads: dict[asyncio.Task[bytes | None], Disk] = {}
         try:
-            for done in asyncio.as_completed(reads):
-                if (data := await done) is not None:
-                    return data
+            while unasked or reads:
+                if unasked:
+                    peer = unasked.pop(0)
+                    reads[asyncio.create_task(_good_copy(peer, name))] = peer
+                done, _ = await asyncio.wait(
+                    reads, timeout=_ASK_ANOTHER_AFTER_S, return_when=asyncio.FIRST_COMPLETED
+                )
+                for read in done:
+                    peer = reads.pop(read)
+                    if (data := read.result()) is not None:
+                        self._peers.sort(key=lambda other: other is not peer)  # ask it first next
+                        return data
         finally:
             for read in reads:
                 read.cancel()

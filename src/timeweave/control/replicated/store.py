@@ -106,7 +106,7 @@ async def _restore(member: Member, store: Store, blobs: Blobs) -> None:
             await blobs.repair()
             member.restored, member.trouble = generation, ""
             member.changed.notify()
-        except TimeweaveError as error:
+        except (TimeweaveError, OSError) as error:
             member.trouble = str(error)
             await asyncio.sleep(RETRY_S)
 
