@@ -97,7 +97,9 @@ class Draft:
         if (self.end - self.start).max() == 1:
             shape = (epochs, len(self.routes.links))
             size = self.chunks.size[self.chunk].astype(float)
-            load = (sparse.csr_array((size, (self.start, self.route)), shape) @ self.routes.uses).tocoo()
+            load = (
+                sparse.csr_array((size, (self.start, self.route)), shape) @ self.routes.uses
+            ).tocoo()
             needed_ps = np.ceil(load.data / network.rate[load.col] * PS_PER_S).astype(np.int64)
             body_ps = np.where(np.bincount(load.row, minlength=epochs) > 0, 0, epoch_ps)
             np.maximum.at(body_ps, load.row, needed_ps)
@@ -113,7 +115,9 @@ class Draft:
         gap_ps = max(gap_ps, network.spacing_ps)
         next_ps = np.cumsum(opening_ps + body_ps + gap_ps)
         begin_ps = np.concatenate([[0], next_ps])
-        return replace(self, start=begin_ps[self.start] + delay_ps, end=next_ps[self.end - 1] - gap_ps)
+        return replace(
+            self, start=begin_ps[self.start] + delay_ps, end=next_ps[self.end - 1] - gap_ps
+        )
 
     def schedule(self, certificate: np.ndarray, epochs: int) -> Schedule:
         network, chunks = self.routes.network, self.chunks

@@ -130,7 +130,9 @@ def fill_lanes(
 
         lanes.append(choice)
         up, route_class, down, width = choice
-        length = walk(fabric, fabric.edge_of[head[up]], fabric.edge_of[tail[down]], route_class, path)
+        length = walk(
+            fabric, fabric.edge_of[head[up]], fabric.edge_of[tail[down]], route_class, path
+        )
         path[length], path[length + 1] = up, down
         for link in path[: length + 2]:
             spare[link] -= width

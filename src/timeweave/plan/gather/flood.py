@@ -56,7 +56,6 @@ def _clear_of(taken: dict[tuple[int, int], int], host: int, wanted: int, spacing
         if (host, slot) in taken and abs(taken[host, slot] - wanted) < spacing:
             wanted = taken[host, slot] + spacing
         slot += 1
-    taken[host, wanted // spacing] = wanted
     return wanted
 
 
@@ -147,7 +146,9 @@ def flood(
                 if latency[lane]:
                     heapq.heappush(events, (now + latency[lane], code))
             # A send that was taken over leaves its event behind.
-            if state[host, chunk] != FLYING or (lane >= 0 and end[host, chunk] + latency[lane] > now):
+            if state[host, chunk] != FLYING or (
+                lane >= 0 and end[host, chunk] + latency[lane] > now
+            ):
                 continue
             state[host, chunk] = READY
             if relays[host] or lane < 0:
@@ -217,18 +218,21 @@ def flood(
             if busy[lane] and span > rules.longest_span:
                 continue
 
+            begin, owner = now, host if rules.backward else sender
+            ahead = span + latency[lane] if rules.backward else 0
+            if rules.spacing:
+                begin = _clear_of(taken, owner, now + ahead, rules.spacing) - ahead
             if state[host, chunk] == SENDING:
+                if begin + span + latency[lane] >= end[host, chunk] + latency[via[host, chunk]]:
+                    continue
                 vacate(host, chunk)
             else:
                 received[host] += size[chunk]
                 if room[host] >= 0 and passes_on(host, chunk):
                     held[host, chunk] = True
                     used[host] += size[chunk]
-            begin = now
             if rules.spacing:
-                ahead = span + latency[lane] if rules.backward else 0
-                owner = host if rules.backward else sender
-                begin = _clear_of(taken, owner, now + ahead, rules.spacing) - ahead
+                taken[owner, (begin + ahead) // rules.spacing] = begin + ahead
             via[host, chunk], state[host, chunk], latest[lane] = lane, SENDING, chunk
             start[host, chunk], end[host, chunk] = begin, begin + span
             busy[lane] += 1

@@ -29,7 +29,6 @@ WIDENING_ROUNDS = 12
 MOST_CUTTING_ROUNDS = 12
 
 
-
 @dataclass(frozen=True, eq=False)
 class Lanes:
     routes: Routes
@@ -122,7 +121,9 @@ class LaneDesigner:
     def _lead(tightness: np.ndarray) -> np.ndarray:
         return np.clip((tightness - TIGHT) / (1 - TIGHT), 0, 1)
 
-    def design(self, options: Options, fills: int = MOST_FILLS, split: int = LANES_FOR_A_NEED) -> Lanes:
+    def design(
+        self, options: Options, fills: int = MOST_FILLS, split: int = LANES_FOR_A_NEED
+    ) -> Lanes:
         """The best lanes found. Their `seconds` is infinite if they do not join all the members."""
         pool: dict[tuple[int, ...], float] = {}
         tried: list[Lanes] = []
@@ -148,8 +149,13 @@ class LaneDesigner:
         active = network.in_job | network.relays
         cuts = HostCuts(cuts.sources & active, cuts.targets & active)
         known = self.singles + self.shared
-        seen = {a.tobytes() + b.tobytes() for a, b in zip(known.sources, known.targets, strict=True)}
-        new = [a.tobytes() + b.tobytes() not in seen for a, b in zip(cuts.sources, cuts.targets, strict=True)]
+        seen = {
+            a.tobytes() + b.tobytes() for a, b in zip(known.sources, known.targets, strict=True)
+        }
+        new = [
+            a.tobytes() + b.tobytes() not in seen
+            for a, b in zip(cuts.sources, cuts.targets, strict=True)
+        ]
         self.shared += cuts[np.array(new, bool)]
         self.lead = np.concatenate([self.lead, np.full(sum(new), 0.5)])
         return any(new)
@@ -174,8 +180,12 @@ class LaneDesigner:
     def _fill(self, seed: int, split: int) -> Lanes:
         network, fabric, wants = self.network, self.fabric, self._wants(split)
         active = network.in_job | network.relays
-        cables = fabric.cables[active[fabric.tail[fabric.cables]] & active[fabric.head[fabric.cables]]]
-        entering = HostCuts(wants.sources, wants.targets).entered_by(fabric.tail[cables], fabric.head[cables])
+        cables = fabric.cables[
+            active[fabric.tail[fabric.cables]] & active[fabric.head[fabric.cables]]
+        ]
+        entering = HostCuts(wants.sources, wants.targets).entered_by(
+            fabric.tail[cables], fabric.head[cables]
+        )
         rates = {(cable,): fabric.rate[cable] for cable in cables.tolist()}
         supply = entering @ fabric.rate[cables]
         for up, route_class, down, rate in fill_lanes(fabric, wants, self.scarce, supply, seed):
@@ -189,7 +199,9 @@ class LaneDesigner:
         for _ in range(MOST_CUTTING_ROUNDS):
             cuts = self.singles[self.singles.targets @ self.network.in_job] + self.shared
             need = cuts.sources @ self.network.shard / self.ideal_s
-            rate, share = best_rates(start, cuts.entered_by(start.routes.source, start.routes.target), need)
+            rate, share = best_rates(
+                start, cuts.entered_by(start.routes.source, start.routes.target), need
+            )
             kept = np.flatnonzero(rate > need.min() * 1e-4)
             lanes = Lanes.of(self.network, {start.routes.links[i]: rate[i] for i in kept}).widened()
             within_s = self.ideal_s / max(share, 1e-9) * CLOSE_ENOUGH**0.5
@@ -198,7 +210,9 @@ class LaneDesigner:
         return lanes
 
 
-def best_rates(start: Lanes, enters: sparse.csr_array, need: np.ndarray) -> tuple[np.ndarray, float]:
+def best_rates(
+    start: Lanes, enters: sparse.csr_array, need: np.ndarray
+) -> tuple[np.ndarray, float]:
     """Rates that give every cut the largest share of its need, and that share (at most 1).
 
     A lane's rate is its starting rate, plus a rise, less a fall. Both cost a little, so that the

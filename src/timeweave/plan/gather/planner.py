@@ -27,7 +27,13 @@ def plan_gather(workload: Workload, options: Options) -> Schedule:
     network = Network.of(workload)
     total = int(network.shard.sum())
     largest = int(network.shard.max())
-    finest = -(-largest // (options.chunks or max(1, min(2**20 // len(workload.hosts), 16384) // len(workload.hosts))))
+    finest = -(
+        -largest
+        // (
+            options.chunks
+            or max(1, min(2**20 // len(workload.hosts), 16384) // len(workload.hosts))
+        )
+    )
     network = with_few_outsiders(with_room(network, finest, options.chunks is None))
     fabric = fabric_of(network)
     room = int(network.room[network.relays].min(initial=total))
@@ -38,7 +44,9 @@ def plan_gather(workload: Workload, options: Options) -> Schedule:
         lanes = LaneDesigner(network, fabric, ideal_s).design(options)
         if lanes.seconds < np.inf:
             return Flooder(lanes).continuous(chunks, min(total, room)).schedule(certificate, 0)
-    return plan_layers(network, fabric, chunks, options.epochs).schedule(certificate, options.epochs or 0)
+    return plan_layers(network, fabric, chunks, options.epochs).schedule(
+        certificate, options.epochs or 0
+    )
 
 
 def quick_gather(workload: Workload) -> Schedule:

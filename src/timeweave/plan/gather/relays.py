@@ -18,7 +18,9 @@ def _seconds(network: Network) -> float:
 
 def with_room(network: Network, finest_bytes: int, may_cut_finer: bool) -> Network:
     """Leave out hosts whose buffers are too small to keep up, unless the others need them."""
-    roomy = network.only_relays(network.room >= min(ROOMY_CHUNKS * finest_bytes, network.shard.sum()))
+    roomy = network.only_relays(
+        network.room >= min(ROOMY_CHUNKS * finest_bytes, network.shard.sum())
+    )
     if (roomy.relays == network.relays).all():
         return network
     able = network.only_relays(network.room >= finest_bytes)

@@ -61,7 +61,9 @@ class Flooder:
         draft = self._flood(self._overlay, chunks, rules)
         return draft.forwards(self.routes.latency_ps[draft.route])
 
-    def on_grid(self, chunks: Chunks, window_bytes: int, epoch_ps: int, span: int, lag: int) -> Draft:
+    def on_grid(
+        self, chunks: Chunks, window_bytes: int, epoch_ps: int, span: int, lag: int
+    ) -> Draft:
         """Times are in epochs. A chunk waits `lag` whole epochs before it is passed on."""
         overlay = self._overlay._replace(
             rate=self._overlay.rate * epoch_ps, latency=np.full_like(self._overlay.latency, lag)
