@@ -98,6 +98,8 @@ class Meter(ExitStack):
         """TCP's rate once it has got going: the median over eight parts of a transfer."""
         near, far = self.pair(way, socket.SOCK_STREAM)
         near.settimeout(60)
+        # A window that no queue overflows with: after a loss, bytes are delivered in lumps.
+        near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200_000)
         sender = threading.Thread(target=near.sendall, args=(bytes(size),))
         sender.start()
         marks, received = [], 0

@@ -1,19 +1,29 @@
 """Calibration: real packets on shaped links."""
 
+import os
 import socket
+import subprocess
+import sys
 import time
+from collections import Counter
 from dataclasses import replace
 from itertools import permutations
+from pathlib import Path
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 
 from tests.graphs import KINDS, random_topology
 from tests.testbed.meter import Meter, arrivals, two_racks
+from timeweave.cli import main
 from timeweave.errors import InputError
+from timeweave.model.addresses import DEFAULT_BASE, AddressPlan
 from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Topology
+from timeweave.model.topology_file import save_topology
 from timeweave.testbed import api
+from timeweave.testbed.linux import program
 
 pytestmark = pytest.mark.cluster
 
@@ -183,3 +193,34 @@ def test_a_new_topology_is_laid_beside_the_old_one(tmp_path):
             assert after.bytes_per_s(route, 800_000) == pytest.approx(1.25e6, rel=0.05)
         bed.fault(Fault("cut-link", tail="L", head="S"))
         assert arrivals([kept]) == [False]
+
+
+def test_the_printed_routes_work_on_ordinary_interfaces_with_arp(tmp_path):
+    topology, file = two_racks(), tmp_path / "topology.json"
+    save_topology(topology, file)
+    script, ports = ["mount -t tmpfs none /run"], Counter()
+    script += (f"ip netns add {name}" for name in topology.names)
+    for link in topology.links:
+        near, far = (f"port{ports[name]} netns {name}" for name in (link.tail, link.head))
+        script.append(f"ip link add {near} type veth peer name {far}")
+        ports.update((link.tail, link.head))
+    for name in topology.names:
+        script += (f"ip -n {name} link set port{port} up" for port in range(ports[name]))
+        settings = "echo 1 >ip_forward; echo 0 | tee conf/*/rp_filter"
+        script.append(f"ip netns exec {name} sh -c 'cd /proc/sys/net/ipv4; {settings}'")
+        (tmp_path / name).write_text(
+            CliRunner().invoke(main, ["routes", str(file), "--node", name]).output
+        )
+        script.append(f"ip -n {name} -batch {name}")
+    plan = AddressPlan(topology, DEFAULT_BASE)
+    source, target = plan.endpoints(max(plan.table.routes(0, 3)))
+    serve = "s = create_server(('', 9)); s.settimeout(20); s.accept()[0].send(b'reached')"
+    fetch = f"print(create_connection(('{target}', 9), 9, ('{source}', 0)).recv(9))"
+    python = f'{sys.executable} -c "from socket import *;'
+    script.append(f'ip netns exec d {python} {serve}" &')
+    listening = "ip netns exec d grep -q :0009 /proc/net/tcp"
+    script.append(f"for _ in $(seq 200); do {listening} && break; sleep 0.1; done")
+    script.append(f'ip netns exec a {python} {fetch}"')
+    path = f"{Path(program('ip')).parent}:{os.environ['PATH']}"
+    command = ["unshare", "-Urnm", "sh", "-ec", "\n".join(script)]
+    assert b"reached" in subprocess.check_output(command, cwd=tmp_path, env={"PATH": path})

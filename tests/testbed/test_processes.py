@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ import pytest
 from tests.testbed.meter import two_racks
 from timeweave.errors import InputError
 from timeweave.model.faults import Fault
+from timeweave.model.topology import Host, Link
 from timeweave.model.topology_file import save_topology
 from timeweave.remote.statedir import StateDir
 from timeweave.testbed import api
@@ -242,3 +244,20 @@ def test_mistakes_are_refused_and_harm_nothing(bed, tmp_path):
     with pytest.raises(api.Gone, match="no testbed"):
         api.Testbed.open(tmp_path)
     assert bed.launch(["true"], hosts="d").wait(30) == {0: 0, 1: 0}
+
+
+def test_an_applied_topology_s_new_host_joins_collectives(tmp_path):
+    old, file = two_racks(), tmp_path / "topology.json"
+    grown = replace(old, hosts=(Host("e"), *old.hosts), links=(Link("e", "M", 100, 2), *old.links))
+    save_topology(grown, file)
+    program = (
+        "import numpy as np, timeweave\n"
+        "with timeweave.connect() as group:\n"
+        "    out = np.zeros(2, np.int64)\n"
+        "    group.all_gather(out, np.array([group.rank + 5]))\n"
+        "    assert out.tolist() == [5, 6]"
+    )
+    with api.up(old, tmp_path, slowdown=1000) as bed:
+        subprocess.check_output([*TIMEWEAVE, "topology", "apply", file, "--dir", tmp_path])
+        with bed.launch([sys.executable, "-c", program], hosts="a,e", ranks_per_host=1) as launch:
+            assert launch.wait(120) == {0: 0, 1: 0}
