@@ -74,7 +74,7 @@ class Controller:
             weight=self.weight,
             rivals=self.rivals,
         )
-        host.after(0.01, partial(host.node.on_group_orders, group, orders))
+        host.after(0.01, lambda: host.node.on_group_orders(group, orders))
 
 
 @dataclass

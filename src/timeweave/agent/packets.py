@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import socket
 import struct
+import time
 from collections.abc import Callable
 from functools import lru_cache
 
@@ -41,10 +42,13 @@ class Packets:
 
     def read(self, deliver: Callable[[bytes, float], None]) -> None:
         """Deliver what has come, each with the kernel's time of its arrival."""
+        now_s, wall_ns = time.monotonic(), time.time_ns()
         for _ in range(BATCH):
             try:
                 size, notes, _, _ = self.socket.recvmsg_into([self._buffer], 64)
             except OSError:
                 return
             seconds, nanoseconds = _TIMESPEC.unpack(notes[0][2])
-            deliver(bytes(self._buffer[:size]), seconds % 86400 + nanoseconds / 1e9)
+            age_s = (wall_ns - seconds * 10**9 - nanoseconds) / 1e9
+            # The kernel stamps by the wall clock, which may have been set since.
+            deliver(bytes(self._buffer[:size]), now_s - age_s if age_s > -1 else now_s)

@@ -28,8 +28,6 @@ class Status(_Message, tag=0):
     group: int
     source: int
     serial: int
-    way_back: Way
-    wants_reply: bool
     step: int  # the first that it does not know to be committed
     table_seen: int
     table_ready: int  # it holds the slice of every version in this revision of the table
@@ -45,6 +43,9 @@ class Status(_Message, tag=0):
     held: bool = False
     load: bytes = b""
     late: list[list[int]] = []  # for each late frame, the cables that could be to blame
+    way: Way = b""  # how this came
+    way_back: Way = b""
+    wants_reply: bool = False
 
 
 class Table(_Message):

@@ -104,6 +104,15 @@ class Fabric:
             return direct
         return relayed
 
+    def retrace(self, path: Path, penalties: Penalties, salt: int) -> Path | None:
+        """A path back from where `path` ends: over the same cables, if the fabric offers that."""
+        back = tuple(link ^ 1 for link in reversed(path))
+        exists = all(self.rate[link] for link in back)
+        if exists and all(self.table.route_class(leg) is not None for leg in self.legs(back)):
+            return back
+        ends = self.table.head[path[-1]], self.table.tail[path[0]]
+        return self.find(*ends, penalties, salt)
+
     def _route(self, source: int, target: int, bad: Penalties, random: Random) -> Route | None:
         """Among the best routes, one drawn so that each link's chance follows its rate."""
         costs = {r: (penalty(r, bad), len(r)) for r in self.table.routes(source, target)}

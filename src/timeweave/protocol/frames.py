@@ -1,7 +1,7 @@
 """Frames and their acknowledgements as bytes.
 
-A frame is a header, the lanes that it has yet to take, and a payload. Each hop checks the header
-and the lanes; the last one checks the payload.
+A frame is a header, the lanes that it has yet to take, those for its acknowledgement, and a
+payload. Each hop checks the header and the lanes; the last one checks the payload.
 """
 
 from __future__ import annotations
@@ -14,7 +14,7 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 from timeweave.protocol.slices import MAX_FRAME_BYTES
 from timeweave.protocol.world import LANE_BYTES, Parts
 
-_FIELDS = struct.Struct("<IHQQQQIQIHBB")
+_FIELDS = struct.Struct("<IHHQQQQIQIHB")
 _ACK = struct.Struct("<QI")
 _CHECK_BYTES = 4
 HEADER_BYTES = _CHECK_BYTES + _FIELDS.size
@@ -30,7 +30,8 @@ class Corrupt(Exception):
 
 class Header(NamedTuple):
     length: int
-    lanes: int  # how many follow the header
+    lanes: int  # how many it has yet to take
+    lanes_back: int  # how many its acknowledgement takes; 0 if it returns on the connection
     checksum: int  # of the payload
     serial: int  # the sender's number for it, the same in a resend
     group: int  # names the generation and every member's incarnation
@@ -40,7 +41,6 @@ class Header(NamedTuple):
     chunk: int
     source: int  # the sender's position in the group
     kind: int
-    detour: int  # 0 if it takes one lane; else varies the way that its acknowledgement takes
 
 
 def _check(data: bytes | memoryview, seed: int) -> int:
@@ -63,7 +63,8 @@ def pack_header(header: Header, lanes: bytes, seed: int) -> bytes:
 
 def frame_size(start: bytes | memoryview) -> int:
     """The whole size of the frame that begins with these HEADER_BYTES or more."""
-    length, lanes = struct.unpack_from("<IH", start, _CHECK_BYTES)
+    length, ahead, back = struct.unpack_from("<IHH", start, _CHECK_BYTES)
+    lanes = ahead + back
     if length > MAX_FRAME_BYTES or lanes > MAX_LANES:
         raise Corrupt("a frame is larger than the limit")
     return HEADER_BYTES + lanes * LANE_BYTES + length
@@ -71,7 +72,7 @@ def frame_size(start: bytes | memoryview) -> int:
 
 def unpack_frame(frame: memoryview, seed: int) -> tuple[Header, bytes, memoryview]:
     header = Header._make(_FIELDS.unpack_from(frame, _CHECK_BYTES))
-    end = HEADER_BYTES + header.lanes * LANE_BYTES
+    end = HEADER_BYTES + (header.lanes + header.lanes_back) * LANE_BYTES
     if _check(frame[_CHECK_BYTES:end], seed) != int.from_bytes(frame[:_CHECK_BYTES], "little"):
         raise Corrupt("a frame's header fails its check")
     payload = frame[end:]

@@ -8,14 +8,14 @@ causes a replan. Links believed slow are probed again and again, which is how re
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from random import Random
 
 from timeweave.model.routes import Route
 from timeweave.protocol.calls import Roster
-from timeweave.protocol.datagrams import ProbeOrder, ProbeResult
+from timeweave.protocol.datagrams import ProbeOrder, ProbeResult, Status
 from timeweave.protocol.fabric import Fabric, both_ways
 from timeweave.protocol.probes import route_across
 from timeweave.protocol.site import Site
@@ -29,7 +29,11 @@ CLEARLY_SLOW = 0.6  # below this, one measurement of a suspect is enough
 SLOW_AMONG_RIVALS = 0.3  # other jobs' frames can cut a healthy link's measurement to a third
 HYSTERESIS = 1.2
 TRAIN_S, MIN_PACKETS, MAX_PACKETS = 0.025, 8, 96
-ANSWER_S = 0.8
+MAX_TRAIN_S = 0.2  # a link so slow by design is not probed, as the train would clog it
+ANSWER_S, SLOWEST = (
+    0.8,
+    20,
+)  # a probe's answer is awaited this long, and for a link this much slower
 OWN_BELIEF_S = 10.0  # for this long, a measurement here outranks what the controllers say
 
 
@@ -42,8 +46,14 @@ class Probe:
 
 class LinkWatch:
     def __init__(
-        self, site: Site, roster: Roster, wiring: str, changed: Callable[[], None]
+        self,
+        site: Site,
+        roster: Roster,
+        wiring: str,
+        statuses: Mapping[str, Status],
+        changed: Callable[[], None],
     ) -> None:
+        self._statuses = statuses
         self._site, self._roster, self._wiring, self._changed = site, roster, wiring, changed
         self._random = Random(roster.id)
         self._beliefs: dict[int, float] = {}
@@ -128,7 +138,7 @@ class LinkWatch:
         crowded.update(self._last_route.get(link, ()))
         members = {topology.index[host] for host in self._roster.hosts if host in topology.index}
         route = route_across(fabric, link, members, bad + crowded, self._random)
-        if route is None:
+        if route is None or max(map(self._train_s, route)) > MAX_TRAIN_S:
             self._suspects.discard(link)
             self._publish()
             return
@@ -138,17 +148,20 @@ class LinkWatch:
         self._probes[number], self._last_route[link] = Probe(link, route, among_rivals), route
         share = 1 if link in self._suspects else min(2 * self._beliefs.get(link, 1), 1)
         packets = int(fabric.rate[link] * share * TRAIN_S / fabric.mtu)
-        order = ProbeOrder(
-            number,
-            fabric.describe(route).way,
-            min(max(packets, MIN_PACKETS), MAX_PACKETS),
-            fabric.mtu,
-            site.way(fabric, target, site.host, bad, number) or b"",
+        packets = min(max(packets, MIN_PACKETS), MAX_PACKETS)
+        # The ways that members' statuses take are known to work.
+        to_source, from_target = self._statuses.get(source), self._statuses.get(target)
+        way = to_source.way_back if to_source else site.way(fabric, site.host, source, bad, number)
+        back = from_target.way if from_target else site.way(fabric, target, site.host, bad, number)
+        site.post(
+            way, ProbeOrder(number, fabric.describe(route).way, packets, fabric.mtu, back or b"")
         )
-        site.post(site.way(fabric, site.host, source, bad, number), order)
-        site.world.after(
-            ANSWER_S * (1 + len(self._samples.get(link, ()))), partial(self._lost, number)
-        )
+        wait_s = ANSWER_S * (1 + len(self._samples.get(link, ()))) + SLOWEST * self._train_s(link)
+        site.world.after(wait_s, partial(self._lost, number))
+
+    def _train_s(self, link: int) -> float:
+        """How long the shortest train occupies a link that is healthy."""
+        return MIN_PACKETS * self._fabric.mtu / self._fabric.rate[link]
 
     def _lost(self, number: int) -> None:
         if probe := self._probes.pop(number, None):

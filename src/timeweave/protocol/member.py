@@ -63,7 +63,7 @@ class Member:
         self._fault = ""  # found here; the root must hear of it
         self._failure = ""  # what the clients were told
         self._audited_s = float("-inf")
-        self._ticked_s = self._world.now()
+        self._ticked_s = self._awake_s = self._world.now()
         self._uplink = Uplink(site, roster, self._status)
         self._uplink.send(awaiting=True, wants_reply=True)
         self._world.after(limits.TICK_S, self._tick)
@@ -111,8 +111,8 @@ class Member:
         else:
             self._fail(reason, certain=False)
 
-    def on_orders(self, orders: Orders) -> None:
-        self._uplink.heard()
+    def on_orders(self, orders: Orders, arrived_s: float) -> None:
+        self._uplink.heard(arrived_s)
         if self._orders and orders.serial < self._orders.serial:
             return
         self._orders = orders
@@ -247,10 +247,6 @@ class Member:
             step.set_pace(Pace(pace.stretch * scale, pace.lead_s, pace.late_s, 0), checked=False)
 
     @property
-    def bad_links(self) -> dict[int, float]:
-        return self._uplink.bad
-
-    @property
     def _pace(self) -> Pace | None:
         orders = self._orders
         return orders.pace if orders and orders.committed + 1 == self.number else None
@@ -322,8 +318,6 @@ class Member:
             self.roster.id,
             self.roster.me,
             next(self._site.serials),
-            b"",
-            False,
             self.number,
             self.table.revision,
             self._table_ready,
@@ -360,8 +354,10 @@ class Member:
         for client, attachment in self.clients.items():
             if attachment.calls:
                 client.beat()
-        silent_s = 0 if stalled else now - self._uplink.heard_s
-        if silent_s > limits.ROOT_SILENCE_S:
+        silent_s = now - self._uplink.heard_s
+        if stalled:
+            self._awake_s = now
+        if silent_s > limits.ROOT_SILENCE_S and now > self._awake_s + limits.WAKING_S:
             self._fail(
                 f"host {self._site.host} heard nothing from {self.roster.name(0)} for "
                 f"{limits.ROOT_SILENCE_S:.0f} s: one of them is dead, frozen or cut off",
@@ -370,3 +366,9 @@ class Member:
             )
         elif silent_s > limits.KNOCK_AFTER_S:
             self._site.knock(self.roster.membership.members[0])
+        deaf = self.step.outbox.deaf_peer(limits.DEAF_S) if self.step else None
+        if deaf is not None and now > self._awake_s + limits.WAKING_S:
+            self.fault(
+                f"host {self._site.host} got no data through to {self.roster.name(deaf)} for "
+                f"{limits.DEAF_S:.0f} s: the links between them are cut or too slow"
+            )

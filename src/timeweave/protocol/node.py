@@ -77,18 +77,15 @@ class Node:
         """Take a whole frame. Returns what to write back on its connection. Raises Corrupt."""
         site = self.site
         header, lanes, payload = frames.unpack_frame(frame, site.seed)
-        if lanes:
+        if header.lanes:
             self._forward(header, lanes, payload)
             return b""
         member = self.members.get(header.group)
         if not member or not member.on_frame(header, payload):
             return b""
-        if not header.detour:
+        if not lanes:
             return frames.pack_ack(header.serial, site.seed)
-        sender = member.roster.hosts[header.source]
-        salt = header.source if header.detour == 1 else header.serial + header.detour
-        way = site.way(site.fabric, site.host, sender, member.bad_links, salt)
-        site.post(way, datagrams.Receipt(header.serial))
+        site.post(lanes, datagrams.Receipt(header.serial))
         return b""
 
     def on_acks(self, data: bytes) -> None:
@@ -105,7 +102,7 @@ class Node:
             self._host_gone(refused_by, None)
 
     def on_datagram(self, data: bytes, arrived_s: float) -> None:
-        """`arrived_s` is on any clock, and as near to the wire as can be had."""
+        """`arrived_s` is when the kernel got it, which is long ago if this process stalled."""
         if not (opened := datagrams.unseal(data, self.site.key)):
             return
         way, body = opened
@@ -119,15 +116,15 @@ class Node:
         if isinstance(message, datagrams.ProbePacket):
             self._prober.receive(message, arrived_s, len(data) + UDP_IP_BYTES + ETHERNET_BYTES)
         else:
-            self._on_message(message)
+            self._on_message(message, arrived_s)
 
-    def _on_message(self, message: Message) -> None:
+    def _on_message(self, message: Message, arrived_s: float) -> None:
         site = self.site
         match message:
             case datagrams.Status(group=group) if group in self._roots:
-                self._roots[group].on_status(message)
+                self._roots[group].on_status(message, arrived_s)
             case datagrams.Orders(group=group) if group in self.members:
-                self.members[group].on_orders(message)
+                self.members[group].on_orders(message, arrived_s)
             case datagrams.Counts(group=group) if group in self.members:
                 self.members[group].on_counts(message)
             case datagrams.Receipt():

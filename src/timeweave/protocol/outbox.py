@@ -13,7 +13,7 @@ from functools import partial
 
 from timeweave.protocol import frames
 from timeweave.protocol.calls import Roster
-from timeweave.protocol.fabric import Fabric, both_ways, cables, penalty
+from timeweave.protocol.fabric import Fabric, Penalties, both_ways, cables, penalty
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Edge, Path, Slice
 from timeweave.protocol.world import LANE_BYTES, Lane, Parts
@@ -39,6 +39,7 @@ class Frame:
     serial: int = -1
     flow: Flow | None = None  # set while it is in flight
     sent_s: float = 0.0
+    place: int = 0  # among the frames sent on its flow
     failed: tuple[Path, ...] = ()  # the last few paths on which it got no answer
     attempts: int = 0
     reports: int = 0
@@ -51,12 +52,17 @@ class Flow:
     path: Path
     lane: Lane
     onward: bytes  # the lanes after the first
+    back: bytes  # the lanes that acknowledgements take, if it has relays
     relays: list[int]
     round_trip_s: float
     credit_bytes: float
     queue: deque[Frame] = field(default_factory=deque)
     heard_s: float = float("-inf")
-    newest_acked_s: float = float("-inf")  # when the last frame to be acknowledged had left
+    frames: int = 0  # in flight
+    most_frames: float = float("inf")
+    sent: int = 0
+    acked: int = 0  # the place of the latest frame to be acknowledged
+    setbacks: int = 0  # resets and timeouts since then
 
 
 class Outbox:
@@ -74,6 +80,9 @@ class Outbox:
         self._forbidden = dict.fromkeys(part.summary.avoid_links, float(FORBIDDEN))
         self._penalties = self._forbidden
         self._detours: dict[tuple[int, int], Path] = {}
+        self._proven: dict[Path, Path] = {}  # what worked when a path gave no answer
+        self._paths_back: dict[Path, Path] = {}
+        self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
         self._cleared_s: dict[int, float] = {}  # cable -> when its last punctual frame left
         self._usual_delay_s = 0.0  # tracks the median of acknowledgements' extra delay
         self._closed = False
@@ -86,14 +95,17 @@ class Outbox:
         if self._closed or (frame.attempts and frame.serial not in self._unacked):
             return
         path = self.path_for(frame.edge)
-        if frame.failed:
-            penalties = Counter(self._penalties) + both_ways(frame.failed)
+        path = self._proven.get(path, path)
+        if path in frame.failed:
+            # Suspicions can be wrong, so every other try goes by this frame's own evidence alone.
+            known = self._forbidden if frame.attempts % 2 else self._penalties
+            penalties = Counter(known) + both_ways(frame.failed)
             path = self.find(frame.edge.peer, penalties, frame.serial + frame.attempts) or path
         flow = self._flows.get(path) or self._open(path)
         flow.queue.append(frame)
         self._drain(flow)
 
-    def find(self, peer: int, penalties: dict[int, float] | Counter[int], salt: int) -> Path | None:
+    def find(self, peer: int, penalties: Penalties, salt: int) -> Path | None:
         target = self._fabric.topology.index[self._roster.hosts[peer]]
         return self._fabric.find(self._me, target, penalties, salt, self._part.summary.no_relay)
 
@@ -114,7 +126,7 @@ class Outbox:
     def shed(self, factors: dict[int, float]) -> None:
         """Leave on each slow link only what it can carry in the planned time."""
         summary, planned = self._part.summary, self._part.link_bytes
-        self._keep, self._detours = {}, {}
+        self._keep, self._detours, self._proven = {}, {}, {}
         for link, factor in factors.items():
             able = factor * self._fabric.rate[link] * summary.busiest_s
             if able <= SHED_BELOW * planned[link]:
@@ -135,9 +147,13 @@ class Outbox:
     def on_ack(self, serial: int) -> None:
         frame = self._unacked.pop(serial)
         del self._site.awaiting_ack[serial]
+        self._owed_s.pop(frame.edge.peer, None)
         if flow := frame.flow:
             now = self._world.now()
-            flow.heard_s, flow.newest_acked_s = now, max(flow.newest_acked_s, frame.sent_s)
+            flow.heard_s, flow.acked, flow.setbacks = now, max(flow.acked, frame.place), 0
+            flow.most_frames += 1
+            if frame.failed:
+                self._proven[self.path_for(frame.edge)] = flow.path
             if frame.attempts == 1:
                 self._observe(frame, flow, now)
             self.log.append((frame.sent_s, now, frame.length, flow.path))
@@ -148,17 +164,20 @@ class Outbox:
     def lane_failed(self, lane: Lane) -> list[list[int]]:
         """Send again what was on a broken connection. Returns blame for a relay that refuses."""
         blame = []
-        for frame in self._in_flight():
-            if (flow := frame.flow) and flow.lane == lane:
-                again = frame.attempts > 1
-                self._resend(frame, flow.path if again else (), RETRY_S * frame.attempts)
-                if again and flow.relays:
-                    blame.append([self._fabric.legs(flow.path)[0][-1] >> 1])
+        lost = [(f, f.flow) for f in self._in_flight() if f.flow and f.flow.lane == lane]
+        for flow in dict.fromkeys(flow for _, flow in lost):
+            self._set_back(flow)
+            if flow.setbacks > 2 and flow.relays:
+                blame.append([self._fabric.legs(flow.path)[0][-1] >> 1])
+        for frame, flow in lost:
+            failed = flow.path if flow.setbacks > 2 else ()
+            self._resend(frame, failed, RETRY_S * (flow.setbacks - 1))
         return blame
 
     def check(self) -> list[list[int]]:
         """Resend what is overdue. Returns, for each late frame, the cables that may be to blame."""
         now, blame = self._world.now(), []
+        silent: set[Flow] = set()
         late_s = max(self.late_s, 4 * self._usual_delay_s)
         for frame in self._in_flight():
             if not (flow := frame.flow):
@@ -170,13 +189,23 @@ class Outbox:
                 unclear = [c for c in cables(flow.path) if cleared.get(c, -1e18) < frame.sent_s]
                 if unclear:
                     blame.append(sorted(unclear))
-            patience_s = min(max(RESEND_S, 3 * late_s) * frame.attempts, MAX_RESEND_S)
-            if delay_s > late_s and flow.newest_acked_s > frame.sent_s:
+            # TCP repairs losses on one lane, but nothing tells of a frame that a relay lost.
+            patience_s = 2 * late_s if flow.relays else max(RESEND_S, 3 * late_s)
+            patience_s = min(patience_s * 1.5**flow.setbacks, MAX_RESEND_S)
+            if delay_s > late_s and flow.acked > frame.place:
                 self._resend(frame, ())  # overtaken on an ordered path, so it was dropped
             elif min(delay_s, now - flow.heard_s) > patience_s:
+                if flow not in silent:
+                    silent.add(flow)
+                    self._set_back(flow)
                 self._abandon(frame, flow)
                 self._resend(frame, flow.path)
         return blame
+
+    def deaf_peer(self, for_s: float) -> int | None:
+        """A peer that has acknowledged nothing for this long, by any path."""
+        since_s = self._world.now() - for_s
+        return next((peer for peer, owed_s in self._owed_s.items() if owed_s < since_s), None)
 
     def close(self) -> None:
         self._closed = True
@@ -193,12 +222,24 @@ class Outbox:
     def _open(self, path: Path) -> Flow:
         way, round_trip_s, rate, relays = self._fabric.describe(path)
         window = min(rate * (round_trip_s + WINDOW_S), MAX_WINDOW_BYTES)
-        flow = Flow(path, way[:LANE_BYTES], way[LANE_BYTES:], relays, round_trip_s, window)
+        back = self._way_back(path, self._penalties) if relays else b""
+        flow = Flow(path, way[:LANE_BYTES], way[LANE_BYTES:], back, relays, round_trip_s, window)
         self._flows[path] = flow
         return flow
 
+    def _way_back(self, path: Path, penalties: Penalties) -> bytes:
+        back = self._fabric.retrace(path, penalties, self._roster.me + self.resends) or ()
+        self._paths_back[path] = back
+        return self._fabric.describe(back).way
+
+    def _set_back(self, flow: Flow) -> None:
+        """Start again with one frame, so that a lane that keeps breaking still gets some across."""
+        flow.setbacks, flow.most_frames = flow.setbacks + 1, 1
+        if flow.relays:
+            flow.back = self._way_back(flow.path, both_ways([self._paths_back[flow.path]]))
+
     def _drain(self, flow: Flow) -> None:
-        while flow.queue and flow.credit_bytes > 0:
+        while flow.queue and flow.credit_bytes > 0 and flow.frames < flow.most_frames:
             frame = flow.queue[0]
             if frame.attempts and frame.serial not in self._unacked:
                 flow.queue.popleft()  # an earlier copy arrived while this one waited
@@ -225,12 +266,16 @@ class Outbox:
         frame.attempts += 1
         frame.flow, frame.sent_s, frame.reports = flow, self._world.now(), 0
         flow.credit_bytes -= frame.length
+        flow.frames += 1
+        self._owed_s.setdefault(frame.edge.peer, frame.sent_s)
+        flow.sent = frame.place = flow.sent + 1
         for relay in flow.relays:
             self._through[relay] += frame.length
         parts = frame.read(frame)
         header = frames.Header(
             frame.length,
             len(flow.relays),
+            len(flow.back) // LANE_BYTES,
             frames.checksum(parts, site.seed),
             frame.serial,
             self._roster.id,
@@ -240,14 +285,16 @@ class Outbox:
             frame.edge.chunk,
             self._roster.me,
             frame.kind,
-            min(frame.attempts, 255) if flow.relays else 0,
         )
-        self._world.send(flow.lane, [frames.pack_header(header, flow.onward, site.seed), *parts])
+        self._world.send(
+            flow.lane, [frames.pack_header(header, flow.onward + flow.back, site.seed), *parts]
+        )
 
     def _land(self, frame: Frame, flow: Flow) -> None:
         """Take a frame out of flight and spend the credit that it frees."""
         frame.flow = None
         flow.credit_bytes += frame.length
+        flow.frames -= 1
         for relay in flow.relays:
             self._through[relay] -= frame.length
         if flow.relays and self._starved:

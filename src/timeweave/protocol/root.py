@@ -36,6 +36,7 @@ class Root:
         self._unreachable: tuple[str, ...] = ()
         self._latest: list[Status | None] = [None] * len(roster.hosts)
         self._heard_s = [self._world.now()] * len(roster.hosts)
+        self._by_host: dict[str, Status] = {}
         self._serial = 0
         self._versions = Versions()
         self._watches: dict[str, LinkWatch] = {}
@@ -44,7 +45,7 @@ class Root:
         self._rival_hosts: list[str] = []
         self._weight = 1.0
         self._claim = b""
-        self._claimed_s = self._probed_s = self._ticked_s = self._world.now()
+        self._claimed_s = self._probed_s = self._ticked_s = self._awake_s = self._world.now()
         self._due: set[Callable[[], None]] = set()
         self._begin_step()
         self._follow()
@@ -67,15 +68,18 @@ class Root:
     def _watch_for(self, wiring: str) -> LinkWatch:
         if wiring not in self._watches:
             changed = partial(self._soon, self._broadcast)
-            self._watches[wiring] = LinkWatch(self._site, self.roster, wiring, changed)
+            self._watches[wiring] = LinkWatch(
+                self._site, self.roster, wiring, self._by_host, changed
+            )
         return self._watches[wiring]
 
-    def on_status(self, status: Status) -> None:
+    def on_status(self, status: Status, arrived_s: float) -> None:
         source, now = status.source, self._world.now()
         before = self._latest[source]
         if before and before.serial >= status.serial:
             return
-        self._latest[source], self._heard_s[source] = status, now
+        self._latest[source], self._heard_s[source] = status, arrived_s
+        self._by_host[self.roster.hosts[source]] = status
         serial = self._serial
         if status.fault:
             self.fail(status.fault)
@@ -274,9 +278,12 @@ class Root:
         if self._rivals.expire(now):
             self._repace()
         self._claim_links(self._claim)
-        if self._pace is None:
+        # An overdue step may be held up by a false suspicion, or by a rate that is not yet known.
+        if self._pace is None or now > self._phase_s + 2 * self._pace.duration_s + 1:
             self._probe(2 * PROBE_GAP_S)
-        if not stalled:  # else what the members said meanwhile is still unread
+        if stalled:
+            self._awake_s = now
+        if now > self._awake_s + limits.WAKING_S:
             self._check_silence(now)
             if self._first_call_s is not None and not self.failure:
                 self._check_step(now, now - self._first_call_s)

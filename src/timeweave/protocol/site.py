@@ -21,7 +21,7 @@ class Site:
         incarnation: int,
         key: bytes,
         fabric: Fabric,
-        deliver: Callable[[Message], None],
+        deliver: Callable[[Message, float], None],
     ) -> None:
         self.world, self.host, self.incarnation, self.key = world, host, incarnation, key
         self.seed = int.from_bytes(datagrams.seal(b"", b"checksum", key)[:8], "little")
@@ -44,7 +44,7 @@ class Site:
         if way:
             self.pass_on(way, datagrams.encode(message))
         elif way is not None:
-            self.world.after(0, lambda: self._deliver(message))
+            self.world.after(0, lambda: self._deliver(message, self.world.now()))
 
     def pass_on(self, way: Way, body: bytes) -> None:
         self.world.datagram(way[:LANE_BYTES], datagrams.seal(way[LANE_BYTES:], body, self.key))

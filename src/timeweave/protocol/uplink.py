@@ -22,21 +22,21 @@ class Uplink:
         self._site, self._world, self._roster, self._status = site, site.world, roster, status
         self.heard_s = self._world.now()
         self._heartbeat_s = max(HEARTBEAT_S, len(roster.hosts) / HEARTBEATS_PER_S)
-        self.bad: dict[int, float] = {}
+        self._bad: dict[int, float] = {}
         self._failed: deque[Path] = deque(maxlen=3)
-        self._asked = False
+        self._asked = self._trusting = False
         self._alarm_s = float("inf")
         self._retry_s = self._heartbeat_s
         self._fabric = site.fabric
         self._choose()
 
-    def heard(self) -> None:
-        self.heard_s, self._asked = self._world.now(), False
+    def heard(self, arrived_s: float) -> None:
+        self.heard_s, self._asked = arrived_s, False
 
     def avoid(self, wiring: str, factors: dict[int, float]) -> None:
-        if wiring == self._fabric.topology.wiring and factors.keys() != self.bad.keys():
-            self.bad = dict.fromkeys(factors, 1.0)
-            if penalty(self._paths, self.bad):
+        if wiring == self._fabric.topology.wiring and factors.keys() != self._bad.keys():
+            self._bad = dict.fromkeys(factors, 1.0)
+            if penalty(self._paths, self._bad):
                 self._choose()
                 self.send()
 
@@ -50,7 +50,8 @@ class Uplink:
         """Send the status now. While `awaiting` the root's next word, repeat it sooner."""
         if (status := self._status()) is None:
             return
-        status.way_back, status.wants_reply = self._way_back, wants_reply
+        status.way, status.way_back = self._way or b"", self._way_back
+        status.wants_reply = wants_reply
         self._site.post(self._way, status)
         if awaiting:
             self._retry_s = (
@@ -79,12 +80,14 @@ class Uplink:
     def _choose(self, failed: Path = ()) -> None:
         site = self._site
         if site.fabric.topology.wiring != self._fabric.topology.wiring:
-            self.bad = {}
+            self._bad = {}
             self._failed.clear()
         elif failed:
             self._failed.append(failed)
         fabric = self._fabric = site.fabric
-        penalties = Counter(dict.fromkeys(self.bad, 4)) + both_ways(self._failed)
+        # Suspicions can be wrong, so every other try goes by this line's own evidence alone.
+        self._trusting = not failed or not self._trusting
+        penalties = Counter(dict.fromkeys(self._bad, 4 * self._trusting)) + both_ways(self._failed)
         ends = site.host, self._roster.hosts[0]
         salt = next(site.serials)
         out, back = (site.path(fabric, *pair, penalties, salt) for pair in (ends, ends[::-1]))
