@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -225,6 +226,13 @@ def test_a_testbed_ends_with_the_program_that_started_it(tmp_path):
         owner.kill()
     assert len(started) > 6
     assert all_end(started)
+
+
+def test_a_testbed_ends_when_its_folder_is_deleted(tmp_path):
+    with api.up(two_racks(), tmp_path / "state", controllers=0, slowdown=1000, detach=True) as bed:
+        started = family(bed.describe().pid)
+        shutil.rmtree(bed.folder)
+        assert all_end(started)
 
 
 def test_mistakes_are_refused_and_harm_nothing(bed, tmp_path):

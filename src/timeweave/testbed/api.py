@@ -40,7 +40,7 @@ if TYPE_CHECKING:
 __all__ = ["CannotShape", "Gone", "Launch", "Testbed", "apply_topology", "up"]
 
 MAX_NODES = 4096
-READY_TIMEOUT_S = 300.0
+READY_TIMEOUT_S = 900.0  # on a first run, controllers compile the planner
 ELECTION_TIMEOUT_S = 20.0
 
 T = TypeVar("T")

@@ -82,7 +82,10 @@ def fork(name: str, work: Callable[[], object], keep: Iterable[int] = ()) -> int
     It shows as `name` in `top`, and holds no files but the standard three and those in `keep`.
     """
     sys.stdout.flush()
+    # Python forgets a signal that reaches a child before it has run, so hold them back until then.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGINT, signal.SIGTERM))
     if pid := os.fork():
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         with suppress(PermissionError, ProcessLookupError):
             os.setpgid(pid, pid)  # on both sides, so that the group exists whichever runs first
         return pid
@@ -93,6 +96,7 @@ def fork(name: str, work: Callable[[], object], keep: Iterable[int] = ()) -> int
         _call("prctl", _SET_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL), 0, 0, 0)
         signal.signal(signal.SIGINT, signal.default_int_handler)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         gc.freeze()  # or collecting an inherited socket would close a reused descriptor
         for low, high in pairwise([2, *sorted(keep), os.sysconf("SC_OPEN_MAX")]):
             os.closerange(low + 1, high)

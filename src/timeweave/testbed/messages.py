@@ -16,6 +16,8 @@ from timeweave.errors import InputError, TimeweaveError
 from timeweave.model.faults import Fault
 from timeweave.testbed.linux import CannotShape
 
+SOCKET = "testbed.sock"
+
 T = TypeVar("T")
 
 
@@ -176,7 +178,7 @@ def socket_name(folder: Path) -> Iterator[str]:
     """The supervisor's socket, by a name that fits the kernel's 108 bytes at any depth."""
     fd = os.open(folder, os.O_PATH | os.O_DIRECTORY)
     try:
-        yield f"/proc/self/fd/{fd}/testbed.sock"
+        yield f"/proc/self/fd/{fd}/{SOCKET}"
     finally:
         os.close(fd)
 

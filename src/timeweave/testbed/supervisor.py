@@ -38,7 +38,8 @@ class Supervisor:
     def serve(self, listener: socket.socket) -> None:
         self._selector.register(listener, selectors.EVENT_READ)
         self._selector.register(self._creator.connection, selectors.EVENT_READ, self._creator)
-        while self._running:
+        # Without its socket, nobody could ever stop the testbed.
+        while self._running and (self._cluster.folder / messages.SOCKET).exists():
             wait_s = min(self._cluster.tend() - time.monotonic(), TEND_INTERVAL_S)
             for key, _ in self._selector.select(wait_s):
                 if key.data is None:
