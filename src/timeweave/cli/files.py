@@ -135,7 +135,7 @@ def import_command(
     for note in survey.notes:
         click.echo(f"note: {note}", err=True)
     counts = map(len, (topology.hosts, topology.switches, topology.links))
-    click.echo("{}: {:,} hosts, {:,} switches, {:,} links".format(output, *counts))
+    click.echo("{}: {:,} hosts, {:,} switches, {:,} links".format(output, *counts), err=True)
 
 
 def _fill_rates(survey: Survey, kind: Kind, flags: tuple[str, ...]) -> None:

@@ -86,6 +86,7 @@ def write_atomically(path: PathLike, data: bytes | memoryview) -> None:
 
 
 def parse_json(data: bytes | str) -> Any:
+    require(data and not data.isspace(), "it is empty")
     try:
         return json.loads(data, object_pairs_hook=_without_repeats)
     except json.JSONDecodeError as error:
@@ -114,10 +115,14 @@ def convert(document: Any, into: type[T]) -> T:
     except msgspec.ValidationError as error:
         problem, _, place = str(error).partition(" - at `$")
         problem = problem[0].lower() + problem[1:]
-        if match := re.fullmatch(r"object contains unknown field `(.*)`", problem, re.DOTALL):
-            schemas = msgspec.json.schema_components([into])[1].values()
-            keys = {key for schema in schemas for key in schema.get("properties", ())}
-            problem = str(unknown("key", match[1], sorted(keys - {match[1]})))
-        problem = problem.replace("object missing required field", "missing the key")
         place = place.strip(".`")
+        schemas = msgspec.json.schema_components([into])[1].values()
+        keys = {
+            key: rule for schema in schemas for key, rule in schema.get("properties", {}).items()
+        }
+        if match := re.fullmatch(r"object contains unknown field `(.*)`", problem, re.DOTALL):
+            problem = str(unknown("key", match[1], sorted(keys.keys() - {match[1]})))
+        elif choices := keys.get(place.rpartition(".")[2], {}).get("enum"):
+            problem += f"; use one of {', '.join(choices)}"
+        problem = problem.replace("object missing required field", "missing the key")
         raise InputError(f"{place}: {problem}" if place else problem) from None

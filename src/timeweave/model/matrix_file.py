@@ -15,6 +15,7 @@ from timeweave.model.documents import PathLike, naming, read_text, require
 from timeweave.model.limits import MAX_MATRIX_RANKS, MAX_MATRIX_TEXT_BYTES, MAX_TOTAL_BYTES
 
 _MAX_HEADING_ROWS = 16
+_COMMENT = re.compile(r"#(?![A-Z/0]+[!?]|N/A|#+[,;\t]).*")  # but not a spreadsheet's #DIV/0!
 _GROUPED = re.compile(r"(?<!\S)[1-9]\d{0,2}\.\d{3}(?!\S)")
 
 
@@ -72,9 +73,8 @@ def _parse_table(text: str) -> np.ndarray:
     if not heading and len(table) == len(table[0][1]) + 1 and _counts_up(table[0][1]):
         heading = table.pop(0)[1]  # as pandas writes with index=False
     first_cells = [cells[0] for _, cells in table]
-    if len(table[0][1]) == len(table) + 1 and (
-        _counts_up(first_cells) or not any(map(_is_number, first_cells))
-    ):
+    numbered = len(table[0][1]) == len(table) + 1 and _counts_up(first_cells)
+    if len(table[0][1]) > 1 and (numbered or not any(map(_is_number, first_cells))):
         labels = first_cells
     for number, cells in table:
         with naming(f"line {number}"):
@@ -89,9 +89,9 @@ def _parse_table(text: str) -> np.ndarray:
 
 def _split(text: str) -> Iterator[tuple[int, list[str]]]:
     """Each line's number and cells. The first of ; tab and comma that the data holds parts them."""
-    lines = [line.partition("#")[0].rstrip(" \t,;") for line in text.splitlines()]
-    last = next((line for line in reversed(lines) if line), "")
-    delimiter = next((mark for mark in ";\t," if mark in last.strip()), None)
+    lines = [_COMMENT.sub("", line).rstrip(" \t,;") for line in text.splitlines()]
+    last = " ".join([line.strip() for line in lines if line][-2:])
+    delimiter = next((mark for mark in ";\t," if mark in last), None)
     if delimiter == "\t" and all(map(_is_number, last.split())):
         delimiter = None  # tabs only line the numbers up
     for number, line in enumerate(lines, 1):

@@ -27,7 +27,7 @@ from timeweave.model.topology_file import host_problem, link_problem, name_probl
 from timeweave.model.units import parse_size
 
 Entry = dict[str, Any]
-MAX_YAML_BYTES = 4 << 20
+MAX_YAML_BYTES = 1 << 20
 MAX_YAML_VALUES = 2_000_000  # once aliases are followed
 
 _OPERATORS: dict[type, Callable[[int, int], int]] = {
@@ -57,10 +57,12 @@ class _Loader(yaml.SafeLoader):
     """Leaves numbers as text, since YAML would read the name `007` as 7 and `1:30` as 90."""
 
     def compose_node(self, parent: Any, index: Any) -> Any:
+        is_alias = isinstance(self.peek_event(), yaml.AliasEvent)  # type: ignore[no-untyped-call]
         node: Any = super().compose_node(parent, index)
         if not hasattr(node, "size"):
             children = [] if isinstance(node, yaml.ScalarNode) else node.value
             line = f"line {node.start_mark.line + 1}"
+            require(not is_alias, f"{line}: an entry contains itself")
             if isinstance(node, yaml.MappingNode):
                 key = first_repeat(str(key.value) for key, _ in children)
                 require(key is None, f"{line}: the key {key!r} appears twice")
@@ -75,7 +77,9 @@ for _tag in ("int", "float", "timestamp"):
 
 
 def expand_short_form(data: bytes) -> Topology:
-    form = convert(_parse_yaml(data), _ShortForm)
+    document = _parse_yaml(data)
+    require(document is not None, "it is empty")
+    form = convert(document, _ShortForm)
     names: dict[str, int] = {}
     hosts = _nodes("hosts", form.hosts, form.defaults.hosts, names)
     switches = _nodes("switches", form.switches or [], {}, names)
@@ -95,7 +99,7 @@ def expand_short_form(data: bytes) -> Topology:
 
 
 def _parse_yaml(data: bytes) -> Any:
-    require(len(data) <= MAX_YAML_BYTES, "the file is larger than the limit of 4 MiB; use JSON")
+    require(len(data) <= MAX_YAML_BYTES, "the file is larger than the limit of 1 MiB; use JSON")
     try:
         return yaml.load(data, _Loader)
     except yaml.MarkedYAMLError as error:

@@ -76,9 +76,9 @@ def time_order(times_ps: np.ndarray) -> np.ndarray:
             slots[(time - earliest >> shift & mask) + 1] += 1
         for digit in range(mask):
             slots[digit + 1] += slots[digit]
-        for index in order:
-            digit = times_ps[index] - earliest >> shift & mask
-            spare[slots[digit]] = index
+        for send in order:
+            digit = times_ps[send] - earliest >> shift & mask
+            spare[slots[digit]] = send
             slots[digit] += 1
         order, spare = spare, order
     return order

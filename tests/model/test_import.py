@@ -1,0 +1,141 @@
+"""`timeweave import`."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from timeweave.cli import main
+from timeweave.model.topology_file import load_topology
+
+SAMPLES = Path(__file__).parent / "samples"
+RATES = ["--host-gbps", "rack2=100", "--host-gbps", "200", "--uplink-gbps", "400"]
+RECORDS, PORTS = ((SAMPLES / f"ibnetdiscover{end}.txt").read_text() for end in ("", "-ports"))
+
+
+def links_in(path):
+    return [f"{k.tail} {k.head} {k.gbps:g}" for k in load_topology(path).links]
+
+
+@pytest.fixture
+def run(tmp_path):
+    def run(text, *flags):
+        (tmp_path / "in").write_bytes(text.encode())
+        out = tmp_path / "topology.json"
+        result = CliRunner().invoke(main, ["import", str(tmp_path / "in"), "-o", str(out), *flags])
+        assert out.exists() == (result.exit_code == 0)
+        return links_in(out) if out.exists() else None, result.stderr
+
+    return run
+
+
+@pytest.mark.parametrize(
+    "text",
+    [RECORDS, PORTS, "\ufeffibwarn: [7] timeout\r\n" + RECORDS.replace("\n", "\r\n")],
+    ids=len,
+)
+def test_ibnetdiscover(run, text):
+    links, notes = run(text)
+    assert links == [
+        "gpu1 leaf-1 100",
+        "gpu1 leaf-1 200",
+        "gpu2 leaf-2 100",
+        *["leaf-1 leaf-2 200"] * 2,
+    ]
+    assert "1 adapters name no single host" in notes
+
+
+def test_adapters_without_a_host_of_their_own(run):
+    assert "hca-0000000000000031 leaf-1 200" in run(RECORDS, "--keep-unnamed")[0]
+    links, notes = run(RECORDS.replace("gpu1 mlx5_1", "gpu1 mlx5_0"))
+    assert "2 x 'gpu1'" in notes and not any("gpu1" in link for link in links)
+
+
+def test_switches_that_share_a_description_stay_apart(run):
+    links, _ = run(PORTS.replace("leaf 2", "leaf-1"))
+    assert links[-1] == "leaf-1-00000000000000a1 leaf-1-00000000000000a2 200"
+
+
+def test_an_unknown_speed_is_asked_for(run):
+    text = RECORDS.replace("4xEDR", "4x???")
+    assert "each host's link to leaf-2. Give --host-gbps" in run(text)[1]
+    assert run(text, "--host-gbps", "56")[0][1:3] == ["gpu1 leaf-1 200", "gpu2 leaf-2 56"]
+
+
+@pytest.mark.parametrize(
+    "name", ["tree.conf", "scontrol-tree.txt", "block.conf", "scontrol-block.txt"]
+)
+def test_slurm(run, name):
+    text, top = (SAMPLES / name).read_text(), "top" if "tree" in name else "core"
+    assert "Give --host-gbps and --uplink-gbps" in run(text)[1]
+    assert run(text, *RATES)[0] == [
+        *(f"n{i} rack1 200" for i in ("08", "09", "10")),
+        *(f"n{i} rack2 100" for i in (11, 12)),
+        *(f"rack{i} {top} 400" for i in (1, 2)),
+    ]
+
+
+def test_slurm_syntax_and_hosts_on_two_leaves(run, tmp_path):
+    text = 'switchname = a nodes="n1,\\\n  n2,n3"\nSWITCHNAME=b Nodes=n[1-2] Switches=(null)'
+    links, _ = run(text, "--host-gbps", "1", "--hosts", "n[1,3]", "--ranks", "8")
+    assert links == ["n1 a 1", "n1 b 1", "n3 a 1"]
+    assert [host.ranks for host in load_topology(tmp_path).hosts] == [8, 8]
+
+
+def test_hosts_that_are_cut_off_are_named(run):
+    _, notes = run("SwitchName=a Nodes=n[1-2]\nSwitchName=b Nodes=n3", "--host-gbps", "1")
+    assert "no links join these hosts to the rest: n3" in notes
+
+
+def test_a_terminal_is_asked_for_each_tier(tmp_path):
+    keyboard, terminal = os.openpty()
+    os.write(keyboard, b"fast\n100\n200\n300\n400\n")
+    command = [
+        sys.executable,
+        "-m",
+        "timeweave",
+        "import",
+        SAMPLES / "tree.conf",
+        "-o",
+        tmp_path / "topology.json",
+    ]
+    asked = subprocess.run(
+        command, stdin=terminal, capture_output=True, text=True, timeout=60
+    ).stderr
+    os.close(keyboard)
+    os.close(terminal)
+    assert "Gb/s of each host's link to rack2" in asked and "'fast' is not a positive" in asked
+    assert links_in(tmp_path)[2:] == [
+        "n10 rack1 200",
+        "n11 rack2 100",
+        "n12 rack2 100",
+        "rack1 top 400",
+        "rack2 top 300",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("hello", "not the output of ibnetdiscover"),
+        ('Ca\t1 "H-01"\t\t# "gpu1 HCA-1"\n', "lists no links"),
+        (RECORDS[: RECORDS.rindex("Ca\t")], "cut short"),
+        (PORTS[:-30], "line 9 is malformed"),
+        (PORTS + PORTS.replace("0x0000000000000021", "0x0000000000000022"), "two scans"),
+        ("SwitchName=a Switches=b", "line 1: unknown switch 'b'"),
+        ("SwitchName=a Node=n1", "did you mean 'Nodes'"),
+        ("SwitchName=a Nodes=n[1-", "line 1: the brackets"),
+        ("SwitchName=a Nodes=n1\n\nSwitchName=a Nodes=n2", "line 3: 'a' is defined twice"),
+        ("SwitchName=a Switches=b\nSwitchName=b Switches=a", "contain each other"),
+        ("SwitchName=a Nodes=n1\nInclude more.conf", "Include is not followed"),
+        ("SwitchName=a Nodes=n1\nBlockName=b Nodes=n1", "mixes"),
+        ("SwitchName=a Nodes=n[1-99999999]", "limit"),
+    ],
+    ids=lambda text: text[:20],
+)
+def test_bad_files_are_refused(run, text, message):
+    links, error = run(text, "--host-gbps", "1", "--uplink-gbps", "1")
+    assert links is None and message in error

@@ -1,0 +1,157 @@
+"""The native schedule file, and the commands that read it."""
+
+import json
+import random
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xxhash
+from click.testing import CliRunner
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tests.verify.builders import COLLECTIVES, random_schedule
+from tests.verify.test_mutations import setting, tight
+from timeweave.cli import main
+from timeweave.errors import InputError, InvalidSchedule
+from timeweave.model import container
+from timeweave.model.schedule_file import (
+    INTEGER_COLUMNS,
+    decode_schedule,
+    encode_schedule,
+    encode_workload,
+    load_schedule,
+    save_schedule,
+    version_of,
+)
+from timeweave.verify import verify
+
+SAMPLES = Path(__file__).parent / "samples"
+
+
+def resealed(data):
+    return bytes(data[:-16]) + xxhash.xxh3_128_digest(data[:-16])
+
+
+def assert_same(one, other):
+    for name in (*INTEGER_COLUMNS, "certificate", "method", "epochs", "fallback"):
+        assert np.array_equal(getattr(one, name), getattr(other, name)), name
+    for name in one.workload.__dataclass_fields__:
+        assert np.array_equal(getattr(one.workload, name), getattr(other.workload, name)), name
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_schedule_survives_and_keeps_its_version(seed):
+    schedule = replace(random_schedule(random.Random(seed)), epochs=seed, fallback=seed % 2 == 1)
+    data = encode_schedule(schedule)
+    assert_same(decode_schedule(data), schedule)
+    assert encode_schedule(decode_schedule(data)) == data
+    assert (
+        encode_schedule(replace(schedule, send_chunk=schedule.send_chunk.astype(np.int16))) == data
+    )
+    assert version_of(encode_schedule(replace(schedule, epochs=99))) != version_of(data)
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_files_of_format_1_still_open(collective):
+    schedule = load_schedule(SAMPLES / f"format-1-{collective}.plan")
+    assert_same(schedule, tight(collective))
+    assert verify(schedule).sends == 6
+
+
+@settings(deadline=None, max_examples=40)
+@given(st.lists(st.integers(-(2**63), 2**63 - 1)), st.sampled_from([1, 3000]))
+def test_any_integers_survive(values, repeats):
+    column = np.tile(np.array(values, np.int64), repeats)
+    data = container.pack(b"12345678", {}, {"x": column})
+    assert np.array_equal(
+        container.unpack(data, b"12345678", "test", dict, {"x": 10**9})[1]["x"], column
+    )
+
+
+def test_long_columns_survive_and_sorted_ones_shrink():
+    column = np.random.default_rng(0).integers(0, 4, 17 * container.BLOCK_VALUES + 1).cumsum()
+    data = container.pack(b"12345678", {}, {"x": column})
+    assert np.array_equal(
+        container.unpack(data, b"12345678", "test", dict, {"x": 10**9})[1]["x"], column
+    )
+    assert len(data) < len(column)
+
+
+def test_every_cut_and_every_changed_byte_is_refused():
+    data = encode_schedule(tight())
+    for place in range(1, len(data)):
+        with pytest.raises(InputError, match="cut short"):
+            decode_schedule(data[:place])
+        with pytest.raises(InputError):
+            decode_schedule(data[:place] + bytes([data[place] ^ 4]) + data[place + 1 :])
+    with pytest.raises(InputError, match="corrupt"):
+        decode_schedule(data + b"\n")
+
+
+def test_damage_under_a_right_checksum_gives_only_clear_errors():
+    data, rng, refused = encode_schedule(tight()), random.Random(0), 0
+    for _ in range(1500):
+        forged = bytearray(data)
+        forged[rng.randrange(20, len(data) - 16)] ^= 1 << rng.randrange(8)
+        try:
+            verify(decode_schedule(resealed(forged)))
+        except (InputError, InvalidSchedule):
+            refused += 1
+    assert refused > 1000
+
+
+def test_other_files_are_named_as_such():
+    data = encode_schedule(tight())
+    for other in (b"", b"\x80\x04K\x01.", encode_workload(tight().workload)):
+        with pytest.raises(InputError, match="not a Timeweave schedule"):
+            decode_schedule(other)
+    with pytest.raises(InputError, match="has format 2"):
+        decode_schedule(resealed(data[:8] + b"\2" + data[9:]))
+
+
+def test_claimed_sizes_are_checked_before_anything_is_allocated(tmp_path):
+    data = container.pack(b"12345678", {}, {"x": np.zeros(11, int)})
+    with pytest.raises(InputError, match="past the limit of 10"):
+        container.unpack(data, b"12345678", "test", dict, {"x": 10})
+    with open(tmp_path / "huge", "wb") as file:
+        file.truncate(1 << 34)
+    with pytest.raises(InputError, match=r"huge: .*limit of 2 GiB"):
+        load_schedule(tmp_path / "huge")
+
+
+@pytest.mark.parametrize(
+    "changes", [{"hosts": (0, 9)}, {"ranks": (1, -1)}, {"size": 2**70}, {"no_relay": (-1,)}]
+)
+def test_the_embedded_workload_is_checked(changes):
+    forged = replace(tight(), workload=replace(tight().workload, **changes))
+    with pytest.raises(InputError, match="its workload"):
+        decode_schedule(encode_schedule(forged))
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_verify_and_export(tmp_path, collective):
+    plan, flat = str(tmp_path / "plan"), str(tmp_path / "flat")
+    version = save_schedule(tight(collective), plan)
+    printed = json.loads(CliRunner().invoke(main, ["verify", plan, "--json"]).stdout)
+    assert (printed["version"], printed["sends"]) == (version, 6)
+    assert CliRunner().invoke(main, ["export", plan, "--format", "flat", "-o", flat]).exit_code == 0
+    with np.load(flat) as arrays:
+        assert set(arrays) - set(INTEGER_COLUMNS) == {
+            "bound_prices" if collective == "all-to-all" else "bound_cut"
+        }
+        for name in INTEGER_COLUMNS:
+            assert arrays[name].dtype == np.int64
+            assert np.array_equal(arrays[name], getattr(tight(collective), name))
+    assert "is the input" in CliRunner().invoke(main, ["export", plan, "-o", plan]).stderr
+
+
+def test_an_invalid_schedule_is_neither_passed_nor_exported(tmp_path):
+    plan, flat = str(tmp_path / "plan"), tmp_path / "flat"
+    save_schedule(setting("send_start_ps", 1, 0)(tight()), plan)
+    for command in (["verify", plan], ["export", plan, "-o", str(flat)]):
+        result = CliRunner().invoke(main, command)
+        assert result.exit_code == 1 and "invalid schedule: link a->s1" in result.stderr
+    assert not flat.exists()
