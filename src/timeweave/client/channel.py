@@ -32,6 +32,7 @@ from timeweave.remote.rendezvous import Progress
 ABORT_ANSWER_S = 0.2
 IDLE_POOL_S = 30
 SIGN_DELAY_S = 0.3
+MAX_OPEN_CALLS = 64  # a further one waits, which bounds the scratch memory and the agent's queue
 
 
 @dataclass(slots=True)
@@ -103,10 +104,13 @@ class Channel:
 
     def wait_for_buffers(self, outs: list, datas: list) -> None:
         """Let open calls end if they write what a new call uses, or read what it writes."""
-        for call in self._open.copy():
+        calls = self._open.copy()
+        for call in calls:
             earlier = call.operation
             if overlap(earlier.outs, outs + datas) or overlap(earlier.datas, outs):
                 call.pending.join()
+        if len(calls) >= MAX_OPEN_CALLS and threading.current_thread() is not self._thread:
+            calls[-MAX_OPEN_CALLS].pending.join()
 
     def submit(self, operation: Operation) -> Pending:
         pending = Pending(self.abort, self._thread)

@@ -128,6 +128,7 @@ def mpirun_command(
             "plm_rsh_no_tree_spawn": 1,
             "plm_rsh_num_concurrent": len(pids),
             "routed": "direct",
+            "if_base_do_not_resolve": 1,  # the names mean nothing to a resolver
             "oob_tcp_if_include": "management",
             "reachable": "weighted",
         }

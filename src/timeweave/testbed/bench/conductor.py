@@ -61,7 +61,7 @@ class Conductor:
         on_attempt: Callable[[Attempt], None],
         together: Callable[[], object],
     ) -> None:
-        """`together` is called just before each step, so that several jobs can start at once."""
+        """`together` is called just before each timed step, so that jobs can start at once."""
         self.attempts: list[Attempt] = []
         self._crew = crew
         self._timeline = timeline
@@ -113,8 +113,8 @@ class Conductor:
         crew.tell(hosts, Prepare(serial, step))
         if late := self._wait_for(crew.ready[serial], SETUP_S):
             raise Stopped(f"{', '.join(late[:8])} did not fill its buffers")
-        self._together()
-        if first:
+        if first and step >= 0:
+            self._together()
             self._timeline.start_step(step)
         start_s = time.monotonic() + LEAD_S + LEAD_PER_HOST_S * len(hosts)
         crew.tell(hosts, Go(serial, start_s))

@@ -62,9 +62,9 @@ def show_demo(folder: Path, shaped: bool, say: Callable[[str], None]) -> bool:
             say("4. Run it with real bytes, and check each one")
             report = table.reporter("timeweave", lambda line: say(f"   {line}"))
             ours = run(bed, replace(bench, on_attempt=report))
-        say("5. Send the same bytes blindly: all at once, on the routes that the switches hash")
-        report = table.reporter("ecmp", lambda line: say(f"   {line}"))
-        blind = run(bed, replace(bench, steps=BLIND_STEPS, on_attempt=report), "ecmp")
+        say("5. Send the same bytes blindly: in pairwise rounds, on routes that the switches hash")
+        report = table.reporter("pairwise", lambda line: say(f"   {line}"))
+        blind = run(bed, replace(bench, steps=BLIND_STEPS, on_attempt=report), "pairwise")
 
     say("\n".join(["", table.spread_table([ours, blind]), "", *table.notes([ours, blind])]))
     if not shaped:

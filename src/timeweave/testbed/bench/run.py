@@ -50,7 +50,7 @@ class Bench:
     reproducible: bool = False
     job: str = "bench"
     on_attempt: Callable[[Attempt], None] = lambda attempt: None
-    together: Callable[[], object] = lambda: None  # called just before each step
+    together: Callable[[], object] = lambda: None  # called just before each timed step
 
     @property
     def hosts(self) -> tuple[str, ...]:
@@ -102,6 +102,16 @@ def compare(
     return found
 
 
+def submit(controllers: Controllers, bench: Bench) -> JobInfo:
+    """Blocks until a schedule for the bench's workload is published."""
+    demand, matrix = demand_of(bench.workload)
+    request = JobRequest(**msgspec.structs.asdict(demand))
+    request.matrix = matrix or None
+    return controllers.call(
+        "PUT", f"/v1/jobs/{bench.job}", request, into=JobInfo, timeout_s=SETUP_S
+    )
+
+
 @contextmanager
 def submitted(bed: Testbed, bench: Bench) -> Iterator[VersionInfo | None]:
     """Have the controllers plan, verify and publish the job's schedule, and forget the job after.
@@ -111,17 +121,12 @@ def submitted(bed: Testbed, bench: Bench) -> Iterator[VersionInfo | None]:
     if bench.reshuffle and bench.workload.matrix is not None:
         yield None
         return
-    demand, matrix = demand_of(bench.workload)
-    request = msgspec.structs.replace(
-        JobRequest(**msgspec.structs.asdict(demand)), matrix=matrix or None
-    )
-    path = f"/v1/jobs/{bench.job}"
     with closing(Controllers(StateDir(bed.folder), outside=True)) as controllers:
-        job = controllers.call("PUT", path, request, into=JobInfo, timeout_s=SETUP_S)
+        job = submit(controllers, bench)
         versions = controllers.call("GET", "/v1/schedules", into=list[VersionInfo])
         yield next(each for each in versions if each.version == job.version)
         with suppress(Unavailable):  # the faults may have left no controller
-            controllers.call("DELETE", path, timeout_s=5)
+            controllers.call("DELETE", f"/v1/jobs/{bench.job}", timeout_s=5)
 
 
 def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:

@@ -1,0 +1,94 @@
+"""`bench` and `demo` as a user runs them."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from benchmarks.clusters import expert_matrix, leaf_spine, whole_cluster, write
+from timeweave.testbed import api
+from timeweave.testbed.bench.baselines import BASELINES
+
+pytestmark = pytest.mark.cluster
+
+TOPOLOGY = leaf_spine(racks=2, servers=2, spines=2)
+
+
+def timeweave(*arguments):
+    command = [sys.executable, "-m", "timeweave", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def bench(folder, *flags, collective="all-to-all", matrix=None, code=0, **keys):
+    size = 64 << 10 if matrix is None else None
+    write(whole_cluster(TOPOLOGY, collective, size, matrix), folder, **keys)
+    done = timeweave("bench", folder, "--json", *flags)
+    assert done.returncode == code, done.stdout + done.stderr
+    return json.loads(done.stdout)
+
+
+def test_every_baseline_moves_a_reshuffled_matrix_exactly(tmp_path):
+    matrix = expert_matrix(32, 1 << 20)
+    flags = "--size", "32KiB", "--steps", 3, "--baseline", "all", "--baseline-steps", 1
+    report = bench(tmp_path, *flags, matrix=matrix, reshuffle=True)
+    assert len(report["baselines"]) + len(report["skipped_baselines"]) == len(BASELINES)
+    assert set(report["skipped_baselines"]) <= {"gloo", "mpi"}
+    for result in [report, *report["baselines"]]:
+        assert (result["wrong_bytes"], result["steps"][0]["warm_up"]) == (0, True)
+        assert {step["checked_bytes"] for step in result["steps"]} == {32 * 32 << 10}
+    assert len({step["bound_s"] for step in report["steps"]}) > 1
+    assert 1e6 < report["agent_peak_bytes"] < 100e6
+
+
+@pytest.mark.parametrize("collective", ["all-gather", "reduce-scatter"])
+def test_the_other_collectives(tmp_path, collective):
+    flags = "--steps", 2, "--plain-arrays", "--baseline", "gloo", "--baseline-steps", 1
+    report = bench(tmp_path, *flags, collective=collective)
+    assert (report["completed_steps"], report["wrong_bytes"]) == (2, 0)
+    assert report["ratio"]["p50"] > 1
+
+
+def test_a_timeline_of_faults(tmp_path):
+    slow = {"kind": "degrade-link", "from": "leaf0a", "to": "spine0", "factor": 0.25}
+    faults = [
+        slow | {"at_step": 1, "at_fraction": 0.5, "until_step": 2, "expect": "complete"},
+        {"kind": "kill-host", "host": "r1s0", "at_step": 3, "until_step": 5, "expect": "fail"},
+    ]
+    report = bench(tmp_path, steps=12, faults=faults)
+    steps = [step for step in report["steps"] if step["step"] >= 0]
+    assert (report["failed_steps"], report["repeated_steps"], len(steps)) == (1, 1, 13)
+    assert (steps[3]["status"], steps[4]["hosts"], steps[-1]["hosts"]) == ("failed", 3, 4)
+    assert steps[1]["bound_s"] > 1.1 * steps[0]["bound_s"]
+    assert steps[2]["bound_s"] == steps[0]["bound_s"]
+
+
+def test_an_unmet_expectation_fails_the_command(tmp_path):
+    fault = {"kind": "slow-host", "host": "r0s0", "factor": 0.9, "at_step": 0, "expect": "fail"}
+    report = bench(tmp_path, steps=1, faults=[fault], code=1)
+    assert report["problems"] == ["the slow-host at step 0 should have failed a step"]
+
+
+def test_buffers_that_cannot_fit_are_refused(tmp_path):
+    done = timeweave("bench", write(whole_cluster(TOPOLOGY, "all-to-all", 64 << 30), tmp_path))
+    assert done.returncode == 1 and "smaller --size" in done.stderr
+
+
+def test_the_rank_program_runs_without_a_conductor(tmp_path):
+    write(whole_cluster(TOPOLOGY, "all-to-all", matrix=np.eye(32, k=9, dtype=int) * 999), tmp_path)
+    program = [sys.executable, "-m", "timeweave.testbed.bench.standalone", str(tmp_path), "--json"]
+    with (
+        api.up(TOPOLOGY, tmp_path / "bed", shaped=False, workers=1) as bed,
+        (tmp_path / "out").open("w") as out,
+    ):
+        assert set(bed.launch(program, per_host=True, stdout=out).wait().values()) == {0}
+    report = json.loads((tmp_path / "out").read_text())
+    assert (report["completed_steps"], report["checked_bytes"]) == (10, 11 * 23 * 999)
+
+
+def test_the_demo_tells_the_whole_story():
+    done = timeweave("demo")
+    assert done.returncode == 0, done.stderr
+    for words in ("planned", "verified", "published", "0 bytes wrong", "times the lower bound"):
+        assert words in done.stdout

@@ -1,0 +1,80 @@
+"""Times, bounds and the judging of faults, on made-up reports."""
+
+import numpy as np
+import pytest
+
+from tests.client.ranks import star
+from timeweave.model.faults import Fault
+from timeweave.model.workload import Workload
+from timeweave.testbed.bench.conductor import Attempt
+from timeweave.testbed.bench.messages import Checked, Timed
+from timeweave.testbed.bench.payload import Traffic
+from timeweave.testbed.bench.results import Bounds, Summary, judge, step_result, summarise
+from timeweave.testbed.bench.timeline import Injection
+
+
+def attempt(*reports, step=0, wrong=0):
+    timed = {f"h{index}": report for index, report in enumerate(reports)}
+    counts = not any(report.error for report in reports)
+    return Attempt(step, tuple(timed), timed, {"h0": Checked(0, 100, wrong)}, 0.0, [], counts)
+
+
+def done(version="v"):
+    return Timed(0, 0.0, 1.0, version)
+
+
+def failed(at_s=2.0, unknown=False):
+    return Timed(0, 0.0, at_s, error="broken", unknown=unknown)
+
+
+def kill(expect):
+    return [Injection(Fault("kill-host", host="h9", expect=expect), 0.5)]
+
+
+def test_a_step_runs_from_the_last_call_to_the_last_return():
+    result = step_result(attempt(Timed(0, 1.0, 5.0), Timed(0, 2.0, 4.0)), bound_s=2.0)
+    assert (result.time_s, result.ratio, result.start_spread_s) == (3.0, 1.5, 1.0)
+
+
+def test_p99_is_a_step_that_happened():
+    assert Summary.of([1.0] * 9 + [5.0]).p99 == 5.0
+    assert Summary.of([1.0] * 198 + [4.0, 5.0]).p99 == 1.0
+
+
+def test_warm_ups_are_checked_but_not_timed_and_failures_are_counted():
+    attempts = [attempt(Timed(0, 0, 9), step=-1, wrong=2), attempt(failed()), attempt(done())]
+    result = summarise("x", [step_result(each, 0.5) for each in attempts], [], "")
+    assert (result.completed_steps, result.failed_steps, result.repeated_steps) == (1, 1, 1)
+    assert (result.time_s.worst, result.ratio.p50, result.ok) == (1.0, 2.0, False)
+
+
+@pytest.mark.parametrize(
+    ("reports", "faults", "problem"),
+    [
+        ([done(), done()], kill("complete"), None),
+        ([failed(), failed()], kill("fail"), None),
+        ([done(), failed(unknown=True)], kill("complete-or-fail"), None),
+        ([failed(), failed()], [], "should have completed"),
+        ([failed(), failed()], kill("complete"), "should have completed"),
+        ([done(), done()], kill("fail"), "should have failed"),
+        ([failed(), failed(31.0)], kill("fail"), "took 30.5 s"),
+        ([done(), failed()], kill("fail"), "h1 has no result"),
+        ([done("a"), done("b")], [], "more than one version"),
+    ],
+)
+def test_each_broken_promise_is_a_problem(reports, faults, problem):
+    problems = judge([attempt(*reports)], faults)
+    assert len(problems) == bool(problem)
+    assert all(problem in each for each in problems)
+
+
+def test_a_steps_bound_follows_its_rates_and_its_members():
+    workload = Workload(star(1, 1, 1), "all-to-all", (0, 1, 2), (1, 1, 1), 3000)
+    bounds, everyone = Bounds(workload, Traffic("all-to-all", (1, 1, 1), 1000)), ("h0", "h1", "h2")
+    rate = np.full(6, 1000.0)
+    assert bounds.of(everyone, rate, 0) == pytest.approx(2, rel=1e-3)
+    rate[4:] = 250
+    assert bounds.of(everyone, rate, 0) == pytest.approx(8, rel=1e-3)
+    rate[4:] = 0
+    assert bounds.of(everyone, rate, 0) is None
+    assert bounds.of(everyone[:2], rate, 0) == pytest.approx(1, rel=1e-3)

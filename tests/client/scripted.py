@@ -1,0 +1,64 @@
+"""An agent that does only what a test tells it to, so that any moment can be staged."""
+
+import mmap
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import numpy as np
+
+from timeweave.agent import ipc
+from timeweave.client.agent_socket import AgentSocket
+from timeweave.client.environment import Identity
+from timeweave.client.group import Group
+from timeweave.model.membership import Member, Membership
+from timeweave.remote.rendezvous import Join
+
+
+class ScriptedAgent:
+    """`group` is rank 0 of 2, attached to this agent."""
+
+    def __init__(self, state, rank_bytes_per_s=0.0, name="g"):
+        self.segments = {}
+        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+            listener.bind(state.agent_socket("a"))
+            listener.listen()
+            with ThreadPoolExecutor(1) as thread:
+                client = thread.submit(AgentSocket, state, "a", 10)
+                self.socket, _ = listener.accept()
+                self.socket.settimeout(10)
+                assert self.receive() == ipc.Hello(state.key("ipc").hex())
+                self.send(ipc.Welcome("a", 1))
+        identity = Identity(state, "a", "job", name, (0,), 2, rank_bytes_per_s)
+        membership = Membership("job", name, 0, (Member("a", 1, (0,)), Member("b", 1, (1,))))
+        request = Join("job", name, "", "a", 1, (0,), 2)
+        self.group = Group(identity, request, client.result(), membership)
+        self.group._joiner.ask_to_be_waited_for = lambda request: False
+        assert isinstance(self.receive(), ipc.Attach)
+
+    def send(self, message):
+        self.socket.send(msgspec.msgpack.encode(message))
+
+    def receive(self):
+        """The next message that is not about memory."""
+        while True:
+            data, descriptors, _, _ = socket.recv_fds(self.socket, ipc.MAX_MESSAGE_BYTES, 1)
+            message = msgspec.msgpack.decode(data, type=ipc.ToAgent)
+            if isinstance(message, ipc.Share):
+                self.segments[message.segment] = mmap.mmap(descriptors[0], message.length)
+                os.close(descriptors[0])
+            elif isinstance(message, ipc.Unshare):
+                del self.segments[message.segment]
+            else:
+                return message
+
+    def view(self, span):
+        return np.frombuffer(self.segments[span.segment], np.uint8, span.length, span.offset)
+
+    def hold(self, value=7):
+        """Take the next call, fill its output and say that it is held."""
+        call = self.receive()
+        self.view(call.buffers[0].out)[:] = value
+        self.send(ipc.Held(call.step, f"v{call.step}", False))
+        return call

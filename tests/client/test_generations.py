@@ -1,0 +1,161 @@
+"""The rules of a reform, as a pure function."""
+
+import itertools
+import random
+
+import msgspec
+import pytest
+
+from timeweave.control.generations import GRACE_S, Record, decide, last_counted_step
+from timeweave.remote.rendezvous import Join, Progress, name_ranks
+
+LONG_S = 1000.0
+_tickets = itertools.count()
+
+
+def join(host, generation=-1, *, hosts=4, incarnation=1, ranks=None, **fields):
+    ranks = ranks or (2 * host, 2 * host + 1)
+    ticket = str(next(_tickets))
+    return Join("job", "g", ticket, f"h{host}", incarnation, ranks, 2 * hosts, generation, **fields)
+
+
+def launched(hosts=4):
+    return formed(None, [join(host, hosts=hosts) for host in range(hosts)])
+
+
+def formed(*arguments, **keywords):
+    record = decide(*arguments, **keywords)
+    assert isinstance(record, Record), record
+    return record
+
+
+def hosts_of(record):
+    return [int(member.host[1:]) for member in record.membership.members]
+
+
+def test_a_launch_waits_for_every_rank_and_names_the_missing():
+    waiting = decide(None, [join(3), join(0)], quiet_s=LONG_S)
+    assert waiting == "ranks 2-5 of 8 did not connect"
+    record = formed(None, [join(3), join(0), join(2), join(1)])
+    assert (record.membership.generation, hosts_of(record)) == (0, [0, 1, 2, 3])
+
+
+def test_processes_of_one_host_make_one_member():
+    arrivals = [join(rank % 2, hosts=2, ranks=(rank,)) for rank in (3, 2, 1, 0)]
+    assert [m.ranks for m in formed(None, arrivals).membership.members] == [(0, 2), (1, 3)]
+
+
+def test_a_full_reform_is_decided_at_once():
+    record = formed(launched(), [join(host, 0) for host in range(4)])
+    assert (record.membership.generation, hosts_of(record)) == (1, [0, 1, 2, 3])
+
+
+def test_survivors_go_on_after_the_grace():
+    arrivals = [join(host, 0) for host in (1, 2, 3)]
+    assert decide(launched(), arrivals, quiet_s=GRACE_S - 0.1) == "ranks 0-1 did not come"
+    assert hosts_of(formed(launched(), arrivals, quiet_s=GRACE_S)) == [1, 2, 3]
+
+
+def test_a_live_rank_is_waited_for_until_the_arrival_timeout():
+    arrivals = [join(host, 0, patience_s=30) for host in (1, 2, 3)]
+    assert isinstance(decide(launched(), arrivals, {0}, quiet_s=29, waited_s=29), str)
+    assert hosts_of(formed(launched(), arrivals, {0}, quiet_s=31, waited_s=31)) == [1, 2, 3]
+
+
+def test_a_minority_never_goes_on_unless_it_asks_to():
+    assert "fewer than half" in decide(launched(), [join(0, 0)], (), LONG_S, LONG_S)
+    assert "fewer than half" in decide(launched(), [join(0, 0, min_size=3)], (), LONG_S, LONG_S)
+    assert hosts_of(formed(launched(), [join(0, 0, min_size=2)], (), LONG_S, LONG_S)) == [0]
+
+
+def test_half_goes_on_after_twice_the_grace_and_the_other_half_cannot():
+    first, second = [join(0, 0), join(1, 0)], [join(2, 0), join(3, 0)]
+    assert isinstance(decide(launched(), first, quiet_s=1.5 * GRACE_S), str)
+    record = formed(launched(), first, quiet_s=2 * GRACE_S)
+    assert "formed without it" in decide(record, second, (), LONG_S, LONG_S)
+
+
+def test_the_smaller_of_two_hosts_survives_the_larger():
+    record = formed(None, [join(0, ranks=(0, 1, 2)), join(1, ranks=(3, 4, 5, 6, 7))])
+    assert hosts_of(formed(record, [join(0, 0, ranks=(0, 1, 2))], quiet_s=LONG_S)) == [0]
+
+
+def test_stragglers_and_restarted_ranks_enter_at_the_next_reform():
+    record = formed(launched(5), [join(host, 0, hosts=5) for host in (0, 1, 2)], quiet_s=LONG_S)
+    outsiders = [join(3, 0, hosts=5, progress=Progress(99, 99)), join(4, hosts=5, incarnation=2)]
+    assert isinstance(decide(record, outsiders, (), LONG_S, LONG_S), str)
+    members = [join(host, 1, hosts=5, progress=Progress(7, 7)) for host in (0, 1, 2)]
+    record = formed(record, outsiders + members)
+    assert hosts_of(record) == [0, 1, 2, 3, 4]
+    assert (record.membership.committed_step, record.settled) == (7, {0: -1, 1: 7})
+
+
+def test_a_launch_that_is_restarted_whole_forms_a_later_generation():
+    assert formed(launched(), [join(host) for host in range(4)]).membership.generation == 1
+
+
+def test_an_arrival_from_before_its_agent_restarted_is_dropped():
+    arrivals = [join(host, 0) for host in range(4)] + [join(2, 0, incarnation=9)]
+    record = formed(launched(), arrivals)
+    assert [member.incarnation for member in record.membership.members] == [1, 1, 9, 1]
+    assert arrivals[2].ticket not in record.tickets
+
+
+@pytest.mark.parametrize(("steps_between", "kept"), [(0, [0, 1, 2]), (1, [0, 1, 2, 3])])
+def test_a_host_that_stays_unreachable_is_left_out(steps_between, kept):
+    def arrivals(generation, step):
+        blamed = [("h3",)] * 3 + [("h0",)]
+        progress = Progress(step, step)
+        return [join(h, generation, unreachable=blamed[h], progress=progress) for h in range(4)]
+
+    once = formed(launched(), arrivals(0, 5))
+    assert hosts_of(once) == [0, 1, 2, 3]
+    assert hosts_of(formed(once, arrivals(1, 5 + steps_between))) == kept
+
+
+@pytest.mark.parametrize(
+    ("reports", "counted"),
+    [
+        ([Progress(4, 5), Progress(5, 5)], 5),
+        ([Progress(4, 5), Progress(4, 5)], 5),
+        ([Progress(4, 5), Progress(4, 4)], 4),
+        ([Progress(4, 5), Progress(4, 5, failed=True)], 4),
+        ([Progress(4, 5), Progress(5, 5, failed=True)], 5),
+        ([Progress(4, 5), Progress(5, 6)], 5),
+    ],
+)
+def test_which_step_counts(reports, counted):
+    assert last_counted_step(reports) == counted
+
+
+def test_no_survivors_verdict_contradicts_what_any_rank_was_told():
+    rng = random.Random(1)
+    for _ in range(5000):
+        holds = [rng.random() < 0.9 for _ in range(5)]
+        committed = all(holds) and rng.random() < 0.5
+        told = [rng.random() < 0.3 for _ in holds]
+        reports = [
+            Progress(int(committed and heard), int(held), failed=heard and not committed)
+            for held, heard in zip(holds, told, strict=True)
+        ]
+        survivors = rng.sample(reports, rng.randint(1, 5))
+        counts = last_counted_step(survivors) == 1
+        assert counts or not committed
+        assert not counts or all(each.held == 1 and not each.failed for each in survivors)
+
+
+def test_a_stored_record_of_the_first_format_opens():
+    stored = {
+        "format": 1,
+        "membership": {"job": "j", "group": "g", "generation": 3, "members": []},
+        "tickets": ["a"],
+        "settled": {2: 8},
+        "suspects": [],
+    }
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(stored), type=Record).settled == {2: 8}
+
+
+def test_ranks_are_named_in_runs():
+    assert name_ranks([3]) == "rank 3"
+    assert name_ranks([12, *range(8)]) == "ranks 0-7, 12"
+    assert name_ranks(range(0, 20, 2), most_runs=2) == "ranks 0, 2 and 8 more"

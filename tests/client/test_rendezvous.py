@@ -1,0 +1,83 @@
+"""The controller's side of a rendezvous, on a real store."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from timeweave.control import generations
+from timeweave.control.rendezvous import Rendezvous
+from timeweave.control.sqlite_store import SqliteStore
+from timeweave.errors import InputError, Unavailable
+from timeweave.remote.rendezvous import Answer, Join
+
+
+def request(rank, size, generation=-1, **fields):
+    ticket = f"{rank}.{generation}"
+    return Join("job", "g", ticket, f"h{rank // 8}", 1, (rank,), size, generation, **fields)
+
+
+async def ask(rendezvous, requests):
+    answers = [rendezvous.join(msgspec.json.encode(each)) for each in requests]
+    return [msgspec.json.decode(body, type=Answer) for body in await asyncio.gather(*answers)]
+
+
+def test_2048_processes_cost_one_write():
+    async def scenario():
+        store = SqliteStore(":memory:")
+        before = await store.revision()
+        answers = await ask(Rendezvous(store), [request(rank, 2048) for rank in range(2048)])
+        assert len({answer.membership for answer in answers}) == 1
+        assert len(answers[0].membership.members) == 256
+        assert await store.revision() == before + 1
+
+    asyncio.run(scenario())
+
+
+def test_two_leaders_cannot_form_two_generations(monkeypatch):
+    monkeypatch.setattr(generations, "GRACE_S", 0.05)
+
+    async def scenario():
+        store = SqliteStore(":memory:")
+        old, new = Rendezvous(store), Rendezvous(store)
+        await ask(old, [request(rank, 4) for rank in range(4)])
+        halves = [[request(rank, 4, 0) for rank in ranks] for ranks in ((0, 1), (2, 3))]
+        sides = await asyncio.gather(ask(old, halves[0]), ask(new, halves[1]))
+        winners = [side for side in sides if side[0].membership]
+        losers = [side for side in sides if not side[0].membership]
+        assert len(winners) == len(losers) == 1
+        assert "formed without it" in losers[0][0].waiting
+        again = await ask(Rendezvous(store), halves[sides.index(winners[0])])
+        assert again == winners[0]
+
+    asyncio.run(scenario())
+
+
+def test_a_write_whose_answer_was_lost_is_found_and_not_repeated():
+    class Flaky(SqliteStore):
+        async def _commit(self, changes, expect):
+            await super()._commit(changes, expect)
+            raise Unavailable("the answer was lost")
+
+    async def scenario():
+        answers = await ask(Rendezvous(Flaky(":memory:")), [request(0, 2), request(1, 2)])
+        assert [answer.membership.generation for answer in answers] == [0, 0]
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(
+    ("requests", "message"),
+    [
+        ([request(0, 2), request(1, 3)], "rank 1 was launched as one of 3 ranks"),
+        ([request(5, 2)], "not among 0 to 1"),
+        ([request(0, 2**40)], "a launch has 1 to"),
+        ([{"job": 3}], "not a request"),
+    ],
+)
+def test_bad_requests_are_refused(requests, message):
+    async def scenario():
+        await ask(Rendezvous(SqliteStore(":memory:")), requests)
+
+    with pytest.raises(InputError, match=message):
+        asyncio.run(scenario())
