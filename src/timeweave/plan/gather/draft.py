@@ -86,22 +86,22 @@ class Draft:
         start = arrival.max() - arrival
         return replace(self, start=start, end=start + (self.end - self.start))
 
-    def off_the_grid(self, epoch_ps: int, gap_ps: int) -> Draft:
-        """From epochs to picoseconds, with a gap after each epoch for its chunks to arrive.
+    def off_the_grid(self, epoch_ps: int, gaps: bool) -> Draft:
+        """From epochs to picoseconds, perhaps with a gap after each for its chunks to arrive.
 
-        If no send spans two epochs, each lasts only as long as its fullest link needs. An epoch
-        opens with time for each host to start its messages one after another.
+        With gaps, and no send that spans two epochs, each lasts only as long as its fullest link
+        needs. An epoch opens with time for each host to start its messages one after another.
         """
         network, epochs = self.routes.network, int(self.end.max())
         body_ps = np.full(epochs, epoch_ps)
-        if (self.end - self.start).max() == 1:
+        if gaps and (self.end - self.start).max() == 1:
             shape = (epochs, len(self.routes.links))
             size = self.chunks.size[self.chunk].astype(float)
             load = (
                 sparse.csr_array((size, (self.start, self.route)), shape) @ self.routes.uses
             ).tocoo()
             needed_ps = np.ceil(load.data / network.rate[load.col] * PS_PER_S).astype(np.int64)
-            body_ps = np.where(np.bincount(load.row, minlength=epochs) > 0, 0, epoch_ps)
+            body_ps = np.zeros(epochs, np.int64)
             np.maximum.at(body_ps, load.row, needed_ps)
 
         opening_ps, delay_ps = np.zeros(epochs, np.int64), np.zeros_like(self.start)
@@ -112,7 +112,8 @@ class Draft:
             place = np.arange(len(turn)) - np.searchsorted(turn[order], turn[order])
             delay_ps[order] = place * network.spacing_ps
             np.maximum.at(opening_ps, self.start, delay_ps)
-        gap_ps = max(gap_ps, network.spacing_ps)
+        gap_ps = gaps * int(self.routes.latency_ps.max())
+        body_ps = np.maximum(body_ps, network.spacing_ps - gap_ps)
         next_ps = np.cumsum(opening_ps + body_ps + gap_ps)
         begin_ps = np.concatenate([[0], next_ps])
         return replace(

@@ -19,11 +19,11 @@ from timeweave.plan.gather.fill import Scarce, Wants, fill_lanes
 from timeweave.plan.gather.network import Network
 from timeweave.plan.options import Options
 
-LANES_FOR_A_NEED = 4
 HEADROOM = 2.0  # a cut stops asking for lanes at this many times its need
 NEAR = 4.0  # a cut is tracked unless its links carry this many times its need
 TIGHT = 0.75  # a cut that needs this share of its links is served first, and never wasted
 CLOSE_ENOUGH = 1.001
+PASSABLE = 2.0  # when out of time
 MOST_FILLS = 5
 WIDENING_ROUNDS = 12
 MOST_CUTTING_ROUNDS = 12
@@ -121,24 +121,24 @@ class LaneDesigner:
     def _lead(tightness: np.ndarray) -> np.ndarray:
         return np.clip((tightness - TIGHT) / (1 - TIGHT), 0, 1)
 
-    def design(
-        self, options: Options, fills: int = MOST_FILLS, split: int = LANES_FOR_A_NEED
-    ) -> Lanes:
-        """The best lanes found. Their `seconds` is infinite if they do not join all the members."""
+    def design(self, options: Options, density: int) -> Lanes:
+        """The best lanes found, with about `density` of them to meet a cut's need.
+
+        Their `seconds` is infinite if they do not join all the members.
+        """
         pool: dict[tuple[int, ...], float] = {}
         tried: list[Lanes] = []
         for seed in range(MOST_FILLS):
-            lanes = self._fill(seed, split)
+            lanes = self._fill(seed, density)
             tried.append(lanes)
             if lanes.seconds > self.ideal_s * CLOSE_ENOUGH:
                 self._learn(lanes, self.ideal_s * CLOSE_ENOUGH)
-                if fills > 1 and not options.expired():
+                if len(lanes.rate) and not options.expired():
                     start = lanes.rate * (not pool)
                     pool = dict(zip(lanes.routes.links, start.tolist(), strict=True)) | pool
                     tried.append(self._balance(pool, options))
             best = min(tried, key=lambda lanes: lanes.seconds)
-            enough = seed + 1 >= fills or options.expired()
-            if best.seconds <= self.ideal_s * CLOSE_ENOUGH or (enough and best.seconds < np.inf):
+            if best.seconds <= self.ideal_s * (PASSABLE if options.expired() else CLOSE_ENOUGH):
                 break
         return best
 
@@ -160,25 +160,34 @@ class LaneDesigner:
         self.lead = np.concatenate([self.lead, np.full(sum(new), 0.5)])
         return any(new)
 
-    def _wants(self, split: int) -> Wants:
-        """A host that must not relay has only its own shard to offer, so it gets one thin lane."""
+    def _wants(self, density: int) -> Wants:
+        """The cuts, and a way out of each.
+
+        The bound asks little of a way out, but a chunk that crawls through one holds up the end.
+        A host that must not relay has only its own shard to offer, so it gets one thin lane.
+        """
         network, cuts = self.network, self.singles + self.shared
         need = cuts.sources @ network.shard / self.ideal_s
         sources = cuts.sources & network.relays
         sources |= cuts.sources & ~sources.any(axis=1, keepdims=True)
-        mute = np.eye(network.host_count, dtype=bool)[network.in_job & ~network.relays]
-        export = mute @ network.shard / self.ideal_s
+        exits = cuts[cuts.targets @ network.shard > 0]
+        exit_need = exits.targets @ network.shard / self.ideal_s
+        relaying = exits.targets @ network.relays
+        exit_rate = np.where(relaying, need.max() / max(density, 4), 2 * exit_need)
+        lone_relay = relaying & (exits.targets.sum(axis=1) == 1)
         return Wants(
-            sources=np.concatenate([sources, mute]),
-            targets=np.concatenate([cuts.targets, ~mute & network.relays]),
-            need=np.concatenate([need, export]),
-            quantum=np.concatenate([need / split, 2 * export]),
-            ceiling=np.concatenate([np.full(len(need), HEADROOM), np.full(len(mute), 1.5)]),
-            lead=np.concatenate([self.lead, np.full(len(mute), 3.0)]),
+            sources=np.concatenate(
+                [sources, exits.targets & (network.relays | ~relaying[:, None])]
+            ),
+            targets=np.concatenate([cuts.targets, exits.sources & network.relays]),
+            need=np.concatenate([need, exit_rate]),
+            quantum=np.concatenate([need / density, exit_rate]),
+            ceiling=np.concatenate([np.full(len(need), HEADROOM), np.full(len(relaying), 0.7)]),
+            lead=np.concatenate([self.lead, np.where(lone_relay, -0.5, 3.0)]),
         )
 
-    def _fill(self, seed: int, split: int) -> Lanes:
-        network, fabric, wants = self.network, self.fabric, self._wants(split)
+    def _fill(self, seed: int, density: int) -> Lanes:
+        network, fabric, wants = self.network, self.fabric, self._wants(density)
         active = network.in_job | network.relays
         cables = fabric.cables[
             active[fabric.tail[fabric.cables]] & active[fabric.head[fabric.cables]]

@@ -118,4 +118,4 @@ def plan_layers(network: Network, fabric: Fabric, chunks: Chunks, epochs: int | 
     keys = np.transpose(np.unravel_index(distinct, shape)).tolist()
     routes = Routes(network, [expand(fabric, *key) for key in keys])
     draft = Draft(routes, chunks, chunk, route, epoch, epoch + 1, "trees of fewest hops")
-    return draft.forwards(0).off_the_grid(0, int(routes.latency_ps.max()))
+    return draft.forwards(0).off_the_grid(0, gaps=True)

@@ -2,40 +2,38 @@
 
 from __future__ import annotations
 
-from functools import cached_property
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 
 from timeweave.model.topology import PS_PER_S
 from timeweave.plan.gather.draft import Chunks, Draft
-from timeweave.plan.gather.flood import Overlay, Rules, flood, prune
+from timeweave.plan.gather.flood import Overlay, Rules, flood
 from timeweave.plan.gather.lanes import HostCuts, Lanes
 from timeweave.plan.gather.network import group_by
 from timeweave.plan.options import Options
 
+NEVER = 2**61
 WATCHED = 3.0  # a cut is watched unless its lanes carry this many times its need
-MOST_GRID_TRIALS = 12
-METHOD = "flooded lanes"
+# Lengths of an epoch to try, over the fluid's. Each row runs at once, if the one before failed.
+STRETCHES = ((1.003, 1.006, 1.012, 1.03), (1.08, 1.2, 1.5, 2.5), (5, 20, 400, 1e6))
+FINE_ENOUGH = 1.0065  # stop once a length that fits is this close to one that does not
+MOST_REFINEMENTS = 3
 
 
 class Flooder:
     def __init__(self, lanes: Lanes) -> None:
-        self.lanes, self.routes, self.network = lanes, lanes.routes, lanes.routes.network
-
-    @cached_property
-    def watched(self) -> HostCuts:
-        graph = self.lanes.graph
-        cuts = HostCuts.of(graph, graph.near_cuts(self.lanes.seconds / WATCHED))
-        return cuts[cuts.targets.sum(axis=1) > 1]
-
-    @cached_property
-    def _overlay(self) -> Overlay:
+        self.routes, self.network = lanes.routes, lanes.routes.network
+        self.fluid_ps = lanes.seconds * PS_PER_S
+        cuts = HostCuts.of(lanes.graph, lanes.graph.near_cuts(lanes.seconds / WATCHED))
+        self.watched = cuts[cuts.targets.sum(axis=1) > 1]
         network, source, target = self.network, self.routes.source, self.routes.target
         entered = self.watched.entered_by(source, target).tocsc()
-        return Overlay(
+        self.overlay = Overlay(
             source,
             target,
-            self.lanes.rate / PS_PER_S,
+            lanes.rate / PS_PER_S,
             self.routes.latency_ps,
             *group_by(source, network.host_count),
             *group_by(target, network.host_count),
@@ -46,27 +44,74 @@ class Flooder:
             np.where(network.relays & (network.room < network.shard.sum()), network.room, -1),
         )
 
-    def _flood(self, overlay: Overlay, chunks: Chunks, rules: Rules) -> Draft:
-        behind = np.ascontiguousarray(~self.watched.sources[:, chunks.origin])
-        via, start, end = flood(overlay, chunks.origin, chunks.size, behind, rules)
-        if not overlay.in_job.all():
-            prune(via, overlay.source, overlay.in_job)
-        sent = via >= 0
-        chunk = np.broadcast_to(np.arange(len(chunks.size)), via.shape)[sent]
-        route = via[sent].astype(np.int64)
-        return Draft(self.routes, chunks, chunk, route, start[sent], end[sent], METHOD)
-
-    def continuous(self, chunks: Chunks, window_bytes: int) -> Draft:
-        rules = Rules(window_bytes, False, 0, self.network.spacing_ps, self.network.backward)
-        draft = self._flood(self._overlay, chunks, rules)
-        return draft.forwards(self.routes.latency_ps[draft.route])
+    def continuous(self, chunks: Chunks, window_bytes: int, by_ps: int = NEVER) -> Draft | None:
+        """None if it would not end by that time."""
+        network = self.network
+        rules = Rules(window_bytes, by_ps, spacing=network.spacing_ps, backward=network.backward)
+        draft = self._flood(self.overlay, chunks, rules)
+        return draft and draft.forwards(self.routes.latency_ps[draft.route])
 
     def on_grid(
-        self, chunks: Chunks, window_bytes: int, epoch_ps: int, span: int, lag: int
-    ) -> Draft:
-        """Times are in epochs. A chunk waits `lag` whole epochs before it is passed on."""
-        overlay = self._overlay._replace(
-            rate=self._overlay.rate * epoch_ps, latency=np.full_like(self._overlay.latency, lag)
+        self, chunks: Chunks, window_bytes: int, epochs: int, gaps: bool, options: Options
+    ) -> Draft | None:
+        """The flood with the shortest epochs that fits in so many of them, or None if none does.
+
+        Latency is covered by a gap after every epoch, or else by whole epochs of waiting.
+        """
+        attempt = partial(self._in_epochs, chunks, window_bytes, epochs, gaps)
+        best: Draft | None = None
+        too_short, fits = 1.0, np.inf
+        with ThreadPoolExecutor(len(STRETCHES[0])) as threads:
+            for turn in range(len(STRETCHES) + MOST_REFINEMENTS):
+                if best is None and turn < len(STRETCHES):
+                    stretches = list(STRETCHES[turn])
+                elif best is None or fits <= too_short * FINE_ENOUGH or options.expired():
+                    break
+                else:
+                    stretches = np.geomspace(too_short, fits, len(STRETCHES[0]) + 2)[1:-1].tolist()
+                for stretch, draft in zip(stretches, threads.map(attempt, stretches), strict=True):
+                    if draft is not None:
+                        fits = min(fits, stretch)
+                        best = draft if best is None or draft.finish_ps < best.finish_ps else best
+                    elif stretch < fits:
+                        too_short = stretch
+        return best
+
+    def _in_epochs(
+        self, chunks: Chunks, window_bytes: int, epochs: int, gaps: bool, stretch: float
+    ) -> Draft | None:
+        epoch_ps = int(min(self.fluid_ps * stretch, NEVER) / epochs) + 1
+        latency_ps = int(self.routes.latency_ps.max())
+        wait = 0 if gaps else -(-latency_ps // epoch_ps)
+        overlay = self.overlay._replace(
+            rate=self.overlay.rate * epoch_ps, latency=np.full_like(self.overlay.latency, wait)
         )
-        rules = Rules(window_bytes, True, span, 0, False)
-        return self._flood(overlay, chunks, rules).forwards(0)
+        rules = Rules(window_bytes, epochs + wait, gridded=True, longest_span=max(epochs // 12, 1))
+        draft = self._flood(overlay, chunks, rules)
+        return draft and draft.forwards(0).off_the_grid(epoch_ps, gaps)
+
+    def _flood(self, overlay: Overlay, chunks: Chunks, rules: Rules) -> Draft | None:
+        count = len(chunks.size)
+        new_to = np.zeros((len(self.watched.sources), count // 64 * 64 + 64), bool)
+        new_to[:, :count] = self.watched.sources[:, chunks.origin]
+        bits = np.packbits(new_to, axis=1, bitorder="little").view("<i8")
+        in_time, via, start, end = flood(overlay, chunks.origin, chunks.size, bits, rules)
+        if not in_time:
+            return None
+        sent = self._leading_to_members(via)
+        chunk = np.broadcast_to(np.arange(count), via.shape)[sent]
+        route = via[sent].astype(np.int64)
+        return Draft(self.routes, chunks, chunk, route, start[sent], end[sent], "flooded lanes")
+
+    def _leading_to_members(self, via: np.ndarray) -> np.ndarray:
+        """The sends to keep: a host outside the job may have taken a chunk that nobody drew."""
+        in_job, source = self.network.in_job, self.routes.source
+        kept = (via >= 0) & in_job[:, None]
+        if not in_job.all():
+            host, chunk = np.nonzero(kept)
+            while len(host):
+                host = source[via[host, chunk]]
+                new = (via[host, chunk] >= 0) & ~kept[host, chunk]
+                host, chunk = host[new], chunk[new]
+                kept[host, chunk] = True
+        return kept
