@@ -3,16 +3,17 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice
 
 import numpy as np
 
 from timeweave.errors import InputError
+from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.ascent import Point, ascend, dot
 from timeweave.plan.alltoall.network import offered_network, physical_network
-from timeweave.plan.alltoall.router import Router
+from timeweave.plan.alltoall.router import Router, busy_time, port_times
 from timeweave.plan.options import Options
 
 TOLERANCE = 5e-4
@@ -23,7 +24,8 @@ STEPS_PER_STAGE = 72
 STEPS_PER_CHECK = 24
 MOST_ARC_VISITS = 2e10  # for one network: about a minute of one core
 RELAY_PRICE_NATS = 1.0
-BUFFER_TURNS = 256  # how often a plan may refill a relay's buffer
+BUFFER_TURNS = 256  # how often a plan may refill each relay's buffer,
+BUFFER_TURNS_IN_ALL = 60_000  # or all of them together, if that is more
 
 
 @dataclass(frozen=True, eq=False)
@@ -62,18 +64,19 @@ def best_flow(workload: Workload, options: Options) -> tuple[Flow, np.ndarray]:
     """The flow to schedule, and the certificate. Relays are used only where they pay."""
     certificate = port_certificate(workload)
     best: Flow | None = None
+    relay_delay_s = 2 * _usual_latency_s(workload)
     for router in _routers(workload, options):
         flow = _balance(workload, router, certificate, options)
-        if best is None or flow.time_s * (1 + RELAY_GAIN) < best.time_s:
+        if best is None or flow.time_s * (1 + RELAY_GAIN) + relay_delay_s < best.time_s:
             best = flow
-        if best.time_s <= certificate.bound_s * (1 + RELAY_GAIN) or options.expired():
+        if best.time_s <= certificate.bound_s * (1 + RELAY_GAIN) + relay_delay_s or options.expired():
             break
     else:
         # The route table or the operator's constraints bind, and the bound knows of neither.
         if workload.topology.switches or (router.relays != certificate.router.relays).any():
             _balance(workload, certificate.router, certificate, options)
     assert best is not None
-    return best, certificate.price
+    return replace(best, time_s=busy_time(best.load, workload.rate).max()), certificate.price
 
 
 def bound_prices(workload: Workload, options: Options) -> np.ndarray:
@@ -105,21 +108,21 @@ def _unpriced(workload: Workload, router: Router, relay_nats: float) -> Flow:
     return Flow(router, price, load, busy_time(load, workload.rate).max())
 
 
-def busy_time(load: np.ndarray, rate: np.ndarray) -> np.ndarray:
-    return load[: len(rate)] / np.where(rate > 0, rate, np.inf)
-
-
 def port_certificate(workload: Workload) -> Certificate:
     """The bound from the busiest host's own ports, which is always positive."""
-    topology, rate, hosts = workload.topology, workload.rate, len(workload.in_job)
+    topology, rate = workload.topology, workload.rate
     router = Router(workload, physical_network(workload), _may_relay(workload))
     certificate = Certificate(router, rate)
-    for end, axis in ((topology.tail, 1), (topology.head, 0)):
-        seconds = busy_time(workload.demand.sum(axis), np.bincount(end, rate, hosts)[:hosts])
+    for end, seconds in zip((topology.tail, topology.head), port_times(workload), strict=True):
         ports = (end == seconds.argmax()) & (rate > 0)
         if ports.any():
             certificate.consider(ports.astype(float), seconds.max())
     return certificate
+
+
+def _usual_latency_s(workload: Workload) -> float:
+    """Of a route of two links."""
+    return 2 * float(np.median(workload.topology.latency_ps)) / PS_PER_S
 
 
 def _may_relay(workload: Workload) -> np.ndarray:
@@ -158,7 +161,8 @@ def _balance(workload: Workload, router: Router, proof: Certificate, options: Op
     if router is proof.router:
         return flow
     # A buffer can be refilled only so often, which makes it a link with a rate.
-    turn_s = max(flow.time_s / BUFFER_TURNS, 2e-12 * workload.topology.latency_ps.max())
+    turns = max(BUFFER_TURNS, BUFFER_TURNS_IN_ALL / max(1, np.count_nonzero(flow.load[len(rate) :])))
+    turn_s = max(flow.time_s / turns, 2 * _usual_latency_s(workload))
     relay_rate = np.minimum(np.maximum(workload.topology.relay_buffer, 1) / turn_s, unlimited)
     if (flow.load[len(rate) :] / relay_rate).max() > flow.time_s:
         flow = _descend(workload, router, np.concatenate([rate, relay_rate]), proof, options)
@@ -182,8 +186,10 @@ def _descend(
     own = proof if router is proof.router else Certificate(router, workload.rate)
     volume, steps_left = workload.demand.sum(dtype=float), MOST_ARC_VISITS / router.work
 
+    unnoticed_s = 0 if own is proof else _usual_latency_s(workload) / 10
+
     def is_proven() -> bool:
-        return best.time_s <= max(own.bound_s, proof.bound_s) * (1 + TOLERANCE)
+        return best.time_s <= max(own.bound_s, proof.bound_s) * (1 + TOLERANCE) + unnoticed_s
 
     earlier = np.zeros(len(capacity))
     for stage, mean_price in enumerate(MEAN_PRICES_NATS):

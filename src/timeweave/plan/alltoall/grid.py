@@ -8,14 +8,14 @@ import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.limits import MAX_SENDS
-from timeweave.plan.alltoall.moves import Chunks, Splits, improve, place_all
+from timeweave.plan.alltoall.evenness import even_out
+from timeweave.plan.alltoall.moves import Chunks, improve, place_all, room_for_splits
 from timeweave.plan.alltoall.network import offsets_of
 from timeweave.plan.alltoall.packing import ADVICE, Packing, refuse_beyond_limit
 from timeweave.plan.alltoall.places import (
     BUFFER_FULL,
     ROUTES_AT_ONCE,
     Grid,
-    Workspace,
     new_workspace,
 )
 from timeweave.plan.alltoall.pressure import Cells, cells_at
@@ -51,9 +51,9 @@ class Packer:
         room = np.concatenate([traffic.room(epochs), np.maximum(workload.topology.relay_buffer, 1)])
         self.per_byte, self.fill = np.repeat(1 / room, epochs), np.zeros(len(open_routes))
         path_links = np.diff(traffic.paths.offsets)
-        self._longest = int(traffic.depth.max()), int(path_links.max())
+        self._work = new_workspace(traffic.legs, self.grid)
         self._cells_per_chunk = path_links.mean() + 2 * (traffic.depth.mean() - 1)
-        self._splits_left = (MAX_SENDS - len(self.chunks.epoch)) // self._longest[0]
+        self._splits_left = (MAX_SENDS - len(self.chunks.epoch)) // int(traffic.depth.max())
         if workload.message_cost_s > 0:
             messages = MESSAGE_SHARE * traffic.time_s / workload.message_cost_s
             affordable = messages * len(workload.hosts) / traffic.depth.mean()
@@ -64,7 +64,8 @@ class Packer:
         self._place()
         tolerance, most_visits = self.tolerance, max(MOST_VISITS, 2 * self.visits)
         links, best, best_score = self.grid.link_count, None, np.inf
-        stalled, splitting, sharpness = 0, False, 4.0
+        # Blunt sweeps move many chunks for small gains, which would undo `even_out`.
+        stalled, splitting, sharpness = 0, False, np.inf if self.traffic.workload.varying else 4.0
         for number in range(MOST_PASSES):
             by_epoch = self.fill.reshape(-1, self.grid.epochs)
             peak, buffer_peak = by_epoch[:links].max(axis=0).mean(), by_epoch[links:].max(axis=1)
@@ -97,18 +98,18 @@ class Packer:
         rank = 64 * np.minimum(traffic.depth[chunks.path], 500) + np.log2(chunks.size)
         order = order[np.argsort(-rank.astype(np.int16)[order], kind="stable")]
         cells = cells_at(self.fill, self.per_byte * boost, 4.0, 1.0)
-        place_all(traffic.legs, grid, cells, chunks, order, self._workspace())
+        place_all(traffic.legs, grid, cells, chunks, order, self._work)
         self.fill /= boost
+        if traffic.workload.varying and grid.epochs > 1 and not self.options.expired():
+            even_out(traffic.legs, grid, chunks, self.fill, self.per_byte)
         self.visits += len(order) * self._cells_per_chunk
 
     def _sweep(self, cells: Cells, crowded: float, splitting: bool, seed: int) -> None:
         """Offer a better place to every chunk in a crowded cell, and adopt those split off."""
         old, depth = self.chunks, self.traffic.depth
         room = splitting * min(len(old.size), self._splits_left)
-        epochs = np.empty(int(room * depth.mean()) + self._longest[0], np.int32)
-        splits = Splits(np.zeros(2, np.int64), *np.empty((3, room), np.int64), epochs)
-        legs, work = self.traffic.legs, self._workspace()
-        offers = improve(legs, self.grid, cells, old, crowded, seed, splits, work)
+        splits = room_for_splits(room, int(room * depth.mean() + depth.max()))
+        offers = improve(self.traffic.legs, self.grid, cells, old, crowded, seed, splits, self._work)
         self.visits += offers * self._cells_per_chunk * (1 + splitting) + len(old.size)
         if count := splits.used[0]:
             self._splits_left -= count
@@ -121,11 +122,8 @@ class Packer:
                 twin=np.concatenate([old.twin, parent]),
                 quota=np.concatenate([old.quota, splits.quota[:count]]),
                 offsets=offsets_of(depth[path]),
-                epoch=np.concatenate([old.epoch, epochs[: splits.used[1]]]),
+                epoch=np.concatenate([old.epoch, splits.epoch[: splits.used[1]]]),
             )
-
-    def _workspace(self) -> Workspace:
-        return new_workspace(self.grid, *self._longest)
 
     def _snapshot(self, peak: float, buffer_peak: np.ndarray) -> Packing:
         chunks, live = self.chunks, np.flatnonzero(self.chunks.size)

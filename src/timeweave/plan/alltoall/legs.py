@@ -6,10 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from timeweave.kernel import kernel
 from timeweave.model.topology import Topology
 from timeweave.plan.alltoall.network import offsets_of, take_rows
 from timeweave.plan.alltoall.paths import Paths
-from timeweave.kernel import kernel
 
 
 class Legs(NamedTuple):

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from timeweave.plan.alltoall.inner import inner_kernel
+from timeweave.kernel import inner
 from timeweave.plan.alltoall.legs import Legs
 from timeweave.plan.alltoall.places import (
     BUFFER_FULL,
@@ -48,7 +48,12 @@ class Splits(NamedTuple):
     epoch: np.ndarray
 
 
-@inner_kernel
+def room_for_splits(chunks: int, sends: int) -> Splits:
+    parent, size, quota = np.empty((3, chunks), np.int64)
+    return Splits(np.zeros(2, np.int64), parent, size, quota, np.empty(sends, np.int32))
+
+
+@inner
 def place_all(
     legs: Legs, grid: Grid, cells: Cells, chunks: Chunks, order: np.ndarray, work: Workspace
 ) -> None:
@@ -61,7 +66,7 @@ def place_all(
             chunks.epoch[chunks.offsets[chunk] + leg] = work.trial[leg]
 
 
-@inner_kernel
+@inner
 def improve(
     legs: Legs,
     grid: Grid,
@@ -101,7 +106,7 @@ def improve(
     return offers
 
 
-@inner_kernel
+@inner
 def _trade(
     legs: Legs,
     grid: Grid,
@@ -123,7 +128,7 @@ def _trade(
         chunks.size[twin] += moved
 
 
-@inner_kernel
+@inner
 def _move(
     legs: Legs,
     grid: Grid,
@@ -156,7 +161,7 @@ def _move(
     return moves
 
 
-@inner_kernel
+@inner
 def _split(
     legs: Legs,
     grid: Grid,

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from timeweave.kernel import inner
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.flow import Flow
 from timeweave.plan.alltoall.network import take_rows
@@ -24,7 +25,7 @@ from timeweave.plan.alltoall.pressure import (
     shuffled,
     slope,
 )
-from timeweave.plan.alltoall.inner import inner_kernel
+from timeweave.plan.alltoall.spread import spread
 from timeweave.plan.options import Options
 
 TOLERANCE = 4e-4
@@ -56,21 +57,18 @@ def choose_paths(workload: Workload, flow: Flow, options: Options, whole: bool =
     paths = Paths(pair, offsets, links, np.zeros(len(pair), np.int64))
     paths.size[firsts[:-1]] = wanted.ravel()[pair[firsts[:-1]]]
     most_paths = 1 if whole else options.chunks or len(pair)
-    size = _level(workload, paths, firsts, flow.time_s, most_paths, options)
+    per_byte = 1 / (np.where(workload.rate > 0, workload.rate, np.inf) * flow.time_s)
+    if workload.varying and not options.expired():
+        spread(workload, paths, firsts, per_byte, most_paths)
+    size = _level(paths, firsts, per_byte, most_paths, options)
     used = np.flatnonzero(size)
     return Paths(pair[used], *take_rows(offsets, links, used), size[used])
 
 
 def _level(
-    workload: Workload,
-    paths: Paths,
-    firsts: np.ndarray,
-    time_s: float,
-    most_paths: int,
-    options: Options,
+    paths: Paths, firsts: np.ndarray, per_byte: np.ndarray, most_paths: int, options: Options
 ) -> np.ndarray:
-    """The bytes on each path once no link is busy for longer than `time_s`, or as near as it got."""
-    per_byte = 1 / (np.where(workload.rate > 0, workload.rate, np.inf) * time_s)
+    """The bytes on each path once no link is over its fill of 1, or as near as it got."""
     fill = link_bytes(paths, len(per_byte)) * per_byte
     best_size, best_peak, stalled, splitting = paths.size.copy(), fill.max(), 0, False
     for number in range(MOST_PASSES):
@@ -95,7 +93,7 @@ def link_bytes(paths: Paths, link_count: int) -> np.ndarray:
     return np.bincount(paths.links, np.repeat(paths.size, np.diff(paths.offsets)), link_count)
 
 
-@inner_kernel
+@inner
 def _move_bytes(
     paths: Paths, firsts: np.ndarray, cells: Cells, crowded: float, most_paths: int, seed: int
 ) -> None:

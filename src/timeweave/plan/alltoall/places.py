@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from timeweave.plan.alltoall.inner import inner_kernel
+from timeweave.kernel import inner
 from timeweave.plan.alltoall.legs import Legs
 from timeweave.plan.alltoall.pressure import Cells, bounded_exp, scramble
 
@@ -39,15 +39,16 @@ class Workspace(NamedTuple):
     sink: np.ndarray
 
 
-def new_workspace(grid: Grid, most_legs: int, most_links: int) -> Workspace:
-    most_cells = most_links + most_legs + grid.epochs
+def new_workspace(legs: Legs, grid: Grid) -> Workspace:
+    most_legs = np.diff(legs.offsets).max()
+    most_cells = most_legs * (np.diff(legs.route_offsets).max() + 1) + grid.epochs
     return Workspace(
         np.zeros((3 * most_legs, grid.epochs + grid.lag)),
         *(np.zeros(length, np.int32) for length in (most_legs, most_cells, most_cells)),
     )
 
 
-@inner_kernel
+@inner
 def list_cells(legs: Legs, grid: Grid, path: int, place: np.ndarray, out: np.ndarray) -> int:
     count, first = 0, legs.offsets[path]
     for leg in range(legs.offsets[path + 1] - first):
@@ -63,7 +64,7 @@ def list_cells(legs: Legs, grid: Grid, path: int, place: np.ndarray, out: np.nda
     return count
 
 
-@inner_kernel
+@inner
 def count_routes(legs: Legs, grid: Grid, path: int, place: np.ndarray, change: int) -> None:
     """Count a chunk in or out of its ports. A cable between two hosts is only ever one route."""
     first = legs.offsets[path]
@@ -75,7 +76,7 @@ def count_routes(legs: Legs, grid: Grid, path: int, place: np.ndarray, change: i
             grid.open_routes[legs.route_links[last] * grid.epochs + place[leg]] += change
 
 
-@inner_kernel
+@inner
 def buffer_room(grid: Grid, cells: Cells, source: np.ndarray, sink: np.ndarray, most: int) -> int:
     """How many of `most` bytes can move from one place to another and overflow no buffer."""
     for cell in sink:
@@ -89,7 +90,7 @@ def buffer_room(grid: Grid, cells: Cells, source: np.ndarray, sink: np.ndarray, 
     return most
 
 
-@inner_kernel
+@inner
 def find_place(
     legs: Legs, grid: Grid, cells: Cells, path: int, size: int, seed: int, work: Workspace
 ) -> float:
@@ -104,7 +105,7 @@ def find_place(
         start, width = 0, span
 
 
-@inner_kernel
+@inner
 def _cheapest_place(
     legs: Legs,
     grid: Grid,

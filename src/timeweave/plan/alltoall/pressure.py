@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from timeweave.plan.alltoall.inner import inner_kernel
+from timeweave.kernel import inner
 
 LARGEST_EXPONENT = 320.0  # the product of two such terms is still a finite number
 SPLIT_COST = 0.02  # what a new chunk must save, where a cell at the level has a pressure of 1
@@ -31,12 +31,12 @@ def cells_at(fill: np.ndarray, per_byte: np.ndarray, sharpness: float, level: fl
     return Cells(fill, per_byte, np.exp(exponent), float(sharpness), float(level), scratch)
 
 
-@inner_kernel
+@inner
 def bounded_exp(exponent: float) -> float:
     return np.exp(min(max(exponent, -LARGEST_EXPONENT), LARGEST_EXPONENT))
 
 
-@inner_kernel
+@inner
 def add_bytes(cells: Cells, chosen: np.ndarray, size: int) -> float:
     """Returns the change in the potential."""
     change = 0.0
@@ -48,7 +48,7 @@ def add_bytes(cells: Cells, chosen: np.ndarray, size: int) -> float:
     return change
 
 
-@inner_kernel
+@inner
 def cost_of_adding(cells: Cells, chosen: np.ndarray, size: int) -> float:
     cost = 0.0
     for cell in chosen:
@@ -57,7 +57,7 @@ def cost_of_adding(cells: Cells, chosen: np.ndarray, size: int) -> float:
     return cost
 
 
-@inner_kernel
+@inner
 def slope(cells: Cells, chosen: np.ndarray) -> float:
     """What one more byte would cost, over the sharpness."""
     total = 0.0
@@ -66,7 +66,7 @@ def slope(cells: Cells, chosen: np.ndarray) -> float:
     return total
 
 
-@inner_kernel
+@inner
 def fullest(fill: np.ndarray, chosen: np.ndarray) -> float:
     most = 0.0
     for cell in chosen:
@@ -74,7 +74,7 @@ def fullest(fill: np.ndarray, chosen: np.ndarray) -> float:
     return most
 
 
-@inner_kernel
+@inner
 def best_transfer(
     cells: Cells, source: np.ndarray, sink: np.ndarray, most: int
 ) -> tuple[int, float]:
@@ -118,13 +118,13 @@ def best_transfer(
     return (min(int(moved), most), saved) if saved > 0 else (0, 0.0)
 
 
-@inner_kernel
+@inner
 def shuffled(turn: int, count: int, seed: int) -> int:
     """A permutation of `range(count)` that scatters neighbours: a stride that is a large prime."""
     return (turn * 2_654_435_761 + seed * 7919) % count
 
 
-@inner_kernel
+@inner
 def scramble(value: int) -> float:
     """A number in [0, 1) that looks unrelated to its neighbours'."""
     mixed = np.uint64(value + 1) * np.uint64(0x9E3779B97F4A7C15)

@@ -8,16 +8,32 @@ from typing import TypeVar
 
 import numpy as np
 
+from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.network import Network, offsets_of
 from timeweave.plan.alltoall.search import Costs, route_demand, sample_paths
 
 HOP_NATS = 4.0  # what a link costs before any price, so that a detour needs a reason
 RELAY_NATS = 3.0
+LATENCY_NATS = 40.0  # for a latency as long as the busiest host's ports need
 THREADS = 8  # fixed, so that sums are taken in the same order on every machine
 ARCS_PER_THREAD = 40_000  # with less work than this, a thread costs more than it saves
 
 Result = TypeVar("Result")
+
+
+def busy_time(load: np.ndarray, rate: np.ndarray) -> np.ndarray:
+    """Seconds for each link, or for whatever else has a rate; 0 where that is 0."""
+    return load[: len(rate)] / np.where(rate > 0, rate, np.inf)
+
+
+def port_times(workload: Workload) -> np.ndarray:
+    """How long each host's ports need for all that it sends, and for all that it receives."""
+    topology, hosts = workload.topology, len(workload.in_job)
+    return np.array([
+        busy_time(workload.demand.sum(axis), np.bincount(end, workload.rate, hosts)[:hosts])
+        for end, axis in ((topology.tail, 1), (topology.head, 0))
+    ])
 
 
 class Router:
@@ -35,6 +51,9 @@ class Router:
         # At no price, parallel links share traffic in proportion to their rates.
         top = workload.rate.max(initial=1.0)
         link_nats = HOP_NATS - np.log(np.where(workload.rate > 0, workload.rate / top, 1))
+        # Latency matters where it is comparable with the time that the bytes take.
+        delay = workload.topology.latency_ps / max(port_times(workload).max() * PS_PER_S, 1.0)
+        link_nats += LATENCY_NATS * delay / max(1.0, np.median(delay) * 10)
         self._way_nats = np.maximum(self._sum_ways(link_nats), HOP_NATS)
 
     def soft_flow(self, price: np.ndarray) -> tuple[float, np.ndarray]:

@@ -11,9 +11,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from timeweave.kernel import inner, kernel
 from timeweave.plan.alltoall.network import Network
-from timeweave.kernel import kernel
-from timeweave.plan.alltoall.inner import inner_kernel
 
 NEGLIGIBLE_NATS = 12.0  # an arc that is this much dearer than the best one carries nothing
 
@@ -53,7 +52,7 @@ def _new_policy(network: Network) -> _Policy:
     )
 
 
-@inner_kernel
+@inner
 def _search(network: Network, costs: Costs, target: int, soft: bool, policy: _Policy) -> int:
     """Fill in the policy. Returns the number of choices, which are listed nearest first."""
     value, first_choice, next_choice, choice_arc, share, heap, position = policy

@@ -11,9 +11,9 @@ from typing import NamedTuple
 import numpy as np
 
 from timeweave.errors import InputError
+from timeweave.kernel import inner
 from timeweave.model.limits import MAX_TIME_PS
 from timeweave.model.topology import PS_PER_S
-from timeweave.plan.alltoall.inner import inner_kernel
 from timeweave.plan.alltoall.legs import Legs
 from timeweave.plan.alltoall.network import offsets_of, take_rows
 from timeweave.plan.alltoall.packing import Packing
@@ -73,7 +73,7 @@ def time_epochs(traffic: Traffic, packing: Packing) -> Sends:
     return sends
 
 
-@inner_kernel
+@inner
 def _size_epochs(
     legs: Legs,
     sends: Sends,
@@ -120,7 +120,7 @@ def _size_epochs(
         _record_ramp(legs, sends, members, links, enough, message_ps, next_steps)
 
 
-@inner_kernel
+@inner
 def _fullest_link(
     legs: Legs, sends: Sends, members: np.ndarray, links: _Links, length_ps: int
 ) -> float:
@@ -139,7 +139,7 @@ def _fullest_link(
     return most
 
 
-@inner_kernel
+@inner
 def _record_ramp(
     legs: Legs,
     sends: Sends,
@@ -157,7 +157,7 @@ def _record_ramp(
         _occupy(legs, sends.route[send], rate, sends.start_ps[send] // message_ps, steps, links)
 
 
-@inner_kernel
+@inner
 def _linger(legs: Legs, route: int, rate: float, steps: int, links: _Links) -> int:
     """Take the route's links for as many steps of the ramp as they have room, and say how many."""
     begin, last = legs.route_offsets[route], legs.route_offsets[route + 1] - 1
@@ -172,7 +172,7 @@ def _linger(legs: Legs, route: int, rate: float, steps: int, links: _Links) -> i
     return steps
 
 
-@inner_kernel
+@inner
 def _occupy(legs: Legs, route: int, rate: float, first: int, end: int, links: _Links) -> None:
     for link in legs.route_links[legs.route_offsets[route] : legs.route_offsets[route + 1]]:
         for step in range(first, end):
@@ -180,7 +180,7 @@ def _occupy(legs: Legs, route: int, rate: float, first: int, end: int, links: _L
             links.ramp_routes[link, step] += 1
 
 
-@inner_kernel
+@inner
 def _chain_epochs(
     legs: Legs,
     sends: Sends,

@@ -1,0 +1,123 @@
+"""Make paths robust to counts that change: spread every single host's traffic evenly.
+
+If each host's bytes are scaled by its own random factor, the variance of a link's load is the sum
+over hosts of the square of their bytes on it. So this minimises `sum(bytes[host, link]^2 / rate)`,
+which shares every host's bytes among parallel links in proportion to their rates. An augmented
+Lagrangian keeps the planned counts within the static time meanwhile.
+"""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+import numpy as np
+
+from timeweave.kernel import inner
+from timeweave.model.workload import Workload
+from timeweave.plan.alltoall.pressure import shuffled
+from timeweave.plan.alltoall.router import port_times
+
+PASSES, PASS_CROSSINGS = (3, 60), 10_000_000  # as many passes as fit that much work
+STIFFNESS = 4.0  # of the limit on a link's total, against one host's evenness
+PORT_RISK = 4.0
+LEAST_SPLIT = 0.04  # of a path's bytes
+FEW_PEERS = 13
+PATHS_PER_HOST = (26, 64)  # with few peers, few enough to run all at once; else, at least
+
+
+class _Loads(NamedTuple):
+    """Each is a share of what the link can carry in the static time."""
+
+    per_byte: np.ndarray
+    total: np.ndarray
+    toll: np.ndarray  # the Lagrange multiplier of `total <= 1`
+    sent: np.ndarray  # host x link
+    received: np.ndarray
+    risk: np.ndarray  # the extra weight of each host's ports, out and in
+
+
+def spread(
+    workload: Workload,
+    paths: tuple[np.ndarray, ...],
+    firsts: np.ndarray,
+    per_byte: np.ndarray,
+    most: int,
+) -> None:
+    """Change the paths' sizes in place, giving no pair more than `most` paths."""
+    (pair, _, links, _), hosts = paths, len(workload.in_job)
+    peers = np.bincount(pair[firsts[:-1]] // hosts).max()
+    few, many = PATHS_PER_HOST
+    most = min(most, int(few // peers if peers <= FEW_PEERS else -(-many // peers)))
+    by_host = np.zeros((2, hosts, len(per_byte)), np.float32)
+    # Where hosts must give way to a shared link, those with the weakest ports give way last.
+    port_s = port_times(workload)
+    risk = PORT_RISK * (port_s / port_s.max()) ** 8
+    total, toll = np.zeros((2, len(per_byte)))
+    loads = _Loads(per_byte, total, toll, by_host[0], by_host[1], risk)
+    for number in range(np.clip(PASS_CROSSINGS // len(links), *PASSES)):
+        _spread_once(*paths[:4], firsts, loads, most, number)
+        np.maximum(loads.toll + STIFFNESS * (loads.total - 1), 0, out=loads.toll)
+
+
+@inner
+def _add(loads: _Loads, pair: int, links: np.ndarray, size: int) -> None:
+    target, origin = divmod(pair, len(loads.sent))
+    for link in links:
+        share = size * loads.per_byte[link]
+        loads.total[link] += share
+        loads.sent[origin, link] += share
+        loads.received[target, link] += share
+
+
+@inner
+def _slope(loads: _Loads, pair: int, links: np.ndarray, size: int) -> float:
+    """The cost of one more byte on these links, once `size` bytes are added."""
+    target, origin = divmod(pair, len(loads.sent))
+    out, into = links[0], links[-1]
+    slope = loads.risk[0, origin] * (loads.sent[origin, out] + size * loads.per_byte[out])
+    slope += loads.risk[1, target] * (loads.received[target, into] + size * loads.per_byte[into])
+    for link in links:
+        share = size * loads.per_byte[link]
+        slope += loads.sent[origin, link] + loads.received[target, link] + 2 * share
+        slope += max(loads.toll[link] + STIFFNESS * (loads.total[link] + share - 1), 0.0)
+    return slope
+
+
+@inner
+def _spread_once(
+    pair: np.ndarray,
+    offsets: np.ndarray,
+    links: np.ndarray,
+    size: np.ndarray,
+    firsts: np.ndarray,
+    loads: _Loads,
+    most: int,
+    number: int,
+) -> None:
+    """Offer each path its pair's other paths that are no longer: a detour spreads nothing."""
+    for turn in range(len(firsts) - 1):
+        index = shuffled(turn, len(firsts) - 1, number)
+        first, end = firsts[index], firsts[index + 1]
+        if number == 0:
+            _add(loads, pair[first], links[offsets[first] : offsets[first + 1]], size[first])
+        for path in range(first, end):
+            if size[path] == 0:
+                continue
+            source, in_use = links[offsets[path] : offsets[path + 1]], 0
+            for other in range(first, end):
+                in_use += size[other] > 0
+            moved = size[path]
+            if most > 1 and number % 3:
+                moved = int(moved / 2 ** (1 + (turn + number // 3) % 7))
+            _add(loads, pair[path], source, -moved)
+            may_open = moved == size[path] or (in_use < most and moved > LEAST_SPLIT * size[path])
+            best, least = path, _slope(loads, pair[path], source, moved // 2) * (1 - 1e-5)
+            for other in range(first, end):
+                sink = links[offsets[other] : offsets[other + 1]]
+                if len(sink) <= len(source) and (may_open or size[other]):
+                    slope = _slope(loads, pair[path], sink, moved // 2)
+                    if slope < least:
+                        best, least = other, slope
+            _add(loads, pair[path], links[offsets[best] : offsets[best + 1]], moved)
+            size[path] -= moved
+            size[best] += moved
