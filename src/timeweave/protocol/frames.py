@@ -75,10 +75,7 @@ def unpack_frame(frame: memoryview, seed: int) -> tuple[Header, bytes, memoryvie
     end = HEADER_BYTES + (header.lanes + header.lanes_back) * LANE_BYTES
     if _check(frame[_CHECK_BYTES:end], seed) != int.from_bytes(frame[:_CHECK_BYTES], "little"):
         raise Corrupt("a frame's header fails its check")
-    payload = frame[end:]
-    if not header.lanes and xxh3_64_intdigest(payload, seed) != header.checksum:
-        raise Corrupt("a frame's payload fails its check")
-    return header, bytes(frame[HEADER_BYTES:end]), payload
+    return header, bytes(frame[HEADER_BYTES:end]), frame[end:]
 
 
 def pack_ack(serial: int, seed: int) -> bytes:

@@ -81,8 +81,9 @@ class Node:
             self._forward(header, lanes, payload)
             return b""
         member = self.members.get(header.group)
-        if not member or not member.on_frame(header, payload):
-            return b""
+        intact = frames.checksum([payload], site.seed) == header.checksum
+        if not member or not intact or not member.on_frame(header, payload):
+            return b""  # so its sender sends it again
         if not lanes:
             return frames.pack_ack(header.serial, site.seed)
         site.post(lanes, datagrams.Receipt(header.serial))

@@ -6,10 +6,11 @@ a window, and each relay a share of its buffer, so a slow one holds up only what
 
 from __future__ import annotations
 
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from random import Random
 
 from timeweave.protocol import frames
 from timeweave.protocol.calls import Roster
@@ -20,7 +21,8 @@ from timeweave.protocol.world import LANE_BYTES, Lane, Parts
 
 WINDOW_S = 0.3  # of the path's slowest link, on top of its round trip
 MAX_WINDOW_BYTES = 8 << 20
-RESEND_S, MAX_RESEND_S = 1.5, 8.0
+RESEND_S, MAX_RESEND_S = 1.5, 6.0
+FAILING = 3  # setbacks, after which frames try other paths
 RETRY_S = 0.05
 SHED_BELOW = 0.9  # a link that can take this share of its planned bytes keeps them all
 FORBIDDEN = 1000  # the penalty of a link that the operator ruled out
@@ -40,7 +42,6 @@ class Frame:
     flow: Flow | None = None  # set while it is in flight
     sent_s: float = 0.0
     place: int = 0  # among the frames sent on its flow
-    failed: tuple[Path, ...] = ()  # the last few paths on which it got no answer
     attempts: int = 0
     reports: int = 0
 
@@ -62,7 +63,7 @@ class Flow:
     most_frames: float = float("inf")
     sent: int = 0
     acked: int = 0  # the place of the latest frame to be acknowledged
-    setbacks: int = 0  # resets and timeouts since then
+    setbacks: int = 0  # since then: 1 for each reset, and FAILING for each timeout
 
 
 class Outbox:
@@ -80,7 +81,7 @@ class Outbox:
         self._forbidden = dict.fromkeys(part.summary.avoid_links, float(FORBIDDEN))
         self._penalties = self._forbidden
         self._detours: dict[tuple[int, int], Path] = {}
-        self._proven: dict[Path, Path] = {}  # what worked when a path gave no answer
+        self._stand_ins: dict[Flow, Flow] = {}  # for flows that give no answer
         self._paths_back: dict[Path, Path] = {}
         self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
         self._cleared_s: dict[int, float] = {}  # cable -> when its last punctual frame left
@@ -95,13 +96,9 @@ class Outbox:
         if self._closed or (frame.attempts and frame.serial not in self._unacked):
             return
         path = self.path_for(frame.edge)
-        path = self._proven.get(path, path)
-        if path in frame.failed:
-            # Suspicions can be wrong, so every other try goes by this frame's own evidence alone.
-            known = self._forbidden if frame.attempts % 2 else self._penalties
-            penalties = Counter(known) + both_ways(frame.failed)
-            path = self.find(frame.edge.peer, penalties, frame.serial + frame.attempts) or path
-        flow = self._flows.get(path) or self._open(path)
+        flow = self._flow(path)
+        if flow.setbacks >= FAILING:
+            flow = self._stand_in(flow, frame.edge.peer)
         flow.queue.append(frame)
         self._drain(flow)
 
@@ -126,7 +123,7 @@ class Outbox:
     def shed(self, factors: dict[int, float]) -> None:
         """Leave on each slow link only what it can carry in the planned time."""
         summary, planned = self._part.summary, self._part.link_bytes
-        self._keep, self._detours, self._proven = {}, {}, {}
+        self._keep, self._detours = {}, {}
         for link, factor in factors.items():
             able = factor * self._fabric.rate[link] * summary.busiest_s
             if able <= SHED_BELOW * planned[link]:
@@ -134,15 +131,13 @@ class Outbox:
         self._penalties = {link: 1 - factors[link] for link in self._keep} | self._forbidden
         for flow in list(self._flows.values()):
             if any(link in self._keep for link in flow.path):
-                waiting, flow.queue = flow.queue, deque()
-                for frame in waiting:
-                    self.submit(frame)
+                self._resubmit(flow)
         for frame in self._in_flight():
             taken = frame.flow
             stuck = taken and any(self._keep.get(link) == 0 for link in taken.path)
             if taken and stuck and self.path_for(frame.edge) != taken.path:
                 self._abandon(frame, taken)
-                self._resend(frame, ())
+                self._resend(frame)
 
     def on_ack(self, serial: int) -> None:
         frame = self._unacked.pop(serial)
@@ -152,8 +147,6 @@ class Outbox:
             now = self._world.now()
             flow.heard_s, flow.acked, flow.setbacks = now, max(flow.acked, frame.place), 0
             flow.most_frames += 1
-            if frame.failed:
-                self._proven[self.path_for(frame.edge)] = flow.path
             if frame.attempts == 1:
                 self._observe(frame, flow, now)
             self.log.append((frame.sent_s, now, frame.length, flow.path))
@@ -166,12 +159,11 @@ class Outbox:
         blame = []
         lost = [(f, f.flow) for f in self._in_flight() if f.flow and f.flow.lane == lane]
         for flow in dict.fromkeys(flow for _, flow in lost):
-            self._set_back(flow)
-            if flow.setbacks > 2 and flow.relays:
+            self._set_back(flow, 1)
+            if flow.setbacks >= FAILING and flow.relays:
                 blame.append([self._fabric.legs(flow.path)[0][-1] >> 1])
         for frame, flow in lost:
-            failed = flow.path if flow.setbacks > 2 else ()
-            self._resend(frame, failed, RETRY_S * (flow.setbacks - 1))
+            self._resend(frame, RETRY_S * (flow.setbacks - 1))
         return blame
 
     def check(self) -> list[list[int]]:
@@ -191,15 +183,15 @@ class Outbox:
                     blame.append(sorted(unclear))
             # TCP repairs losses on one lane, but nothing tells of a frame that a relay lost.
             patience_s = 2 * late_s if flow.relays else max(RESEND_S, 3 * late_s)
-            patience_s = min(patience_s * 1.5**flow.setbacks, MAX_RESEND_S)
+            patience_s = min(patience_s * (1 + flow.setbacks / FAILING / 2), MAX_RESEND_S)
             if delay_s > late_s and flow.acked > frame.place:
-                self._resend(frame, ())  # overtaken on an ordered path, so it was dropped
+                self._resend(frame)  # overtaken on an ordered path, so it was dropped
             elif min(delay_s, now - flow.heard_s) > patience_s:
                 if flow not in silent:
                     silent.add(flow)
-                    self._set_back(flow)
+                    self._set_back(flow, FAILING)
                 self._abandon(frame, flow)
-                self._resend(frame, flow.path)
+                self._resend(frame)
         return blame
 
     def deaf_peer(self, for_s: float) -> int | None:
@@ -219,7 +211,9 @@ class Outbox:
     def _in_flight(self) -> list[Frame]:
         return [frame for frame in self._unacked.values() if frame.flow]
 
-    def _open(self, path: Path) -> Flow:
+    def _flow(self, path: Path) -> Flow:
+        if path in self._flows:
+            return self._flows[path]
         way, round_trip_s, rate, relays = self._fabric.describe(path)
         window = min(rate * (round_trip_s + WINDOW_S), MAX_WINDOW_BYTES)
         back = self._way_back(path, self._penalties) if relays else b""
@@ -232,9 +226,33 @@ class Outbox:
         self._paths_back[path] = back
         return self._fabric.describe(back).way
 
-    def _set_back(self, flow: Flow) -> None:
-        """Start again with one frame, so that a lane that keeps breaking still gets some across."""
-        flow.setbacks, flow.most_frames = flow.setbacks + 1, 1
+    def _stand_in(self, failing: Flow, peer: int) -> Flow:
+        """The path whose links have had the fewest setbacks, which may be the same one."""
+        other = self._stand_ins.get(failing)
+        if other is None or other.setbacks >= FAILING:
+            setbacks = sum(flow.setbacks for flow in self._flows.values())
+            # Suspicions can be wrong, so half of the tries go by these setbacks alone.
+            known = self._forbidden if Random(setbacks).random() < 0.5 else self._penalties
+            penalties = defaultdict(float, known)
+            for flow in self._flows.values():
+                if flow.setbacks >= FAILING:
+                    for link in both_ways([flow.path]):
+                        penalties[link] += flow.setbacks / FAILING / len(flow.path)
+            path = self.find(peer, penalties, self._roster.me + setbacks) or failing.path
+            other = self._stand_ins[failing] = self._flow(path)
+        return other
+
+    def _resubmit(self, flow: Flow) -> None:
+        waiting, flow.queue = flow.queue, deque()
+        for frame in waiting:
+            self.submit(frame)
+
+    def _set_back(self, flow: Flow, setbacks: int) -> None:
+        """Send fewer at once, so that a lane that keeps breaking still gets some across."""
+        flow.setbacks += setbacks
+        flow.most_frames = max(min(flow.frames // 2, 4), 1) if flow.setbacks == 1 else 1
+        if flow.setbacks >= FAILING:
+            self._world.after(0, partial(self._resubmit, flow))
         if flow.relays:
             flow.back = self._way_back(flow.path, both_ways([self._paths_back[flow.path]]))
 
@@ -308,11 +326,9 @@ class Outbox:
         if not flow.relays and self._delay_s(frame, flow, self._world.now()) > self.late_s / 2:
             self._world.reset(flow.lane)
 
-    def _resend(self, frame: Frame, failed: Path, delay_s: float = 0) -> None:
+    def _resend(self, frame: Frame, delay_s: float = 0) -> None:
         assert frame.flow
         self.resends += 1
-        if failed:
-            frame.failed = (*frame.failed[-2:], failed)
         self._land(frame, frame.flow)
         self._world.after(min(delay_s, RESEND_S), partial(self.submit, frame))
 
