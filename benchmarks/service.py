@@ -1,4 +1,4 @@
-"""Real controller processes on loopback with no agents, for timing and testing the control plane."""
+"""Real controllers on loopback, with no agents, for timing and testing the control plane."""
 
 from __future__ import annotations
 

@@ -99,7 +99,12 @@ class Assignments:
         history = (*(old for old in record.history if old != plan.version), plan.version)
         self._catalog.plans[plan.key] = replace(plan, acknowledged=True)
         self._catalog.jobs[job] = replace(
-            record, plan=plan.key, wanted=None, pin=None, history=history[-MAX_HISTORY:]
+            record,
+            answered_weight=record.weight,
+            plan=plan.key,
+            wanted=None,
+            pin=None,
+            history=history[-MAX_HISTORY:],
         )
 
     def _assign(self) -> bool:

@@ -115,6 +115,7 @@ class Leader:
         return await self.jobs.publish(request.job or plan.job, schedule)
 
     def status(self) -> admin.Status:
+        self.planning.catch_up()
         cluster, jobs = self.cluster, self.jobs.all()
         cluster.require_topology()
         needs, solving = self.planning.assignments.needs.values(), self.planning.queue.solving

@@ -136,6 +136,9 @@ class Need:
             self.priority, self.since_s = priority, time.monotonic()
 
     def _take_best(self, plans: Sequence[Plan]) -> None:
+        self.standing = self.conditions.standing(self.plan) if self.plan else Standing.BROKEN
+        if self.plan and self.standing is Standing.CURRENT and not self.plan.facts.fallback:
+            return
         held = self.plan.key if self.plan else ""
         ranked = []
         for age, plan in enumerate(reversed(plans)):

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -45,6 +46,7 @@ class Planning:
         self.assignments = Assignments(catalog, cluster, groups)
         self.queue = Queue(pool.lanes)
         self.submits: dict[asyncio.Future[TimeweaveError], tuple[str, Demand]] = {}
+        self._tasks: dict[Solving, asyncio.Task[None]] = {}
         self._stale = True
         self._poked = asyncio.Event()
         self._updated = asyncio.Event()
@@ -62,6 +64,11 @@ class Planning:
             self._updated.set()
             self._updated = asyncio.Event()
 
+    def catch_up(self) -> None:
+        """Refresh, having first looked for agents and groups that have fallen silent."""
+        self._stale |= self._cluster.notice_silence() | self._groups.notice_silence()
+        self.refresh()
+
     async def next_update(self, timeout_s: float | None = None) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
@@ -72,15 +79,8 @@ class Planning:
             while True:
                 self._poked.clear()
                 began_s = time.monotonic()
-                self._stale |= self._cluster.notice_silence() | self._groups.notice_silence()
-                self.refresh()
-                if self._pool.warm:
-                    needs, reshared_s = self.assignments.needs.values(), self.assignments.reshared_s
-                    for solve in self.queue.start_some(needs, began_s, reshared_s):
-                        solves.create_task(self._solve(solve))
-                else:  # a fallback would come no sooner than a real solve, so patience is not spent
-                    for need in self.assignments.needs.values():
-                        need.since_s = began_s
+                self.catch_up()
+                self._dispatch(solves)
                 # However often it is poked, this loop leaves most of the time to requests.
                 await asyncio.sleep(2 * (time.monotonic() - began_s))
                 with contextlib.suppress(TimeoutError):
@@ -93,10 +93,28 @@ class Planning:
         matrix = await blobs.get(demand.matrix) if demand.matrix else b""
         return tasks.Problem(text, cluster.settings.slowdown, basis, demand, matrix)
 
+    def _dispatch(self, solves: asyncio.TaskGroup) -> None:
+        now_s, needs = time.monotonic(), self.assignments.needs.values()
+        if not self._pool.warm:
+            for need in needs:  # a fallback would come no sooner than a solve, so patience lasts
+                need.since_s = now_s
+            return
+        for solve in self.queue.start_some(needs, now_s, self.assignments.reshared_s):
+            self._tasks[solve] = solves.create_task(self._solve(solve))
+            self._tasks[solve].add_done_callback(partial(self._finish, solve))
+        if obstacle := self.queue.in_the_way(needs, now_s):
+            self._tasks[obstacle].cancel()
+
+    def _finish(self, solve: Solving, task: asyncio.Task[None]) -> None:
+        del self._tasks[solve]
+        self.queue.solving.remove(solve)
+        self._poked.set()
+
     async def _solve(self, solve: Solving) -> None:
         kind = "fallback" if solve.fallback else solve.priority.name.lower()
         fields = {"job": solve.job, "kind": kind, "hosts": len(solve.demand.hosts)}
-        began_s, took_s = time.monotonic(), None
+        began_s = time.monotonic()
+        log.debug("solving", extra=fields)
         try:
             verified = await self._run_worker(solve)
             plan = await self._publish(solve, verified)
@@ -110,7 +128,7 @@ class Planning:
             log.info("planned", extra=fields | found)
             metrics.SOLVES.labels(kind, "published").inc()
             metrics.SOLVE_SECONDS.labels(kind).observe(took_s)
-        self.queue.finish(solve, took_s)
+            self.queue.learn(solve, took_s)
         self.poke()
 
     async def _run_worker(self, solve: Solving) -> tasks.Verified:
@@ -134,7 +152,9 @@ class Planning:
             return b""
         if solve.fallback or plan.facts.fallback or plan.demand.collective != "all-to-all":
             return b""
-        return await self._catalog.blobs.get(plan.version)
+        with contextlib.suppress(TimeweaveError):
+            return await self._catalog.blobs.get(plan.version)
+        return b""
 
     async def _publish(self, solve: Solving, verified: tasks.Verified) -> Plan:
         size_bytes, demand = len(verified.schedule), solve.demand
@@ -143,7 +163,7 @@ class Planning:
             plan = Plan(
                 version, demand, solve.basis, verified.facts, solve.job, size_bytes, time.time()
             )
-            if not needs:
+            if not needs and demand.matrix:
                 return plan  # nobody wants it any more, and its matrix may have been swept
             known = self._catalog.plans.get(plan.key)
             self._catalog.plans[plan.key] = replace(
@@ -171,7 +191,9 @@ class Planning:
             job = self._catalog.jobs.get(need.job)
             if need.hopeless and job and job.wanted == need.demand:
                 if job.plan:
-                    self._catalog.jobs[need.job] = replace(job, wanted=None)
+                    self._catalog.jobs[need.job] = replace(
+                        job, wanted=None, weight=job.answered_weight
+                    )
                 else:
                     del self._catalog.jobs[need.job]
                 for rejection, request in self.submits.items():

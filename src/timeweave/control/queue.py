@@ -8,7 +8,7 @@ the conditions at the moment that it starts.
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 from timeweave.control.needs import Need, Priority, Standing
@@ -37,7 +37,7 @@ class Queue:
         self._took_s: dict[tuple[str, int], float] = {}
 
     def start_some(self, needs: Iterable[Need], now_s: float, reshared_s: float) -> list[Solving]:
-        """The solves to start now. Each stays in `solving` until `finish`."""
+        """The solves to start now. The caller takes each out of `solving` when it ends."""
         waiting = self._in_turn([need for need in needs if need.priority is not None])
         unanswered = {need.demand for need in waiting if need.priority is Priority.FIRST}
         rounds = len(unanswered) / (self._lanes - 1)
@@ -70,9 +70,21 @@ class Queue:
             started.append(solve)
         return started
 
-    def finish(self, solve: Solving, took_s: float | None) -> None:
-        self.solving.remove(solve)
-        if took_s is not None and not solve.fallback:
+    def in_the_way(self, needs: Collection[Need], now_s: float) -> Solving | None:
+        """A solve that nobody waits for, if it keeps a lane from somebody who does wait."""
+        under_way, needed = {s.demand for s in self.solving}, {need.demand for need in needs}
+        urgent = [need for need in needs if need.priority in (Priority.REPAIR, Priority.FIRST)]
+        if all(need.demand in under_way or now_s < need.retry_at_s for need in urgent):
+            return None
+        awaited = {need.demand for need in urgent}
+        for solve in reversed(self.solving):
+            idle = solve.priority is Priority.BACKGROUND and solve.demand not in awaited
+            if idle or solve.demand not in needed:
+                return solve
+        return None
+
+    def learn(self, solve: Solving, took_s: float) -> None:
+        if not solve.fallback:
             self._took_s[_kind(solve.demand)] = took_s
 
     def _in_turn(self, needs: list[Need]) -> list[Need]:

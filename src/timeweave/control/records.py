@@ -113,6 +113,7 @@ class Job(msgspec.Struct, frozen=True):
     pin: Pin | None = None
     history: tuple[str, ...] = ()
     submitted_at: float = 0.0
+    answered_weight: float = 1.0  # what `weight` returns to if `wanted` is turned down
 
 
 class Group(msgspec.Struct, frozen=True):

@@ -14,6 +14,7 @@ import os
 import signal
 import socket
 import sys
+import threading
 import time
 from dataclasses import replace
 from functools import lru_cache
@@ -163,6 +164,8 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     set_up_logs(process="planner")
     api.warm_up()
+    if threading.active_count() > 1:
+        raise RuntimeError("the planner left a thread running, so a fork of it could hang")
     gc.freeze()  # or a worker's first collection would copy every shared page
     controller = socket.socket(fileno=0)
     controller.send(b"!")

@@ -24,6 +24,7 @@ from timeweave.remote.statedir import StateDir, split_address
 HEARTBEAT_S = 0.5
 SILENCE_S = 2.0
 MAX_SILENCE_S = 8.0
+MAX_PAUSE_S = 0.25
 MAX_IDLE_CONNECTIONS = 4
 PATIENCE_HEADER = "Timeweave-Patience"  # seconds for which the caller wants heartbeats
 LEADER_HEADER = "Timeweave-Leader"  # a follower's hint: the index of the controller to ask
@@ -98,17 +99,20 @@ class Controllers:
         index = self._preferred if only is None else only
         silence_s, pause_s, attempts = SILENCE_S, 0.02, 0
         problems: dict[int, str] = {}
+        shunned_until_s: dict[int, float] = {}
         while (left_s := deadline - time.monotonic()) > 0:
-            following = (index + 1) % count
+            hint = ""
             try:
                 response, data = self._exchange(index, method, path, payload, silence_s, left_s)
             except ssl.SSLCertVerificationError as error:
                 problems[index] = f"not this cluster's certificate ({error.verify_message})"
+            except TimeoutError:
+                problems.setdefault(index, "no answer")
+                if index in shunned_until_s:  # twice now: it may be slow rather than frozen
+                    silence_s = min(2 * silence_s, MAX_SILENCE_S)
+                shunned_until_s[index] = time.monotonic() + SILENCE_S
             except (OSError, http.client.HTTPException) as error:
                 problems[index] = getattr(error, "strerror", None) or str(error)
-                if isinstance(error, TimeoutError) and attempts >= count - 1:
-                    # All have had a turn, so the machines may be slow rather than frozen.
-                    silence_s = min(2 * silence_s, MAX_SILENCE_S)
             else:
                 if response.status < 300:
                     if only is None:
@@ -118,13 +122,17 @@ class Controllers:
                 if response.status not in (429, 503):
                     raise Refused(problems[index], response.status)
                 hint = response.getheader(LEADER_HEADER, "")
-                if hint.isdecimal() and int(hint) < count and int(hint) not in problems:
-                    following = int(hint)
             attempts += 1
             if attempts >= count:
                 time.sleep(max(0, min(pause_s, deadline - time.monotonic())))
-                pause_s = min(2 * pause_s, 0.25)
-            index = following if only is None else only
+                pause_s = min(2 * pause_s, MAX_PAUSE_S)
+            if only is None:
+                now_s = time.monotonic()
+                ring = [(index + step + 1) % count for step in range(count)]
+                willing = [i for i in ring if shunned_until_s.get(i, 0) <= now_s] or ring
+                index = next(
+                    (i for i in willing if str(i) == hint and i not in problems), willing[0]
+                )
         causes = "; ".join(f"{self._state.controllers[i]}: {why}" for i, why in problems.items())
         raise Unavailable(f"no controller answered within {timeout_s:.3g} s ({causes})")
 

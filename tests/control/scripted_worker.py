@@ -1,0 +1,48 @@
+"""The real worker, but for faults that a test asks for with files in a folder.
+
+`plan-SIZE` and `plan_fallback-SIZE` each hold one action a line, and every call for a workload of
+that size takes the first. The last line stays. Each call is logged in `calls`.
+"""
+
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+from timeweave.control import worker
+from timeweave.plan import api
+
+FOLDER = Path(sys.argv[1])
+
+
+def scripted(real):
+    def run(workload, *options):
+        script = FOLDER / f"{real.__name__}-{workload.size}"
+        warm = bool(options) and options[0].warm_prices is not None
+        with open(FOLDER / "calls", "a") as calls:
+            print(script.name + " warm" * warm, file=calls)
+        action, *rest = script.read_text().split() if script.exists() else ["run"]
+        if rest:
+            script.write_text("\n".join(rest))
+        if action == "die":
+            os.kill(os.getpid(), signal.SIGKILL)
+        if action == "kill-nursery":
+            os.kill(os.getppid(), signal.SIGKILL)
+            time.sleep(600)
+        if action == "raise":
+            raise RuntimeError("a planted bug")
+        if action == "swell":
+            ballast = b"x" * (700 << 20)
+            time.sleep(len(ballast))
+        while action == "hang" and script.exists():
+            time.sleep(0.02)
+        return real(workload, *options)
+
+    return run
+
+
+api.warm_up()
+api.warm_up = lambda: None
+api.plan, api.plan_fallback = scripted(api.plan), scripted(api.plan_fallback)
+worker.main()

@@ -1,0 +1,169 @@
+"""What running groups are given as links, hosts and jobs change."""
+
+import time
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from timeweave.control import cluster, groups
+from timeweave.model.topology import Host, Link
+from timeweave.protocol.slices import SliceCutter
+from timeweave.remote.admin import Collect
+from timeweave.remote.connection import Refused
+from timeweave.remote.messages import PlanKey, Registration
+from timeweave.verify import verify
+
+SIZE = 1 << 20
+KEY = PlanKey("all-to-all", SIZE)
+
+
+def used_links(schedule):
+    offsets, links = schedule.route_offsets, schedule.route_links
+    return {link for r in set(schedule.send_route) for link in links[offsets[r] : offsets[r + 1]]}
+
+
+def uplink(service):
+    trunk = next(link for link in service.topology.links if link.tail not in service.hosts)
+    return trunk, service.links_of(trunk.tail, trunk.head)
+
+
+@pytest.mark.parametrize("collective", ["all-to-all", "all-gather", "reduce-scatter"])
+def test_a_group_is_planned_on_first_use_and_served_its_slices(service, collective):
+    hosts = service.hosts[9:2:-1]
+    version = service.root("default", hosts, PlanKey(collective, 100_003)).next_version()
+    schedule = service.schedule(version)
+    workload = schedule.workload
+    assert verify(schedule).ratio >= 1 and workload.collective == collective
+    assert [service.hosts[host] for host in workload.hosts] == hosts
+    assert 100_003 <= workload.size < 100_003 + 56
+    assert workload.topology.rate.max() == service.topology.rate.max() / 1000
+    data = service.call("GET", f"/v1/schedules/{version}/slices/{hosts[0]}", into=bytes)
+    assert data == SliceCutter(schedule, version).cut(9)
+
+
+def test_link_reports_replan_from_the_last_prices_and_reuse_old_versions(service):
+    root, (_, links) = service.root("default", service.hosts, KEY), uplink(service)
+    healthy = root.next_version()
+    service.report(links, 0.25)
+    slow = root.next_version()
+    assert root.sync().link_factors == dict.fromkeys(links, 0.25)
+    rates = [service.schedule(version).workload.rate[links] for version in (slow, healthy)]
+    assert np.allclose(rates[0] / rates[1], 0.25)
+    port = service.links_of(service.hosts[-1])[:2]
+    service.report(port, 0.0)
+    assert used_links(service.schedule(root.next_version())).isdisjoint(port)
+    assert service.solves() == [f"plan-{SIZE}", *[f"plan-{SIZE} warm"] * 2]
+
+    service.report(links, 0.252)
+    service.report(port, 1.0)
+    assert root.next_version() == slow
+    service.report(links, 1.0)
+    assert root.next_version() == healthy
+    assert len(service.solves()) == 3
+
+
+def test_a_fault_elsewhere_causes_no_replan(service):
+    version = service.root("default", service.hosts[12:], KEY).next_version()
+    service.report(uplink(service)[1], 0.1)
+    assert service.settle()["default"].plans[0].version == version
+    assert len(service.solves()) == 1
+
+
+def test_a_disconnected_group_keeps_its_version_and_a_new_one_still_gets_one(service):
+    root = service.root("default", service.hosts, KEY)
+    version = root.next_version()
+    service.report(service.links_of(service.hosts[3]), 0.0)
+    service.settle()
+    assert root.sync().assignments[0].version == version
+    assert service.root("default", service.hosts[:4], KEY).next_version()
+
+
+def test_a_restarted_hosts_dead_ports_are_forgiven(service):
+    host = service.hosts[3]
+    service.call("POST", "/v1/agents", Registration(host, 1, "127.0.0.1", 1))
+    service.report(service.links_of(host), 0.0)
+    service.call("POST", "/v1/agents", Registration(host, 1, "127.0.0.1", 1))
+    assert service.status().slow_links
+    service.call("POST", "/v1/agents", Registration(host, 2, "127.0.0.1", 1))
+    assert not service.status().slow_links
+
+
+def test_relays_must_be_live_and_not_drained(service, monkeypatch):
+    """Two hosts are joined by a thin cable, and by a fast way through a third."""
+    monkeypatch.setattr(cluster, "SILENT_AFTER_S", 1000.0)
+    links = (Link("a", "b", 1), Link("a", "relay", 100), Link("relay", "b", 100))
+    triangle = replace(service.topology, hosts=(Host("a"), Host("b"), Host("relay", 0)))
+    triangle = replace(triangle, links=links, switches=())
+    service.call("PUT", "/v1/topology", triangle.to_json())
+    service.submit("job", size=SIZE)
+
+    def relayed():
+        return max(used_links(service.schedule(service.settle()["job"].version))) > 1
+
+    assert not relayed()
+    service.call("POST", "/v1/agents", Registration("relay", 1, "127.0.0.1", 1))
+    assert relayed()
+    service.command("drain", "relay")
+    assert not relayed()
+    service.command("drain", "relay", "--undo")
+    assert relayed()
+    monkeypatch.setattr(cluster, "SILENT_AFTER_S", 0.0)
+    assert not relayed()
+
+
+@pytest.mark.parametrize("launched_as", ["train", "default"])
+def test_submit_and_rollback_switch_a_running_group(service, launched_as):
+    first = service.submit("train", size=SIZE).version
+    root = service.root(launched_as, service.hosts, KEY)
+    assert root.next_version() == first
+    second = service.submit("train", size=2 * SIZE).version
+    assert root.next_version() == second
+    assert service.command("schedule", "rollback", "train")["version"] == first
+    assert root.next_version() == first
+
+    service.submit("train", size=64 * SIZE)
+    assert service.schedule(root.sync().assignments[0].version).workload.size == SIZE
+
+
+def test_a_reduction_never_gets_a_smaller_plan_than_its_calls(service):
+    small = service.submit("train", "reduce-scatter", size=SIZE).version
+    keys = [PlanKey("reduce-scatter", size) for size in (SIZE + 128, SIZE - 128)]
+    root = service.root("train", service.hosts, *keys)
+    assert service.schedule(root.next_version()).workload.size == SIZE + 128
+    assert root.sync().assignments[1].version == small
+
+
+def test_a_version_in_use_is_not_collected_even_while_its_root_is_cut_off(service, monkeypatch):
+    root = service.root("default", service.hosts[::-1], KEY)
+    old = root.next_version()
+    root.in_use = [old]
+    service.report(uplink(service)[1], 0.5)
+    new = root.next_version()
+    monkeypatch.setattr(groups, "LIVE_FOR_S", 0.0)
+    while service.status().jobs:
+        time.sleep(0.02)
+    assert service.command("schedule", "collect") == {"collected": []}
+    with pytest.raises(Refused, match="in use"):
+        service.call("POST", "/v1/schedules/collect", Collect([old]))
+    root.in_use = [new]
+    root.sync()
+    assert service.command("schedule", "collect") == {"collected": [old]}
+
+
+def test_drains_move_groups_and_never_disconnect_them(service):
+    root, (trunk, links) = service.root("default", service.hosts, KEY), uplink(service)
+    whole = root.next_version()
+    service.command("drain", f"{trunk.head}:{trunk.tail}")
+    assert used_links(service.schedule(root.next_version())).isdisjoint(links)
+    assert root.sync().drained_links == links
+    service.command("drain", links[0] // 2, "--undo")
+    assert root.next_version() == whole
+
+    one, other = service.links_of(service.hosts[0])[::2]
+    service.command("drain", one // 2)
+    assert "disconnect" in service.command("drain", other // 2, fails=True)
+    assert len(service.status().drained_links) == 1
+    assert service.command("drain", service.hosts[5])["jobs"] == ["default"]
+    with pytest.raises(Refused, match="is drained"):
+        service.submit("new", size=SIZE, hosts=service.hosts[4:6])

@@ -1,0 +1,65 @@
+"""The queue's rules, on a fake clock."""
+
+import itertools
+
+import numpy as np
+
+from timeweave.control.needs import Conditions, Need, Priority, Standing
+from timeweave.control.queue import PATIENCE_S, Queue
+from timeweave.control.records import Demand
+
+SIZES = itertools.count(1)
+NOW = Conditions("topology", "wiring", np.ones(2), np.ones(2), np.ones(2, bool))
+LONG_AGO = -100.0
+
+
+def need(job, priority=Priority.FIRST, hosts=2, **fields):
+    demand = Demand("all-to-all", ("h",) * hosts, (1,) * hosts, next(SIZES))
+    if priority is not Priority.FIRST:
+        standing = Standing.OTHER_RATES if priority is Priority.REPAIR else Standing.OTHER_SHARE
+        fields["standing"] = standing
+    return Need(job, demand, NOW, priority=priority, since_s=0.0, **fields)
+
+
+def test_a_job_with_many_requests_does_not_starve_the_others():
+    queue, needs, served = Queue(2), [need("greedy") for _ in range(20)] + [need("modest")], []
+    for tick in range(1, 3):
+        (solve,) = queue.start_some(needs, tick / 100, LONG_AGO)
+        queue.solving.remove(solve)
+        needs = [other for other in needs if other.demand != solve.demand]
+        served.append(solve.job)
+    assert served == ["greedy", "modest"]
+
+
+def test_a_repair_starts_at_once_however_long_the_queue_is():
+    queue, needs = Queue(4), [need(f"j{i}") for i in range(30)]
+    assert len(queue.start_some(needs, 0, LONG_AGO)) == 3
+    (solve,) = queue.start_some([*needs, need("hurt", Priority.REPAIR)], 0.1, LONG_AGO)
+    assert (solve.job, solve.fallback) == ("hurt", False)
+
+
+def test_fallbacks_are_for_overload_and_for_slow_solves_only():
+    few, many = ([need(f"j{i}", hosts=256) for i in range(count)] for count in (7, 100))
+    assert [solve.fallback for solve in Queue(8).start_some(few, 0, LONG_AGO)] == [False] * 7
+    assert [solve.fallback for solve in Queue(8).start_some(many, 0, LONG_AGO)] == [True] * 8
+
+    queue, huge = Queue(8), [need("huge", hosts=2048)]
+    assert [solve.fallback for solve in queue.start_some(huge, 0, LONG_AGO)] == [False]
+    assert queue.start_some(huge, PATIENCE_S - 1, LONG_AGO) == []
+    assert [solve.fallback for solve in queue.start_some(huge, PATIENCE_S + 1, LONG_AGO)] == [True]
+
+
+def test_work_that_nobody_waits_for_gives_way():
+    queue, upgrade, urgent = Queue(2), need("a", Priority.BACKGROUND), need("b")
+    (solve,) = queue.start_some([upgrade], 0, LONG_AGO)
+    assert queue.in_the_way([upgrade], 0) is None
+    assert queue.start_some([upgrade, urgent], 0, LONG_AGO) == []
+    assert queue.in_the_way([upgrade, urgent], 0) is solve
+
+
+def test_replans_wait_for_shares_to_settle_but_not_for_ever():
+    running, idle = need("a", Priority.IMPROVE, running=True), need("b", Priority.BACKGROUND)
+    queue = Queue(8)
+    assert queue.start_some([running, idle], 1.0, reshared_s=0.9) == []
+    assert [solve.job for solve in queue.start_some([running, idle], 5.0, reshared_s=4.9)] == ["a"]
+    assert [solve.job for solve in queue.start_some([running, idle], 6.0, reshared_s=4.9)] == ["b"]
