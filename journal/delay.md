@@ -1,0 +1,54 @@
+# Delaying packets without netem
+
+## The problem
+
+At slowdown 1000 a route between racks takes 10 ms, and a round of agreement is a visible part of a step.
+The kernels that we have lack `netem` and `fq`. Each route needs its own latency, with no reordering or
+loss, for 256 hosts at once. A delay that runs late would be charged to the product.
+
+## Options
+
+| Option | Numbers | Verdict |
+|---|---|---|
+| A TUN device and a forwarding process | Not built | Copies every byte twice |
+| eBPF | Not built | Needs root, and still needs `fq` to hold a packet |
+| A netfilter queue at the sender's OUTPUT hook | One TCP flow gets 1.00 of the link at 4 ms, but **0.69** at 10 ms | Wrong |
+| **A netfilter queue after a local veth pair** | 1.00 at both | Chosen |
+
+At OUTPUT a held packet still belongs to its socket, and TCP's small-queue rule lets a socket have only
+about two packets below it. The latency then caps the rate. Receiving a packet detaches it, so a host's
+packets first cross a veth pair inside the host. The losing variant differs in three constants: the hook,
+the interface that the rule matches and its direction.
+
+The queue reports only each packet's IP header. A worker looks its two addresses up in a table that it
+fills on first sight, so one rule serves every route, and the rule is written over netlink: neither
+iptables nor nft has to be installed. The same lookup enforces partitions.
+
+## Tuning
+
+`python -m benchmarks.testbed_delay examples/larchmont/topology.yaml --steps 2`: 256 hosts, 20,000 frames
+of 32 KiB a second. Single runs on 32 cores that were busy with other work, so small differences mean
+nothing.
+
+| Variant | Workers' cores | ms late: median | p99 |
+|---|---|---|---|
+| 0.25 ms tick, 11 workers | 7.8 | 0.45 | 2.3 |
+| 0.5 ms tick, 11 workers | 7.7 | 0.61 | 11.6 |
+| **0.5 ms tick, 16 workers** (three runs) | 6.7-7.9 | 0.42-0.46 | 1.6-2.2 |
+| The same, one segment a packet | 8.8 | 0.54 | 3.3 |
+| One segment a packet, 11 workers | 10.2 | 13.8 | 572 |
+| At least 7 segments a packet, 11 workers | 10.5 | 7.5 | 68 |
+
+I expected Python to be the cost, and a native loop to be the cure. The profile says otherwise: 74% of
+the workers' time is in system calls, and 49% is inside the verdict, where the kernel carries the packet
+over every hop and into the receiver's TCP. That work exists with any delay mechanism, or none. What
+matters is that no worker saturates, so there are many, and that packets keep the two segments that TCP
+gives them, which a link's bucket admits whole.
+
+## What failed
+
+- The first version read the clock once a tick. A worker that was preempted while reading then stamped
+  new packets with an old time, and released some 2 ms early. It now reads the clock after each poll.
+- On 2 cores with four spinning processes, neither a higher priority nor a shorter scheduler slice made
+  a clear difference (p99 2.8 and 1.5 ms, against 2.0 with neither). Only the priority was kept, where
+  it is allowed, for machines with hundreds of runnable agents.
