@@ -54,6 +54,10 @@ def half_free(
     return job_on(topology, free[:hosts], collective), free, False
 
 
+def bridged() -> Topology:
+    return clusters.with_bridges(clusters.leaf_spine())
+
+
 def group_matrix(seed: int, ranks: int, group: int, unit: int) -> np.ndarray:
     """Expert traffic inside groups of ranks, 2% outside them, shuffled `unit` ranks at a time."""
     random = np.random.default_rng(seed)
@@ -77,6 +81,7 @@ CASES: dict[str, Callable[[int], Case]] = {
     "half-free-96": lambda seed: half_free(seed, 96),
     "half-free-gather": lambda seed: half_free(seed, 64, "all-gather"),
     "half-free-torus": lambda seed: half_free(seed, 32, shape=clusters.torus),
+    "half-free-bridged": lambda seed: half_free(seed, 64, shape=bridged),
     "groups-of-64": lambda seed: whole(seed, group_matrix(seed, 2048, 64, 8)),
     "groups-of-128": lambda seed: whole(seed, group_matrix(seed, 2048, 128, 8)),
     "groups-by-rank": lambda seed: whole(seed, group_matrix(seed, 2048, 64, 1), regroup=True),

@@ -24,9 +24,9 @@ from timeweave.verify.bound import lower_bound
 
 MAX_FREE_HOSTS = 4096
 MAX_REGROUPED_RANKS = 4096
-MAX_ROUNDS = 8
-MODEL_GAP = 0.003  # a true bound this close to the modelled one teaches nothing
-CHAIN_WORK = 1_000_000_000  # about a nanosecond each
+MAX_ROUNDS = 12
+MODEL_GAP = 0.001  # bounds this close count as equal
+CHAIN_WORK = 250_000_000  # about a nanosecond each; eight times more gains under 1%
 CHAINS = ((1, 3e-3), (2, 3e-2), (4, 3e-2), (3, 1e-4))  # (log2 of the norm, first temperature)
 POLISH = (6, 1e-3)
 
@@ -49,7 +49,7 @@ def usable_hosts(job: Workload, free: Sequence[int]) -> list[int]:
 
 
 def place(
-    job: Workload, free: Sequence[int], regroup: bool = False, time_limit_s: float = 7.0
+    job: Workload, free: Sequence[int], regroup: bool = False, time_limit_s: float = 6.0
 ) -> tuple[Placement, Placement]:
     """The job as it stands, or else on the first free hosts; and the best placement found.
 
@@ -69,7 +69,8 @@ def place(
         job = replace(job, matrix=np.repeat(-(-job.matrix.sum(axis=1) // ranks)[:, None], ranks, 1))
     search = _Search(check_workload(_on_free_hosts(job, hosts.tolist())), hosts, deadline)
     before = search.best
-    if before.bound_s > 0:
+    has_choices = job.matrix is not None or len(job.hosts) < len(hosts)
+    if has_choices and before.bound_s > 0:
         if regroup:
             search.move_ranks()
         search.move_hosts()
@@ -122,7 +123,7 @@ class _Search:
             seats = _solve(problem, self._seats(), attempt)
             modelled_s = problem.modelled_bound_s(seats)
             hosts = tuple(self.free[seats].tolist())
-            if attempt and modelled_s * (1 + MODEL_GAP) >= self.best.bound_s:
+            if modelled_s * (1 + MODEL_GAP) >= self.best.bound_s:
                 return
             found, proof = self._judge(replace(job, hosts=hosts), roles)
             self._keep(found)
