@@ -1,0 +1,120 @@
+"""The portfolio and the `plan` command."""
+
+import json
+import time
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+from benchmarks.clusters import build, whole_cluster, write
+from tests.graphs import COLLECTIVES, random_workload
+from timeweave.cli import main
+from timeweave.errors import InputError, InvalidSchedule
+from timeweave.model.schedule_file import encode_schedule, load_schedule
+from timeweave.model.topology import Host, Link, Topology
+from timeweave.plan import api
+from timeweave.plan.options import Options
+from timeweave.verify import verify
+
+SQUARE = Topology(
+    tuple(Host(name) for name in "abcd"),
+    tuple(Link(a, b, 100, 1) for a, b in ("ab", "bc", "cd", "da")),
+)
+
+
+def run(*arguments):
+    return CliRunner().invoke(main, ["plan", *map(str, arguments)])
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_a_lone_host_or_no_bytes_needs_no_sends(collective):
+    empty = whole_cluster(SQUARE, collective, 0)
+    for workload in empty, replace(empty, hosts=(2,), ranks=(1,), size=64):
+        assert api.plan(workload)[1].sends == api.plan_fallback(workload)[1].sends == 0
+        assert api.bound_s(workload) == 0
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_the_same_input_gives_the_same_bytes(collective):
+    plans = [
+        api.plan(random_workload(7, "spare cables", collective, block_bytes=900)) for _ in "ab"
+    ]
+    assert encode_schedule(plans[0][0]) == encode_schedule(plans[1][0])
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_a_deadline_that_has_passed_still_gives_a_verified_schedule(collective):
+    workload = random_workload(3, "mesh", collective)
+    schedule, verdict = api.plan(workload, Options(deadline=time.monotonic()))
+    assert verify(schedule) == verdict
+
+
+def test_a_fallback_is_labelled():
+    assert api.plan_fallback(build("small"))[0].fallback
+
+
+def test_an_invalid_candidate_is_reported_and_never_returned(monkeypatch):
+    workload = whole_cluster(SQUARE, "all-gather", 4096)
+    good = api.plan_on_grid(workload, Options())
+    bad = replace(good, send_end_ps=good.send_start_ps + 1, method="too fast")
+    monkeypatch.setattr(api, "plan_on_grid", lambda *_: bad)
+    with pytest.warns(api.PlannerBug):
+        schedule, verdict = api.plan(workload)
+    assert schedule.method != "too fast" and verify(schedule) == verdict
+    with pytest.warns(api.PlannerBug), pytest.raises(InvalidSchedule):
+        api.plan(workload, Options(epochs=5))
+
+
+def test_an_absurd_number_of_chunks_is_refused():
+    with pytest.raises(InputError, match="the limit is"):
+        api.plan(build("small"), Options(chunks=10**7))
+
+
+def test_warming_up_leaves_nothing_to_compile_for_a_small_plan():
+    from timeweave.plan.small import timing, trees
+
+    api.warm_up()
+    before = len(timing._place.signatures), len(trees._regrow.signatures)
+    for collective in COLLECTIVES:
+        api.plan(random_workload(11, "rails", collective, block_bytes=10))
+    assert (len(timing._place.signatures), len(trees._regrow.signatures)) == before == (1, 1)
+
+
+def test_flags_constrain_the_schedule(tmp_path):
+    write(whole_cluster(SQUARE, "all-to-all", 1 << 20), tmp_path)
+    flags = "--avoid", "a", "b", "--no-relay", "a", "--message-cost-us", 2, "--json"
+    result = run(tmp_path, "-o", tmp_path / "plan", *flags)
+    assert result.exit_code == 0, result.output
+    schedule = load_schedule(tmp_path / "plan")
+    assert not np.isin(schedule.route_links, (0, 1)).any()
+    assert (schedule.workload.no_relay, schedule.workload.message_cost_s) == ((0,), 2e-6)
+    assert json.loads(result.stdout)["ratio"] == verify(schedule).ratio
+
+
+def test_the_time_limit_is_reported_with_the_gap(tmp_path):
+    write(build("small"), tmp_path)
+    result = run(tmp_path, "-o", tmp_path / "plan", "--time-limit", 0)
+    gap = verify(load_schedule(tmp_path / "plan")).ratio - 1
+    assert "time limit was reached" in result.stdout and f"{gap:.2%}" in result.stdout
+    assert not result.stderr  # no progress bar off a terminal
+
+
+@pytest.mark.parametrize(
+    ("flags", "message"),
+    [
+        (("--avoid", "a", "c"), "no link joins 'a' and 'c'"),
+        (("--no-relay", "e"), "--no-relay"),
+        (("--no-relay", "a,c"), "unreachable"),
+        (("--chunks", "0"), "--chunks"),
+        (("--epochs", "1"), "epochs"),
+        (("--message-cost-us", "nan"), "message cost"),
+        (("-o", "no/such/folder/plan"), "there is no folder"),
+    ],
+)
+def test_bad_flags_are_named_and_write_nothing(tmp_path, flags, message):
+    write(whole_cluster(SQUARE, "all-to-all", 1 << 20), tmp_path)
+    result = run(tmp_path, "-o", tmp_path / "plan", *flags)
+    assert result.exit_code != 0 and message in result.stderr
+    assert not (tmp_path / "plan").exists()
