@@ -28,7 +28,7 @@ iptables nor nft has to be installed. The same lookup enforces partitions.
 
 `python -m benchmarks.testbed_delay examples/larchmont/topology.yaml --steps 2`: 256 hosts, 20,000 frames
 of 32 KiB a second. Single runs on 32 cores that were busy with other work, so small differences mean
-nothing.
+nothing; the three rows with 11 workers and a 0.5 ms tick also met more of that work than the first row.
 
 | Variant | Workers' cores | ms late: median | p99 |
 |---|---|---|---|
