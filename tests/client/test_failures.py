@@ -13,7 +13,8 @@ import numpy as np
 import pytest
 
 from tests.client.ranks import Job, everywhere, run_checked, star, succeed
-from timeweave import CollectiveError
+from timeweave import CollectiveError, InputError
+from timeweave.control.replicated.etcd_process import find_etcd
 from timeweave.model.faults import Fault
 from timeweave.testbed import api
 
@@ -134,6 +135,7 @@ def test_survivors_of_a_dead_host_go_on_and_it_joins_again(bed, victim):
         assert survivors[0].size == 5 - len(groups[victim].ranks)
 
         bed.heal()
+        groups[victim].close()  # a restarted process would not have the old group open
         returning = thread.submit(job.connect, job.processes[victim])
         time.sleep(3)
         run_checked(survivors, "all-gather", 2)  # a rank that waits to join disturbs nobody
@@ -262,3 +264,23 @@ def test_a_link_too_slow_for_the_step_is_named(tmp_path):
             errors = lines.readlines()
     assert len(errors) == 3
     assert all("too slow" in error and "h2->switch" in error for error in errors), errors
+
+
+def test_a_reform_survives_the_leaders_death(tmp_path):
+    try:
+        find_etcd()
+    except InputError as error:
+        pytest.skip(str(error))
+    with (
+        api.up(star(1, 1, 1), tmp_path, controllers=3, shaped=False, workers=1) as replicated,
+        Job(replicated, [1, 1, 1]).groups() as groups,
+    ):
+        last = run_checked(groups, "all-to-all", 0)
+        replicated.fault(Fault("kill-host", host="h1"))
+        all_fail(barrier, groups, "h1")
+        kill = Fault("kill-controller", controller="leader")
+        threading.Timer(1.0, replicated.fault, [kill]).start()  # in the middle of the grace
+        outcome = reform(groups[::2])[0]
+        assert (outcome.members, outcome.generation) == ((0, 2), 1)
+        assert outcome.committed_step == last.step
+        run_checked(groups[::2], "all-to-all", 1)

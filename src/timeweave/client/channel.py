@@ -145,6 +145,8 @@ class Channel:
         self._closed.set()
         self._hang_up(f"{self._who} left the group")
         self._wait_for_end()
+        if self._ended.is_set():
+            self._agent.close()
 
     def _wait_for_end(self) -> None:
         if self._thread.is_alive() and threading.current_thread() is not self._thread:
@@ -255,7 +257,6 @@ class Channel:
             calls = list(self._open)
             self._open.clear()
             self._unsent.clear()
-            self._agent.close()
         self.pool.clear()
         if verdict is not None:
             self._certain, self.unreachable = verdict.certain, verdict.unreachable

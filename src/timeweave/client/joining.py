@@ -46,6 +46,8 @@ class Joiner:
                     self._attempt = ("", 0)
                     return agent, answer
                 waiting = answer.waiting
+                if answer.settled_step is not None:
+                    waiting += f"; of its own steps, those up to {answer.settled_step} count"
                 is_member = request.generation >= 0 and answer.settled_step is None
                 deadline = start_s + request.patience_s + DECISION_S * is_member
             raise CollectiveError(

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import subprocess
+import sys
 import time
 from collections.abc import Callable
 from dataclasses import replace
@@ -38,13 +40,11 @@ def demo_workload() -> Workload:
 
 def show_demo(folder: Path, shaped: bool, say: Callable[[str], None]) -> bool:
     """Returns whether every byte was right."""
-    from timeweave.plan.api import plan
-
     workload = demo_workload()
     say("16 servers with 8 ranks each, in 4 racks. One rack is older, and one of its uplinks is")
     say(f"down to a quarter of its rate. Each server sends {format_size(8 * SIZE_BYTES)} a step.\n")
-    say("1. Load the planner (the first run compiles it)")
-    plan(workload)
+    say("1. Load the planner (the first run compiles it, which takes a minute or two)")
+    subprocess.run([sys.executable, "-P", "-m", "timeweave.plan.warm"], check=True)
 
     links = (
         f"kernel-shaped links, {SLOWDOWN} times slower than life" if shaped else "UNSHAPED links"

@@ -227,7 +227,7 @@ def _bounds_s(
 
     def bound_s(attempt: Attempt) -> float | None:
         end_s = max(each.return_s for each in attempt.timed.values())
-        rate = timeline.slowest_rates(attempt.start_s, end_s)
+        rate = timeline.slowest_rates(attempt.start_s, end_s, attempt.hosts)
         return bounds.of(attempt.hosts, rate * Testbed.efficiency, attempt.step)
 
     with ThreadPoolExecutor(8 if bounds.traffic.reshuffle else 1) as threads:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -39,6 +39,7 @@ class Timeline:
     def __init__(self, bed: Testbed, faults: Sequence[Fault]) -> None:
         self.injections: list[Injection] = []
         self._bed = bed
+        self._topology = bed.topology
         self._faults = faults
         self._history = [_Rates(bed.rates(), -math.inf)]
         self._lock = threading.Lock()
@@ -87,11 +88,18 @@ class Timeline:
         active = (each.fault for each in self.injections if each.end_s == math.inf)
         return self.stopped_hosts().union(*(fault.hosts for fault in active))
 
-    def slowest_rates(self, start_s: float, end_s: float) -> np.ndarray:
+    def slowest_rates(self, start_s: float, end_s: float, members: Container[str]) -> np.ndarray:
+        """Each link's least rate in this span. A stopped relay's links count as cut."""
         seen = [
             each.rate for each in self._history if each.start_s <= end_s and start_s <= each.end_s
         ]
-        return np.min(seen, axis=0)
+        rate, topology = np.min(seen, axis=0), self._topology
+        for each in self.injections:
+            host = each.fault.host if each.fault.kind in STOPS_A_HOST else None
+            if host and host not in members and each.overlaps(start_s, end_s):
+                node = topology.index[host]
+                rate[(topology.tail == node) | (topology.head == node)] = 0
+        return rate
 
     def _later(self, delay_s: float, action: Callable[..., None], *what: object) -> threading.Timer:
         def act() -> None:
