@@ -155,3 +155,11 @@ def test_an_invalid_schedule_is_neither_passed_nor_exported(tmp_path):
         result = CliRunner().invoke(main, command)
         assert result.exit_code == 1 and "invalid schedule: link a->s1" in result.stderr
     assert not flat.exists()
+
+
+def test_a_few_recurring_times_take_little_room():
+    random = np.random.default_rng(0)
+    column = random.choice(random.integers(0, 2**40, 100), 100_000)
+    data = container.pack(b"12345678", {}, {"x": column})
+    _, columns = container.unpack(data, b"12345678", "test", dict, {"x": 10**9})
+    assert np.array_equal(columns["x"], column) and len(data) < 3 * len(column)

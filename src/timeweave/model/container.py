@@ -4,8 +4,8 @@
 
 Numbers are little-endian. Each frame is its length (u32) and then Zstandard data. The first holds
 the header; the others hold the columns in the header's order, a block of values each. A block is
-a flag (1 if it holds differences), a width in bytes and a base (i64), and then the values less the
-base, one byte plane after another.
+a layout (u8), a width in bytes (u8) and a base (i64), and then the values less the base, in
+whichever of three layouts compresses best.
 """
 
 from __future__ import annotations
@@ -35,6 +35,11 @@ _PREFIX = struct.Struct("<8sIQ")
 _LENGTH = struct.Struct("<I")
 _BLOCK = struct.Struct("<BBq")
 _CHECKSUM_BYTES = 16
+
+PLANES = 0  # all the lowest bytes, then all the next: for values that spread over a range
+DIFFERENCES = 1  # the same, of each value less the one before: for sorted ones
+WHOLE = 2  # value after value: for a few that recur, such as the times of epochs
+LAYOUTS = (PLANES, DIFFERENCES, WHOLE)
 
 
 class _Header(msgspec.Struct):
@@ -138,31 +143,36 @@ def _decompress(frame: memoryview, limit_bytes: int) -> bytes:
 def _pack_block(block: np.ndarray) -> bytes:
     values = block.astype(np.int64, casting="safe", copy=False)
     sample = values[:_SAMPLE_VALUES]
-    plain, differenced = _squeeze(sample, False), _squeeze(sample, True)
-    if len(values) == len(sample):
-        return min(plain, differenced, key=len)
-    return _squeeze(values, len(differenced) < len(plain))
+    trials = [_squeeze(sample, layout) for layout in LAYOUTS]
+    best = min(LAYOUTS, key=lambda layout: len(trials[layout]))
+    return trials[best] if len(values) == len(sample) else _squeeze(values, best)
 
 
-def _squeeze(values: np.ndarray, differences: bool) -> bytes:
+def _squeeze(values: np.ndarray, layout: int) -> bytes:
     """Arithmetic wraps around in both directions, so any int64 survives."""
-    if differences:
+    if layout == DIFFERENCES:
         values = np.diff(values, prepend=0)
     base = int(values.min())
     width = ((int(values.max()) - base).bit_length() + 7) // 8
-    planes = (values - base).astype("<i8", copy=False).view(np.uint8).reshape(-1, 8)[:, :width].T
-    return _compress(_BLOCK.pack(differences, width, base) + planes.tobytes())
+    digits = (values - base).astype("<i8", copy=False).view(np.uint8).reshape(-1, 8)
+    if layout == WHOLE:
+        return _compress(_BLOCK.pack(layout, 8, base) + digits.tobytes())
+    return _compress(_BLOCK.pack(layout, width, base) + digits[:, :width].T.tobytes())
 
 
 def _unpack_block(frame: memoryview, block: np.ndarray) -> None:
     raw = _decompress(frame, _BLOCK.size + block.nbytes)
     require(len(raw) >= _BLOCK.size, "a block is cut short")
-    differences, width, base = _BLOCK.unpack_from(raw)
+    layout, width, base = _BLOCK.unpack_from(raw)
+    require(layout in LAYOUTS, "a block has an unknown layout")
     require(len(raw) == _BLOCK.size + width * len(block), "a block has the wrong length")
     digits = np.zeros((len(block), 8), np.uint8)
-    planes = np.frombuffer(raw, np.uint8, offset=_BLOCK.size).reshape(width, len(block))
-    for place, plane in enumerate(planes):
-        digits[:, place] = plane
+    stored = np.frombuffer(raw, np.uint8, offset=_BLOCK.size)
+    if layout == WHOLE:
+        digits[:, :width] = stored.reshape(len(block), width)
+    else:
+        for place, plane in enumerate(stored.reshape(width, len(block))):
+            digits[:, place] = plane
     np.add(digits.view("<i8")[:, 0], base, out=block)
-    if differences:
+    if layout == DIFFERENCES:
         np.cumsum(block, out=block)
