@@ -9,7 +9,7 @@ import numpy as np
 from timeweave.plan.gather.fabric import Fabric, walk
 from timeweave.kernel import kernel
 
-MOST_LANES_ON_A_PORT = 12  # a cut that has less than it needs may still add more
+CROWDED = 12  # lanes on a port; more are added only for a cut in need that has no other way
 MOST_LANES_FOR_A_CUT = 4096
 
 
@@ -86,19 +86,21 @@ def fill_lanes(
         for step in range(edge_count):
             last = (step + turned) % edge_count
             down = downs[last]
-            if down < 0 or (content and carried[down] >= MOST_LANES_ON_A_PORT):
+            if down < 0 or (content and carried[down] >= CROWDED):
                 continue
             for first in range(edge_count):
                 up = ups[first]
                 if up < 0 or tail[up] == head[down]:
                     continue
-                if content and carried[up] >= MOST_LANES_ON_A_PORT:
+                if content and carried[up] >= CROWDED:
                     continue
                 at_ports = min(quantum, spare[up], spare[down])
                 appeal = 1 + 0.1 * (spare[up] / fabric.rate[up] + spare[down] / fabric.rate[down])
                 appeal += 0.05 * np.random.random()
                 if joined[tail[up], head[down]]:
                     appeal *= 0.6
+                if max(carried[up], carried[down]) >= CROWDED:
+                    appeal *= 0.05
                 if at_ports < narrowest or at_ports * appeal * 1.02 <= best:
                     continue
                 shortest = -1
@@ -138,6 +140,7 @@ def fill_lanes(
             spare[link] -= width
             carried[link] += 1
             merit[link] = spare[link] * (1 + 0.1 * np.random.random())
+            merit[link] *= 1e-3 if carried[link] >= CROWDED else 1
         joined[tail[up], head[down]] = True
         served[cut] += 1
         for other in range(len(supply)):

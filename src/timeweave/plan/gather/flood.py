@@ -66,35 +66,54 @@ def _remove(sets: np.ndarray, row: int, chunk: int) -> None:
     sets[row, chunk >> 6] &= ~(1 << (chunk & 63))
 
 
+class _Sets(NamedTuple):
+    offers: np.ndarray  # for each host
+    wants: np.ndarray
+    new_to: np.ndarray  # for each watched cut
+    cuts_entered: np.ndarray
+    copies: np.ndarray  # for each chunk, how many relays have it or will
+
+
+@inner
+def _useful(sets: _Sets, sender: int, receiver: int, cuts: tuple[int, int], word: int) -> int:
+    """One word of the chunks that are offered, wanted, and new to a range of `cuts_entered`."""
+    bits = sets.offers[sender, word] & sets.wants[receiver, word]
+    if bits:
+        for position in range(cuts[0], cuts[1]):
+            bits &= sets.new_to[sets.cuts_entered[position], word]
+    return bits
+
+
 @inner
 def _rarest(
-    offers: np.ndarray,
-    wants: np.ndarray,
-    new_to: np.ndarray,
-    cuts: np.ndarray,
-    copies: np.ndarray,
+    sets: _Sets,
+    sender: int,
+    receiver: int,
+    cuts: tuple[int, int],
     words: tuple[int, int],
+    favourite: int,
     dice: int,
 ) -> int:
-    """Of some chunks that are offered, wanted and new to the cuts, the one with fewest copies."""
+    """Of `favourite` and a random run of useful chunks, the one with fewest copies; or -1."""
+    best, fewest, seen = -1, 2**62, 0
+    if _useful(sets, sender, receiver, cuts, favourite >> 6) >> (favourite & 63) & 1:
+        best, fewest = favourite, sets.copies[favourite]
     first, last = words
-    best, seen, at = -1, 0, first + (dice >> 6) % (last - first)
+    word = first + ((dice >> 6) * (last - first) >> 25)
     for _ in range(first, last):
-        word = offers[at] & wants[at]
-        if word:
-            for cut in cuts:
-                word &= new_to[cut, at]
-            upper = word & (-1 << (dice & 63))
-            for bits in (upper, word ^ upper):
+        if sets.offers[sender, word] & sets.wants[receiver, word]:
+            useful = _useful(sets, sender, receiver, cuts, word)
+            upper = useful & (-1 << (dice & 63))
+            for bits in (upper, useful ^ upper):
                 while bits:
-                    chunk = at * 64 + trailing_zeros(bits)
+                    chunk = word * 64 + trailing_zeros(bits)
                     bits &= bits - 1
-                    if best < 0 or copies[chunk] < copies[best]:
-                        best = chunk
+                    if sets.copies[chunk] < fewest:
+                        best, fewest = chunk, sets.copies[chunk]
                     seen += 1
                     if seen == SAMPLE:
                         return best
-        at = first if at + 1 == last else at + 1
+        word = first if word + 1 == last else word + 1
     return best
 
 
@@ -126,7 +145,8 @@ def flood(
     counting, reserve = room.max() >= 0 or not in_job.all(), size.max()
 
     via = np.full((hosts, chunks), -1, np.int32)
-    start, end = np.zeros((hosts, chunks), np.int64), np.zeros((hosts, chunks), np.int64)
+    times = np.zeros((hosts, chunks, 2), np.int64)
+    start, end = times[:, :, 0], times[:, :, 1]
     state = np.zeros((hosts, chunks), np.uint8)
     served = np.zeros((hosts, chunks), np.int32)  # lanes out whose receiver has the chunk
     offers = np.zeros((hosts, new_to.shape[1]), np.int64)
@@ -135,13 +155,14 @@ def flood(
     blocked = np.zeros(hosts, np.bool_)  # whether a lane waits for room there
     received = np.where(in_job, 0, 2**62)  # bytes that each member has, or has on their way
     copies, missing = np.zeros(chunks, np.int64), np.full(chunks, in_job.sum())
+    favourite = np.full(hosts, chunks - 1)  # a rare chunk of each host's, which a sample could miss
     spare, busy, latest = rate.copy(), np.zeros(lanes, np.int64), np.zeros(lanes, np.int64)
     ring, awake = np.zeros(lanes + 1, np.int64), np.zeros(lanes, np.bool_)  # lanes to look at
     cursor = np.zeros(2, np.int64)  # where `ring` is read and written
     taken = {(-1, 0): 0}  # each message's time, by host and multiple of the spacing
     events = [(0, 0)][:0]  # (tick, host << 32 | chunk)
     now = released = released_bytes = oldest = laggard = 0
-    dice = 1
+    sets, dice = _Sets(offers, wants, new_to, cuts_entered, copies), 1
 
     def wake(lane: int) -> None:
         if not awake[lane] and (busy[lane] == 0 or rules.gridded):
@@ -202,8 +223,12 @@ def flood(
             state[host, chunk] = READY
             if relays[host] or lane < 0:
                 _add(offers, host, chunk)
+                rarer = copies[chunk] < copies[favourite[host]]
+                if rarer or not _has(offers, host, favourite[host]):
+                    favourite[host] = chunk
                 for position in range(first_out[host], first_out[host + 1]):
-                    wake(lanes_out[position])
+                    if state[target[lanes_out[position]], chunk] < FLYING:
+                        wake(lanes_out[position])
             for position in range(first_in[host], first_in[host + 1] if counting else 0):
                 feeder = source[lanes_in[position]]
                 served[feeder, chunk] += 1
@@ -223,11 +248,12 @@ def flood(
             if spare[lane] < rate[lane] * 1e-6:
                 continue
             sender, host = source[lane], target[lane]
-            cuts = cuts_entered[first_cut[lane] : first_cut[lane + 1]]
-            words, dice = (oldest >> 6, (released + 63) >> 6), dice * 48271 % 2147483647
-            chunk = _rarest(offers[sender], wants[host], new_to, cuts, copies, words, dice)
-            if chunk < 0 and len(cuts):
-                chunk = _rarest(offers[sender], wants[host], new_to, cuts[:0], copies, words, dice)
+            words, dice = (oldest >> 6, (released + 63) >> 6), dice * 48271 % (2**31 - 1)
+            chunk, heeded = -1, 2 * (first_cut[lane + 1] - first_cut[lane]) + 1
+            while chunk < 0 and heeded:  # the tightest cuts come first, and are given up last
+                heeded //= 2
+                cuts = (first_cut[lane], first_cut[lane] + heeded)
+                chunk = _rarest(sets, sender, host, cuts, words, favourite[sender], dice)
 
             needs_room = chunk >= 0 and room[host] >= 0 and passes_on(host, chunk)
             if needs_room and used[host] + size[chunk] + reserve > room[host]:
@@ -238,7 +264,7 @@ def flood(
             for position in range(first_in[host], first_in[host + 1] if chunk < 0 else 0):
                 rival = lanes_in[position]
                 offer = latest[rival]
-                if busy[rival] and state[host, offer] == SENDING and _has(offers, sender, offer):
+                if busy[rival] and _has(offers, sender, offer) and state[host, offer] == SENDING:
                     theirs = end[host, offer] + latency[via[host, offer]]
                     if theirs > slowest:
                         slowest, chunk = theirs, offer
@@ -246,7 +272,8 @@ def flood(
                 continue
 
             span = int(np.ceil(size[chunk] / spare[lane]))
-            if busy[lane] and span > rules.longest_span:
+            late = rules.gridded and now + span + latency[lane] > rules.last_tick
+            if late or (busy[lane] and span > rules.longest_span):
                 continue
             begin, owner = now, host if rules.backward else sender
             ahead = span + latency[lane] if rules.backward else 0
@@ -268,9 +295,8 @@ def flood(
             busy[lane] += 1
             spare[lane] = spare[lane] - size[chunk] / span if rules.gridded else 0
             heapq.heappush(events, (begin + span, host << 32 | chunk))
-            if relays[host]:
-                for cut in cuts:
-                    _remove(new_to, cut, chunk)
+            for position in range(first_cut[lane], first_cut[lane + 1] if relays[host] else 0):
+                _remove(new_to, cuts_entered[position], chunk)
             wake(lane)
 
         else:

@@ -24,7 +24,9 @@ NEAR = 4.0  # a cut is tracked unless its links carry this many times its need
 TIGHT = 0.75  # a cut that needs this share of its links is served first, and never wasted
 CLOSE_ENOUGH = 1.001
 PASSABLE = 2.0  # when out of time
-MOST_FILLS = 5
+MOST_FILLS = 4
+EASY = 1.5
+WATCHED_MARGINS = (1.02, 1.2, 1.6, 3.0)  # a cut is watched unless it has the last times its need
 WIDENING_ROUNDS = 12
 MOST_CUTTING_ROUNDS = 12
 
@@ -66,10 +68,6 @@ class HostCuts:
     sources: np.ndarray
     targets: np.ndarray
 
-    @classmethod
-    def of(cls, graph: FlowGraph, sides: np.ndarray) -> HostCuts:
-        return cls(~sides[:, graph.sender], sides[:, : len(graph.sender)])
-
     def __add__(self, other: HostCuts) -> HostCuts:
         return HostCuts(
             np.concatenate([self.sources, other.sources]),
@@ -78,6 +76,15 @@ class HostCuts:
 
     def __getitem__(self, rows: np.ndarray) -> HostCuts:
         return HostCuts(self.sources[rows], self.targets[rows])
+
+    def unknown_to(self, known: HostCuts) -> HostCuts:
+        """Those that are not among the known ones, each once."""
+        both = known + self
+        rows = np.packbits(np.concatenate([both.sources, both.targets], axis=1), axis=1)
+        first: dict[bytes, int] = {}
+        for index, row in enumerate(rows):
+            first.setdefault(row.tobytes(), index)
+        return both[np.array([i for i in first.values() if i >= len(known.sources)], np.int64)]
 
     def entered_by(self, source: np.ndarray, target: np.ndarray) -> sparse.csr_array:
         """Cuts by lanes, with a one where the lane enters the cut."""
@@ -90,9 +97,10 @@ class HostCuts:
 class LaneDesigner:
     """Greedy fills, each told of the cuts that the last left short, then a linear program."""
 
-    def __init__(self, network: Network, fabric: Fabric, ideal_s: float) -> None:
-        self.network, self.fabric, self.ideal_s = network, fabric, ideal_s
+    def __init__(self, network: Network, fabric: Fabric) -> None:
         graph = FlowGraph.physical(network)
+        ideal_s = graph.tightest()[0]
+        self.network, self.fabric, self.ideal_s = network, fabric, ideal_s
         sides = graph.near_cuts(ideal_s / NEAR)
         tightness = np.array([graph.seconds(side) for side in sides]) / ideal_s
         order = np.argsort(tightness, kind="stable")
@@ -103,8 +111,7 @@ class LaneDesigner:
         self.scarce = Scarce(np.ascontiguousarray(sides[:, : network.node_count]), cut_of)
 
         active = network.in_job | network.relays
-        cuts = HostCuts.of(graph, sides)
-        cuts = HostCuts(cuts.sources & active, cuts.targets & active)
+        cuts = self._host_cuts(graph, sides)
         shared = cuts.targets.sum(axis=1) > 1
         self.shared = cuts[shared]
         alone = np.eye(network.host_count, dtype=bool)[active]
@@ -126,39 +133,48 @@ class LaneDesigner:
 
         Their `seconds` is infinite if they do not join all the members.
         """
-        pool: dict[tuple[int, ...], float] = {}
+        good_s = self.ideal_s * CLOSE_ENOUGH
         tried: list[Lanes] = []
         for seed in range(MOST_FILLS):
-            lanes = self._fill(seed, density)
-            tried.append(lanes)
-            if lanes.seconds > self.ideal_s * CLOSE_ENOUGH:
-                self._learn(lanes, self.ideal_s * CLOSE_ENOUGH)
-                if len(lanes.rate) and not options.expired():
-                    start = lanes.rate * (not pool)
-                    pool = dict(zip(lanes.routes.links, start.tolist(), strict=True)) | pool
-                    tried.append(self._balance(pool, options))
-            best = min(tried, key=lambda lanes: lanes.seconds)
-            if best.seconds <= self.ideal_s * (PASSABLE if options.expired() else CLOSE_ENOUGH):
-                break
+            tried.append(self._fill(seed, density))
+            best = min(reversed(tried), key=lambda lanes: max(lanes.seconds, good_s))
+            if options.expired() and best.seconds <= self.ideal_s * PASSABLE:
+                return best
+            # A cut that the links leave roomy should not be tight by chance: chunks queue there.
+            uneasy = self._learn(tried[-1], self.ideal_s / EASY)
+            if tried[-1].seconds > good_s:
+                self._learn(tried[-1], good_s)
+            if best.seconds <= good_s and (seed or not uneasy):
+                return best
+        pool = {route: 0.0 for lanes in tried for route in lanes.routes.links}
+        if pool and not options.expired():
+            pool.update(zip(best.routes.links, best.rate.tolist(), strict=True))
+            best = min(best, self._balance(pool, options), key=lambda lanes: lanes.seconds)
         return best
+
+    def watched(self, lanes: Lanes) -> HostCuts:
+        """The cuts round several hosts that can least afford to take a chunk twice, tightest first."""
+        for margin in WATCHED_MARGINS:
+            self._learn(lanes, lanes.seconds / margin)
+        cuts = self.shared[self.shared.targets.sum(axis=1) > 1]
+        supply = cuts.entered_by(lanes.routes.source, lanes.routes.target) @ lanes.rate
+        margin = supply * lanes.seconds / (cuts.sources @ self.network.shard)
+        order = np.argsort(margin, kind="stable")
+        return cuts[order[margin[order] < WATCHED_MARGINS[-1]]]
 
     def _learn(self, lanes: Lanes, within_s: float) -> bool:
         """Track the cuts that these lanes leave short. Returns whether any was new."""
-        network = self.network
-        cuts = HostCuts.of(lanes.graph, lanes.graph.short_cuts(within_s))
-        active = network.in_job | network.relays
-        cuts = HostCuts(cuts.sources & active, cuts.targets & active)
-        known = self.singles + self.shared
-        seen = {
-            a.tobytes() + b.tobytes() for a, b in zip(known.sources, known.targets, strict=True)
-        }
-        new = [
-            a.tobytes() + b.tobytes() not in seen
-            for a, b in zip(cuts.sources, cuts.targets, strict=True)
-        ]
-        self.shared += cuts[np.array(new, bool)]
-        self.lead = np.concatenate([self.lead, np.full(sum(new), 0.5)])
-        return any(new)
+        cuts = self._host_cuts(lanes.graph, lanes.graph.short_cuts(within_s))
+        new = cuts.unknown_to(self.singles + self.shared)
+        self.shared += new
+        self.lead = np.concatenate(
+            [self.lead, np.full(len(new.sources), 0.5 * (within_s > self.ideal_s))]
+        )
+        return len(new.sources) > 0
+
+    def _host_cuts(self, graph: FlowGraph, sides: np.ndarray) -> HostCuts:
+        active = self.network.in_job | self.network.relays
+        return HostCuts(~sides[:, graph.sender] & active, sides[:, : len(active)] & active)
 
     def _wants(self, density: int) -> Wants:
         """The cuts, and a way out of each.
@@ -173,7 +189,12 @@ class LaneDesigner:
         exits = cuts[cuts.targets @ network.shard > 0]
         exit_need = exits.targets @ network.shard / self.ideal_s
         relaying = exits.targets @ network.relays
-        exit_rate = np.where(relaying, need.max() / max(density, 4), 2 * exit_need)
+        exit_rate = np.where(relaying, need.max() / max(density, 4), 0)
+        exit_rate = np.where(
+            relaying,
+            exit_rate,
+            np.maximum(2 * exit_need, np.minimum(8 * exit_need, need.max() / 4)),
+        )
         lone_relay = relaying & (exits.targets.sum(axis=1) == 1)
         return Wants(
             sources=np.concatenate(
@@ -188,6 +209,8 @@ class LaneDesigner:
 
     def _fill(self, seed: int, density: int) -> Lanes:
         network, fabric, wants = self.network, self.fabric, self._wants(density)
+        if seed >= MOST_FILLS // 2:  # if the bound is out of reach, those served last may starve
+            wants = wants._replace(lead=np.where(wants.lead < 2, wants.lead / 10, wants.lead))
         active = network.in_job | network.relays
         cables = fabric.cables[
             active[fabric.tail[fabric.cables]] & active[fabric.head[fabric.cables]]

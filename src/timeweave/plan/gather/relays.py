@@ -8,7 +8,8 @@ from timeweave.plan.gather.cuts import FlowGraph
 from timeweave.plan.gather.network import Network
 
 WORTHWHILE = 1.02  # a doubtful relay is used only if the bound is this much worse without it
-ROOMY_CHUNKS = 8
+ROOMY_CHUNKS = 8  # a buffer for fewer of the finest chunks is small
+AMPLE_CHUNKS = 256  # and so is one for fewer than this, if most hosts have much more
 MOST_RECRUITING_ROUNDS = 6
 
 
@@ -18,9 +19,9 @@ def _seconds(network: Network) -> float:
 
 def with_room(network: Network, finest_bytes: int, may_cut_finer: bool) -> Network:
     """Leave out hosts whose buffers are too small to keep up, unless the others need them."""
-    roomy = network.only_relays(
-        network.room >= min(ROOMY_CHUNKS * finest_bytes, network.shard.sum())
-    )
+    common = np.quantile(network.room, 0.25) / 2
+    least = np.clip(common, ROOMY_CHUNKS * finest_bytes, AMPLE_CHUNKS * finest_bytes)
+    roomy = network.only_relays(network.room >= min(least, network.shard.sum()))
     if (roomy.relays == network.relays).all():
         return network
     able = network.only_relays(network.room >= finest_bytes)

@@ -15,7 +15,6 @@ from timeweave.plan.gather.network import group_by
 from timeweave.plan.options import Options
 
 NEVER = 2**61
-WATCHED = 3.0  # a cut is watched unless its lanes carry this many times its need
 # Lengths of an epoch to try, over the fluid's. Each row runs at once, if the one before failed.
 STRETCHES = ((1.003, 1.006, 1.012, 1.03), (1.08, 1.2, 1.5, 2.5), (5, 20, 400, 1e6))
 FINE_ENOUGH = 1.0065  # stop once a length that fits is this close to one that does not
@@ -23,11 +22,10 @@ MOST_REFINEMENTS = 3
 
 
 class Flooder:
-    def __init__(self, lanes: Lanes) -> None:
+    def __init__(self, lanes: Lanes, watched: HostCuts) -> None:
         self.routes, self.network = lanes.routes, lanes.routes.network
         self.fluid_ps = lanes.seconds * PS_PER_S
-        cuts = HostCuts.of(lanes.graph, lanes.graph.near_cuts(lanes.seconds / WATCHED))
-        self.watched = cuts[cuts.targets.sum(axis=1) > 1]
+        self.watched = watched
         network, source, target = self.network, self.routes.source, self.routes.target
         entered = self.watched.entered_by(source, target).tocsc()
         self.overlay = Overlay(
