@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import atexit
+import gc
 import json
 import os
 import sys
@@ -107,6 +109,7 @@ def plan(
         raise click.BadParameter(f"there is no folder {output.parent}", param_hint="--output")
     # Idle BLAS threads spin, and take the cores from the planner's own.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    atexit.register(gc.freeze)  # spares a last collection of all that numba has imported
     with progress_bar() as progress:
         from timeweave.model.schedule_file import save_schedule
         from timeweave.model.units import format_time
@@ -132,7 +135,11 @@ def plan(
         f"  finishes in {format_time(verdict.finish_s)}, at most {verdict.ratio - 1:.2%} above the "
         f"best possible (lower bound {format_time(verdict.bound_s)})"
     )
-    grid = f"{schedule.epochs} epochs" if schedule.epochs else "continuous time"
+    grid = (
+        f"{schedule.epochs} epoch{'s' * (schedule.epochs > 1)}"
+        if schedule.epochs
+        else "continuous time"
+    )
     click.echo(f"  {verdict.chunks:,} chunks, {verdict.sends:,} sends, {grid}: {schedule.method}")
     if limited:
         click.echo("  the time limit was reached; more time may narrow the gap")

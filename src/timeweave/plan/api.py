@@ -9,6 +9,7 @@ import time
 import warnings
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -19,13 +20,15 @@ from timeweave.model.workload import Workload
 from timeweave.plan.build import deliveries, empty_schedule, moves_nothing
 from timeweave.plan.options import Options
 from timeweave.verify import Verdict, verify
-from timeweave.verify.bound import flight_bound, lower_bound
+from timeweave.verify.bound import flight_bound, lower_bound, transfer_bound
 
 NO_OPTIONS = Options()
 ROUTES_AT_ONCE = 16  # on a port; a schedule with more must be faster by CROWDED_PENALTY to win
 CROWDED_PENALTY = 1.05
+CPU_WEIGHT = 0.03  # of a host's time on messages, so that a near tie goes to fewer sends
+TIGHT = 1.002  # a ratio that is not worth improving
 # List scheduling runs on a workload of up to this many deliveries whose ratio is above this,
-LIST_SCHEDULED = ((1_300, 1.002), (5_000, 1.025))
+LIST_SCHEDULED = ((1_300, TIGHT), (5_000, 1.025))
 # and up to this many if latency and the cost of messages come to this share of the bound.
 MAX_SMALL_DELIVERIES, SMALL_SHARE = 270_000, 0.05
 MAX_RETIMED_SENDS = 150_000
@@ -39,8 +42,8 @@ class PlannerBug(RuntimeWarning):
 class Contest:
     """The best verified schedule so far."""
 
-    def __init__(self, options: Options) -> None:
-        self.options = options
+    def __init__(self, workload: Workload, options: Options) -> None:
+        self.workload, self.options = workload, options
         self.crowded_penalty = CROWDED_PENALTY
         self.best: tuple[Schedule, Verdict] | None = None
         self.failure: InputError | InvalidSchedule | None = None
@@ -74,7 +77,8 @@ class Contest:
 
     def _score(self, verdict: Verdict) -> float:
         crowded = verdict.routes_at_once_per_port > ROUTES_AT_ONCE
-        return verdict.finish_s * (self.crowded_penalty if crowded else 1)
+        cpu_s = self.workload.message_cost_s * verdict.sends / len(self.workload.hosts)
+        return verdict.finish_s * (self.crowded_penalty if crowded else 1) + CPU_WEIGHT * cpu_s
 
 
 def plan(workload: Workload, options: Options = NO_OPTIONS) -> tuple[Schedule, Verdict]:
@@ -86,7 +90,7 @@ def plan(workload: Workload, options: Options = NO_OPTIONS) -> tuple[Schedule, V
         schedule = empty_schedule(workload)
         return schedule, verify(schedule)
     _refuse_too_many_sends(workload, options)
-    contest = Contest(options)
+    contest = Contest(workload, options)
     contest.enter(lambda: plan_on_grid(workload, options))
     if options.epochs is None and _suits_list_scheduling(workload, contest):
         _enter_list_scheduling(workload, contest)
@@ -101,7 +105,7 @@ def plan_fallback(workload: Workload) -> tuple[Schedule, Verdict]:
     """A verified schedule that takes little time to plan, labelled as a fallback."""
     if moves_nothing(workload):
         return plan(workload)
-    contest = Contest(NO_OPTIONS)
+    contest = Contest(workload, NO_OPTIONS)
     contest.enter(lambda: plan_quickly(workload))
     if contest.best is None:
         return plan(workload, Options(deadline=time.monotonic()))
@@ -169,7 +173,7 @@ def _suits_list_scheduling(workload: Workload, contest: Contest) -> bool:
     verdict = contest.best[1]
     if any(count <= most and verdict.ratio > ratio for most, ratio in LIST_SCHEDULED):
         return True
-    return verdict.ratio > 1.002 and _is_small(workload, verdict.bound_s)
+    return verdict.ratio > TIGHT and _is_small(workload, verdict.bound_s)
 
 
 def _is_small(workload: Workload, bound: float) -> bool:
@@ -186,12 +190,15 @@ def _enter_list_scheduling(workload: Workload, contest: Contest) -> None:
     bound = gridded[1].bound_s if gridded else lower_bound(workload, proof)
     if gridded and gridded[1].sends <= MAX_RETIMED_SENDS:
         contest.enter(lambda: retime(gridded[0], options, bound))
-    # Small messages cannot flood a queue, so they may all go at once if that is faster.
-    if small := _is_small(workload, bound):
+    small = _is_small(workload, bound)
+    # Close to the time for the bytes plus one latency, only the textbook shapes are worth a look.
+    tight_s = TIGHT * transfer_bound(workload, proof) + flight_bound(workload)
+    split = contest.finish_s > tight_s
+    if small:  # they cannot flood a queue, so they may all go at once if that is faster
         contest.crowded_penalty = 1.0
-    contest.enter(
-        lambda: SmallPlanner(workload, options, proof, bound, small).search(contest.finish_s)
-    )
+    if small or split:
+        planner = partial(SmallPlanner, workload, options, proof, bound, may_crowd=small)
+        contest.enter(lambda: planner().search(contest.finish_s, split))
 
 
 def _enter_exact(workload: Workload, contest: Contest) -> None:

@@ -33,20 +33,23 @@ from timeweave.plan.small.trees import CHUNK, PARENT, Problem, Trees, grow_trees
 
 MAX_SENDS = 600_000  # in any one schedule
 MAX_DELIVERIES_TO_SPLIT = 12_000  # more chunks are tried only while they stay below this
+CHEAP_DELIVERIES = 1_000  # and below this, even after a doubling that gained nothing
 SEARCH_WORK = 2e7  # arcs looked at in all the passes that grow one set of trees
 TIMING_WORK = 60_000  # sends placed while polishing one set of trees
 HASTES = (0.03, 1.0, 10.0, 100.0, 1e4)
 GOOD_ENOUGH = 1.001  # of the lower bound
+CLOSE = 1.15  # to the best finish; polishing seldom gains more
 WORTH_MORE_CHUNKS = 0.999  # of the finish with fewer
 
 
-def _finish_ps(timer: Timer) -> int:
-    return timer.best.finish_ps
+def _finish_s(timer: Timer) -> float:
+    return timer.best.finish_ps / PS_PER_S
 
 
 def _polish(timer: Timer, options: Options, bound_s: float, work: int = TIMING_WORK) -> None:
     rounds = min(40, work // len(timer.sends.size) // 2)
-    timer.improve(rounds, bound_s * GOOD_ENOUGH * PS_PER_S, options.expired)
+    floor_ps = max(bound_s * PS_PER_S, timer.left_ps.max())
+    timer.improve(rounds, floor_ps * GOOD_ENOUGH, options.expired)
 
 
 def retime(schedule: Schedule, options: Options, bound_s: float) -> Schedule:
@@ -71,34 +74,42 @@ class SmallPlanner:
         self.may_crowd = may_crowd  # whether a port may carry any number of routes at once
         self.arcs = build_arcs(workload)
         self.latency_s = flight_s(self.arcs, 0)
+        self.port_rate = workload.rate[workload.topology.tail < len(workload.in_job)].sum()
         self.room = relay_room(workload)
         self.deliveries = deliveries(workload)
         joined = has_route(self.arcs) | np.eye(len(self.room), dtype=bool)
         self.all_direct = bool(joined[np.ix_(workload.hosts, workload.hosts)].all())
 
-    def search(self, to_beat_s: float = np.inf) -> Schedule | None:
-        """The fastest schedule found, or None if no set of trees could finish by `to_beat_s`."""
+    def search(self, to_beat_s: float = np.inf, split: bool = True) -> Schedule | None:
+        """The fastest schedule found, or None if no set of trees could finish by `to_beat_s`.
+
+        With `split`, the number of chunks doubles for as long as that looks likely to pay.
+        """
         timers: list[Timer] = []
         hastes = HASTES if self.deliveries <= MAX_DELIVERIES_TO_SPLIT else HASTES[2:4]
         likely = [("free", haste) for haste in hastes] + [("direct", 1.0)]
         # These go second, when their load or depth alone usually shows that they cannot win.
         unlikely = [(shape, 1.0) for shape in TEXTBOOK if shape != "direct"]
-        counts = self._chunk_counts()
+        counts = self._chunk_counts()[: None if split else 1]
+        best_s = np.inf
         with ThreadPoolExecutor(min(len(likely), os.cpu_count() or 1)) as pool:
             for index, pieces in enumerate(counts):
                 self.options.progress("small messages", index / len(counts))
-                before_ps = min(map(_finish_ps, timers), default=np.inf)
+                before_s = best_s
                 for variants in (likely, unlikely):
                     attempt = partial(self.attempt, pieces, to_beat_s=to_beat_s)
                     timers += filter(None, pool.map(attempt, *zip(*variants, strict=True)))
-                    best_ps = min(map(_finish_ps, timers), default=np.inf)
-                    to_beat_s = min(to_beat_s, best_ps / PS_PER_S)
-                stalled = index > 1 and best_ps > WORTH_MORE_CHUNKS * before_ps
-                if stalled or to_beat_s <= self.bound_s * GOOD_ENOUGH:
+                    best_s = min(map(_finish_s, timers), default=np.inf)
+                    to_beat_s = min(to_beat_s, best_s)
+                # Each doubling gains about half of what the last did; hope for twice that.
+                hope_s = best_s - 2 * (before_s - best_s) if timers else 0.0
+                costly = index > 1 and pieces * self.deliveries > CHEAP_DELIVERIES
+                hopeless = costly and hope_s > WORTH_MORE_CHUNKS * to_beat_s
+                if hopeless or to_beat_s <= self.bound_s * GOOD_ENOUGH:
                     break
-            timers.sort(key=_finish_ps)
-            list(pool.map(partial(_polish, options=self.options, bound_s=self.bound_s), timers[:4]))
-        return min(timers, key=_finish_ps).schedule() if timers else None
+            close = [t for t in sorted(timers, key=_finish_s) if _finish_s(t) < CLOSE * to_beat_s]
+            list(pool.map(partial(_polish, options=self.options, bound_s=self.bound_s), close[:4]))
+        return min(timers, key=_finish_s).schedule() if timers else None
 
     def attempt(
         self, pieces: int, shape: Shape, haste: float = 1.0, to_beat_s: float = np.inf
@@ -119,7 +130,8 @@ class SmallPlanner:
             detours = False  # a detour could strand a copy at a host that the shape dictates
         needs = list_needs(shape, chunks, order, flight)
         cost_s = workload.message_cost_s * (len(needs.host) / len(self.room) - 1)
-        if cost_s >= to_beat_s or (
+        ports_s = np.diff(needs.offsets) @ chunks.size.astype(float) / self.port_rate
+        if max(cost_s, ports_s) >= to_beat_s or (
             shape != "free" and least_time_s(needs, self.latency_s) >= to_beat_s
         ):
             return None
@@ -136,7 +148,8 @@ class SmallPlanner:
         position = np.zeros(len(flight), np.int64)
         position[order] = np.arange(len(order))
         timer.find_order(position)
-        _polish(timer, self.options, self.bound_s, min(4 * len(trees.sends), TIMING_WORK // 4))
+        if _finish_s(timer) < CLOSE * to_beat_s:
+            _polish(timer, self.options, self.bound_s, min(4 * len(trees.sends), TIMING_WORK // 4))
         if self.may_crowd:
             timer.try_rounds()
         return timer
