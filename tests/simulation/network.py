@@ -228,6 +228,9 @@ class Host:
         if lane in self.connections:
             self.connections[lane].close()
 
+    def doze(self, for_s: float) -> None:
+        """Waking costs nothing here."""
+
     def release_buffers(self) -> None:
         """`send` has copied them."""
 

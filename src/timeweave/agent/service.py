@@ -37,7 +37,7 @@ class RealWorld:
         self._loop, self._streams = asyncio.get_running_loop(), streams
         self.now = time.monotonic
         self.reset, self.release_buffers = streams.reset, streams.release_buffers
-        self.datagram = packets.send
+        self.doze, self.datagram = streams.readers.doze, packets.send
         self.fetch_slice, self.follow = errands.fetch_slice, errands.follow
         self.report_links = errands.report_links
 

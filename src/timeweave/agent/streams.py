@@ -16,6 +16,7 @@ from itertools import islice
 import numpy as np
 
 from timeweave.agent.lanes import ANY, unpack_lane
+from timeweave.agent.readers import Readers
 from timeweave.protocol.frames import ACK_BYTES, HEADER_BYTES, Corrupt, frame_size
 from timeweave.protocol.world import LANE_BYTES, Lane, Parts
 
@@ -64,7 +65,7 @@ class Outbound:
             self._loop.call_soon(self.close, error.errno)
             return
         self._loop.add_writer(sock.fileno(), self._write)
-        self._loop.add_reader(sock.fileno(), self._read)
+        streams.readers.add(sock, self._read)
 
     def send(self, parts: Parts, done: Callable[[], None] | None) -> None:
         self._queue.extend((part, None) for part in parts[:-1])
@@ -80,7 +81,7 @@ class Outbound:
     def close(self, cause: int | None = None) -> None:
         if self._socket.fileno() < 0:
             return
-        self._loop.remove_reader(self._socket.fileno())
+        self._streams.readers.remove(self._socket)
         self._loop.remove_writer(self._socket.fileno())
         self._socket.close()
         for _, done in self._queue:
@@ -141,7 +142,7 @@ class Inbound:
         self._filled = 0
         self._wake_bytes = 1
         _tune(sock)
-        streams.loop.add_reader(sock.fileno(), self._read)
+        streams.readers.add(sock, self._read)
         streams.loop.call_later(GREETING_WAIT_S, self._close_stranger)
 
     def _close_stranger(self) -> None:
@@ -150,7 +151,7 @@ class Inbound:
 
     def close(self) -> None:
         if self._socket.fileno() >= 0:
-            self._streams.loop.remove_reader(self._socket.fileno())
+            self._streams.readers.remove(self._socket)
             self._socket.close()
             self._streams.inbound.pop(self._name, None)
 
@@ -215,6 +216,7 @@ class Streams:
     def __init__(self, listener: socket.socket, incarnation: int, key: bytes) -> None:
         self.loop = asyncio.get_running_loop()
         self.incarnation, self.key = incarnation.to_bytes(8, "little"), key
+        self.readers = Readers()
         self.scratch = memoryview(bytearray(READ_BYTES))
         self.inbound: dict[bytes, Inbound] = {}
         self.backed_up: set[Outbound] = set()
@@ -222,7 +224,7 @@ class Streams:
         self._listener = listener
 
     def start(self) -> None:
-        self.loop.add_reader(self._listener.fileno(), self._accept)
+        self.readers.add(self._listener, self._accept)
 
     def open(self, lane: Lane) -> Outbound:
         if lane not in self._outbound:

@@ -8,7 +8,7 @@ from timeweave.protocol.calls import HostCall
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Frame, Outbox
 from timeweave.protocol.slices import Edge, Slice
-from timeweave.protocol.transfer import LOCAL_PIECE_BYTES, Transfer, fitted, pieces, window
+from timeweave.protocol.transfer import LOCAL_PIECE_BYTES, Transfer, fitted, pieces, spread, window
 from timeweave.protocol.world import Parts
 
 
@@ -20,11 +20,15 @@ class AllGather(Transfer):
             piece: [] for edge in part.receives for piece in self._pieces(edge)
         }
         self.missing = len(self._onward)
-        for edge in part.sends:
-            for frame in self.add_frames(edge, self._pieces(edge), self._read):
+        self._sends = [(edge, spread(edge, self._pieces(edge), self._read)) for edge in part.sends]
+        for edge, frames in self._sends:
+            for frame in frames:
                 if edge.stream != self.roster.me:
                     frame.waits += 1
                     self._onward[frame.offset, frame.length].append(frame)
+
+    def sends(self) -> list[tuple[Edge, list[Frame]]]:
+        return self._sends
 
     def receive(self, header: Header, payload: memoryview) -> None:
         onward = self._onward.pop((header.offset, len(payload)), None)

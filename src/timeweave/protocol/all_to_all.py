@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import chain, pairwise
 
 import numpy as np
 
@@ -12,13 +12,14 @@ from timeweave.errors import CollectiveError
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Frame, Outbox
-from timeweave.protocol.slices import Slice
+from timeweave.protocol.slices import Edge, Slice
 from timeweave.protocol.transfer import (
     LOCAL_PIECE_BYTES,
     Transfer,
     fitted,
     pieces,
     scatter,
+    spread,
     unplanned,
     window,
 )
@@ -42,18 +43,18 @@ class AllToAll(Transfer):
         self._seen: set[tuple[int, int]] = set()
         self.missing = sum(self._expected) - self._expected[roster.me]
 
-        planned = {roster.me, *(edge.peer for edge in part.sends)}
         self._unplanned = []
         for peer, size in enumerate(self._sent):
-            if size and peer not in planned:
+            if size and peer not in part.targets and peer != roster.me:
                 if not (path := outbox.fresh_path(peer, 0)):
                     raise CollectiveError(f"no path leads to host {roster.hosts[peer]}")
                 self._unplanned.append(unplanned(peer, path)._replace(end_s=part.summary.finish_s))
-        frame_bytes = part.summary.frame_bytes
-        for edge in part.sends + self._unplanned:
-            self.add_frames(
-                edge, pieces(*fitted(edge, self._sent[edge.peer]), frame_bytes), self._read
-            )
+
+    def sends(self) -> Iterator[tuple[Edge, list[Frame]]]:
+        """Made as they are needed, so that the first frames leave at once."""
+        for edge in chain(self._unplanned, self.part.sends):
+            cuts = pieces(*fitted(edge, self._sent[edge.peer]), self.part.summary.frame_bytes)
+            yield edge, spread(edge, cuts, self._read)
 
     def receive(self, header: Header, payload: memoryview) -> None:
         source, offset = header.source, header.offset

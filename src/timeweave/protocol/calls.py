@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
-from itertools import accumulate, groupby
+from itertools import accumulate
 
 import msgspec
 import numpy as np
@@ -16,6 +16,7 @@ from timeweave.errors import InputError
 from timeweave.model.membership import Membership
 from timeweave.model.workload import Collective
 from timeweave.protocol.sums import Summation
+from timeweave.remote.rendezvous import name_ranks
 
 VARYING_KEY = "all-to-all varying"
 MIN_BLOCK_BYTES = 16
@@ -38,13 +39,6 @@ class RankCall:
         sizes = f"{len(self.data)} bytes in and {len(self.out)} out"
         details = [self.label, self.op, self.dtype, sizes if self.counts is None else "with counts"]
         return f"{self.collective} ({', '.join(filter(None, details))})"
-
-
-def name_ranks(ranks: Iterable[int]) -> str:
-    ordered = sorted(ranks)
-    runs = [[r for _, r in run] for _, run in groupby(enumerate(ordered), lambda p: p[1] - p[0])]
-    names = [str(run[0]) if len(run) == 1 else f"{run[0]}-{run[-1]}" for run in runs]
-    return f"rank{'s' * (len(ordered) > 1)} {abridge(names)}"
 
 
 def abridge(names: Sequence[str], most: int = 8) -> str:

@@ -61,6 +61,7 @@ class Pace(_Message):
     lead_s: float  # how far ahead of the timetable frames leave
     late_s: float  # a frame is late when its acknowledgement is overdue by this much
     duration_s: float
+    head_start_s: float = 0.0  # how long ago most hosts began; the later ones catch up
 
 
 class Orders(_Message, tag=1):

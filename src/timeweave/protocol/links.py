@@ -23,7 +23,8 @@ from timeweave.remote.messages import LinkReport
 
 MAX_SUSPECT_CABLES = 8  # more than this is a slow machine or network, not a bad link
 MAX_PROBES = 16
-EVIDENCE = 2  # late frames that a cable must explain
+MIN_EVIDENCE, MAX_EVIDENCE = 2, 12  # late frames that a cable must explain, by the group's size
+EXPLAINS = 0.3  # and their share of all the late frames
 HEALTHY = 0.88  # a link that measures this share of its rate has all of it
 CLEARLY_SLOW = 0.6  # below this, one measurement of a suspect is enough
 SLOW_AMONG_RIVALS = 0.3  # other jobs' frames can cut a healthy link's measurement to a third
@@ -59,7 +60,7 @@ class LinkWatch:
         self._beliefs: dict[int, float] = {}
         self._drained: list[int] = []
         self._suspects: set[int] = set()
-        self._blame: list[list[int]] = []
+        self._blame: list[tuple[float, list[int]]] = []  # until when it counts, and the cables
         self._samples: dict[int, list[float]] = {}  # the last two of each link under watch
         self._probed_s: dict[int, float] = {}
         self._last_route: dict[int, Route] = {}
@@ -88,21 +89,26 @@ class LinkWatch:
         self._drained = drained
         self._publish()
 
-    def blame(self, late: Iterable[list[int]]) -> None:
-        self._blame += late
+    def blame(self, late: Iterable[list[int]], for_s: float) -> None:
+        until_s = self._site.world.now() + for_s
+        self._blame += ((until_s, cables) for cables in late)
 
     def forget_blame(self) -> None:
         self._blame.clear()
 
     def judge(self) -> None:
         """Suspect the few cables that explain the late frames; all of them, where they tie."""
-        known = {link >> 1 for link in self._suspects}
+        known, now = {link >> 1 for link in self._suspects}, self._site.world.now()
+        evidence = min(max(len(self._roster.hosts) // 8, MIN_EVIDENCE), MAX_EVIDENCE)
         while True:
-            self._blame = [cables for cables in self._blame if known.isdisjoint(cables)]
-            counts = Counter(cable for cables in self._blame for cable in cables)
+            self._blame = [
+                (s, some) for s, some in self._blame if s > now and known.isdisjoint(some)
+            ]
+            counts = Counter(cable for _, cables in self._blame for cable in cables)
             most = max(counts.values(), default=0)
             worst = {cable for cable, count in counts.items() if count == most}
-            if most < EVIDENCE or len(known | worst) > MAX_SUSPECT_CABLES:
+            convincing = most >= max(evidence, EXPLAINS * len(self._blame))
+            if not convincing or len(known | worst) > MAX_SUSPECT_CABLES:
                 break
             known |= worst
         for link in both_ways([[2 * cable for cable in known]]):

@@ -8,13 +8,14 @@ from dataclasses import asdict, dataclass, field
 
 from timeweave.errors import InputError, TimeweaveError
 from timeweave.protocol import limits
-from timeweave.protocol.calls import HostCall, RankCall, Roster, name_ranks
+from timeweave.protocol.calls import HostCall, RankCall, Roster, abridge
 from timeweave.protocol.datagrams import Counts, Orders, Pace, Status, Table
 from timeweave.protocol.frames import Header
 from timeweave.protocol.site import Site
 from timeweave.protocol.step import EARLY_BYTES, Step
 from timeweave.protocol.uplink import Uplink
 from timeweave.protocol.world import Client
+from timeweave.remote.rendezvous import name_ranks
 
 MAX_QUEUED_CALLS = 1024
 MAX_BLAME = 32  # late frames in one status
@@ -295,7 +296,7 @@ class Member:
         if self.ended_s is not None:
             return
         self.ended_s, self._failure = self._world.now(), reason
-        if self._first_call_s is not None:
+        if True:
             recent = [asdict(record) for record in self.history]
             self._world.log(
                 "failed", group=self.roster.membership.group, reason=reason, recent=recent
@@ -335,6 +336,12 @@ class Member:
             status.load, status.late = step.load, self._late
         return status
 
+    def _bad_links(self) -> str:
+        orders = self._orders
+        if not orders or not (fabric := self._site.fabrics.get(orders.wiring)):
+            return ""
+        return abridge([fabric.topology.link_name(link) for link in sorted(orders.factors)])
+
     def _absent(self) -> str:
         absent, elsewhere = set(self.roster.ranks(self.roster.me)), ""
         for client, attachment in self.clients.items():
@@ -369,6 +376,6 @@ class Member:
         deaf = self.step.outbox.deaf_peer(limits.DEAF_S) if self.step else None
         if deaf is not None and now > self._awake_s + limits.WAKING_S:
             self.fault(
-                f"host {self._site.host} got no data through to {self.roster.name(deaf)} for "
-                f"{limits.DEAF_S:.0f} s: the links between them are cut or too slow"
+                f"too slow: host {self._site.host} got no data through to {self.roster.name(deaf)} "
+                f"for {limits.DEAF_S:.0f} s; slow or cut links: {self._bad_links() or 'none found'}"
             )

@@ -22,6 +22,7 @@ from timeweave.remote.messages import GroupOrders
 
 UDP_IP_BYTES = 28
 SWEEP_S = 5.0
+CONNECT_BATCH, CONNECT_GAP_S = 16, 0.05
 
 
 class Node:
@@ -60,8 +61,8 @@ class Node:
     def slice_loaded(self, part: Slice) -> None:
         """The fabric of the slice's wiring must have been loaded."""
         fabric = self.site.fabrics[part.summary.wiring]
-        for edge in part.sends:
-            fabric.describe(edge.path)  # now, so that no step pays for it
+        lanes = {fabric.describe(edge.path).way[:LANE_BYTES]: None for edge in part.sends}
+        self._connect(list(lanes))
         self.site.slices[part.summary.version] = part
         for member in self.members.values():
             member.load_slices()
@@ -143,6 +144,13 @@ class Node:
                 for root in self._roots.values():
                     root.watch.on_result(message)
 
+    def _connect(self, lanes: list[Lane]) -> None:
+        """Open a coming version's lanes a few at a time, so that no step pays for them."""
+        for lane in lanes[:CONNECT_BATCH]:
+            self._world.open(lane)
+        if rest := lanes[CONNECT_BATCH:]:
+            self._world.after(CONNECT_GAP_S, partial(self._connect, rest))
+
     def _acknowledge(self, serial: int) -> None:
         if on_ack := self.site.awaiting_ack.get(serial):
             on_ack(serial)
@@ -153,6 +161,7 @@ class Node:
         if site.relayed_bytes and site.relayed_bytes + len(payload) > site.relay_buffer_bytes:
             return
         site.relayed_bytes += len(payload)
+        site.relayed_s = self._world.now()
         onward = frames.pack_header(
             header._replace(lanes=header.lanes - 1), lanes[LANE_BYTES:], site.seed
         )

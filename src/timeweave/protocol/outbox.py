@@ -85,7 +85,6 @@ class Outbox:
         self._paths_back: dict[Path, Path] = {}
         self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
         self._cleared_s: dict[int, float] = {}  # cable -> when its last punctual frame left
-        self._usual_delay_s = 0.0  # tracks the median of acknowledgements' extra delay
         self._closed = False
         self.late_s = RESEND_S
         self.stretch = 1.0
@@ -170,7 +169,7 @@ class Outbox:
         """Resend what is overdue. Returns, for each late frame, the cables that may be to blame."""
         now, blame = self._world.now(), []
         silent: set[Flow] = set()
-        late_s = max(self.late_s, 4 * self._usual_delay_s)
+        late_s = max(self.late_s, 4 * self._site.usual_delay_s)
         for frame in self._in_flight():
             if not (flow := frame.flow):
                 continue
@@ -339,8 +338,8 @@ class Outbox:
         return now - frame.sent_s - flow.round_trip_s - relaying_s
 
     def _observe(self, frame: Frame, flow: Flow, now: float) -> None:
-        delay_s, usual_s = self._delay_s(frame, flow, now), self._usual_delay_s
-        self._usual_delay_s = usual_s * 1.1 + 1e-3 if delay_s > usual_s else usual_s / 1.1
+        delay_s, usual_s = self._delay_s(frame, flow, now), self._site.usual_delay_s
+        self._site.usual_delay_s = usual_s * 1.1 + 1e-3 if delay_s > usual_s else usual_s / 1.1
         if delay_s < max(self.late_s, 4 * usual_s) * 0.75:
             for link in flow.path:
                 self._cleared_s[link >> 1] = frame.sent_s

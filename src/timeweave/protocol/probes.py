@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 from functools import partial
+from itertools import pairwise
 from random import Random
+from statistics import median
 
 from timeweave.model.routes import Route
 from timeweave.protocol.datagrams import ProbeOrder, ProbePacket, ProbeResult
@@ -70,10 +72,11 @@ class Prober:
         if len(self._trains.get(probe, ())) != length:
             return
         train = self._trains.pop(probe)
-        # A shaper lets the first few packets through unspaced.
-        (first, first_s, _), *rest = train[min(len(train) * 2 // 5, len(train) - 1) :]
-        if rest:
-            (last, last_s, _), size = rest[-1], sum(size for _, _, size in rest)
-            spans_s = last_s - first_s, last.sent_s - first.sent_s
-            rates = (size / max(span_s, 1e-9) for span_s in spans_s)
+        # A shaper lets the first few packets through unspaced, and a stall makes one gap long.
+        tail = train[len(train) * 2 // 5 :]
+        if len(tail) > 1:
+            first, _, size = tail[0]
+            arrival_gap_s = median(b[1] - a[1] for a, b in pairwise(tail))
+            departure_gap_s = (tail[-1][0].sent_s - first.sent_s) / (len(tail) - 1)
+            rates = (size / max(gap_s, 1e-9) for gap_s in (arrival_gap_s, departure_gap_s))
             self._site.post(first.way_back, ProbeResult(probe, *rates))

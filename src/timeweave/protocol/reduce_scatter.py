@@ -20,6 +20,7 @@ from timeweave.protocol.transfer import (
     fitted,
     pieces,
     scatter,
+    spread,
     unplanned,
     window,
 )
@@ -58,10 +59,12 @@ class ReduceScatter(Transfer):
             for offset, count in self._pieces(edges[0]):
                 self._sums[offset] = Sum(count, senders)
                 self.missing += edges[0].stream == self.roster.me
-        for edge in part.sends:
-            self._add_send(edge, inbound.get(edge.chunk, []))
+        self._sends = [(edge, self._frames(edge, inbound[edge.chunk])) for edge in part.sends]
         self._credit = Credit(list(self._transits.values()), buffer_bytes, self._grant)
         self._credit.admit()
+
+    def sends(self) -> list[tuple[Edge, list[Frame]]]:
+        return self._sends
 
     def receive(self, header: Header, payload: memoryview) -> None:
         if header.kind == frames.CREDIT:
@@ -102,8 +105,8 @@ class ReduceScatter(Transfer):
                 self._write(offset, self._own(offset, count))
                 yield
 
-    def _add_send(self, edge: Edge, senders: list[Edge]) -> None:
-        added = self.add_frames(edge, self._pieces(edge), self._read, self._summation.width)
+    def _frames(self, edge: Edge, senders: list[Edge]) -> list[Frame]:
+        added = spread(edge, self._pieces(edge), self._read, self._summation.width)
         for frame in added:
             frame.waits += edge.gated + bool(senders)
             if senders:
@@ -116,6 +119,7 @@ class ReduceScatter(Transfer):
             self._transits[edge.chunk] = Transit(size, senders, edge.last_end_s)
             for turn in range(-1, len(senders)):
                 self._frames_left[edge.chunk, turn] = len(added)
+        return added
 
     def _counts_down(self, chunk: int, turn: int) -> bool:
         """Count one frame of a chunk that needs credit. True if it was the last."""

@@ -60,6 +60,8 @@ class Root:
         self._pace: Pace | None = None
         self._limit_s = limits.STEP_LIMIT_S
         self._audit = False
+        self._call_times_s: list[float] = []
+        self._head_start_s = 0.0
 
     @property
     def watch(self) -> LinkWatch:
@@ -123,12 +125,13 @@ class Root:
             self._held.add(status.source)
         if not before:
             self._phase_s = now
+            self._call_times_s.append(now)
             self._start()
         elif self._pace:
             if status.load != before.load:
                 self._soon(self._repace)
             if status.late:
-                self.watch.blame(status.late)
+                self.watch.blame(status.late, 3 * self._pace.late_s)
                 self._soon(self.watch.judge, self._pace.late_s / 8)
         if self._pace and len(self._held) == len(self._latest):
             self._commit()
@@ -148,6 +151,8 @@ class Root:
         if version := self._versions.table.active.get(key):
             self._part = self._site.slices[version]
             self._wiring, self._phase_s = self._part.summary.wiring, self._world.now()
+            if all(call.version for call in calls.values()):
+                self._head_start_s = self._phase_s - self._call_times_s[len(calls) // 2]
             self._set_pace()
             if len(self._held) < len(self._latest):
                 self._broadcast()
@@ -172,6 +177,7 @@ class Root:
             load = load + self._part.link_bytes * (self._calls[0].size / max(summary.size, 1))
         share = self._rivals.share(self._weight, fabric) if self._rivals.claims else 1.0
         self._pace = pace(summary, fabric, load, self.watch.factors, share)
+        self._pace.head_start_s = self._head_start_s
         self._limit_s = max(self._limit_s, limits.STEP_LIMIT_RATIO * self._pace.duration_s)
         if self._rival_hosts:
             self._claim_links(np.flatnonzero(load > 0).astype(np.int32).tobytes())

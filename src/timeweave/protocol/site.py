@@ -31,6 +31,9 @@ class Site:
         self.serials = count(incarnation % 2**30 << 32)  # unlike any earlier incarnation's
         self.awaiting_ack: dict[int, Callable[[int], None]] = {}
         self.relayed_bytes = 0
+        self.relayed_s = float("-inf")  # when it last forwarded a frame
+        self.open_steps = 0
+        self.usual_delay_s = 0.0  # tracks the median of acknowledgements' extra delay
         self._deliver = deliver
 
     @property

@@ -88,7 +88,8 @@ class Slice:
     def __init__(self, data: bytes) -> None:
         packed = msgspec.msgpack.decode(data, type=_Packed)
         self.summary = packed.summary
-        self.sends = packed.sends.edges()
+        self.sends = sorted(packed.sends.edges(), key=lambda edge: edge.start_s)
+        self.targets = {edge.peer for edge in self.sends}
         self.receives = packed.receives.edges()  # a chunk's partial sums are added in this order
         self.relay_credit = packed.relay_credit  # bytes that may be on their way through each relay
         self.link_bytes = np.frombuffer(self.summary.link_bytes, np.float32)

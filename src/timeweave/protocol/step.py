@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
-from operator import attrgetter
 
 from xxhash import xxh3_64_intdigest
 
@@ -22,7 +21,7 @@ from timeweave.protocol.slices import Slice
 from timeweave.protocol.transfer import Transfer
 
 EARLY_BYTES = 32 << 20  # the most that a host keeps for a step that it has not begun
-EARLY_S = 0.08  # how far the timetable may run before the root has checked the calls
+EARLY_S = 0.25  # how far the timetable may run before the root has checked the calls
 MIN_TICK_S = 0.002
 
 
@@ -48,8 +47,8 @@ class Step:
         else:
             kind = AllToAll if call.collective == "all-to-all" else AllGather
             self._transfer = kind(call, part, self.outbox)
-        self._timetable = sorted(self._transfer.frames, key=attrgetter("due_s"))
-        self._released = 0
+        self._timetable = self._transfer.timetable()
+        self._next = next(self._timetable, None)
         self._exact_load = self._transfer.exact_load()
         self._factors: dict[int, float] = {}
         self.load = pack_load(self._exact_load or {})
@@ -60,6 +59,8 @@ class Step:
         self._anchor = self._world.now(), 0.0  # a time here, and where the timetable was then
         self._alarm = 0
         self._open = True
+        self._site = site
+        site.open_steps += 1
         self._local_work = self._transfer.local_work()
         self._local_done = False
         self._world.after(0, self._work)
@@ -73,7 +74,8 @@ class Step:
         if (pace, checked) == (self._pace, self._checked):
             return
         now, first = self._world.now(), self._pace is None
-        self._anchor = now, self._position_s(now)
+        head_start_s = min(pace.head_start_s, EARLY_S) / pace.stretch
+        self._anchor = now, max(self._position_s(now), head_start_s)
         self._pace, self._checked = pace, checked
         self.outbox.late_s, self.outbox.stretch = pace.late_s, pace.stretch
         self._alarm += 1
@@ -88,12 +90,13 @@ class Step:
         self._factors = factors
         self.outbox.shed(factors)
         load = defaultdict(float, self._exact_load or {})
-        for frame in self._timetable:
-            if (path := self.outbox.path_for(frame.edge)) is not frame.edge.path:
-                for link in frame.edge.path:
-                    load[link] -= frame.length
+        for edge, frames in self._transfer.sends():
+            if (path := self.outbox.path_for(edge)) is not edge.path:
+                size = sum(frame.length for frame in frames)
+                for link in edge.path:
+                    load[link] -= size
                 for link in path:
-                    load[link] += frame.length
+                    load[link] += size
         before, self.load = self.load, pack_load(load)
         return self.load != before
 
@@ -105,12 +108,11 @@ class Step:
 
     def close(self) -> None:
         self._open = False
+        self._site.open_steps -= 1
         self.outbox.close()
         # Frames refer back to the transfer; cutting that frees the buffers without a collection.
-        for frame in self._timetable:
-            del frame.read, frame.on_ack
-        self._timetable.clear()
-        del self._transfer, self._local_work
+        vars(self._transfer).clear()
+        del self._local_work, self._timetable, self._next
 
     def _position_s(self, now: float) -> float:
         if self._pace is None:
@@ -125,19 +127,33 @@ class Step:
         assert self._pace
         stretch, lead_s = self._pace.stretch, self._pace.lead_s
         horizon_s = self._position_s(self._world.now()) + lead_s / stretch
-        while self._released < len(self._timetable):
-            frame = self._timetable[self._released]
+        while frame := self._next:
             if frame.due_s > horizon_s:
                 if self._checked or frame.due_s * stretch < EARLY_S + lead_s:
-                    wait_s = max((frame.due_s - horizon_s) * stretch, lead_s / 8, MIN_TICK_S)
+                    wait_s = max((frame.due_s - horizon_s) * stretch, lead_s / 4, MIN_TICK_S)
+                    if self._may_doze(horizon_s, lead_s):
+                        wait_s = lead_s / 4
+                        self._world.doze(wait_s)
                     self._world.after(wait_s, partial(self._release, alarm))
                 return
             if not self._checked:
                 self._early_bytes[frame.edge.peer] += frame.length
                 if self._early_bytes[frame.edge.peer] > EARLY_BYTES // self._hosts:
                     return
-            self._released += 1
+            self._next = next(self._timetable, None)
             self._transfer.unblock(frame)
+
+    def _may_doze(self, horizon_s: float, lead_s: float) -> bool:
+        """Whether nothing that comes in is waited for, here or further on."""
+        site = self._site
+        return (
+            self._checked
+            and self.summary.collective == "all-to-all"
+            and lead_s / 4 > MIN_TICK_S
+            and horizon_s < self.summary.finish_s
+            and site.open_steps == 1
+            and site.world.now() > site.relayed_s + 1
+        )
 
     def _work(self) -> None:
         if not self._open:

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import heapq
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import pairwise
+from itertools import count, pairwise
 
 from timeweave.model.fit import fit
 from timeweave.protocol.calls import HostCall
@@ -42,8 +43,8 @@ def pieces(low: int, high: int, most: int) -> list[tuple[int, int]]:
     """Cut [low, high) evenly into as few (start, count) as hold at most `most` each."""
     if high - low <= most:
         return [(low, high - low)] if high > low else []
-    count = -(-(high - low) // most)
-    cuts = (low + (high - low) * i // count for i in range(count + 1))
+    parts = -(-(high - low) // most)
+    cuts = (low + (high - low) * i // parts for i in range(parts + 1))
     return [(start, end - start) for start, end in pairwise(cuts)]
 
 
@@ -60,13 +61,27 @@ def unplanned(peer: int, path: Path) -> Edge:
     return Edge(peer, peer, 0, 0, 1, 1, 0.0, 0.0, 0.0, False, 0.5, path)
 
 
+def spread(
+    edge: Edge, cuts: Sequence[tuple[int, int]], read: Callable[[Frame], Parts], width: int = 1
+) -> list[Frame]:
+    """An edge's frames, due evenly over its time."""
+    gap_s = (edge.end_s - edge.start_s) / max(len(cuts), 1)
+    return [
+        Frame(edge, offset, units * width, edge.start_s + (i + edge.phase) * gap_s, read)
+        for i, (offset, units) in enumerate(cuts)
+    ]
+
+
 class Transfer(ABC):
     """Turns a slice and a call into frames, and arriving frames into the result."""
 
     def __init__(self, call: HostCall, part: Slice, outbox: Outbox) -> None:
         self.call, self.roster, self.part, self.outbox = call, call.roster, part, outbox
-        self.frames: list[Frame] = []
         self.missing = 0  # of the result, from the network, in any unit
+
+    @abstractmethod
+    def sends(self) -> Iterable[tuple[Edge, Sequence[Frame]]]:
+        """Each edge with its frames, in the order that the edges start."""
 
     @abstractmethod
     def receive(self, header: Header, payload: memoryview) -> None:
@@ -80,23 +95,19 @@ class Transfer(ABC):
         """This host's share of each link's bytes; None if the planned ones, scaled, will do."""
         return None
 
+    def timetable(self) -> Iterator[Frame]:
+        """The frames in the order that they are due."""
+        heap: list[tuple[float, int, Frame]] = []
+        numbers = count()
+        for edge, frames in self.sends():
+            while heap and heap[0][0] <= edge.start_s:
+                yield heapq.heappop(heap)[2]
+            for frame in frames:
+                heapq.heappush(heap, (frame.due_s, next(numbers), frame))
+        while heap:
+            yield heapq.heappop(heap)[2]
+
     def unblock(self, frame: Frame) -> None:
         frame.waits -= 1
         if not frame.waits:
             self.outbox.submit(frame)
-
-    def add_frames(
-        self,
-        edge: Edge,
-        cuts: Sequence[tuple[int, int]],
-        read: Callable[[Frame], Parts],
-        width: int = 1,
-    ) -> list[Frame]:
-        """Spread an edge's frames evenly over its time."""
-        gap_s = (edge.end_s - edge.start_s) / max(len(cuts), 1)
-        added = [
-            Frame(edge, offset, count * width, edge.start_s + (i + edge.phase) * gap_s, read)
-            for i, (offset, count) in enumerate(cuts)
-        ]
-        self.frames += added
-        return added

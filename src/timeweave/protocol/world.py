@@ -27,6 +27,9 @@ class World(Protocol):
     def reset(self, lane: Lane) -> None:
         """Drop a lane's connection and what is queued on it; `Node.lane_failed` follows."""
 
+    def doze(self, for_s: float) -> None:
+        """A hint: frames and acknowledgements may wait this long, to be read together."""
+
     def release_buffers(self) -> None:
         """Copy whatever is still queued, so that the ranks' buffers are no longer read."""
 
