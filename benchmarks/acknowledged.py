@@ -74,8 +74,12 @@ def check(controllers: Controllers, path: Path) -> list[str]:
 
     for job, last in {event["job"]: event for event in acknowledged}.items():
         since = [e["size"] for e in events if e["job"] == job and e["sent_at"] >= last["sent_at"]]
-        if size_of(controllers.call("GET", f"/v1/jobs/{job}", into=JobInfo).version) not in since:
-            violations.append(f"{job} has gone back to before {last['version']}")
+        try:
+            now = controllers.call("GET", f"/v1/jobs/{job}", into=JobInfo)
+            if size_of(now.version) not in since:
+                violations.append(f"{job} has gone back to before {last['version']}")
+        except TimeweaveError as error:
+            violations.append(f"{job} is lost: {error}")
 
     times = sorted(event["answered_at"] for event in acknowledged)
     waits_s = [event["answered_at"] - event["sent_at"] for event in acknowledged]

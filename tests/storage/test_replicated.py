@@ -51,7 +51,7 @@ def test_power_loss_on_all_with_one_bad_disk_under_load(running):
             load.wait_for_progress()
             running.kill(*running.all)
             if disk == "damaged":
-                for file in running.data(index).glob("store.sqlite*"):
+                for file in running.data(index).glob("[sp]*"):  # the mirror and the promise
                     file.write_bytes(os.urandom(8192))
             else:
                 running.swap_disk(index, disk)
@@ -185,7 +185,7 @@ def test_full_disks_refuse_the_publish(running):
     fill(ballast[0])
     running.publish(0, "other", b"one full disk of three is no obstacle")
     fill(ballast[1])
-    with pytest.raises(NoAnswer, match=r"No space left|majority"):
+    with pytest.raises(NoAnswer, match=r"No space left|is full|majority"):
         running.call(0, "publish", "job", b"new" * 100_000)
 
     for path in ballast:

@@ -24,7 +24,7 @@ ARRIVAL_TIMEOUT_S = 30.0
 def create_process_group(
     store: dist.Store, rank: int, size: int, timeout: timedelta
 ) -> TimeweaveProcessGroup:
-    """Each process group connects by itself, so it works in any rank order and beside Gloo."""
+    """Each process group connects by itself, so hosts may be in any order, and Gloo the default."""
     # Ranks may start minutes apart. They wait for each other here, under PyTorch's own timeout.
     if store.add("arrived", 1) == size:
         store.set("launch", secrets.token_hex(8))
@@ -38,7 +38,10 @@ def create_process_group(
     group = connect(arrival_timeout_s, launch=launch, ranks=[rank], size=size)
     if (group.rank, group.size) != (rank, size):
         group.close()
-        raise CollectiveError(f"rank {rank} of {size} connected as {group.rank} of {group.size}")
+        raise CollectiveError(
+            f"rank {rank} of {size} connected as {group.rank} of {group.size}: "
+            "the ranks on one host must have consecutive numbers in a process group"
+        )
     return TimeweaveProcessGroup(group, arrival_timeout_s)
 
 

@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 
 _SOCKET = "client:0"  # etcd wants a Unix socket's name to look like host:port
 _PR_SET_PDEATHSIG = 1
+_ROOM_BYTES = 160 << 20  # etcd reserves two log files of 64 MB
 
 
 @dataclass(frozen=True)
@@ -59,6 +60,15 @@ class EtcdSetup:
     folder: Path
     listen_url: str
     credentials: Credentials
+
+    def make_room(self) -> None:
+        """Delete a dead member's files. A member with no room would join, fail and join again."""
+        shutil.rmtree(self.folder, ignore_errors=True)
+        if shutil.disk_usage(self.folder.parent).free < _ROOM_BYTES:
+            raise Unavailable(
+                f"the disk of {self.folder.parent} is full: "
+                f"a controller needs {_ROOM_BYTES >> 20} MiB free"
+            )
 
     def arguments(self, url: str, members: list[str]) -> list[str]:
         names = {member: f"member{number}" for number, member in enumerate(members)}
@@ -97,7 +107,7 @@ async def run_etcd(
     setup: EtcdSetup, url: str, members: list[str]
 ) -> AsyncIterator[tuple[EtcdClient, asyncio.Task[None]]]:
     """Found a cluster, or join one that lists `members`. The task raises when the process ends."""
-    shutil.rmtree(setup.folder, ignore_errors=True)
+    setup.make_room()
     setup.folder.mkdir(0o700)  # all that guards the client socket
     prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
 

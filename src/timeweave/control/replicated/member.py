@@ -71,7 +71,9 @@ class Member:
         self.trouble = ""
         self._etcd_address, self._setup, self._mirror = etcd_address, setup, mirror
         self._promise_file = promise_file
-        self._promised = int(promise_file.read_bytes()) if promise_file.exists() else 0
+        self._promised = 0
+        with contextlib.suppress(FileNotFoundError, ValueError):  # damaged is no worse than empty
+            self._promised = int(promise_file.read_bytes())
         self._phase = Phase.WAITING
         self._life = secrets.token_hex(8)
         self._quorum = False
@@ -247,6 +249,7 @@ class Member:
         await self._vote(generation)
 
     async def _join(self) -> None:
+        self._setup.make_room()
         candidate = Candidate(self.index, member_url(self.index, self._etcd_address))
         admission = await self._admission(candidate)
         async with run_etcd(self._setup, candidate.url, admission.members) as (etcd, ended):

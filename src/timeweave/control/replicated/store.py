@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import logging
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Mapping
@@ -23,9 +22,9 @@ from timeweave.control.store import Entry, Store, StoreStatus
 from timeweave.errors import TimeweaveError
 from timeweave.remote.statedir import StateDir, split_address
 
-log = logging.getLogger(__name__)
-
 T = TypeVar("T")
+
+RESTORE_ATTEMPTS = 3  # a file that nobody has must not keep every controller unready for ever
 
 
 class ReplicatedStore(Store):
@@ -103,7 +102,9 @@ async def _restore(member: Member, store: Store, blobs: Blobs) -> None:
         generation = member.generation
         try:
             await store.check_format()
-            await blobs.repair()
+            for _ in range(RESTORE_ATTEMPTS):
+                if not await blobs.repair():
+                    break
             member.restored, member.trouble = generation, ""
             member.changed.notify()
         except (TimeweaveError, OSError) as error:
