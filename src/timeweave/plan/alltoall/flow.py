@@ -22,6 +22,7 @@ RELAY_GAIN = 3e-3  # relays cost epochs and buffers, so they must save more than
 MEAN_PRICES_NATS = (2, 6, 16, 32, 64, 128, 256, 512)  # what an average byte pays, stage by stage
 STEPS_PER_STAGE = 72
 STEPS_PER_CHECK = 24
+PATIENCE_STEPS = 100  # by which the tolerance has doubled
 MOST_ARC_VISITS = 2e10  # for one network: about a minute of one core
 RELAY_PRICE_NATS = 1.0
 BUFFER_TURNS = 256  # how often a plan may refill each relay's buffer,
@@ -69,7 +70,10 @@ def best_flow(workload: Workload, options: Options) -> tuple[Flow, np.ndarray]:
         flow = _balance(workload, router, certificate, options)
         if best is None or flow.time_s * (1 + RELAY_GAIN) + relay_delay_s < best.time_s:
             best = flow
-        if best.time_s <= certificate.bound_s * (1 + RELAY_GAIN) + relay_delay_s or options.expired():
+        if (
+            best.time_s <= certificate.bound_s * (1 + RELAY_GAIN) + relay_delay_s
+            or options.expired()
+        ):
             break
     else:
         # The route table or the operator's constraints bind, and the bound knows of neither.
@@ -161,7 +165,9 @@ def _balance(workload: Workload, router: Router, proof: Certificate, options: Op
     if router is proof.router:
         return flow
     # A buffer can be refilled only so often, which makes it a link with a rate.
-    turns = max(BUFFER_TURNS, BUFFER_TURNS_IN_ALL / max(1, np.count_nonzero(flow.load[len(rate) :])))
+    turns = max(
+        BUFFER_TURNS, BUFFER_TURNS_IN_ALL / max(1, int(np.count_nonzero(flow.load[len(rate) :])))
+    )
     turn_s = max(flow.time_s / turns, 2 * _usual_latency_s(workload))
     relay_rate = np.minimum(np.maximum(workload.topology.relay_buffer, 1) / turn_s, unlimited)
     if (flow.load[len(rate) :] / relay_rate).max() > flow.time_s:
@@ -184,12 +190,13 @@ def _descend(
         price = price / dot(price, capacity) + warm / dot(warm, capacity)
 
     own = proof if router is proof.router else Certificate(router, workload.rate)
-    volume, steps_left = workload.demand.sum(dtype=float), MOST_ARC_VISITS / router.work
+    volume, steps = workload.demand.sum(dtype=float), 0
 
     unnoticed_s = 0 if own is proof else _usual_latency_s(workload) / 10
 
     def is_proven() -> bool:
-        return best.time_s <= max(own.bound_s, proof.bound_s) * (1 + TOLERANCE) + unnoticed_s
+        tolerance = TOLERANCE * (1 + (steps / PATIENCE_STEPS) ** 2)
+        return best.time_s <= max(own.bound_s, proof.bound_s) * (1 + tolerance) + unnoticed_s
 
     earlier = np.zeros(len(capacity))
     for stage, mean_price in enumerate(MEAN_PRICES_NATS):
@@ -204,8 +211,8 @@ def _descend(
         for step, point in enumerate(islice(points, STEPS_PER_STAGE), 1):
             if (time_s := float((point.load / capacity).max())) < best.time_s:
                 best = Flow(router, point.price, point.load, time_s)
-            steps_left -= 1
-            spent = steps_left <= 0 or options.expired()
+            steps += 1
+            spent = steps * router.work > MOST_ARC_VISITS or options.expired()
             settled = spent or _is_balanced(point, capacity, TOLERANCE / 2 if near else ROUGH)
             if settled or step % STEPS_PER_CHECK == 0:
                 own.offer(point.price, best.time_s / (1 + TOLERANCE))

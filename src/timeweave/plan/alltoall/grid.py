@@ -1,8 +1,6 @@
-"""Expand time: pack the chunks into epochs so that no link is much fuller in one than in another."""
+"""Expand time: pack the chunks into epochs so that no link is fuller in one than in another."""
 
 from __future__ import annotations
-
-import os
 
 import numpy as np
 
@@ -23,11 +21,9 @@ from timeweave.plan.alltoall.traffic import Traffic
 from timeweave.plan.build import split_evenly
 from timeweave.plan.options import Options
 
-DEBUG = os.environ.get("A2A_DEBUG")
 TOLERANCE, RELAYED_TOLERANCE = 8e-4, 2e-3  # over the static time
 WINDOW, RELAYED_WINDOW = 32, 128  # few chunks suit the first and last epochs of a pipeline
 MOST_VISITS = 6e6  # after this much work, a gap of 3 tolerances will do; after 4 times it, any
-CROWD, GROW, SHARP = 1/3, 3, 8
 MOST_CELLS = 60_000_000
 MOST_PASSES = 60
 MESSAGE_SHARE = 0.005  # of a host's time, on average, may go to the messages that splits add
@@ -36,18 +32,23 @@ MESSAGE_SHARE = 0.005  # of a host's time, on average, may go to the messages th
 class Packer:
     """`visits` counts the cells that it has worked on: a measure of time that is reproducible."""
 
-    def __init__(self, traffic: Traffic, epochs: int, options: Options) -> None:
+    def __init__(self, traffic: Traffic, epochs: int, options: Options, grain: int = 1) -> None:
         workload = traffic.workload
         links, hosts = len(workload.rate), len(workload.in_job)
         if (links + hosts) * epochs > MOST_CELLS:
             raise InputError(f"{epochs:,} epochs are too many for {links:,} links: {ADVICE}")
         self.traffic, self.options, self.visits = traffic, options, 0.0
-        self.chunks = _first_chunks(traffic, epochs, options.chunks)
+        self.chunks = _first_chunks(traffic, traffic.pieces(epochs, grain), options.chunks)
         open_routes = np.zeros((links + hosts) * epochs, np.int32)
         relayed = traffic.depth.max() > 1
         self.tolerance = RELAYED_TOLERANCE if relayed else TOLERANCE
         window = RELAYED_WINDOW if relayed else WINDOW
-        self.grid = Grid(epochs, traffic.lag(epochs), links, open_routes, window)
+        window //= 4 if options.expired() else 1
+        route_cells = len(traffic.legs.route_source) * epochs
+        shared = len(self.chunks.epoch) > 1.1 * len(traffic.legs.route_source)
+        counted = route_cells <= (MOST_CELLS if shared else MOST_CELLS // 100)
+        route_chunks = np.zeros(route_cells * counted, np.int32)
+        self.grid = Grid(epochs, traffic.lag(epochs), links, open_routes, route_chunks, window)
         room = np.concatenate([traffic.room(epochs), np.maximum(workload.topology.relay_buffer, 1)])
         self.per_byte, self.fill = np.repeat(1 / room, epochs), np.zeros(len(open_routes))
         path_links = np.diff(traffic.paths.offsets)
@@ -65,13 +66,11 @@ class Packer:
         tolerance, most_visits = self.tolerance, max(MOST_VISITS, 2 * self.visits)
         links, best, best_score = self.grid.link_count, None, np.inf
         # Blunt sweeps move many chunks for small gains, which would undo `even_out`.
-        stalled, splitting, sharpness = 0, False, np.inf if self.traffic.workload.varying else 4.0
+        stalled, sharpness = 0, np.inf if self.traffic.workload.varying else 4.0
         for number in range(MOST_PASSES):
             by_epoch = self.fill.reshape(-1, self.grid.epochs)
             peak, buffer_peak = by_epoch[:links].max(axis=0).mean(), by_epoch[links:].max(axis=1)
             score = peak + 0.05 * (self.grid.open_routes.max() > ROUTES_AT_ONCE)
-            if DEBUG:
-                print(f"  pass {number} E {self.grid.epochs} lag {self.grid.lag} peak {peak:.5f} max {by_epoch[:links].max():.3f} buf {by_epoch[links:].max():.3f} fan {self.grid.open_routes.max()} chunks {len(self.chunks.size)} sharp {sharpness:.0f} split {splitting} visits {self.visits:.2g}")
             excess = max(peak - 1, tolerance)
             gained = (best_score - score) / excess if best else number < 8
             if buffer_peak.max() <= BUFFER_FULL and score < best_score:
@@ -82,10 +81,12 @@ class Packer:
             if best_score <= 1 + tolerance or stalled > 5 or (tired and (best or number > 3)):
                 break
             self.options.progress("packing epochs", min(1.0, np.log(excess) / np.log(tolerance)))
-            splitting = number > 0
-            sharpness = min(GROW * sharpness, SHARP / excess)
+            sharpness = min(3 * sharpness, 6 / excess)
+            shift = self._uneven_epochs(sharpness) if number > 3 else 0
+            by_epoch[:links] -= shift
             cells = cells_at(self.fill, self.per_byte, sharpness, 1 + excess)
-            self._sweep(cells, 1 + excess * CROWD, splitting, number)
+            self._sweep(cells, 1 + excess / 3, number > 0, number)
+            by_epoch[:links] += shift
         return best
 
     def _place(self) -> None:
@@ -104,12 +105,26 @@ class Packer:
             even_out(traffic.legs, grid, chunks, self.fill, self.per_byte)
         self.visits += len(order) * self._cells_per_chunk
 
+    def _uneven_epochs(self, sharpness: float) -> np.ndarray | float:
+        """How much longer than the mean each epoch is, by the soft maximum of its links' fills.
+
+        Judging each epoch against its own length lets those that fill and drain the pipe shrink.
+        """
+        if self.traffic.depth.max() == 1:
+            return 0.0
+        fill = self.fill.reshape(-1, self.grid.epochs)[: self.grid.link_count]
+        most = fill.max(axis=0)
+        length = most + np.log(np.exp(sharpness * (fill - most)).sum(axis=0)) / sharpness
+        return length - length.mean()
+
     def _sweep(self, cells: Cells, crowded: float, splitting: bool, seed: int) -> None:
         """Offer a better place to every chunk in a crowded cell, and adopt those split off."""
         old, depth = self.chunks, self.traffic.depth
         room = splitting * min(len(old.size), self._splits_left)
         splits = room_for_splits(room, int(room * depth.mean() + depth.max()))
-        offers = improve(self.traffic.legs, self.grid, cells, old, crowded, seed, splits, self._work)
+        offers = improve(
+            self.traffic.legs, self.grid, cells, old, crowded, seed, splits, self._work
+        )
         self.visits += offers * self._cells_per_chunk * (1 + splitting) + len(old.size)
         if count := splits.used[0]:
             self._splits_left -= count
@@ -132,8 +147,8 @@ class Packer:
         return packing.taking(live, chunks.size[live])
 
 
-def _first_chunks(traffic: Traffic, epochs: int, per_pair: int | None) -> Chunks:
-    paths, pieces = traffic.paths, traffic.pieces(epochs)
+def _first_chunks(traffic: Traffic, pieces: np.ndarray, per_pair: int | None) -> Chunks:
+    paths = traffic.paths
     pair = np.cumsum(np.diff(paths.pair, prepend=paths.pair[0]) != 0)
     if per_pair is not None:
         spare, wanted = per_pair - np.bincount(pair), np.bincount(pair, pieces - 1).astype(int)

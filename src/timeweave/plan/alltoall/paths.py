@@ -26,11 +26,13 @@ from timeweave.plan.alltoall.pressure import (
     slope,
 )
 from timeweave.plan.alltoall.spread import spread
+from timeweave.plan.build import split_evenly
 from timeweave.plan.options import Options
 
 TOLERANCE = 4e-4
 DRAWS = 400_000  # in all, shared among the pairs by their bytes
 DRAWS_PER_PAIR = (3, 256)
+MOST_FLOWS = 8  # for one pair of ports, under ECMP
 HURRIED_DRAWS = 20_000
 PATIENCE_LINKS = 10_000_000  # visited in all passes, after which it settles for less
 MOST_PASSES = 150
@@ -51,18 +53,30 @@ def choose_paths(workload: Workload, flow: Flow, options: Options, whole: bool =
     wanted = flow.router.wanted
     draws = np.clip(wanted * (DRAWS / wanted.sum(dtype=float)), *DRAWS_PER_PAIR).astype(np.int32)
     if options.expired():
-        draws = np.minimum(draws, max(2, HURRIED_DRAWS // np.count_nonzero(wanted)))
-    pair, offsets, links = flow.router.sample(flow.price, draws * (wanted > 0))
+        draws = np.minimum(draws, max(2, HURRIED_DRAWS // int(np.count_nonzero(wanted))))
+    flows = min(flow.router.hashed_ways, MOST_FLOWS, 1 if whole else options.chunks or MOST_FLOWS)
+    pair, offsets, links = flow.router.sample(flow.price, draws * (wanted > 0), flows)
     firsts = np.flatnonzero(np.diff(pair, prepend=-1, append=-1))
     paths = Paths(pair, offsets, links, np.zeros(len(pair), np.int64))
     paths.size[firsts[:-1]] = wanted.ravel()[pair[firsts[:-1]]]
-    most_paths = 1 if whole else options.chunks or len(pair)
-    per_byte = 1 / (np.where(workload.rate > 0, workload.rate, np.inf) * flow.time_s)
+    walks = max(flows, 1)
+    most_paths = 1 if whole else (options.chunks or MOST_FLOWS * len(pair)) // walks
+    per_byte = 1 / (np.where(workload.rate > 0, workload.rate, np.inf) * flow.time_s * walks)
     if workload.varying and not options.expired():
         spread(workload, paths, firsts, per_byte, most_paths)
     size = _level(paths, firsts, per_byte, most_paths, options)
     used = np.flatnonzero(size)
-    return Paths(pair[used], *take_rows(offsets, links, used), size[used])
+    chosen = Paths(pair[used], *take_rows(offsets, links, used), size[used])
+    return _separate_walks(workload, chosen, walks) if walks > 1 else chosen
+
+
+def _separate_walks(workload: Workload, paths: Paths, walks: int) -> Paths:
+    """Share each path's bytes evenly among the walks that it lists."""
+    origin = np.repeat(paths.pair % len(workload.in_job), np.diff(paths.offsets))
+    starts = np.append(np.flatnonzero(workload.topology.tail[paths.links] == origin), len(origin))
+    path, _, size = split_evenly(paths.size, walks)
+    walk = path * walks + np.arange(len(path)) - np.searchsorted(path, path)
+    return Paths(paths.pair[path], *take_rows(starts, paths.links, walk), size)
 
 
 def _level(

@@ -29,6 +29,7 @@ class Grid(NamedTuple):
     lag: int
     link_count: int
     open_routes: np.ndarray  # in each cell of a port that leads to a switch
+    route_chunks: np.ndarray  # route x epoch; if empty, every chunk counts as a route of its own
     window: int  # how many epochs to try for a leg
 
 
@@ -71,7 +72,12 @@ def count_routes(legs: Legs, grid: Grid, path: int, place: np.ndarray, change: i
     for leg in range(legs.offsets[path + 1] - first):
         route = legs.route[first + leg]
         begin, last = legs.route_offsets[route], legs.route_offsets[route + 1] - 1
-        if begin < last:
+        opens_or_closes = begin < last
+        if opens_or_closes and len(grid.route_chunks):
+            cell = route * grid.epochs + place[leg]
+            opens_or_closes = min(grid.route_chunks[cell], grid.route_chunks[cell] + change) == 0
+            grid.route_chunks[cell] += change
+        if opens_or_closes:
             grid.open_routes[legs.route_links[begin] * grid.epochs + place[leg]] += change
             grid.open_routes[legs.route_links[last] * grid.epochs + place[leg]] += change
 
@@ -154,8 +160,11 @@ def _cheapest_place(
             for k in range(width):
                 total[k] += growth * pressure[k]
             if end - begin > 1 and (crossing == begin or crossing == end - 1):
+                is_open = grid.route_chunks[route * grid.epochs + shift :]
                 for k in range(width):
-                    total[k] += CROWDED_PORT_COST * max(routes[k] + 1 - ROUTES_AT_ONCE, 0)
+                    if routes[k] >= ROUTES_AT_ONCE:
+                        added = len(is_open) == 0 or is_open[k] == 0
+                        total[k] += CROWDED_PORT_COST * (routes[k] + added - ROUTES_AT_ONCE)
     total, best = table[3 * leg_count - 3], 0
     for k in range(width):
         if total[k] < total[best]:

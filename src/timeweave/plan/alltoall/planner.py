@@ -20,7 +20,8 @@ from timeweave.plan.alltoall.traffic import Traffic
 from timeweave.plan.options import Options
 
 CLOSE_ENOUGH = 3e-3  # over the static time
-SEARCH_VISITS = 1.5e6  # no other number of epochs is tried once this much work is done
+VISITS_PER_GAP = 2e10  # x the gap squared: the work after which no other number of epochs is tried
+FINE_GRAIN, FEW_SENDS = 6, 100_000  # finer chunks pack better, where there are few enough
 MOST_EPOCHS = 2048  # in one round; relays that need more get the same round again and again
 
 
@@ -54,29 +55,31 @@ def quick_all_to_all(workload: Workload) -> Schedule:
 def _search_epochs(traffic: Traffic, options: Options) -> _Timed:
     """More epochs fill the pipe through relays sooner; fewer lose less to latency and messages."""
     best = _expand(traffic, options.epochs, options)
-    packing_loss = best.packing.peak - 1
-    factor = 2 if best.finish_s / traffic.time_s - 1 < 2 * packing_loss else 0.5
-    visits, turned = best.visits, False
-    while options.epochs is None and visits < SEARCH_VISITS and not options.expired():
-        gap_s = best.finish_s - traffic.time_s - traffic.last_latency_s
-        if gap_s < CLOSE_ENOUGH * traffic.time_s:
+    more = best.finish_s / traffic.time_s - 1 < 2 * (best.packing.peak - 1)
+    visits, may_turn = best.visits, True
+    while options.epochs is None and not options.expired():
+        gap = (best.finish_s - traffic.last_latency_s) / traffic.time_s - 1
+        if gap < CLOSE_ENOUGH or visits > VISITS_PER_GAP * min(gap, 0.03) ** 2:
             break
-        epochs = max(ceil(best.packing.epochs * factor), traffic.fewest_epochs)
+        # What the pipe loses falls as 1 / epochs.
+        factor = np.clip(gap / 0.015, 2, 4) if more else 0.5
+        epochs = max(min(ceil(best.packing.epochs * factor), MOST_EPOCHS), traffic.fewest_epochs)
         trial = best
         if epochs != best.packing.epochs and epochs <= MOST_EPOCHS:
-            trial = _expand(traffic, epochs, options)
+            few = (traffic.pieces(epochs, FINE_GRAIN) * traffic.depth).sum() < FEW_SENDS
+            trial = _expand(traffic, epochs, options, FINE_GRAIN if more and few else 1)
             visits += trial.visits
-        if trial.finish_s < best.finish_s - gap_s / 10:
+        if trial.finish_s < best.finish_s - gap * traffic.time_s / 10:
             best = trial
-        elif turned:
+        elif not may_turn:
             break
         else:
-            factor = 1 / factor
-        turned = True
+            more = not more
+        may_turn = False
     return best
 
 
-def _expand(traffic: Traffic, epochs: int | None, options: Options) -> _Timed:
+def _expand(traffic: Traffic, epochs: int | None, options: Options, grain: int = 1) -> _Timed:
     """Pack and time the traffic, in more epochs than those given if the buffers need them."""
     if options.epochs is not None and options.epochs < traffic.depth.max():
         raise InputError(
@@ -90,7 +93,7 @@ def _expand(traffic: Traffic, epochs: int | None, options: Options) -> _Timed:
         part = Traffic(traffic.workload, traffic.paths._replace(size=share))
     epochs, visits = epochs or part.usual_epochs, 0.0
     while True:
-        packer = Packer(part, epochs, options)
+        packer = Packer(part, epochs, options, grain)
         packing = packer.pack()
         visits += packer.visits
         if packing is not None:

@@ -147,51 +147,72 @@ def route_demand(
     return total, arc_bytes, -1
 
 
+@inner
+def _walk(
+    network: Network, costs: Costs, policy: _Policy, origin: int, target: int, ways: np.ndarray
+) -> int:
+    """Follow the policy at random. Returns how many ways it took."""
+    node, count = origin, 0
+    while node != target:
+        choice, left = policy.first_choice[node], np.random.random()
+        while left > policy.choice_share[choice] and policy.next_choice[choice] >= 0:
+            left -= policy.choice_share[choice]
+            choice = policy.next_choice[choice]
+        arc = policy.choice_arc[choice]
+        way, last_way = network.arc_ways[arc], network.arc_ways[arc + 1] - 1
+        left = np.random.random() if way < last_way else 0.0
+        while left > costs.way_share[way] and way < last_way:
+            left -= costs.way_share[way]
+            way += 1
+        node, ways[count] = network.arc_head[arc], way
+        count += 1
+    return count
+
+
 @kernel
 def sample_paths(
-    network: Network, costs: Costs, draws: np.ndarray, targets: np.ndarray
+    network: Network, costs: Costs, draws: np.ndarray, targets: np.ndarray, flows: int
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Walk the soft flow `draws[target, origin]` times, and keep each pair's distinct paths.
 
     Returns each path's pair, as a flat index in `draws`, its number of links, and the links.
+    With `flows > 0`, switches choose the ways. Two walks are then the same if their arcs are, and
+    a path lists that many walks in a row, which take the ways of each arc in turn.
     """
-    policy = _new_policy(network)
-    most = 0
+    policy, most = _new_policy(network), 0
     for target in targets:
-        most += draws[target].sum()
-    pair, length = np.empty(most, np.int64), np.empty(most, np.int32)
-    fingerprint = np.empty(most, np.int64)
-    links = np.empty(4 * most, np.int32)
-    paths = used = 0
+        for origin in range(len(draws)):
+            most += draws[target, origin]
+    pair, fingerprint = np.empty(most, np.int64), np.empty(most, np.int64)
+    length, links = np.empty(most, np.int32), np.empty(4 * most, np.int32)
+    ways, paths, used = np.empty(len(policy.value), np.int64), 0, 0
     for target in targets:
         _search(network, costs, target, True, policy)
         np.random.seed(target)
         for origin in range(len(draws)):
             first_path = paths
             for _ in range(draws[target, origin]):
-                node, end, mixed = origin, used, 0
-                while node != target:
-                    choice, left = policy.first_choice[node], np.random.random()
-                    while left > policy.choice_share[choice] and policy.next_choice[choice] >= 0:
-                        left -= policy.choice_share[choice]
-                        choice = policy.next_choice[choice]
-                    arc = policy.choice_arc[choice]
-                    way, last_way = network.arc_ways[arc], network.arc_ways[arc + 1] - 1
-                    left = np.random.random() if way < last_way else 0.0
-                    while left > costs.way_share[way] and way < last_way:
-                        left -= costs.way_share[way]
-                        way += 1
-                    for crossing in range(network.way_offsets[way], network.way_offsets[way + 1]):
-                        if end == len(links):
-                            links = np.concatenate((links, links))
-                        links[end] = network.way_links[crossing]
-                        end += 1
-                    node, mixed = network.arc_head[arc], mixed * 1_000_003 + way + 1
+                count, mixed = _walk(network, costs, policy, origin, target, ways), 0
+                for way in ways[:count]:
+                    mixed = mixed * 1_000_003 + (network.way_arc[way] if flows else way) + 1
                 twin = first_path
                 while twin < paths and fingerprint[twin] != mixed:
                     twin += 1
-                if twin == paths:
-                    pair[paths], length[paths] = target * len(draws) + origin, end - used
-                    fingerprint[paths] = mixed
-                    paths, used = paths + 1, end
+                if twin < paths:
+                    continue
+                start = used
+                for turn in range(max(flows, 1)):
+                    for way in ways[:count]:
+                        arc = network.way_arc[way]
+                        if turn:
+                            first, end = network.arc_ways[arc], network.arc_ways[arc + 1]
+                            way = first + (way - first + turn) % (end - first)
+                        for at in range(network.way_offsets[way], network.way_offsets[way + 1]):
+                            if used == len(links):
+                                links = np.concatenate((links, links))
+                            links[used] = network.way_links[at]
+                            used += 1
+                pair[paths], length[paths] = target * len(draws) + origin, used - start
+                fingerprint[paths] = mixed
+                paths += 1
     return pair[:paths], length[:paths], links[:used]

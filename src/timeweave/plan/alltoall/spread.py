@@ -44,7 +44,7 @@ def spread(
     most: int,
 ) -> None:
     """Change the paths' sizes in place, giving no pair more than `most` paths."""
-    (pair, _, links, _), hosts = paths, len(workload.in_job)
+    (pair, offsets, links, size), hosts = paths, len(workload.in_job)
     peers = np.bincount(pair[firsts[:-1]] // hosts).max()
     few, many = PATHS_PER_HOST
     most = min(most, int(few // peers if peers <= FEW_PEERS else -(-many // peers)))
@@ -55,7 +55,7 @@ def spread(
     total, toll = np.zeros((2, len(per_byte)))
     loads = _Loads(per_byte, total, toll, by_host[0], by_host[1], risk)
     for number in range(np.clip(PASS_CROSSINGS // len(links), *PASSES)):
-        _spread_once(*paths[:4], firsts, loads, most, number)
+        _spread_once(pair, offsets, links, size, firsts, loads, most, number)
         np.maximum(loads.toll + STIFFNESS * (loads.total - 1), 0, out=loads.toll)
 
 

@@ -38,7 +38,9 @@ class Sends(NamedTuple):
 class _Links(NamedTuple):
     ps_per_byte: np.ndarray
     use: np.ndarray  # zero between calls
-    ramp_use: np.ndarray  # link x step of the next epoch's ramp: the share of its rate that is taken
+    ramp_use: (
+        np.ndarray
+    )  # link x step of the next epoch's ramp: the share of its rate that is taken
     ramp_routes: np.ndarray
 
 

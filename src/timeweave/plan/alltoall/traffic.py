@@ -82,8 +82,11 @@ class Traffic:
         legs = self.legs
         switched = np.diff(legs.route_offsets) > 1
         ports = legs.route_links[[legs.route_offsets[:-1], legs.route_offsets[1:] - 1]]
-        routes = np.bincount(ports[:, switched].ravel()).max(initial=1)
-        epochs = 1 if routes <= ROUTES_AT_ONCE else ceil(routes / ROUTES_PER_EPOCH)
+        ports = ports[:, switched].ravel()
+        # A route that many paths share is open in more than one epoch.
+        turns = np.tile(np.sqrt(np.bincount(legs.route)[switched]), 2)
+        crowded = np.bincount(ports) > ROUTES_AT_ONCE
+        epochs = ceil(np.bincount(ports, turns)[crowded].max(initial=1) / ROUTES_PER_EPOCH)
         return self._to_fit_buffers(max(epochs, int(self.depth.max())))
 
     @cached_property
@@ -115,10 +118,10 @@ class Traffic:
         best = np.flatnonzero(needed.max(axis=0) < 1.005)
         return int(candidates[best[0]]) if len(best) else least
 
-    def pieces(self, epochs: int) -> np.ndarray:
-        """The fewest chunks for each path that fit one epoch of its links, and its relays."""
+    def pieces(self, epochs: int, grain: int) -> np.ndarray:
+        """The fewest chunks for each path such that `grain` fit in a cell, and 4 in a buffer."""
         paths = self.paths
         largest = np.minimum.reduceat(self.room(epochs)[paths.links], paths.offsets[:-1])
-        pieces = np.minimum(np.ceil(paths.size / largest * (1 - 1e-9)), epochs)
+        pieces = np.minimum(np.ceil(paths.size / largest * (grain - 1e-9)), epochs)
         pieces = np.maximum(pieces, np.ceil(paths.size / np.maximum(self.smallest_buffer // 4, 1)))
         return np.clip(pieces.astype(np.int64), 1, paths.size)
