@@ -1,3 +1,0 @@
-from timeweave.kernel import kernel
-
-__all__ = ["kernel"]
