@@ -11,9 +11,9 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from timeweave.kernel import kernel
 from timeweave.model.workload import Workload
 from timeweave.plan.gather.network import Network, group_by
-from timeweave.kernel import kernel
 
 SLACK = 1e-7  # a cut that is short by less than this share of its need is not short
 PEELING_ROUNDS = 4

@@ -113,7 +113,7 @@ class Draft:
             delay_ps[order] = place * network.spacing_ps
             np.maximum.at(opening_ps, self.start, delay_ps)
         gap_ps = gaps * int(self.routes.latency_ps.max())
-        body_ps = np.maximum(body_ps, network.spacing_ps - gap_ps)
+        body_ps[self.start] = np.maximum(body_ps[self.start], network.spacing_ps - gap_ps)
         next_ps = np.cumsum(opening_ps + body_ps + gap_ps)
         begin_ps = np.concatenate([[0], next_ps])
         return replace(

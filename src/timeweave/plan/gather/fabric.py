@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
+from timeweave.kernel import inner, kernel
 from timeweave.model.routes import RouteTable
 from timeweave.plan.gather.network import Network, group_by
-from timeweave.kernel import kernel
 
 
 class Fabric(NamedTuple):
@@ -56,32 +57,45 @@ def fabric_of(network: Network) -> Fabric:
     )  # fmt: skip
 
 
-@kernel
-def walk(fabric: Fabric, first: int, last: int, route_class: int, path: np.ndarray) -> int:
-    """Put the links between two edges in `path`, in the order that bytes really take them.
+@inner
+def trace(fabric: Fabric, up: int, route_class: int, down: int, path: np.ndarray) -> int:
+    """Put a route's links in `path`, in the order that bytes really take them.
 
-    Returns how many there are, or -1 if the class does not join the two or uses an avoided link.
+    A cable is its own `up` and `down`. Returns how many links there are, or -1 if the class does
+    not join the two ports or takes an avoided link.
     """
+    path[0] = down if fabric.backward else up
+    if up == down:
+        return 1
+    switch, last = fabric.head[up], fabric.tail[down]
     if fabric.backward:
-        first, last = last, first
-    if route_class >= fabric.classes[last]:
+        switch, last = last, switch
+    edge, length = fabric.edge_of[last], 1
+    if route_class >= fabric.classes[edge]:
         return -1
-    switch, length = fabric.edges[first], 0
-    while switch != fabric.edges[last]:
-        link = fabric.next_link[last, route_class, switch - fabric.host_count]
+    while switch != last:
+        link = fabric.next_link[edge, route_class, switch - fabric.host_count]
         if link < 0 or fabric.rate[link] == 0:
             return -1
         path[length] = link
         length += 1
         switch = fabric.tail[link] if fabric.backward else fabric.head[link]
-    return length
+    path[length] = up if fabric.backward else down
+    return length + 1
 
 
-def expand(fabric: Fabric, up: int, route_class: int, down: int) -> tuple[int, ...]:
-    """The route with these ports and this class. A cable is its own `up` and `down`."""
-    if up == down:
-        return (up,)
-    path = np.empty(len(fabric.edge_of), np.int64)
-    first, last = fabric.edge_of[fabric.head[up]], fabric.edge_of[fabric.tail[down]]
-    middle = path[: walk(fabric, first, last, route_class, path)].tolist()
-    return (down, *middle, up) if fabric.backward else (up, *middle, down)
+@kernel
+def _trace_all(fabric: Fabric, keys: np.ndarray) -> tuple[list[int], list[int]]:
+    path = np.empty(len(fabric.edge_of) + 2, np.int64)
+    offsets, links = [0], [0][:0]
+    for key in keys:
+        for hop in range(trace(fabric, key[0], key[1], key[2], path)):
+            links.append(path[hop])
+        offsets.append(len(links))
+    return offsets, links
+
+
+def expand(fabric: Fabric, keys: np.ndarray) -> list[tuple[int, ...]]:
+    """The links of the route that each row of (up port, class, down port) names."""
+    offsets, links = _trace_all(fabric, np.ascontiguousarray(keys, np.int64).reshape(-1, 3))
+    return [tuple(links[start:end]) for start, end in pairwise(offsets)]

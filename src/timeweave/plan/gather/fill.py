@@ -6,11 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from timeweave.plan.gather.fabric import Fabric, walk
-from timeweave.kernel import kernel
+from timeweave.kernel import inner, kernel
+from timeweave.plan.gather.fabric import Fabric, trace
 
 CROWDED = 12  # lanes on a port; more are added only for a cut in need that has no other way
 MOST_LANES_FOR_A_CUT = 4096
+CONTENT = 1.1  # a cut with this many times its need takes no scraps, and wastes nothing
+
+Lane = tuple[int, int, int, float]  # up port, route class, down port, bytes a second
 
 
 class Wants(NamedTuple):
@@ -31,7 +34,14 @@ class Scarce(NamedTuple):
     cut_of: np.ndarray  # for each link, the tightest cut that it enters, or -1
 
 
-@kernel
+class _Links(NamedTuple):
+    spare: np.ndarray  # bytes a second that no lane has yet
+    carried: np.ndarray  # lanes
+    joined: np.ndarray  # [host, host]: whether a lane runs between them
+    path: np.ndarray  # scratch
+
+
+@inner
 def _best_ports(
     first: np.ndarray,
     ports: np.ndarray,
@@ -49,99 +59,114 @@ def _best_ports(
                 best[edge], most = port, merit[port]
 
 
+@inner
+def _best_class(
+    fabric: Fabric, scarce: Scarce, links: _Links, ports: Lane, narrowest: float, content: bool
+) -> tuple[float, Lane]:
+    """The best lane between two ports, no wider than `ports` says, and a score near its rate."""
+    up, _, down, widest = ports
+    best, choice, shortest = 0.0, ports, -1
+    for route_class in range(fabric.next_link.shape[1]):
+        length = trace(fabric, up, route_class, down, links.path)
+        shortest = length if shortest < 0 else shortest
+        width, free, wasteful = widest, 1.0, False
+        for hop in range(length):
+            link = links.path[hop]
+            width = min(width, links.spare[link])
+            free = min(free, links.spare[link] / fabric.rate[link])
+            tight = scarce.cut_of[link]
+            if tight >= 0:
+                inside = scarce.sides[tight]
+                wasteful = wasteful or inside[fabric.tail[up]] or not inside[fabric.head[down]]
+        score = width * (0.98 + 0.02 * free) * (0.3 if length > shortest else 1)
+        score *= 0.01 if wasteful else 1
+        if length > 0 and score > best and width >= narrowest and not (wasteful and content):
+            best, choice = score, (up, route_class, down, width)
+        if length == 2:
+            break
+    return best, choice
+
+
+@kernel
+def _best_lane(
+    fabric: Fabric,
+    scarce: Scarce,
+    links: _Links,
+    ups: np.ndarray,
+    downs: np.ndarray,
+    widths: tuple[float, float],
+    content: bool,
+) -> Lane:
+    """The widest lane from one of `ups` to one of `downs`, within `widths`; of rate 0 if none.
+
+    Among equals it prefers idle ports, hosts that no lane joins yet, and then chance.
+    """
+    (narrowest, widest), spare = widths, links.spare
+    best, choice = 0.0, (0, 0, 0, 0.0)
+    turned = np.random.randint(len(downs) + 1)
+    for step in range(len(downs)):
+        down = downs[(step + turned) % len(downs)]
+        if down < 0:
+            continue
+        for up in ups:
+            if up < 0 or fabric.tail[up] == fabric.head[down]:
+                continue
+            width = min(widest, spare[up], spare[down])
+            idle = spare[up] / fabric.rate[up] + spare[down] / fabric.rate[down]
+            appeal = 1 + 0.1 * idle + 0.05 * np.random.random()
+            if links.joined[fabric.tail[up], fabric.head[down]]:
+                appeal *= 0.6
+            if max(links.carried[up], links.carried[down]) >= CROWDED:
+                appeal *= 0 if content else 0.05
+            if width >= narrowest and width * appeal > best:
+                ports = (up, 0, down, width)
+                score, lane = _best_class(fabric, scarce, links, ports, narrowest, content)
+                if score * appeal > best:
+                    best, choice = score * appeal, lane
+        if best > 1.13 * widest and step >= 2:  # hard to better
+            break
+    return choice
+
+
 @kernel
 def fill_lanes(
     fabric: Fabric, wants: Wants, scarce: Scarce, supply: np.ndarray, seed: int
-) -> list[tuple[int, int, int, float]]:
-    """Lanes through the switches, each as (up port, class, down port, rate).
+) -> list[Lane]:
+    """Lanes through the switches. `supply` is what each cut has from cables.
 
-    `supply` is what each cut has from cables. Ties fall at random, which makes the lanes an
-    expander: few hops between any two hosts, and no narrow cut that the links do not force.
+    Ties fall at random, which makes the lanes an expander: few hops between any two hosts, and
+    seldom a narrow cut that the links do not force.
     """
     np.random.seed(seed)
-    tail, head, edge_count = fabric.tail, fabric.head, len(fabric.edges)
-    spare = fabric.rate.copy()
-    luck = 1 + 0.1 * np.random.random(len(spare))
-    merit, carried = spare * luck, np.zeros(len(spare), np.int64)
-    joined = np.zeros((fabric.host_count, fabric.host_count), np.bool_)
+    tail, head, hosts = fabric.tail, fabric.head, fabric.host_count
+    spare, carried = fabric.rate.copy(), np.zeros(len(tail), np.int64)
+    path = np.empty(len(fabric.edge_of) + 2, np.int64)
+    links = _Links(spare, carried, np.zeros((hosts, hosts), np.bool_), path)
+    merit = spare * (1 + 0.1 * np.random.random(len(spare)))
     served = np.zeros(len(supply), np.int64)
     turn = supply / wants.need - wants.lead + 0.01 * np.random.random(len(supply))
-    ups, downs = np.empty(edge_count, np.int64), np.empty(edge_count, np.int64)
-    path = np.empty(len(fabric.edge_of) + 2, np.int64)
+    ups, downs = np.empty_like(fabric.edges), np.empty_like(fabric.edges)
     lanes = [(0, 0, 0, 0.0)][:0]
     while turn.min() < np.inf:
         cut = np.argmin(turn)
-        ratio = supply[cut] / wants.need[cut]
-        if ratio >= wants.ceiling[cut] or served[cut] >= MOST_LANES_FOR_A_CUT:
+        ratio, lane = supply[cut] / wants.need[cut], (0, 0, 0, 0.0)
+        if ratio < wants.ceiling[cut] and served[cut] < MOST_LANES_FOR_A_CUT:
+            _best_ports(fabric.first_up, fabric.ups, tail, wants.sources[cut], merit, ups)
+            _best_ports(fabric.first_down, fabric.downs, head, wants.targets[cut], merit, downs)
+            narrowest = wants.quantum[cut] / 4 if ratio > CONTENT else wants.need[cut] / 500
+            widths = (narrowest, max(wants.quantum[cut], supply[cut] / 2))
+            lane = _best_lane(fabric, scarce, links, ups, downs, widths, ratio > CONTENT)
+        up, route_class, down, width = lane
+        if width == 0:
             turn[cut] = np.inf
             continue
-        content = ratio > 1.1
-        quantum = max(wants.quantum[cut], supply[cut] / 2)
-        _best_ports(fabric.first_up, fabric.ups, tail, wants.sources[cut], merit, ups)
-        _best_ports(fabric.first_down, fabric.downs, head, wants.targets[cut], merit, downs)
-
-        best, choice = 0.0, (0, 0, 0, 0.0)
-        narrowest = wants.quantum[cut] / 4 if content else wants.need[cut] / 500
-        turned = np.random.randint(max(edge_count, 1))
-        for step in range(edge_count):
-            last = (step + turned) % edge_count
-            down = downs[last]
-            if down < 0 or (content and carried[down] >= CROWDED):
-                continue
-            for first in range(edge_count):
-                up = ups[first]
-                if up < 0 or tail[up] == head[down]:
-                    continue
-                if content and carried[up] >= CROWDED:
-                    continue
-                at_ports = min(quantum, spare[up], spare[down])
-                appeal = 1 + 0.1 * (spare[up] / fabric.rate[up] + spare[down] / fabric.rate[down])
-                appeal += 0.05 * np.random.random()
-                if joined[tail[up], head[down]]:
-                    appeal *= 0.6
-                if max(carried[up], carried[down]) >= CROWDED:
-                    appeal *= 0.05
-                if at_ports < narrowest or at_ports * appeal * 1.02 <= best:
-                    continue
-                shortest = -1
-                for route_class in range(fabric.next_link.shape[1]):
-                    length = walk(fabric, first, last, route_class, path)
-                    if length < 0:
-                        continue
-                    shortest = length if shortest < 0 else shortest
-                    path[length], path[length + 1] = up, down
-                    width, free, wasteful = at_ports, 1.0, False
-                    for link in path[: length + 2]:
-                        width = min(width, spare[link])
-                        free = min(free, spare[link] / fabric.rate[link])
-                        tight = scarce.cut_of[link]
-                        if tight >= 0:
-                            wasteful |= scarce.sides[tight, tail[up]]
-                            wasteful |= not scarce.sides[tight, head[down]]
-                    score = width * appeal * (1 + 0.02 * free)
-                    score *= (0.3 if length > shortest else 1) * (0.01 if wasteful else 1)
-                    if score > best and width >= narrowest and not (wasteful and content):
-                        best, choice = score, (up, route_class, down, width)
-                    if length == 0:
-                        break
-            if best > 1.15 * quantum and step >= 2:
-                break
-        if best == 0:
-            turn[cut] = np.inf
-            continue
-
-        lanes.append(choice)
-        up, route_class, down, width = choice
-        length = walk(
-            fabric, fabric.edge_of[head[up]], fabric.edge_of[tail[down]], route_class, path
-        )
-        path[length], path[length + 1] = up, down
-        for link in path[: length + 2]:
+        lanes.append(lane)
+        for link in path[: trace(fabric, up, route_class, down, path)]:
             spare[link] -= width
             carried[link] += 1
             merit[link] = spare[link] * (1 + 0.1 * np.random.random())
             merit[link] *= 1e-3 if carried[link] >= CROWDED else 1
-        joined[tail[up], head[down]] = True
+        links.joined[tail[up], head[down]] = True
         served[cut] += 1
         for other in range(len(supply)):
             if wants.targets[other, head[down]] and wants.sources[other, tail[up]]:

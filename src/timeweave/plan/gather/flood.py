@@ -14,13 +14,13 @@ Time is in whole ticks: picoseconds, or epochs if `Rules.gridded`. Sets of chunk
 
 from __future__ import annotations
 
-import heapq
 from typing import NamedTuple
 
 import numpy as np
 from numba.cpython.unsafe.numbers import trailing_zeros
 
 from timeweave.kernel import inner, kernel
+from timeweave.plan.gather.events import drop_first, push
 
 LACKING, SENDING, FLYING, READY = 0, 1, 2, 3
 SAMPLE = 16  # chunks compared for rarity
@@ -132,7 +132,7 @@ def _clear_of(taken: dict[tuple[int, int], int], host: int, wanted: int, spacing
 def flood(
     overlay: Overlay, origin: np.ndarray, size: np.ndarray, new_to: np.ndarray, rules: Rules
 ) -> tuple[bool, np.ndarray, np.ndarray, np.ndarray]:
-    """Whether it ended in time, and the lane (or -1), start and end of each send, by host and chunk.
+    """Whether it ended in time; and by host and chunk, each send's lane (or -1), start and end.
 
     `new_to` holds, for each watched cut, the chunks that are neither inside it nor on their way.
     """
@@ -160,8 +160,8 @@ def flood(
     ring, awake = np.zeros(lanes + 1, np.int64), np.zeros(lanes, np.bool_)  # lanes to look at
     cursor = np.zeros(2, np.int64)  # where `ring` is read and written
     taken = {(-1, 0): 0}  # each message's time, by host and multiple of the spacing
-    events = [(0, 0)][:0]  # (tick, host << 32 | chunk)
-    now = released = released_bytes = oldest = laggard = 0
+    events = np.empty((2 * hosts * chunks + 64, 2), np.int64)  # (tick, host << 32 | chunk)
+    now = pending = released = released_bytes = oldest = laggard = 0
     sets, dice = _Sets(offers, wants, new_to, cuts_entered, copies), 1
 
     def wake(lane: int) -> None:
@@ -203,12 +203,13 @@ def flood(
         if released < chunks and (laggard == hosts or released == oldest):
             claim(origin[released], released)
             state[origin[released], released] = FLYING
-            heapq.heappush(events, (now, origin[released] << 32 | released))
+            pending = push(events, pending, now, origin[released] << 32 | released)
             released_bytes += size[released]
             released, laggard = released + 1, 0
 
-        elif events and (events[0][0] == now or cursor[0] == cursor[1]):
-            now, code = heapq.heappop(events)
+        elif pending and (events[0, 0] == now or cursor[0] == cursor[1]):
+            now, code = events[0, 0], events[0, 1]
+            pending = drop_first(events, pending)
             host, chunk = code >> 32, code & 0xFFFFFFFF
             lane = via[host, chunk]
             # A send that was taken over leaves its event behind, so times are checked.
@@ -216,7 +217,7 @@ def flood(
                 vacate(host, chunk)
                 state[host, chunk] = FLYING
                 if latency[lane]:
-                    heapq.heappush(events, (now + latency[lane], code))
+                    pending = push(events, pending, now + latency[lane], code)
             early = lane >= 0 and end[host, chunk] + latency[lane] > now
             if state[host, chunk] != FLYING or early:
                 continue
@@ -280,7 +281,7 @@ def flood(
             if rules.spacing:
                 begin = _clear_of(taken, owner, now + ahead, rules.spacing) - ahead
             if state[host, chunk] == SENDING:
-                if begin + span + latency[lane] >= slowest:
+                if begin + span + latency[lane] >= slowest or pending > hosts * chunks:
                     continue
                 vacate(host, chunk)
             else:
@@ -294,7 +295,7 @@ def flood(
             start[host, chunk], end[host, chunk] = begin, begin + span
             busy[lane] += 1
             spare[lane] = spare[lane] - size[chunk] / span if rules.gridded else 0
-            heapq.heappush(events, (begin + span, host << 32 | chunk))
+            pending = push(events, pending, begin + span, host << 32 | chunk)
             for position in range(first_cut[lane], first_cut[lane + 1] if relays[host] else 0):
                 _remove(new_to, cuts_entered[position], chunk)
             wake(lane)

@@ -1,7 +1,7 @@
-"""The planner of last resort: a tree of fewest hops for each chunk, and an epoch for each hop.
+"""Shallow trees, with an epoch for each hop: the planner for few epochs or few relays.
 
-It is slower than a flood, but it finds a schedule whenever the routes hold one, and uses the fewest
-epochs. That matters when few hosts may relay, or few epochs are allowed.
+It is slower than a flood, but it finds a schedule whenever the routes hold one, and can do so in
+the fewest epochs.
 """
 
 from __future__ import annotations
@@ -9,105 +9,169 @@ from __future__ import annotations
 import numpy as np
 
 from timeweave.errors import InputError
-from timeweave.kernel import kernel
+from timeweave.kernel import inner, kernel
 from timeweave.plan.gather.draft import Chunks, Draft, Routes
-from timeweave.plan.gather.fabric import Fabric, expand, walk
+from timeweave.plan.gather.fabric import Fabric, expand, trace
 from timeweave.plan.gather.network import Network
 
-CHOICES = 8  # routes compared for each send
+CHOICES = 8  # distant routes compared for each port that a send could arrive on
+EPOCH, UP, CLASS, DOWN = range(4)
+
+
+@inner
+def _compare(
+    fabric: Fabric,
+    key: tuple[int, int, int],
+    size: int,
+    busy_s: np.ndarray,
+    path: np.ndarray,
+    cost: np.ndarray,
+    tree: np.ndarray,
+) -> bool:
+    """Keep this route if its fullest links are the emptiest yet. Returns whether it exists."""
+    length, host, load = trace(fabric, key[0], key[1], key[2], path), fabric.head[key[2]], 0.0
+    for hop in range(length):
+        load += (busy_s[path[hop]] + size / fabric.rate[path[hop]]) ** 8
+    if length > 0 and load < cost[host]:
+        cost[host] = load
+        tree[host, UP], tree[host, CLASS], tree[host, DOWN] = key
+    return length > 0
 
 
 @kernel
-def _grow_trees(
-    fabric: Fabric, origin: np.ndarray, size: np.ndarray, in_job: np.ndarray, room: np.ndarray
+def _reach(
+    fabric: Fabric,
+    offers: np.ndarray,
+    takes: np.ndarray,
+    size: int,
+    busy_s: np.ndarray,
+    tree: np.ndarray,
 ) -> np.ndarray:
-    """`[chunk, host]` holds (epoch, up port, class, down port) of the send that reaches the host.
+    """Add a layer to a tree, from hosts that offer to hosts that take. Returns those reached."""
+    tail, head, classes = fabric.tail, fabric.head, fabric.next_link.shape[1]
+    cost, path = np.full(len(takes), np.inf), np.empty(len(fabric.edge_of) + 2, np.int64)
+    for cable in fabric.cables:
+        if offers[tail[cable]] and takes[head[cable]]:
+            _compare(fabric, (cable, 0, cable), size, busy_s, path, cost, tree)
+    ups = fabric.ups[offers[tail[fabric.ups]]]
+    for edge in range(len(fabric.edges) if len(ups) else 0):
+        near = ups[head[ups] == fabric.edges[edge]]
+        for down in fabric.downs[fabric.first_down[edge] : fabric.first_down[edge + 1]]:
+            if not takes[head[down]]:
+                continue
+            for up in near:
+                _compare(fabric, (up, 0, down), size, busy_s, path, cost, tree)
+            tried, turned = 0, np.random.randint(len(ups) * classes)
+            for step in range(len(ups) * classes):
+                route_class, at = divmod((turned + step) % (len(ups) * classes), len(ups))
+                key = (ups[at], route_class, down)
+                tried += _compare(fabric, key, size, busy_s, path, cost, tree)
+                if tried == CHOICES:
+                    break
+    return cost < np.inf
 
-    The epoch is -1 where there is none. Each send takes, of a few routes from the tree's last
-    layer, the one whose fullest link is emptiest. A tree starts no earlier than the one before it,
-    and as much later as its relays need to have room.
+
+@kernel
+def _envoys(fabric: Fabric, origin: int, able: np.ndarray, led_s: np.ndarray) -> np.ndarray:
+    """The least used host at each switch that has neither the origin nor another envoy."""
+    chosen, covered = np.zeros(len(able), np.bool_), np.zeros(len(fabric.edges), np.bool_)
+    homes = fabric.edge_of[fabric.head[fabric.ups]]
+    covered[homes[fabric.tail[fabric.ups] == origin]] = True
+    for edge in range(len(covered)):
+        envoy = -1
+        for up in fabric.ups[fabric.first_up[edge] : fabric.first_up[edge + 1]]:
+            host = fabric.tail[up]
+            if not covered[edge] and able[host] and (envoy < 0 or led_s[host] < led_s[envoy]):
+                envoy = host
+        if envoy >= 0:
+            ports = fabric.tail[fabric.ups] == envoy
+            chosen[envoy], covered[homes[ports]] = True, True
+            led_s[envoy] += 1 / fabric.rate[fabric.ups[ports]].sum()
+    return chosen
+
+
+def _grow_tree(
+    network: Network,
+    fabric: Fabric,
+    origin: int,
+    size: int,
+    busy_s: np.ndarray,
+    led_s: np.ndarray | None,
+) -> np.ndarray:
+    """For each host, (layer or -1, up port, class, down port) of the send that reaches it."""
+    tree = np.full((network.host_count, 4), -1, np.int64)
+    able = network.relays & (network.room >= size)
+    root = np.arange(network.host_count) == origin
+    offers, lacking, layer = root, ~root, 0
+    while offers.any() and (lacking & network.in_job).any():
+        takes = lacking
+        if led_s is not None and layer == 0:
+            takes = _envoys(fabric, origin, able & network.in_job, led_s)
+        reached = _reach(fabric, offers, takes, size, busy_s, tree)
+        tree[reached, EPOCH] = layer
+        offers = (reached & able) | (root & (takes is not lacking))
+        lacking, layer = lacking & ~reached, layer + 1
+    if (lacking & network.in_job).any():
+        because = f" on the fabric's routes, through relays with room for a chunk of {size} bytes"
+        raise network.unreachable(origin, int(np.argmax(lacking & network.in_job)), because)
+    _prune_and_load(fabric, network.in_job, size, busy_s, tree)
+    return tree
+
+
+@kernel
+def _prune_and_load(
+    fabric: Fabric, in_job: np.ndarray, size: int, busy_s: np.ndarray, tree: np.ndarray
+) -> None:
+    """Drop the sends that lead to no member, and add the rest to their links."""
+    useful, path = np.zeros(len(tree), np.bool_), np.empty(len(fabric.edge_of) + 2, np.int64)
+    for member in range(len(tree)):
+        host = member
+        while in_job[member] and tree[host, EPOCH] >= 0 and not useful[host]:
+            useful[host] = True
+            for hop in range(
+                trace(fabric, tree[host, UP], tree[host, CLASS], tree[host, DOWN], path)
+            ):
+                busy_s[path[hop]] += size / fabric.rate[path[hop]]
+            host = fabric.tail[tree[host, UP]]
+    for host in range(len(tree)):
+        if not useful[host]:
+            tree[host, EPOCH] = -1
+
+
+def _delays(network: Network, chunks: Chunks, trees: np.ndarray, epochs: int) -> np.ndarray:
+    """The epoch in which each tree starts: spread over those allowed, and later if relays are full.
+
+    A relay holds a chunk in the epoch that brings it and in the next.
     """
-    np.random.seed(0)
-    tail, head, hosts, edges = fabric.tail, fabric.head, fabric.host_count, len(fabric.edges)
-    classes = fabric.next_link.shape[1]
-    sends = np.full((len(size), hosts, 4), -1, np.int32)
-    busy_s = np.zeros(len(tail))
-    path = np.empty(len(fabric.edge_of) + 2, np.int64)
-    held, delay = np.zeros((hosts + 1, hosts), np.int64), 0  # by epoch from `delay`, and host
-    for chunk in range(len(size)):
-        tree, depth = sends[chunk], np.full(hosts, -1)
-        depth[origin[chunk]] = 0
-        for layer in range(hosts):
-            offers = (depth == layer) & ((room >= size[chunk]) | (layer == 0))
-            if not offers.any() or (depth[in_job] >= 0).all():
-                break
-            ups = fabric.ups[offers[tail[fabric.ups]]]
-            cost = np.full(hosts, np.inf)
-            for cable in fabric.cables:
-                host, load = head[cable], busy_s[cable] + size[chunk] / fabric.rate[cable]
-                if offers[tail[cable]] and depth[host] < 0 and load < cost[host]:
-                    cost[host] = load
-                    tree[host, 1], tree[host, 2], tree[host, 3] = cable, 0, cable
-            for last in range(edges if len(ups) else 0):
-                for down in fabric.downs[fabric.first_down[last] : fabric.first_down[last + 1]]:
-                    host, tried, turned = head[down], 0, np.random.randint(len(ups) * classes)
-                    for step in range(len(ups) * classes if depth[host] < 0 else 0):
-                        route_class, up = divmod((turned + step) % (len(ups) * classes), len(ups))
-                        up = ups[up]
-                        length = walk(fabric, fabric.edge_of[head[up]], last, route_class, path)
-                        if length >= 0:
-                            path[length], path[length + 1] = up, down
-                            load = 0.0
-                            for link in path[: length + 2]:
-                                load += (busy_s[link] + size[chunk] / fabric.rate[link]) ** 8
-                            if load**0.125 < cost[host]:
-                                cost[host] = load**0.125
-                                tree[host, 1], tree[host, 2], tree[host, 3] = up, route_class, down
-                            tried += 1
-                            if tried == CHOICES:
-                                break
-            depth[cost < np.inf] = layer + 1
-
-        useful, forwards = np.zeros(hosts, np.bool_), np.zeros(hosts, np.bool_)
-        for member in np.flatnonzero(in_job & (depth > 0)):
-            host = member
-            while depth[host] > 0 and not useful[host]:
-                useful[host] = True
-                up, route_class, down = tree[host, 1], tree[host, 2], tree[host, 3]
-                length, path[0] = 1, up
-                if up != down:
-                    first, last = fabric.edge_of[head[up]], fabric.edge_of[tail[down]]
-                    length = walk(fabric, first, last, route_class, path) + 2
-                    path[length - 2], path[length - 1] = up, down
-                for link in path[:length]:
-                    busy_s[link] += size[chunk] / fabric.rate[link]
-                host = tail[up]
-                forwards[host] = depth[host] > 0
-        relays = np.flatnonzero(forwards)
-        for host in relays:
-            while max(held[depth[host] - 1 :, host]) + size[chunk] > room[host]:
-                for epoch in range(hosts):
-                    held[epoch] = held[epoch + 1]
-                delay += 1
-        for host in relays:
-            held[depth[host] - 1, host] += size[chunk]
-            held[depth[host], host] += size[chunk]
-        for host in np.flatnonzero(useful):
-            tree[host, 0] = delay + depth[host] - 1
-    return sends
+    depth = int(trees[:, :, EPOCH].max()) + 1
+    delays = np.arange(len(trees)) * max(epochs - depth + 1, 1) // len(trees)
+    held, delay = np.zeros((depth, network.host_count), np.int64), 0  # by epoch from `delay`
+    for chunk, tree in enumerate(trees):
+        senders = np.unique(network.tail[tree[tree[:, EPOCH] >= 0, UP]])
+        relays = senders[senders != chunks.origin[chunk]]
+        layers, size = tree[relays, EPOCH] + np.array([[0], [1]]), chunks.size[chunk]
+        while delay < delays[chunk] or (held[layers, relays] + size > network.room[relays]).any():
+            held, delay = np.vstack([held[1:], 0 * held[:1]]), delay + 1
+        held[layers, relays] += size
+        delays[chunk] = delay
+    return delays
 
 
-def plan_layers(network: Network, fabric: Fabric, chunks: Chunks, epochs: int | None) -> Draft:
-    room = network.room * network.relays
-    sends = _grow_trees(fabric, chunks.origin, chunks.size, network.in_job, room)
-    missed = network.in_job & (sends[:, :, 0] < 0)
-    missed[np.arange(len(missed)), chunks.origin] = False
-    if missed.any():
-        lost, host = np.argwhere(missed)[0].tolist()
-        because = f" on the fabric's routes, through relays with room for {chunks.size[lost]} bytes"
-        raise network.unreachable(chunks.origin[lost], host, because)
-    chunk, host = np.nonzero(sends[:, :, 0] >= 0)
-    epoch, *key = sends[chunk, host].astype(np.int64).T
+def plan_layers(
+    network: Network, fabric: Fabric, chunks: Chunks, epochs: int | None, envoys: bool
+) -> Draft:
+    """Trees of fewest hops or, with `envoys`, trees that first go to one host at each switch."""
+    _seed()
+    busy_s, led_s = np.zeros(len(network.rate)), np.zeros(network.host_count) if envoys else None
+    trees = np.empty((len(chunks.size), network.host_count, 4), np.int32)
+    for tree, origin, size in zip(trees, chunks.origin, chunks.size, strict=True):
+        tree[:] = _grow_tree(network, fabric, int(origin), int(size), busy_s, led_s)
+    # More epochs than a shard has chunks would leave most hosts idle in each.
+    rounds = len(trees) // len(network.workload.hosts) if envoys else 0
+    delays = _delays(network, chunks, trees, min(epochs or rounds + 1, rounds + 1))
+    chunk, host = np.nonzero(trees[:, :, EPOCH] >= 0)
+    layer, *key = trees[chunk, host].astype(np.int64).T
+    epoch = layer + delays[chunk]
     if epochs is not None and epoch.max() >= epochs:
         raise InputError(
             f"{epochs} epochs are too few: the hops between these hosts, within their relay "
@@ -115,7 +179,12 @@ def plan_layers(network: Network, fabric: Fabric, chunks: Chunks, epochs: int | 
         )
     shape = (len(network.rate), fabric.next_link.shape[1] + 1, len(network.rate))
     distinct, route = np.unique(np.ravel_multi_index(key, shape), return_inverse=True)
-    keys = np.transpose(np.unravel_index(distinct, shape)).tolist()
-    routes = Routes(network, [expand(fabric, *key) for key in keys])
-    draft = Draft(routes, chunks, chunk, route, epoch, epoch + 1, "trees of fewest hops")
+    routes = Routes(network, expand(fabric, np.transpose(np.unravel_index(distinct, shape))))
+    draft = Draft(routes, chunks, chunk, route, epoch, epoch + 1, "shallow trees")
     return draft.forwards(0).off_the_grid(0, gaps=True)
+
+
+@kernel
+def _seed() -> None:
+    """Compiled code has a generator of its own in each thread, which only it can seed."""
+    np.random.seed(0)

@@ -51,6 +51,10 @@ class Network:
         return self.workload.in_job
 
     @property
+    def active(self) -> np.ndarray:
+        return self.in_job | self.relays
+
+    @property
     def rate(self) -> np.ndarray:
         return self.workload.rate
 

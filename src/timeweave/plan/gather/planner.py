@@ -1,35 +1,40 @@
-"""Choose the relays, the lanes, the chunks and the epochs, and keep the best schedule found."""
+"""Choose the relays, the lanes, the chunks and the epochs, and keep the best schedule found.
+
+The search counts work, not time, so the same input gives the same schedule on any machine unless a
+deadline cuts it short.
+"""
 
 from __future__ import annotations
 
 from collections.abc import Iterator
+from itertools import product
 
 import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.schedule import Schedule
-from timeweave.model.topology import PS_PER_S
+from timeweave.model.topology import PS_PER_S, Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.build import empty_schedule, moves_nothing
 from timeweave.plan.gather.cuts import FlowGraph, bound_cut
+from timeweave.plan.gather.design import LaneDesigner
 from timeweave.plan.gather.draft import Chunks, Draft
 from timeweave.plan.gather.fabric import fabric_of
-from timeweave.plan.gather.lanes import LaneDesigner
 from timeweave.plan.gather.layers import plan_layers
 from timeweave.plan.gather.network import Network
 from timeweave.plan.gather.relays import with_few_outsiders, with_room
+from timeweave.plan.gather.sizes import Sizes, finest_bytes
 from timeweave.plan.gather.timing import NEVER, Flooder
 from timeweave.plan.options import Options
 
-MOST_SENDS = 2**25  # a workload that needs more is refused
-USUAL_SENDS = 2**21  # the planner chooses no more, unless one chunk a shard or a buffer forces it
-USUAL_CHUNKS = 2**13
-CHEAP_SENDS = 2**15  # below this, finer chunks are tried even if the last were no better
-CHUNKS_IN_A_BUFFER = 32
-CHUNKS_IN_AN_EPOCH = 32
 DENSITIES = (4, 16, 1)  # lanes to meet a cut's need: more make shallower trees, fewer use less room
 POOR = 1.1  # a schedule this far from the bound makes it worth trying other means
 MOST_HOSTS_FOR_RIVALS = 512
+CHEAP_SENDS = 2**15  # below this, finer chunks are tried even if the last were no better
+UNSEARCHED_CHUNKS = 256  # how many to make where only one size will be tried
+CHUNKS_IN_AN_EPOCH = 32
+FEW_EPOCHS = 32  # a flood in fewer cannot spare any to wait for latency
+LONGEST_S = 10**5  # well inside what picoseconds in 64 bits can count
 
 
 def plan_gather(workload: Workload, options: Options) -> Schedule:
@@ -47,54 +52,40 @@ def quick_gather(workload: Workload) -> Schedule:
     return plan_gather(workload, Options(deadline=-np.inf))
 
 
+def warm_up() -> None:
+    """Compile the kernels of the shallow trees, which few inputs reach."""
+    hosts = (Host("a"), Host("b"))
+    links = tuple(Link(host.name, "switch", 1) for host in hosts)
+    workload = Workload(
+        Topology(hosts, links, (Switch("switch"),)), "all-gather", (0, 1), (1, 1), 2
+    )
+    _Search(workload, Options()).layered()
+
+
 class _Search:
     def __init__(self, workload: Workload, options: Options) -> None:
-        self.options = options
-        network = Network.of(workload)
-        self.total_bytes, largest = int(network.shard.sum()), int(network.shard.max())
-        self.members = len(workload.hosts)
-        if options.chunks:
-            finest = -(-largest // options.chunks)
-        else:
-            usual = -(-self.total_bytes // min(USUAL_CHUNKS, -(-USUAL_SENDS // self.members)))
-            finest = min(usual, largest)
-        self.network = with_room(network, finest, options.chunks is None)
-        self.lean = with_few_outsiders(self.network)
-        self.room = int(self.network.room[self.lean.relays].min(initial=self.total_bytes))
-        self.finest = min(finest, self.room)
-        roomy = self.room // CHUNKS_IN_A_BUFFER if self.room < self.total_bytes else largest
-        self.coarsest = max(self.finest, min(largest, roomy))
-        self.window = self.room // 2 if self.room < self.total_bytes else self.total_bytes
-        self.ideal_s = FlowGraph.physical(self.network).tightest()[0]
+        self.options, self.members = options, len(workload.hosts)
+        self.network = Network.of(workload)
+        finest = finest_bytes(self.network, options.chunks)
+        self.roomy = with_room(self.network, finest, options.chunks is None)
+        self.sizes = sizes = Sizes(with_few_outsiders(self.roomy), options.chunks)
+        self.window = sizes.room // 2 if sizes.room < sizes.total else sizes.total
+        self.ideal_s = FlowGraph.physical(self.roomy).tightest()[0]
+        if LONGEST_S < self.ideal_s < np.inf:
+            raise InputError(
+                f"it would run for {self.ideal_s:.3g} s, and the limit is {LONGEST_S} s"
+            )
+        sizes.cut(sizes.coarsest)  # refuses at once if the sends are too many
         self.fabric = fabric_of(self.network)
-        # Where messages cost something, doubling the chunks must gain more, and less is near enough.
-        self.price, self.goal = (0.004, 1.015) if network.spacing_ps else (0.0005, 1.004)
-
-    def flooders(self) -> Iterator[Flooder]:
-        """Sets of lanes, the most promising first."""
-        if self.ideal_s == np.inf or not self.lean.relays.any():
-            return
-        designer = LaneDesigner(self.lean, self.fabric)
-        everyone = self.network.only_relays(self.network.room >= self.room)
-        for density in DENSITIES:
-            self.options.progress("lanes", 0.0)
-            lanes = designer.design(self.options, density)
-            if lanes.seconds == np.inf:
-                return
-            yield Flooder(lanes, designer.watched(lanes))
-            if density == DENSITIES[0] and (everyone.relays != self.lean.relays).any():
-                generous = LaneDesigner(everyone, self.fabric)
-                lanes = generous.design(self.options, density)
-                if lanes.seconds < np.inf:
-                    yield Flooder(lanes, generous.watched(lanes))
+        # Where messages cost something, doubling the chunks must gain more, and less is enough.
+        self.price, self.goal = (0.004, 1.015) if self.network.spacing_ps else (0.0005, 1.004)
 
     def best(self) -> Draft:
         """Flood lanes of the usual density; if that ends far from the bound, try other means."""
-        self.chunks_of(self.coarsest)  # refuses at once if they are too many
-        options, best = self.options, None
+        best = None
         for flooder in self.flooders():
-            if options.epochs:
-                draft = self.gridded(flooder, options.epochs)
+            if self.options.epochs:
+                draft = self.gridded(flooder, self.options.epochs)
             elif best is None:
                 draft = self.refined(flooder)
             else:
@@ -103,7 +94,7 @@ class _Search:
             if best is not None and self.settled(best):
                 return best
         try:
-            rival = plan_layers(self.network, self.fabric, self.layer_chunks(), options.epochs)
+            rival = self.layered()
         except InputError:
             if best is None:
                 raise
@@ -111,46 +102,67 @@ class _Search:
         return self.better(best, rival) or rival
 
     def settled(self, draft: Draft) -> bool:
-        """Whether to look no further. Where latency rules, other planners do better than a search."""
+        """Whether to look no further. Where latency rules, a search here would gain little."""
         latency_ps = 8 * int(draft.routes.latency_ps.max()) + self.members * self.network.spacing_ps
         near = draft.finish_ps <= POOR * self.ideal_s * PS_PER_S + latency_ps
         return near or self.options.expired() or self.members > MOST_HOSTS_FOR_RIVALS
 
-    def better(self, best: Draft | None, draft: Draft | None) -> Draft | None:
-        drafts = [candidate for candidate in (best, draft) if candidate is not None]
+    def better(self, *drafts: Draft | None) -> Draft | None:
         return min(
-            drafts,
-            key=lambda d: d.finish_ps * (1 + self.price * np.log2(len(d.chunks.size))),
+            (draft for draft in drafts if draft is not None),
+            key=lambda draft: draft.finish_ps * (1 + self.price * np.log2(len(draft.chunks.size))),
             default=None,
         )
 
-    def chunks_of(self, size: int) -> Chunks:
-        """Chunks of at most this size, unless the options fix their number."""
-        shard = self.network.shard
-        pieces = np.minimum(min(self.options.chunks or 0, 2**62) or -(-shard // size), shard)
-        sends = int(pieces.sum()) * (self.members - 1)
-        if sends > MOST_SENDS:
-            cause = (
-                "that many chunks"
-                if self.options.chunks
-                else f"a relay buffer of {self.room} bytes"
-            )
-            raise InputError(f"{cause} would take {sends} sends, and the limit is {MOST_SENDS}")
-        return Chunks.cut(shard, pieces)
+    def flooders(self) -> Iterator[Flooder]:
+        """Sets of lanes, the most promising first."""
+        lean = self.sizes.network
+        if self.ideal_s == np.inf or not lean.relays.any():
+            return
+        everyone = self.roomy.only_relays(self.roomy.room >= self.sizes.room)
+        variants = [(lean, density) for density in DENSITIES]
+        if (everyone.relays != lean.relays).any():
+            variants.insert(1, (everyone, DENSITIES[0]))
+        for network, density in variants:
+            self.options.progress("lanes", 0.0)
+            designer = LaneDesigner(network, self.fabric)
+            lanes = designer.design(self.options, density)
+            if lanes.seconds < np.inf:
+                yield Flooder(lanes, designer.watched(lanes))
+            elif self.options.expired():
+                return
 
-    def layer_chunks(self) -> Chunks:
-        """Enough chunks to spread a shard over several routes, if that is cheap."""
-        pieces = 1 if self.network.spacing_ps else max(1, 256 // self.members)
-        return self.chunks_of(min(self.room, -(-int(self.network.shard.max()) // pieces)))
+    def refined(self, flooder: Flooder) -> Draft | None:
+        """In continuous time. What chunks lose to a fluid is about in proportion to their size."""
+        sizes, options = self.sizes, self.options
+        size = (
+            sizes.for_about(UNSEARCHED_CHUNKS, self.ideal_s)
+            if options.expired()
+            else sizes.coarsest
+        )
+        best, stalled = self.windowed(flooder, sizes.cut(size), NEVER), 0
+        while best and size > sizes.finest and not (options.chunks or options.expired()):
+            done = np.log(sizes.coarsest / size) / (np.log(sizes.coarsest / sizes.finest) + 1)
+            options.progress("trees", float(done))
+            loss = (best.finish_ps / flooder.fluid_ps - 1) / (self.goal - 1)
+            cheap = len(best.chunk) < CHEAP_SENDS
+            if loss <= 1 or stalled > (2 if cheap else 0):
+                break
+            size = max(sizes.finest, -(-size // (2 if loss < 2 or cheap else 4)))
+            finer = self.windowed(flooder, sizes.cut(size), best.finish_ps)
+            # What stays when chunks shrink is latency, or a flaw of the lanes.
+            enough_ps = best.finish_ps * (self.goal - 1), (best.finish_ps - flooder.fluid_ps) / 4
+            gained = finer is not None and finer.finish_ps + max(enough_ps) < best.finish_ps
+            best, stalled = self.better(best, finer), 0 if gained else stalled + 1
+        return best
 
     def windowed(self, flooder: Flooder, chunks: Chunks, by_ps: int) -> Draft | None:
         """The best flood that ends by then, climbing from the window that was best last time.
 
         Too narrow a window starves the lanes, and too wide a one fills buffers and jams them.
         """
-        best = flooder.continuous(chunks, self.window, by_ps)
-        for factor in (2, 0.5) if self.room < self.total_bytes else ():
-            start = self.window
+        best, first = flooder.continuous(chunks, self.window, by_ps), self.window
+        for factor in (2, 0.5) if self.sizes.room < self.sizes.total else ():
             while not self.options.expired() and (window := int(self.window * factor)):
                 if best is not None and best.finish_ps <= flooder.fluid_ps * self.goal:
                     return best
@@ -158,45 +170,42 @@ class _Search:
                 if draft is None:
                     break
                 best, self.window = draft, window
-            if self.window != start:
+            if self.window != first:
                 break
-        return best
-
-    def refined(self, flooder: Flooder) -> Draft | None:
-        """In continuous time. What chunks lose to a fluid is about in proportion to their size."""
-        size = self.coarsest
-        best = self.windowed(flooder, self.chunks_of(size), NEVER)
-        stalled, span = 0, np.log(self.coarsest / self.finest) + 1
-        while best and size > self.finest and not (self.options.chunks or self.options.expired()):
-            self.options.progress("trees", float(np.log(self.coarsest / size) / span))
-            loss = (best.finish_ps / flooder.fluid_ps - 1) / (self.goal - 1)
-            if loss <= 1 or stalled > (2 if len(best.chunk) < CHEAP_SENDS else 0):
-                break
-            size = max(self.finest, -(-size // (2 if loss < 2 or stalled else 4)))
-            finer = self.windowed(flooder, self.chunks_of(size), best.finish_ps)
-            # What stays when chunks shrink is latency, or a flaw of the lanes.
-            enough_ps = max(
-                best.finish_ps * (self.goal - 1), (best.finish_ps - flooder.fluid_ps) / 4
-            )
-            gained = finer is not None and finer.finish_ps + enough_ps < best.finish_ps
-            best, stalled = self.better(best, finer), 0 if gained else stalled + 1
         return best
 
     def gridded(self, flooder: Flooder, epochs: int) -> Draft | None:
-        """On a grid. Gaps for latency are tried first if they cost little, or epochs are few."""
-        size = self.total_bytes // (CHUNKS_IN_AN_EPOCH * epochs)
-        finer = self.chunks_of(max(self.finest, min(self.coarsest, size)))
-        gaps_ps = epochs * int(flooder.routes.latency_ps.max())
-        gaps_first = epochs < 32 or gaps_ps < 0.002 * flooder.fluid_ps
-        windows = sorted({min(self.window, self.total_bytes), self.total_bytes})
-        best = None
-        for chunks in (finer, self.chunks_of(self.coarsest))[: 1 if self.options.chunks else 2]:
-            for window in windows:
-                for gaps in (gaps_first, not gaps_first)[: 1 if epochs < 32 else 2]:
-                    self.options.progress("trees", 0.5)
-                    best = self.better(
-                        best, flooder.on_grid(chunks, window, epochs, gaps, self.options)
-                    )
-                    if best is not None and self.settled(best):
-                        return best
+        """On a grid. Gaps for latency are tried first if they cost little."""
+        sizes, best = self.sizes, None
+        size = sizes.for_about(CHUNKS_IN_AN_EPOCH * epochs, self.ideal_s)
+        cheap_gaps = epochs * int(flooder.routes.latency_ps.max()) < 0.002 * flooder.fluid_ps
+        ways = (True,) if epochs < FEW_EPOCHS else (cheap_gaps, not cheap_gaps)
+        for window, gaps in product(sorted({self.window, sizes.total}), ways):
+            self.options.progress("trees", 0.5)
+            draft = flooder.on_grid(sizes.cut(size), window, epochs, gaps, self.options)
+            best = self.better(best, draft)
+            if best is not None and self.settled(best):
+                break
+        return best
+
+    def layered(self) -> Draft:
+        """Shallow trees over every host that may relay, or the reason why there are none."""
+        network, sizes, epochs = self.network, self.sizes, self.options.epochs
+        whole = min(sizes.room, int(network.shard.max()))  # the fewest chunks take fewest epochs
+        trials = [(whole, False)]
+        if self.members < UNSEARCHED_CHUNKS and not self.options.chunks:
+            trials.append((sizes.for_about(UNSEARCHED_CHUNKS, self.ideal_s), False))
+        if len(self.fabric.edges) > 1 and not self.options.expired():
+            count = max(UNSEARCHED_CHUNKS, min((epochs or 5) - 1, 8) * self.members)
+            trials.append((sizes.for_about(count, self.ideal_s), True))
+        drafts, errors = [], []
+        for size, envoys in trials:
+            self.options.progress("shallow trees", 0.5 * envoys)
+            try:
+                drafts.append(plan_layers(network, self.fabric, sizes.cut(size), epochs, envoys))
+            except InputError as error:
+                errors.append(error)
+        best = self.better(*drafts)
+        if best is None:
+            raise errors[0]
         return best

@@ -49,6 +49,6 @@ def with_few_outsiders(network: Network) -> Network:
         if not len(sides):
             return fewer
         # Whoever has a link into a short cut could bring it something.
-        feeders = network.tail[sides.any(axis=0)[network.head] & (network.rate > 0)]
+        feeders = network.tail[sides[:, network.head].any(axis=0) & (network.rate > 0)]
         recruited[feeders[feeders < network.host_count]] = True
     return network

@@ -19,6 +19,7 @@ NEVER = 2**61
 STRETCHES = ((1.003, 1.006, 1.012, 1.03), (1.08, 1.2, 1.5, 2.5), (5, 20, 400, 1e6))
 FINE_ENOUGH = 1.0065  # stop once a length that fits is this close to one that does not
 MOST_REFINEMENTS = 3
+MOST_SENDS_AT_ONCE = 2**24 + 2**20  # over all the floods that run together, to bound memory
 
 
 class Flooder:
@@ -59,7 +60,8 @@ class Flooder:
         attempt = partial(self._in_epochs, chunks, window_bytes, epochs, gaps)
         best: Draft | None = None
         too_short, fits = 1.0, np.inf
-        with ThreadPoolExecutor(len(STRETCHES[0])) as threads:
+        at_once = MOST_SENDS_AT_ONCE // (len(chunks.size) * self.network.host_count)
+        with ThreadPoolExecutor(min(max(at_once, 1), len(STRETCHES[0]))) as threads:
             for turn in range(len(STRETCHES) + MOST_REFINEMENTS):
                 if best is None and turn < len(STRETCHES):
                     stretches = list(STRETCHES[turn])

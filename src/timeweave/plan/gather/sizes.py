@@ -1,0 +1,70 @@
+"""The range of chunk sizes that suits a workload."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from timeweave.errors import InputError
+from timeweave.plan.gather.draft import Chunks
+from timeweave.plan.gather.network import Network
+
+MOST_SENDS = 2**25  # a workload that needs more is refused
+USUAL_SENDS = 2**21  # the planner chooses no more, unless one chunk a shard or a buffer forces it
+USUAL_CHUNKS = 2**13
+CHUNKS_IN_A_BUFFER = 32
+MESSAGE_SHARE = 0.02  # of a chunk's time, that its message may cost where no search will tell
+
+
+def finest_bytes(network: Network, chunks: int | None) -> int:
+    """The smallest chunks worth making, or the size of the largest if their number is given."""
+    largest = int(network.shard.max())
+    if chunks:
+        return -(-largest // chunks)
+    hosts = max(len(network.workload.hosts), network.host_count // 4)
+    count = min(USUAL_CHUNKS, -(-USUAL_SENDS // hosts))
+    return min(largest, -(-int(network.shard.sum()) // count))
+
+
+@dataclass(frozen=True)
+class Sizes:
+    network: Network  # with only the relays that will be used
+    chunks: int | None  # for each shard, if the caller fixed it
+
+    @property
+    def total(self) -> int:
+        return int(self.network.shard.sum())
+
+    @property
+    def room(self) -> int:
+        """The smallest relay buffer, or all the bytes if none could fill."""
+        return int(self.network.room[self.network.relays].min(initial=self.total))
+
+    @property
+    def finest(self) -> int:
+        return min(finest_bytes(self.network, self.chunks), self.room)
+
+    @property
+    def coarsest(self) -> int:
+        largest = int(self.network.shard.max())
+        fitting = self.room // CHUNKS_IN_A_BUFFER if self.room < self.total else largest
+        return max(self.finest, min(largest, fitting))
+
+    def for_about(self, count: int, ideal_s: float) -> int:
+        """A size that makes about this many chunks, or fewer if their messages would cost much."""
+        affordable = ideal_s * MESSAGE_SHARE / max(self.network.workload.message_cost_s, 1e-300)
+        size = -(-self.total // int(max(1, min(count, affordable))))
+        return min(max(size, self.finest), self.coarsest)
+
+    def cut(self, size: int) -> Chunks:
+        """Chunks of at most this size, unless their number is fixed."""
+        shard = self.network.shard
+        pieces = np.minimum(min(self.chunks or 0, self.total) or -(-shard // size), shard)
+        sends = int(pieces.sum()) * (self.network.host_count - 1)
+        if sends > MOST_SENDS:
+            cause = f"{pieces.sum()} chunks among {self.network.host_count} hosts"
+            if not self.chunks and size < shard.max():
+                cause += f", to fit a relay buffer of {size} bytes,"
+            raise InputError(f"{cause} could take {sends} sends, and the limit is {MOST_SENDS}")
+        return Chunks.cut(shard, pieces)
