@@ -16,9 +16,9 @@ from timeweave.plan import api
 FOLDER = Path(sys.argv[1])
 
 
-def scripted(real):
+def scripted(real, name):
     def run(workload, *options):
-        script = FOLDER / f"{real.__name__}-{workload.size}"
+        script = FOLDER / f"{name}-{workload.size}"
         warm = bool(options) and options[0].warm_prices is not None
         with open(FOLDER / "calls", "a") as calls:
             print(script.name + " warm" * warm, file=calls)
@@ -44,5 +44,6 @@ def scripted(real):
 
 api.warm_up()
 api.warm_up = lambda: None
-api.plan, api.plan_fallback = scripted(api.plan), scripted(api.plan_fallback)
+api.plan_on_grid = scripted(api.plan_on_grid, "plan")
+api.plan_fallback = scripted(api.plan_fallback, "plan_fallback")
 worker.main()

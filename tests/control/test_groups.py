@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from timeweave.control import cluster, groups
+from timeweave.control import cluster, groups, planning
 from timeweave.model.topology import Host, Link
 from timeweave.protocol.slices import SliceCutter
 from timeweave.remote.admin import Collect
@@ -61,6 +61,17 @@ def test_link_reports_replan_from_the_last_prices_and_reuse_old_versions(service
     service.report(links, 1.0)
     assert root.next_version() == healthy
     assert len(service.solves()) == 3
+
+
+def test_a_rough_repair_gets_one_second_look_and_stays_unless_that_is_faster(service, monkeypatch):
+    monkeypatch.setattr(planning, "ROUGH_RATIO", 0.0)
+    root = service.root("default", service.hosts, KEY)
+    root.next_version()
+    service.report(service.links_of(service.hosts[0])[:2], 0.5)
+    rough = root.next_version()
+    (plan,) = service.settle()["default"].plans
+    assert plan.current and len(service.solves()) == 3
+    assert plan.version == rough or plan.finish_s < 0.99 * verify(service.schedule(rough)).finish_s
 
 
 def test_a_fault_elsewhere_causes_no_replan(service):

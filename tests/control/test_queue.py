@@ -43,10 +43,16 @@ def test_fallbacks_are_for_overload_and_for_slow_solves_only():
     assert [solve.fallback for solve in Queue(8).start_some(few, 0, LONG_AGO)] == [False] * 7
     assert [solve.fallback for solve in Queue(8).start_some(many, 0, LONG_AGO)] == [True] * 8
 
+    queue, large = Queue(8), [need("large", hosts=512)]
+    assert [solve.fallback for solve in queue.start_some(large, 0, LONG_AGO)] == [False]
+    assert queue.start_some(large, PATIENCE_S - 1, LONG_AGO) == []
+    assert [solve.fallback for solve in queue.start_some(large, PATIENCE_S + 1, LONG_AGO)] == [True]
+
+
+def test_a_solve_that_is_bound_to_be_slow_gets_a_fallback_beside_it_at_once():
     queue, huge = Queue(8), [need("huge", hosts=2048)]
-    assert [solve.fallback for solve in queue.start_some(huge, 0, LONG_AGO)] == [False]
-    assert queue.start_some(huge, PATIENCE_S - 1, LONG_AGO) == []
-    assert [solve.fallback for solve in queue.start_some(huge, PATIENCE_S + 1, LONG_AGO)] == [True]
+    started = queue.start_some(huge, 0, LONG_AGO) + queue.start_some(huge, 0.1, LONG_AGO)
+    assert [solve.fallback for solve in started] == [False, True]
 
 
 def test_work_that_nobody_waits_for_gives_way():

@@ -27,7 +27,7 @@ class Priority(IntEnum):
     REPAIR = 0  # a running group's links have changed
     FIRST = 1  # somebody is waiting for an answer
     IMPROVE = 2  # a running group has a fallback, or a plan for another share
-    BACKGROUND = 3  # the same, for a job that is not running
+    BACKGROUND = 3  # the same for a job that is not running, or a second look at a rough plan
 
 
 @dataclass(frozen=True, eq=False)
@@ -137,7 +137,8 @@ class Need:
 
     def _take_best(self, plans: Sequence[Plan]) -> None:
         self.standing = self.conditions.standing(self.plan) if self.plan else Standing.BROKEN
-        if self.plan and self.standing is Standing.CURRENT and not self.plan.facts.fallback:
+        final = self.plan and not self.plan.facts.fallback and not self.plan.rough
+        if final and self.standing is Standing.CURRENT:
             return
         held = self.plan.key if self.plan else ""
         ranked = []
@@ -148,7 +149,7 @@ class Need:
                 broken, fallback = standing is Standing.BROKEN, plan.facts.fallback
                 slow = standing is Standing.OTHER_RATES
                 # Among plans that are out of date anyway, a switch would gain little.
-                rank = (broken, slow, fallback, standing, not is_held, age)
+                rank = (broken, slow, fallback, standing, plan.rough, not is_held, age)
                 ranked.append((rank, plan, standing))
         _, self.plan, self.standing = min(
             ranked, key=lambda entry: entry[0], default=(None, None, Standing.BROKEN)
@@ -160,5 +161,5 @@ class Need:
         if self.running and self.standing >= Standing.OTHER_RATES:
             return Priority.REPAIR
         if self.standing is Standing.CURRENT and (self.pinned or not self.plan.facts.fallback):
-            return None
+            return Priority.BACKGROUND if self.plan.rough and not self.pinned else None
         return Priority.IMPROVE if self.running else Priority.BACKGROUND

@@ -15,10 +15,10 @@ from timeweave.control.assignment import Assignments
 from timeweave.control.catalog import Catalog
 from timeweave.control.cluster import ClusterState
 from timeweave.control.groups import Groups
-from timeweave.control.needs import Need, Priority
+from timeweave.control.needs import Need, Priority, Standing
 from timeweave.control.pool import Pool, WorkerDied
 from timeweave.control.queue import Queue, Solving
-from timeweave.control.records import Basis, Demand, Plan
+from timeweave.control.records import Basis, Demand, Facts, Plan
 from timeweave.control.slices import Slices
 from timeweave.errors import InputError, TimeweaveError
 
@@ -28,6 +28,8 @@ TICK_S = 0.1
 WORKER_DEATHS_ALLOWED = 2
 BUDGET_PART = 0.5  # of the time limit, after which the planner is asked to finish
 MIN_FALLBACK_LIMIT_S = 60.0
+ROUGH_RATIO = 1.02  # a hasty plan that is further than this from its bound gets a second look
+WORTH_A_SWITCH = 0.99
 FIRST_RETRY_S, LAST_RETRY_S = 2.0, 600.0
 
 
@@ -117,7 +119,7 @@ class Planning:
         log.debug("solving", extra=fields)
         try:
             verified = await self._run_worker(solve)
-            plan = await self._publish(solve, verified)
+            plan = self._keep_rough(solve, verified.facts) or await self._publish(solve, verified)
         except TimeweaveError as error:
             log.warning("solve failed", extra=fields | {"error": str(error)})
             metrics.SOLVES.labels(kind, "failed").inc()
@@ -138,7 +140,7 @@ class Planning:
             limit_s = max(limit_s, MIN_FALLBACK_LIMIT_S)
         previous = await self._previous(solve)
         problem = await self.problem(solve.demand, solve.basis)
-        task = tasks.Solve(problem, solve.fallback, BUDGET_PART * limit_s, previous)
+        task = tasks.Solve(problem, solve.fallback, solve.hasty, BUDGET_PART * limit_s, previous)
         for _ in range(WORKER_DEATHS_ALLOWED):
             with contextlib.suppress(WorkerDied):
                 return await self._pool.run(task, tasks.Verified, limit_s)
@@ -156,6 +158,19 @@ class Planning:
             return await self._catalog.blobs.get(plan.version)
         return b""
 
+    def _keep_rough(self, solve: Solving, facts: Facts) -> Plan | None:
+        """The rough plan that a second look has not beaten, which is now final."""
+        for need in self._needs_of(solve.demand):
+            held = need.plan
+            if held and held.rough and need.standing is Standing.CURRENT:
+                same = need.conditions.basis() == solve.basis and not solve.fallback
+                if same and facts.finish_s > WORTH_A_SWITCH * held.facts.finish_s:
+                    self._catalog.plans[held.key] = replace(
+                        self._catalog.plans[held.key], rough=False
+                    )
+                    return held
+        return None
+
     async def _publish(self, solve: Solving, verified: tasks.Verified) -> Plan:
         size_bytes, demand = len(verified.schedule), solve.demand
         async with self._catalog.stored(verified.schedule) as version:
@@ -166,8 +181,9 @@ class Planning:
             if not needs and demand.matrix:
                 return plan  # nobody wants it any more, and its matrix may have been swept
             known = self._catalog.plans.get(plan.key)
+            rough = solve.hasty and not plan.facts.fallback and plan.facts.ratio > ROUGH_RATIO
             self._catalog.plans[plan.key] = replace(
-                plan, acknowledged=bool(known and known.acknowledged)
+                plan, rough=rough, acknowledged=bool(known and known.acknowledged)
             )
             for need in needs:
                 need.solved = solve.basis.topology == need.conditions.topology

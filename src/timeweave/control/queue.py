@@ -17,6 +17,7 @@ from timeweave.control.records import Basis, Demand
 PATIENCE_S = 8.0  # a step fails after 30 s without a schedule, and a fallback takes time too
 SETTLE_S = 0.5  # shares must be still for this long before they cause a replan,
 MAX_UNSETTLED_S = 3.0  # or a running group must have waited for this long
+HASTY_FROM_HOSTS = 128
 
 
 @dataclass(eq=False)
@@ -27,6 +28,12 @@ class Solving:
     priority: Priority
     fallback: bool
     failures: int  # earlier ones, for the same need
+
+    @property
+    def hasty(self) -> bool:
+        """Whether somebody waits, and the slower methods would keep them for too long."""
+        large = len(self.demand.hosts) >= HASTY_FROM_HOSTS
+        return self.priority is Priority.REPAIR or (self.priority is Priority.FIRST and large)
 
 
 class Queue:
@@ -51,11 +58,14 @@ class Queue:
             resting = now_s < need.retry_at_s
             if (resting and need.hopeless) or any(solve.fallback for solve in same):
                 continue
-            expected_s = now_s - need.since_s + (0 if same else backlog_s)
+            waited_s = now_s - need.since_s
+            # One slow run of a small solve is more likely a hiccup than a forecast.
+            own_s = min(self._estimate_s(need.demand), 4 * _typical_s(need.demand))
+            expected_s = max(waited_s, own_s) if same else waited_s + backlog_s
             fallback = need.desperate and (need.failures > 0 or expected_s > self._patience_s)
             if not fallback:
                 unsettled = now_s - reshared_s < SETTLE_S and (
-                    not need.running or now_s - need.since_s < MAX_UNSETTLED_S
+                    not need.running or waited_s < MAX_UNSETTLED_S
                 )
                 if resting or _covered(need, same) or not self._has_lane(need.priority):
                     continue
@@ -105,7 +115,11 @@ class Queue:
         return priority is Priority.REPAIR or len(slow) < self._lanes - 1
 
     def _estimate_s(self, demand: Demand) -> float:
-        return self._took_s.get(_kind(demand), 0.05 + 2 * (len(demand.hosts) / 256) ** 2)
+        return self._took_s.get(_kind(demand), _typical_s(demand))
+
+
+def _typical_s(demand: Demand) -> float:
+    return 0.05 + (len(demand.hosts) / 256) ** 2
 
 
 def _kind(demand: Demand) -> tuple[str, int]:

@@ -92,6 +92,7 @@ class Plan(msgspec.Struct, frozen=True, dict=True):
     job: str
     size_bytes: int
     published_at: float
+    rough: bool = False  # planned in haste, and slower methods have yet to try to beat it
     acknowledged: bool = False  # a person or script was told its version, so it is kept for longer
 
     @cached_property

@@ -15,6 +15,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+import zstandard
 from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
@@ -142,7 +143,12 @@ class _Api:
     async def _slice(self, request: web.Request) -> web.Response:
         """Any controller may serve a slice, since a version is the hash of its contents."""
         path = request.match_info
-        return _respond(await self._controller.slices.get(path["version"], path["host"]))
+        data = await self._controller.slices.get(path["version"], path["host"])
+        if "zstd" not in request.headers.get("Accept-Encoding", ""):
+            return _respond(zstandard.decompress(data))
+        response = _respond(data)
+        response.headers["Content-Encoding"] = "zstd"
+        return response
 
     async def _metrics(self, request: web.Request) -> web.Response:
         leader, status = self._controller.leader, None

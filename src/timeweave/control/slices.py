@@ -31,6 +31,7 @@ class Slices:
         return self._cuts[version]
 
     async def get(self, version: str, host: str) -> bytes:
+        """Compressed with Zstandard."""
         slices = await asyncio.shield(self.prepare(version))
         if host not in slices:
             raise Refused(f"version {version} has no host {host!r}", 404)

@@ -24,6 +24,7 @@ class Solve(msgspec.Struct, tag=True):
 
     problem: Problem
     fallback: bool
+    hasty: bool  # use the scalable planner alone, which is most of the gain in a part of the time
     budget_s: float  # stop improving after this long
     previous: bytes = b""  # an earlier schedule, whose prices are a good start
 
@@ -42,7 +43,7 @@ class Check(msgspec.Struct, tag=True):
 
 
 class Cut(msgspec.Struct, tag=True):
-    """The answer maps host names to their slices."""
+    """The answer maps host names to their slices, each compressed with Zstandard."""
 
     schedule: bytes
     version: str

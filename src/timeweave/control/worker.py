@@ -22,6 +22,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import zstandard
 
 from timeweave.control import tasks
 from timeweave.control.demands import demand_of, workload_of
@@ -36,6 +37,7 @@ from timeweave.model.topology_file import decode_topology
 from timeweave.model.workload import Workload
 from timeweave.model.workload_checks import check_workload
 from timeweave.plan import api
+from timeweave.plan.build import moves_nothing
 from timeweave.plan.options import Options
 from timeweave.protocol.slices import SliceCutter
 from timeweave.verify import Verdict, verify
@@ -89,7 +91,11 @@ def solve(task: tasks.Solve) -> tasks.Verified:
         schedule, verdict = api.plan_fallback(workload)
     else:
         prices = decode_schedule(task.previous).certificate if task.previous else None
-        schedule, verdict = api.plan(workload, Options(deadline=deadline, warm_prices=prices))
+        options = Options(deadline=deadline, warm_prices=prices)
+        contest = api.Contest(workload, options)
+        if task.hasty and not moves_nothing(workload):
+            contest.enter(lambda: api.plan_on_grid(workload, options))
+        schedule, verdict = contest.best or api.plan(workload, options)
     return tasks.Verified(encode_schedule(schedule), _facts(schedule, verdict))
 
 
@@ -117,7 +123,8 @@ def cut(task: tasks.Cut) -> dict[str, bytes]:
     schedule = decode_schedule(task.schedule)
     cutter = SliceCutter(schedule, task.version)
     hosts = schedule.workload.topology.hosts
-    return {host.name: cutter.cut(index) for index, host in enumerate(hosts)}
+    compress = zstandard.ZstdCompressor(level=1).compress
+    return {host.name: compress(cutter.cut(index)) for index, host in enumerate(hosts)}
 
 
 def perform(task: tasks.Task) -> object:

@@ -16,6 +16,7 @@ from collections import defaultdict
 from typing import Any, TypeVar, overload
 
 import msgspec
+import zstandard
 
 from timeweave.errors import TimeweaveError
 from timeweave.errors import Unavailable as Unavailable
@@ -155,6 +156,7 @@ class Controllers:
         headers = {
             "Authorization": self._state.authorization,
             PATIENCE_HEADER: f"{left_s - timeout_s:.3f}",
+            "Accept-Encoding": "zstd",
             "Content-Length": str(len(payload or b"")),
         }
         # A socket's timeout covers a whole sendall, so a large upload goes in pieces.
@@ -176,7 +178,8 @@ class Controllers:
                 connection.close()
             else:
                 self._idle[index].append(connection)
-        return response, data
+        compressed = response.getheader("Content-Encoding") == "zstd"
+        return response, zstandard.decompress(data) if compressed else data
 
     def _connect(self, index: int, timeout_s: float) -> http.client.HTTPConnection:
         host, port = split_address(self._state.controllers[index])
