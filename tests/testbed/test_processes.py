@@ -235,6 +235,18 @@ def test_a_testbed_ends_when_its_folder_is_deleted(tmp_path):
         assert all_end(started)
 
 
+def test_a_machine_without_namespaces_says_so_and_offers_an_unshaped_run(tmp_path):
+    save_topology(two_racks(), tmp_path / "topology.json")
+    # The limit applies only inside this test's own user namespace.
+    forbid = 'echo 0 >/proc/sys/user/max_net_namespaces && exec "$@"'
+    up = [*TIMEWEAVE, "up", "topology.json", "--dir", "state"]
+    command = ["unshare", "-Ur", "sh", "-c", forbid, "sh", *up]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "may not create namespaces" in result.stderr
+    assert "--unshaped" in result.stderr
+
+
 def test_mistakes_are_refused_and_harm_nothing(bed, tmp_path):
     secret = (bed.folder / "secret").read_bytes()
     with pytest.raises(InputError, match="already running"):

@@ -52,7 +52,7 @@ def isolate() -> None:
     That takes a user namespace, except for root, who would lose access to other users' files in
     one. The caller must have one thread, and can start no more.
     """
-    with suppress(PermissionError):
+    with suppress(OSError):
         _call("unshare", NEW_NETWORK | NEW_PIDS)
         return
     uid, gid = os.geteuid(), os.getegid()
@@ -64,7 +64,7 @@ def isolate() -> None:
     except OSError as error:
         raise CannotShape(
             f"this user may not create namespaces ({error.strerror}); check the sysctls "
-            "user.max_user_namespaces and kernel.apparmor_restrict_unprivileged_userns"
+            "user.max_*_namespaces and kernel.apparmor_restrict_unprivileged_userns"
         ) from error
 
 
