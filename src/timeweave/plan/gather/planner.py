@@ -140,20 +140,20 @@ class _Search:
             if options.expired()
             else sizes.coarsest
         )
-        best, stalled = self.windowed(flooder, sizes.cut(size), NEVER), 0
+        best, stalled = self.windowed(flooder, sizes.cut(size), NEVER), False
         while best and size > sizes.finest and not (options.chunks or options.expired()):
             done = np.log(sizes.coarsest / size) / (np.log(sizes.coarsest / sizes.finest) + 1)
             options.progress("trees", float(done))
             loss = (best.finish_ps / flooder.fluid_ps - 1) / (self.goal - 1)
-            cheap = len(best.chunk) < CHEAP_SENDS
-            if loss <= 1 or stalled > (2 if cheap else 0):
+            cheap = sizes.total // size * self.members < CHEAP_SENDS
+            if loss <= 1 or (stalled and not cheap):
                 break
             size = max(sizes.finest, -(-size // (2 if loss < 2 or cheap else 4)))
             finer = self.windowed(flooder, sizes.cut(size), best.finish_ps)
             # What stays when chunks shrink is latency, or a flaw of the lanes.
             enough_ps = best.finish_ps * (self.goal - 1), (best.finish_ps - flooder.fluid_ps) / 4
             gained = finer is not None and finer.finish_ps + max(enough_ps) < best.finish_ps
-            best, stalled = self.better(best, finer), 0 if gained else stalled + 1
+            best, stalled = self.better(best, finer), not gained
         return best
 
     def windowed(self, flooder: Flooder, chunks: Chunks, by_ps: int) -> Draft | None:

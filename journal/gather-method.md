@@ -1,0 +1,66 @@
+# All-gather: fixed-rate lanes, flooded rarest first
+
+## The problem
+
+To finish within 1% of the cut bound, the links of the tightest cut must be full from the first
+microsecond to the last, and never carry a chunk twice. A send holds one rate for its whole length, and
+on a worn cluster no two links have the same rate.
+
+Ratios below are from 256-host workloads of `benchmarks.clusters`' kind, one run each. The planner is
+deterministic.
+
+## Options
+
+**Greedy matching on an epoch grid.** An early experiment reached 1.005-1.007 this way, with chunks and
+epochs picked by hand for each workload. A link carries a whole number of chunks an epoch, so every
+tight link loses a fraction of a chunk in every epoch. `--epochs` still plans on a grid, with sends that
+span epochs to use those fractions, so the two can be compared today:
+
+| workload | continuous | on a grid |
+|---|---|---|
+| tidy all-gather | 1.0001 with 4 chunks a shard | 1.0095 with 64 chunks and 200 epochs; 1.06 with 20 epochs |
+| worn all-gather | 1.004 with 1 chunk | 1.002 with 64 chunks and 200 epochs |
+
+The grid needs 16 to 64 times the sends for a like result, and every send costs the agents CPU.
+
+**Tree packing.** Not built. Published packings are exact for a fluid but slow at this size and deep,
+and the trees still have to be timed. Timing fixed trees one chunk after another leaves a pipeline to
+drain at the end: about (depth x lanes a host) / chunks, or 2% at 4 chunks a shard.
+
+**Lanes, then a flood (chosen).** Fix routes and real-valued rates first, so that nothing is rounded,
+and decide only which chunk goes next. Whether lanes are good enough is a maximum flow, so the first
+half is checked rather than hoped for. It also bounds the routes on a port, which are TCP connections.
+
+## Which chunk goes next
+
+Commit 5d987b0 served chunks first come, first served. It was fine with every chunk released at once, and
+bad with a window, which reduce-scatter needs. We first blamed bursts from releasing a chunk whenever
+one completed, and paced releases by the slowest member instead. That changed nothing. The cause was that
+equally slow hosts received the same chunks in the same order, and so had nothing to give each other.
+
+Ratio at 4 chunks a shard, with a window of 64 chunks / with none. All but the first and last rows were scratch variants.
+
+| rule | tidy | torus |
+|---|---|---|
+| first come, first served | 1.56 / 1.012 | 1.41 / 1.003 |
+| oldest chunk | 1.89 / 1.85 | 4.23 / 4.30 |
+| newest chunk | 1.11 / 1.84 | 1.15 / 4.02 |
+| random | 1.020 / 1.004 | 1.12 / 1.018 |
+| rarest of all | 1.020 / 1.0001 | 1.08 / 1.003 |
+| rarest of 16 (chosen; half the time of the above) | 1.012 / 1.0001 | 1.08 / 1.003 |
+
+## What else went wrong
+
+- **Lanes that meet the bound exactly can be bad.** The bound asks almost nothing of the way *out* of a
+  rack, so one fill left only scraps, and the last chunk crawled: 1.20 on thin uplinks. Each cut now also
+  asks for one proper lane out.
+- **Lanes make cuts of their own.** On the tidy cluster, the set of all fast racks once got exactly the
+  rate that it needed from the slow ones: 1.065 at one chunk a shard, against 1.004-1.020 for other
+  seeds. We suspected the sample of 16 first. Now a fill that leaves a roomy cut tight is repeated.
+- **Watching only the links' cuts** gave 1.11-1.13 on fat trees with every tier tight. Watching the lanes' cuts
+  too, and giving up the loosest first, gave 1.03-1.05. The rest is still open; the linear program
+  leaves some very thin lanes there.
+- **Taking over a slow send** looped for ever once messages had a cost: the new send could be delayed past
+  the old one, which then took it back. A takeover must now arrive strictly sooner.
+- **With 2 to 4 epochs** no sparse set of lanes is shallow enough, and direct sends took 4.7. Going through one
+  host at each switch takes 1.39 with 2 epochs and 1.16 with 4.
