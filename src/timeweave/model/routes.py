@@ -106,18 +106,22 @@ class RouteTable:
             levels.append(level)
         radices = [max(map(len, level.values()), default=1) for level in levels]
         complete = prod(radices) <= MAX_SHORTEST_CLASSES
-        trees = []
-        for route_class in range(min(prod(radices), MAX_SHORTEST_CLASSES)):
-            tree, rest = {}, route_class
-            for level, radix in zip(levels, radices, strict=True):
-                rest, digit = divmod(rest, radix)
-                for switch, links in level.items():
-                    if not complete:
-                        turn = route_class // len(links)
-                        digit = route_class + _scramble(last, switch, turn)
-                    tree[switch] = links[digit % len(links)]
-            trees.append(tree)
-        return trees
+        classes = range(min(prod(radices), MAX_SHORTEST_CLASSES))
+        choices: dict[int, list[int]] = {}  # each switch's link in every class
+        place = 1
+        for level, radix in zip(levels, radices, strict=True):
+            for switch, links in level.items():
+                if complete:
+                    choices[switch] = [links[k // place % radix % len(links)] for k in classes]
+                elif len(links) == 1:
+                    choices[switch] = links * len(classes)
+                else:  # too many paths to list: take the links in turn, from a scrambled start
+                    choices[switch] = []
+                    for turn in range(-(-len(classes) // len(links))):
+                        start = _scramble(last, switch, turn) % len(links)
+                        choices[switch] += links[start:] + links[:start]
+            place *= radix
+        return [{switch: links[k] for switch, links in choices.items()} for k in classes]
 
     def _lightest_tree(self, last: int, salt: int) -> Tree:
         """Shortest paths under scrambled weights that differ enough to force detours."""

@@ -77,8 +77,9 @@ def best_flow(workload: Workload, options: Options) -> tuple[Flow, np.ndarray]:
             break
     else:
         # The route table or the operator's constraints bind, and the bound knows of neither.
-        if workload.topology.switches or (router.relays != certificate.router.relays).any():
-            _balance(workload, certificate.router, certificate, options)
+        topology, ideal = workload.topology, certificate.router
+        if topology.switches or router.hashed_ways > 1 or (router.relays != ideal.relays).any():
+            _balance(workload, ideal, certificate, options)
     assert best is not None
     return replace(best, time_s=busy_time(best.load, workload.rate).max()), certificate.price
 
@@ -115,7 +116,7 @@ def _unpriced(workload: Workload, router: Router, relay_nats: float) -> Flow:
 def port_certificate(workload: Workload) -> Certificate:
     """The bound from the busiest host's own ports, which is always positive."""
     topology, rate = workload.topology, workload.rate
-    router = Router(workload, physical_network(workload), _may_relay(workload))
+    router = Router(workload, physical_network(workload), _may_relay(workload), ideal=True)
     certificate = Certificate(router, rate)
     for end, seconds in zip((topology.tail, topology.head), port_times(workload), strict=True):
         ports = (end == seconds.argmax()) & (rate > 0)

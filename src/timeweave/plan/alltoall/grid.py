@@ -16,7 +16,7 @@ from timeweave.plan.alltoall.places import (
     Grid,
     new_workspace,
 )
-from timeweave.plan.alltoall.pressure import Cells, cells_at
+from timeweave.plan.alltoall.pressure import CACHED_ITEMS, Cells, cells_at
 from timeweave.plan.alltoall.traffic import Traffic
 from timeweave.plan.build import split_evenly
 from timeweave.plan.options import Options
@@ -49,7 +49,8 @@ class Packer:
         counted = route_cells <= (MOST_CELLS if shared else MOST_CELLS // 100)
         route_chunks = np.zeros(route_cells * counted, np.int32)
         self.grid = Grid(epochs, traffic.lag(epochs), links, open_routes, route_chunks, window)
-        room = np.concatenate([traffic.room(epochs), np.maximum(workload.topology.relay_buffer, 1)])
+        buffer = np.maximum(workload.topology.relay_buffer, 1)
+        room = np.concatenate([traffic.room(epochs), buffer - buffer // 10**11])  # for rounding
         self.per_byte, self.fill = np.repeat(1 / room, epochs), np.zeros(len(open_routes))
         path_links = np.diff(traffic.paths.offsets)
         self._work = new_workspace(traffic.legs, self.grid)
@@ -95,7 +96,11 @@ class Packer:
         use = np.maximum(traffic.link_load / traffic.room(1), 1e-3)
         boost = np.ones(len(self.fill))
         boost[: grid.link_count * grid.epochs] = np.repeat(use**-0.5, grid.epochs)
-        order = np.random.default_rng(0).permutation(len(chunks.size))
+        count, run = len(chunks.size), 1 + len(chunks.size) // CACHED_ITEMS * 4
+        order = np.random.default_rng(0).permutation(-(-count // run))[:, None] * run + np.arange(
+            run
+        )
+        order = order[order < count]
         rank = 64 * np.minimum(traffic.depth[chunks.path], 500) + np.log2(chunks.size)
         order = order[np.argsort(-rank.astype(np.int16)[order], kind="stable")]
         cells = cells_at(self.fill, self.per_byte * boost, 4.0, 1.0)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from timeweave.kernel import inner
+from timeweave.kernel import inner, kernel
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.flow import Flow
 from timeweave.plan.alltoall.network import take_rows
@@ -103,8 +103,13 @@ def _level(
     return best_size
 
 
+@kernel
 def link_bytes(paths: Paths, link_count: int) -> np.ndarray:
-    return np.bincount(paths.links, np.repeat(paths.size, np.diff(paths.offsets)), link_count)
+    load = np.zeros(link_count)
+    for path, size in enumerate(paths.size):
+        for crossing in range(paths.offsets[path], paths.offsets[path + 1] if size else 0):
+            load[paths.links[crossing]] += size
+    return load
 
 
 @inner

@@ -13,6 +13,7 @@ import numpy as np
 from timeweave.kernel import inner
 
 LARGEST_EXPONENT = 320.0  # the product of two such terms is still a finite number
+CACHED_ITEMS = 200_000
 SPLIT_COST = 0.02  # what a new chunk must save, where a cell at the level has a pressure of 1
 
 
@@ -120,8 +121,12 @@ def best_transfer(
 
 @inner
 def shuffled(turn: int, count: int, seed: int) -> int:
-    """A permutation of `range(count)` that scatters neighbours: a stride that is a large prime."""
-    return (turn * 2_654_435_761 + seed * 7919) % count
+    """A permutation of `range(count)` by a large prime stride, in runs if it outgrows the cache."""
+    run = 1 + count // CACHED_ITEMS * 4
+    runs, within = count // run, turn % run
+    if turn >= runs * run:
+        return turn
+    return (turn // run * 2_654_435_761 + seed * 7919) % runs * run + within
 
 
 @inner

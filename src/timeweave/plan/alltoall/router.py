@@ -39,13 +39,19 @@ def port_times(workload: Workload) -> np.ndarray:
 
 
 class Router:
-    """Prices and loads are per resource: the links, then each host's relay buffer."""
+    """Prices and loads are per resource: the links, then each host's relay buffer.
 
-    def __init__(self, workload: Workload, network: Network, relays: np.ndarray) -> None:
+    An `ideal` router serves the lower bound, so it knows of neither latency nor ECMP.
+    """
+
+    def __init__(
+        self, workload: Workload, network: Network, relays: np.ndarray, ideal: bool = False
+    ) -> None:
         self.network, self.relays = network, relays
         self._ways = np.diff(network.arc_ways)
         # Under ECMP a sender cannot choose among an arc's ways, so each gets an even share.
-        self.hashed_ways = int(self._ways.max(initial=0)) * (workload.topology.routing == "ecmp")
+        hashed = workload.topology.routing == "ecmp" and not ideal
+        self.hashed_ways = int(self._ways.max(initial=0)) if hashed else 0
         self.wanted = np.ascontiguousarray(workload.demand.T)
         self._link_count = len(workload.rate)
         self._received = self.wanted.sum(axis=1, dtype=float)
@@ -58,7 +64,8 @@ class Router:
         link_nats = HOP_NATS - np.log(np.where(workload.rate > 0, workload.rate / top, 1))
         # Latency matters where it is comparable with the time that the bytes take.
         delay = workload.topology.latency_ps / max(port_times(workload).max() * PS_PER_S, 1.0)
-        link_nats += LATENCY_NATS * delay / max(1.0, np.median(delay) * 10)
+        if not ideal:
+            link_nats += LATENCY_NATS * delay / max(1.0, np.median(delay) * 10)
         self._way_nats = np.maximum(self._sum_ways(link_nats), HOP_NATS)
 
     def soft_flow(self, price: np.ndarray) -> tuple[float, np.ndarray]:
