@@ -8,6 +8,7 @@ import pytest
 
 from timeweave.control import jobs, planning
 from timeweave.control.blobs import LocalDisk
+from timeweave.control.pool import Pool
 from timeweave.errors import Unavailable
 from timeweave.remote.admin import JobRequest
 from timeweave.remote.connection import Refused
@@ -52,6 +53,18 @@ def test_a_failed_solve_gives_a_fallback_that_is_upgraded_later(service, fault):
     assert {"raise": "planted", "swell": "600 MiB", "die": "died"}[fault] in job.plans[0].error
     script.unlink()
     assert not service.settle()["a"].fallback
+
+
+def test_a_solve_is_ended_at_its_time_limit(service, monkeypatch):
+    run = Pool.run
+
+    def run_briefly(pool, task, into, limit_s):
+        return run(pool, task, into, limit_s if task.fallback else 0.3)
+
+    monkeypatch.setattr(Pool, "run", run_briefly)
+    service.script("plan", SIZE, "hang")
+    job = service.submit("a", size=SIZE)
+    assert job.fallback and "limit of 0.3 s" in job.plans[0].error
 
 
 def test_a_group_gets_a_fallback_while_its_solve_hangs(service):
