@@ -21,7 +21,7 @@ span epochs to use those fractions, so the two can be compared today:
 | tidy all-gather | 1.0001 with 4 chunks a shard | 1.0095 with 64 chunks and 200 epochs; 1.06 with 20 epochs |
 | worn all-gather | 1.004 with 1 chunk | 1.002 with 64 chunks and 200 epochs |
 
-The grid needs 16 to 64 times the sends for a like result, and every send costs the agents CPU.
+Those grids have 16 and 64 times the sends for a like result, and every send costs the agents CPU.
 
 **Tree packing.** Not built. Published packings are exact for a fluid but slow at this size and deep,
 and the trees still have to be timed. Timing fixed trees one chunk after another leaves a pipeline to

@@ -68,9 +68,9 @@ class _Search:
         self.network = Network.of(workload)
         finest = finest_bytes(self.network, options.chunks)
         self.roomy = with_room(self.network, finest, options.chunks is None)
-        self.sizes = sizes = Sizes(with_few_outsiders(self.roomy), options.chunks)
-        self.window = sizes.room // 2 if sizes.room < sizes.total else sizes.total
         self.ideal_s = FlowGraph.physical(self.roomy).tightest()[0]
+        self.sizes = sizes = Sizes(with_few_outsiders(self.roomy), options.chunks, self.ideal_s)
+        self.window = sizes.room // 2 if sizes.room < sizes.total else sizes.total
         if LONGEST_S < self.ideal_s < np.inf:
             raise InputError(
                 f"it would run for {self.ideal_s:.3g} s, and the limit is {LONGEST_S} s"
@@ -135,11 +135,7 @@ class _Search:
     def refined(self, flooder: Flooder) -> Draft | None:
         """In continuous time. What chunks lose to a fluid is about in proportion to their size."""
         sizes, options = self.sizes, self.options
-        size = (
-            sizes.for_about(UNSEARCHED_CHUNKS, self.ideal_s)
-            if options.expired()
-            else sizes.coarsest
-        )
+        size = sizes.for_about(UNSEARCHED_CHUNKS) if options.expired() else sizes.coarsest
         best, stalled = self.windowed(flooder, sizes.cut(size), NEVER), False
         while best and size > sizes.finest and not (options.chunks or options.expired()):
             done = np.log(sizes.coarsest / size) / (np.log(sizes.coarsest / sizes.finest) + 1)
@@ -177,7 +173,7 @@ class _Search:
     def gridded(self, flooder: Flooder, epochs: int) -> Draft | None:
         """On a grid. Gaps for latency are tried first if they cost little."""
         sizes, best = self.sizes, None
-        size = sizes.for_about(CHUNKS_IN_AN_EPOCH * epochs, self.ideal_s)
+        size = sizes.for_about(CHUNKS_IN_AN_EPOCH * epochs)
         cheap_gaps = epochs * int(flooder.routes.latency_ps.max()) < 0.002 * flooder.fluid_ps
         ways = (True,) if epochs < FEW_EPOCHS else (cheap_gaps, not cheap_gaps)
         for window, gaps in product(sorted({self.window, sizes.total}), ways):
@@ -194,10 +190,10 @@ class _Search:
         whole = min(sizes.room, int(network.shard.max()))  # the fewest chunks take fewest epochs
         trials = [(whole, False)]
         if self.members < UNSEARCHED_CHUNKS and not self.options.chunks:
-            trials.append((sizes.for_about(UNSEARCHED_CHUNKS, self.ideal_s), False))
+            trials.append((sizes.for_about(UNSEARCHED_CHUNKS), False))
         if len(self.fabric.edges) > 1 and not self.options.expired():
             count = max(UNSEARCHED_CHUNKS, min((epochs or 5) - 1, 8) * self.members)
-            trials.append((sizes.for_about(count, self.ideal_s), True))
+            trials.append((sizes.for_about(count), True))
         drafts, errors = [], []
         for size, envoys in trials:
             self.options.progress("shallow trees", 0.5 * envoys)

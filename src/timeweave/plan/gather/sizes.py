@@ -31,6 +31,7 @@ def finest_bytes(network: Network, chunks: int | None) -> int:
 class Sizes:
     network: Network  # with only the relays that will be used
     chunks: int | None  # for each shard, if the caller fixed it
+    ideal_s: float
 
     @property
     def total(self) -> int:
@@ -49,12 +50,17 @@ class Sizes:
     def coarsest(self) -> int:
         largest = int(self.network.shard.max())
         fitting = self.room // CHUNKS_IN_A_BUFFER if self.room < self.total else largest
+        if self.room < self.total:  # many chunks in a buffer are no use if their messages rule
+            fitting = max(fitting, min(self._affordable(0.5), self.room // 2))
         return max(self.finest, min(largest, fitting))
 
-    def for_about(self, count: int, ideal_s: float) -> int:
+    def _affordable(self, share: float) -> int:
+        """The smallest chunk whose message costs no more than this share of its time."""
+        return int(self.total * self.network.workload.message_cost_s / (share * self.ideal_s))
+
+    def for_about(self, count: int) -> int:
         """A size that makes about this many chunks, or fewer if their messages would cost much."""
-        affordable = ideal_s * MESSAGE_SHARE / max(self.network.workload.message_cost_s, 1e-300)
-        size = -(-self.total // int(max(1, min(count, affordable))))
+        size = max(-(-self.total // count), self._affordable(MESSAGE_SHARE))
         return min(max(size, self.finest), self.coarsest)
 
     def cut(self, size: int) -> Chunks:
