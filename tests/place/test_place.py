@@ -25,7 +25,7 @@ from timeweave.verify.bound import transfer_bound
 SMALL = clusters.leaf_spine(racks=4, servers=4, spines=2)
 
 
-@pytest.mark.parametrize("seed", range(1, 6))
+@pytest.mark.parametrize("seed", [1, 2, 3, 4, 5, 312])
 def test_the_search_matches_exhaustive_search(seed):
     job, free = small_case(seed)
     before, after = place(job, free)

@@ -28,6 +28,7 @@ MAX_ROUNDS = 12
 MODEL_GAP = 0.001  # bounds this close count as equal
 CHAIN_WORK = 250_000_000  # about a nanosecond each; eight times more gains under 1%
 CHAINS = ((1, 3e-3), (2, 3e-2), (4, 3e-2), (3, 1e-4))  # (log2 of the norm, first temperature)
+HOT_CHAINS = (1, 2)
 POLISH = (6, 1e-3)
 
 
@@ -168,7 +169,10 @@ def _solve(problem: Problem, current: np.ndarray, attempt: int) -> np.ndarray:
 
     def run(chain: int) -> np.ndarray:
         seed = attempt * len(CHAINS) + chain
-        rough = anneal(problem, first, *CHAINS[chain], moves, seed)
+        power, heat = CHAINS[chain]
+        if chain in HOT_CHAINS:  # among few items, one swap changes the bound a great deal
+            heat = max(heat, 2 / items)
+        rough = anneal(problem, first, power, heat, moves, seed)
         return anneal(problem, rough, *POLISH, moves // 4, seed)
 
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
