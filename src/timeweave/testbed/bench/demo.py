@@ -43,7 +43,7 @@ def show_demo(folder: Path, shaped: bool, say: Callable[[str], None]) -> bool:
     workload = demo_workload()
     say("16 servers with 8 ranks each, in 4 racks. One rack is older, and one of its uplinks is")
     say(f"down to a quarter of its rate. Each server sends {format_size(8 * SIZE_BYTES)} a step.\n")
-    say("1. Load the planner (the first run compiles it, which takes a minute or two)")
+    say("1. Load the planner (the first run compiles it, which takes about half a minute)")
     subprocess.run([sys.executable, "-P", "-m", "timeweave.plan.warm"], check=True)
 
     links = (

@@ -1,0 +1,72 @@
+# Reforming a group
+
+## The problem
+
+After a failure the ranks disagree about two things: who is left, and whether the last step counts.
+They notice at different times. A killed host is reported in milliseconds, a frozen one after 20 s,
+and a rank that is computing does not notice at all. Survivors should go on within 10 s, no live rank
+should be dropped for being busy, and a straggler must not be able to take the group from the rest.
+
+## Who decides
+
+The controller, by one compare-and-swap on the group's record. Agreement among the agents was the
+alternative. It would work with no controller, but it is a second consensus protocol, and a new
+membership needs a new schedule from the controller anyway.
+
+Arrivals stay in the leader's memory and clients repeat them every 2 s, so a failover loses nothing
+and a launch costs one write. Storing each arrival would be 2,048 writes with an fsync each. The
+decision runs on a tick, since deciding at each arrival is quadratic.
+
+With 2,048 connections (threads of 8 processes, 32 agents, a busy 32-core machine):
+
+| | wall | controller CPU |
+|---|---|---|
+| connect | 2.0 s | 1.2 s |
+| reform, all present | 3.0 s | 2.6 s |
+| reform, one missing | 4.9 s | 3.4 s |
+
+With 16 hosts and one killed, the survivors had their new group 2.5 s after the error.
+
+## When to stop waiting
+
+These were weighed by their failure cases; only the last was built.
+
+| rule | what goes wrong |
+|---|---|
+| a grace from the first arrival | a cut-off host notices first, and forms a group of one |
+| a majority, then a grace | a rank in a 5 s computation is dropped; a grace long enough for it breaks the 10 s |
+| the same, waiting for hosts whose agent is alive | a crashed rank on a live host costs the whole arrival timeout |
+| every client sends heartbeats | 2,048 requests a second for the life of the job |
+| **a majority, a grace, and a sign of life on demand** | an agent must tell idle clients of a failure |
+
+The client has a thread that reads its agent. When the agent reports a failure, that thread tells
+the controller to wait, while the rank goes on computing. A dead or frozen process says nothing, and
+neither does one whose agent died. A healthy job sends nothing.
+
+Exactly half may go on, after a doubled grace, so that one of two hosts can survive the other. The
+compare-and-swap already prevents a split; the quorum only stops a minority from winning the race.
+
+A host that is cut off on the data links can still reach the controller, so the first rules
+readmitted it for ever. Dropping it at the first blame would also drop a host whose partition had
+just healed. It is dropped at the second. The price, measured with both of a host's ports cut and
+every rank reforming together, is a second failed step of 23 s.
+
+## Which step counts
+
+A step commits only when every rank holds it. So it counts if any arrival saw the commit, or if all
+arrivals hold it and none was told that it failed: an absent rank may have seen it commit and acted
+on it. This needs "I do not hold it" to be final. A client that gives up therefore shuts its socket
+first and reads what is left afterwards, and an agent whose `Held` cannot be sent tells nobody.
+
+Linux reports `ECONNRESET` ahead of queued messages when the peer died with unread ones. Treating
+that as the end would lose a `Held`, so the client reads on.
+
+An operation of several steps counts only if its last does. One that overwrites its input writes
+nothing until then, or a retry after `OutcomeUnknown` would sum the sums.
+
+## Why a thread, even for blocking calls
+
+Reading the socket in the caller's thread would save one wake-up a call. But Ctrl-C could then land
+between reading `Held` and recording it, and the sign of life needs a thread anyway. Against an agent
+that answers at once, a whole call costs 110 to 260 us on the shared machine, beside about 3 ms for a
+real two-host step there, so the saving was not pursued.
