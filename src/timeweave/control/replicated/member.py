@@ -98,10 +98,9 @@ class Member:
         silent = "; ".join(self.neighbours.silent.values())
         if self._phase is Phase.WAITING and silent and not self._sponsors():
             lost = " ".join(f"--without {index}" for index in sorted(self.neighbours.silent))
-            return (
-                f"waiting for every controller, since any of them may hold the latest data "
-                f"({silent}). If lost for good, run `timeweave recover {lost}`"
-            )
+            can_recover = len(self.neighbours.silent) < self.neighbours.majority
+            advice = f". If lost for good, run `timeweave recover {lost}`" if can_recover else ""
+            return f"waiting for every controller, as any may have later data ({silent}){advice}"
         if self.generation is None:
             return f"{self._phase}: {self.trouble or 'catching up'}"
         number = self.generation.number
