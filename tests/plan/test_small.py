@@ -101,3 +101,12 @@ def test_bookings_never_offer_more_than_is_free():
         steps = np.searchsorted(since_ps, remembered, "right") - 1
         assert np.array_equal(free[steps], truth[remembered])
     assert book.since_ps[0, 0] > 0  # it did have to forget
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_clusters_too_large_to_search_still_get_direct_sends(collective, monkeypatch):
+    monkeypatch.setattr(api, "MAX_SMALL_DELIVERIES", 10)
+    monkeypatch.setattr(api, "MAX_RETIMED_SENDS", 10)
+    workload = whole_cluster(leaf_spine(4, 4, 2), collective, 128)
+    direct_s = blind_times_s(workload)["all at once, even spraying"]
+    assert api.plan(workload)[1].finish_s <= direct_s * 1.01

@@ -31,6 +31,7 @@ TIGHT = 1.002  # a ratio that is not worth improving
 LIST_SCHEDULED = ((1_300, TIGHT), (5_000, 1.025))
 # and up to this many if latency and the cost of messages come to this share of the bound.
 MAX_SMALL_DELIVERIES, SMALL_SHARE = 270_000, 0.05
+MAX_DIRECT_DELIVERIES = 2048**2  # between the two limits, only direct sends are tried
 MAX_RETIMED_SENDS = 150_000
 EXACT_HEADROOM = 1.4  # the exact solver's grid spans this times the best finish so far
 
@@ -165,12 +166,18 @@ def _refuse_too_many_sends(workload: Workload, options: Options) -> None:
 
 def _suits_list_scheduling(workload: Workload, contest: Contest) -> bool:
     count = deliveries(workload) * (contest.options.chunks or 1)
-    if count > MAX_SMALL_DELIVERIES or contest.best is None:
+    if contest.best is None:
         return count <= MAX_SMALL_DELIVERIES
     # It fits each route to the exact counts, which neither varying counts nor ECMP would honour.
     if workload.varying or workload.topology.routing == "ecmp":
         return False
     verdict = contest.best[1]
+    if count > MAX_SMALL_DELIVERIES:
+        affordable = count <= MAX_DIRECT_DELIVERIES and contest.options.chunks is None
+        gathers = workload.collective != "all-to-all"  # an all-to-all's grid is direct already
+        return (
+            affordable and gathers and verdict.ratio > 1.25 and _is_small(workload, verdict.bound_s)
+        )
     if any(count <= most and verdict.ratio > ratio for most, ratio in LIST_SCHEDULED):
         return True
     return verdict.ratio > TIGHT and _is_small(workload, verdict.bound_s)
@@ -196,8 +203,10 @@ def _enter_list_scheduling(workload: Workload, contest: Contest) -> None:
     split = contest.finish_s > tight_s
     if small:  # they cannot flood a queue, so they may all go at once if that is faster
         contest.crowded_penalty = 1.0
-    if small or split:
-        planner = partial(SmallPlanner, workload, options, proof, bound, may_crowd=small)
+    planner = partial(SmallPlanner, workload, options, proof, bound, may_crowd=small)
+    if deliveries(workload) > MAX_SMALL_DELIVERIES:
+        contest.enter(lambda: planner().send_directly(contest.finish_s))
+    elif small or split:
         contest.enter(lambda: planner().search(contest.finish_s, split))
 
 

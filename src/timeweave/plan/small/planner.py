@@ -154,6 +154,20 @@ class SmallPlanner:
             timer.try_rounds()
         return timer
 
+    def send_directly(self, to_beat_s: float) -> Schedule | None:
+        """Every delivery as one send, all at once: what is affordable on thousands of hosts."""
+        if not self.all_direct:
+            return None
+        chunks, flight = cut_chunks(self.workload, 1), self.latency_s
+        needs = list_needs("direct", chunks, np.array(self.workload.hosts), flight)
+        problem = Problem(self.arcs, chunks, needs, flight, self.room, detours=False)
+        trees = grow_trees(problem, HASTES[-1], to_beat_s, 1, self.options.expired)
+        if trees is None or trees.peak_s - self.workload.message_cost_s >= to_beat_s:
+            return None
+        timer = Timer(self._draft(chunks, trees, "direct"))
+        timer.try_rounds()
+        return timer.schedule()
+
     def _draft(self, chunks: Chunks, trees: Trees, shape: Shape) -> Schedule:
         """The trees as a schedule whose times only say which send waits for which."""
         offsets, links, route = routes_of(self.arcs, trees.sends[:, :PARENT])

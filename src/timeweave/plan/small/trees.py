@@ -78,6 +78,7 @@ def _search(
     if source != ANY and source != root and problem.room[source] < size:
         source = ANY
     flight_s = problem.flight_s[root if source == ANY else source]
+    fed = tree.fed if source == ANY else arcs.feeds[source]
     cost, next_arc = tree.cost, tree.next_arc
     cost[:] = np.inf
     cost[target] = 0.0
@@ -93,7 +94,7 @@ def _search(
                 starts = near == source or (source == ANY and tree.brought_by[near] != ABSENT)
                 if not (starts or problem.detours) or (near != root and problem.room[near] < size):
                     continue
-            elif node >= hosts and not (problem.detours or tree.fed[near]):
+            elif node >= hosts and not (problem.detours or fed[near]):
                 continue
             total = reached + haste * (arcs.latency_s[arc] + size * arcs.s_per_byte[arc])
             if total >= cost[near]:
