@@ -46,8 +46,8 @@ neither does one whose agent died. A healthy job sends nothing.
 Exactly half may go on, after a doubled grace, so that one of two hosts can survive the other. The
 compare-and-swap already prevents a split; the quorum only stops a minority from winning the race.
 
-A host that is cut off on the data links can still reach the controller, so the first rules
-readmitted it for ever. Dropping it at the first blame would also drop a host whose partition had
+A host that is cut off on the data links can still reach the controller, so those rules alone
+would readmit it for ever. Dropping it at the first blame would also drop a host whose partition had
 just healed. It is dropped at the second. The price, measured with both of a host's ports cut and
 every rank reforming together, is a second failed step of 23 s.
 
