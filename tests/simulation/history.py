@@ -126,7 +126,7 @@ def run_history(seed: int) -> Job:
 
     def finished() -> bool:
         for host in network.hosts:
-            if host.node and (held := host.node.site.relayed_bytes):
+            if host.node and (held := host.node.site.relay.held_bytes):
                 require(held <= max(host.node.site.relay_buffer_bytes, 16384), "a relay overflowed")
         return not job.running
 

@@ -32,6 +32,7 @@ class Network:
         self._free_s = [0.0] * len(topology.rate)
         self._latency_s = (topology.latency_ps / 1e12).tolist()
         self.loss = self.corruption = self.resets = 0.0  # chances, for each datagram or frame
+        self.queue_bytes = float("inf")
         self.routes: list[Route] = []
         self._lanes: dict[Route, bytes] = {}
         self.fabric = Fabric(topology, self._lane_of, MTU)
@@ -64,12 +65,12 @@ class Network:
             arrive()
             return
         link = links[0]
-        if not self.factor[link]:
+        # Acknowledgements return over the absent half of a one-way link.
+        rate = (self.fabric.rate[link] or self.fabric.rate[link ^ 1]) * self.factor[link]
+        if not rate or (self._free_s[link] - self.now) * rate > self.queue_bytes:
             if lose:
                 lose()
             return
-        # Acknowledgements return over the absent half of a one-way link.
-        rate = (self.fabric.rate[link] or self.fabric.rate[link ^ 1]) * self.factor[link]
         wire_bytes = size / self.fabric.efficiency if size > MTU else size + 42
         done_s = self._free_s[link] = max(self.now, self._free_s[link]) + wire_bytes / rate
         self.at(done_s + self._latency_s[link], partial(self.carry, links[1:], size, arrive, lose))

@@ -46,9 +46,9 @@ class AllToAll(Transfer):
         self._unplanned = []
         for peer, size in enumerate(self._sent):
             if size and peer not in part.targets and peer != roster.me:
-                if not (path := outbox.fresh_path(peer, 0)):
+                if not (path := outbox.detours.find(peer, 0)):
                     raise CollectiveError(f"no path leads to host {roster.hosts[peer]}")
-                self._unplanned.append(unplanned(peer, path)._replace(end_s=part.summary.finish_s))
+                self._unplanned.append(unplanned(peer, path, part.summary.finish_s))
 
     def sends(self) -> Iterator[tuple[Edge, list[Frame]]]:
         """Made as they are needed, so that the first frames leave at once."""

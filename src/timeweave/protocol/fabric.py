@@ -113,13 +113,16 @@ class Fabric:
         ends = self.table.head[path[-1]], self.table.tail[path[0]]
         return self.find(*ends, penalties, salt)
 
+    def best_routes(self, source: int, target: int, penalties: Penalties) -> list[Route]:
+        """The routes of least penalty, and then of fewest links."""
+        costs = {r: (penalty(r, penalties), len(r)) for r in self.table.routes(source, target)}
+        least = min(costs.values(), default=None)
+        return [route for route, cost in costs.items() if cost == least]
+
     def _route(self, source: int, target: int, bad: Penalties, random: Random) -> Route | None:
-        """Among the best routes, one drawn so that each link's chance follows its rate."""
-        costs = {r: (penalty(r, bad), len(r)) for r in self.table.routes(source, target)}
-        if not costs:
+        """One of the best routes, drawn so that each link's chance follows its rate."""
+        if not (best := self.best_routes(source, target, bad)):
             return None
-        least = min(costs.values())
-        best = [route for route, cost in costs.items() if cost == least]
         top = max(self.rate[link] for link in best[0])
         return random.choices(best, [prod(self.rate[k] / top for k in route) for route in best])[0]
 

@@ -1,6 +1,6 @@
 """Frames and their acknowledgements as bytes.
 
-A frame is a header, the lanes that it has yet to take, those for its acknowledgement, and a
+A frame is a header, the hops that it has yet to make, the lanes for its acknowledgement, and a
 payload. Each hop checks the header and the lanes; the last one checks the payload.
 """
 
@@ -17,6 +17,9 @@ from timeweave.protocol.world import LANE_BYTES, Parts
 _FIELDS = struct.Struct("<IHHQQQQIQIHB")
 _ACK = struct.Struct("<QI")
 _CHECK_BYTES = 4
+HOP = struct.Struct(
+    f"<f{LANE_BYTES}s"
+)  # how many seconds a relay holds the frame, and its next lane
 HEADER_BYTES = _CHECK_BYTES + _FIELDS.size
 ACK_BYTES = _ACK.size
 MAX_LANES = 4096
@@ -30,7 +33,7 @@ class Corrupt(Exception):
 
 class Header(NamedTuple):
     length: int
-    lanes: int  # how many it has yet to take
+    hops: int
     lanes_back: int  # how many its acknowledgement takes; 0 if it returns on the connection
     checksum: int  # of the payload
     serial: int  # the sender's number for it, the same in a resend
@@ -63,16 +66,15 @@ def pack_header(header: Header, lanes: bytes, seed: int) -> bytes:
 
 def frame_size(start: bytes | memoryview) -> int:
     """The whole size of the frame that begins with these HEADER_BYTES or more."""
-    length, ahead, back = struct.unpack_from("<IHH", start, _CHECK_BYTES)
-    lanes = ahead + back
-    if length > MAX_FRAME_BYTES or lanes > MAX_LANES:
+    length, hops, back = struct.unpack_from("<IHH", start, _CHECK_BYTES)
+    if length > MAX_FRAME_BYTES or hops + back > MAX_LANES:
         raise Corrupt("a frame is larger than the limit")
-    return HEADER_BYTES + lanes * LANE_BYTES + length
+    return HEADER_BYTES + hops * HOP.size + back * LANE_BYTES + length
 
 
 def unpack_frame(frame: memoryview, seed: int) -> tuple[Header, bytes, memoryview]:
     header = Header._make(_FIELDS.unpack_from(frame, _CHECK_BYTES))
-    end = HEADER_BYTES + (header.lanes + header.lanes_back) * LANE_BYTES
+    end = HEADER_BYTES + header.hops * HOP.size + header.lanes_back * LANE_BYTES
     if _check(frame[_CHECK_BYTES:end], seed) != int.from_bytes(frame[:_CHECK_BYTES], "little"):
         raise Corrupt("a frame's header fails its check")
     return header, bytes(frame[HEADER_BYTES:end]), frame[end:]

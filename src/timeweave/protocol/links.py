@@ -29,7 +29,7 @@ HEALTHY = 0.88  # a link that measures this share of its rate has all of it
 CLEARLY_SLOW = 0.6  # below this, one measurement of a suspect is enough
 SLOW_AMONG_RIVALS = 0.3  # other jobs' frames can cut a healthy link's measurement to a third
 HYSTERESIS = 1.2
-TRAIN_S, MIN_PACKETS, MAX_PACKETS = 0.025, 8, 96
+TRAIN_S, MIN_PACKETS, MAX_PACKETS = 0.025, 9, 96
 MAX_TRAIN_S = 0.2  # a link so slow by design is not probed, as the train would clog it
 ANSWER_S, SLOWEST = (
     0.8,
@@ -174,11 +174,12 @@ class LinkWatch:
             self._measured(probe, 0.0)
 
     def _measured(self, probe: Probe, factor: float) -> None:
-        """Noise only ever lowers a measurement, so the better of the last two counts."""
+        """A belief moves only as far as the last two measurements agree, but for a recovery."""
         link = probe.link
         samples = self._samples[link] = [*self._samples.get(link, [])[-1:], factor]
         self._probed_s[link] = self._site.world.now()
-        old, new = self._beliefs.get(link, 1.0), max(samples)
+        old = self._beliefs.get(link, 1.0)
+        new = 1.0 if factor == 1 else min(max(old, min(samples)), max(samples))
         if (
             len(samples) == 1
             and new < old
@@ -186,8 +187,12 @@ class LinkWatch:
         ):
             self._probe(link, probe.among_rivals)
             return
+        was_late = link in self._suspects
         self._suspects.discard(link)
-        if new == 1 or not old / HYSTERESIS <= new <= old * HYSTERESIS or old == 1:
+        if (
+            1 in (old, new)
+            or not old / (1.03 if was_late else HYSTERESIS) <= new <= old * HYSTERESIS
+        ):
             self._beliefs[link] = round(new, 3)
             if new != old:
                 name = self._fabric.topology.link_name(link)

@@ -78,8 +78,8 @@ class Node:
         """Take a whole frame. Returns what to write back on its connection. Raises Corrupt."""
         site = self.site
         header, lanes, payload = frames.unpack_frame(frame, site.seed)
-        if header.lanes:
-            self._forward(header, lanes, payload)
+        if header.hops:
+            site.relay.forward(header, lanes, payload, site.relay_buffer_bytes)
             return b""
         member = self.members.get(header.group)
         intact = frames.checksum([payload], site.seed) == header.checksum
@@ -154,23 +154,6 @@ class Node:
     def _acknowledge(self, serial: int) -> None:
         if on_ack := self.site.awaiting_ack.get(serial):
             on_ack(serial)
-
-    def _forward(self, header: frames.Header, lanes: bytes, payload: memoryview) -> None:
-        """Senders' credit keeps a relay inside its buffer; past that it drops, and they resend."""
-        site = self.site
-        if site.relayed_bytes and site.relayed_bytes + len(payload) > site.relay_buffer_bytes:
-            return
-        site.relayed_bytes += len(payload)
-        site.relayed_s = self._world.now()
-        onward = frames.pack_header(
-            header._replace(lanes=header.lanes - 1), lanes[LANE_BYTES:], site.seed
-        )
-        self._world.send(
-            lanes[:LANE_BYTES], [onward + payload], partial(self._forwarded, len(payload))
-        )
-
-    def _forwarded(self, size: int) -> None:
-        self.site.relayed_bytes -= size
 
     def _host_gone(self, host: str, incarnation: int | None) -> None:
         for member in self.members.values():

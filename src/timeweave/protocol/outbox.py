@@ -10,11 +10,13 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import pairwise
 from random import Random
 
 from timeweave.protocol import frames
 from timeweave.protocol.calls import Roster
-from timeweave.protocol.fabric import Fabric, Penalties, both_ways, cables, penalty
+from timeweave.protocol.detours import Detours
+from timeweave.protocol.fabric import Fabric, Penalties, both_ways, cables
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Edge, Path, Slice
 from timeweave.protocol.world import LANE_BYTES, Lane, Parts
@@ -24,8 +26,7 @@ MAX_WINDOW_BYTES = 8 << 20
 RESEND_S, MAX_RESEND_S = 1.5, 6.0
 FAILING = 3  # setbacks, after which frames try other paths
 RETRY_S = 0.05
-SHED_BELOW = 0.9  # a link that can take this share of its planned bytes keeps them all
-FORBIDDEN = 1000  # the penalty of a link that the operator ruled out
+SHEDDING_PATIENCE = 3
 
 
 @dataclass(slots=True, eq=False)
@@ -52,10 +53,11 @@ class Flow:
 
     path: Path
     lane: Lane
-    onward: bytes  # the lanes after the first
+    onward: list[Lane]  # the lanes after the first
     back: bytes  # the lanes that acknowledgements take, if it has relays
     relays: list[int]
     round_trip_s: float
+    rate_bytes_per_s: float
     credit_bytes: float
     queue: deque[Frame] = field(default_factory=deque)
     heard_s: float = float("-inf")
@@ -72,15 +74,11 @@ class Outbox:
     ) -> None:
         self._site, self._world, self._fabric, self._part = site, site.world, fabric, part
         self._roster, self._step, self._tag = roster, step, tag
-        self._me = fabric.topology.index[site.host]
         self._flows: dict[Path, Flow] = {}
         self._unacked: dict[int, Frame] = {}
         self._starved: dict[Flow, None] = {}  # waiting for a relay's credit, oldest first
         self._through: defaultdict[int, int] = defaultdict(int)  # bytes in flight by relay
-        self._keep: dict[int, float] = {}  # the share of its edges that each bad link keeps
-        self._forbidden = dict.fromkeys(part.summary.avoid_links, float(FORBIDDEN))
-        self._penalties = self._forbidden
-        self._detours: dict[tuple[int, int], Path] = {}
+        self.detours = Detours(fabric, part, roster, {})
         self._stand_ins: dict[Flow, Flow] = {}  # for flows that give no answer
         self._paths_back: dict[Path, Path] = {}
         self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
@@ -94,47 +92,27 @@ class Outbox:
     def submit(self, frame: Frame) -> None:
         if self._closed or (frame.attempts and frame.serial not in self._unacked):
             return
-        path = self.path_for(frame.edge)
+        path = self.path_for(frame)
         flow = self._flow(path)
         if flow.setbacks >= FAILING:
             flow = self._stand_in(flow, frame.edge.peer)
         flow.queue.append(frame)
         self._drain(flow)
 
-    def find(self, peer: int, penalties: Penalties, salt: int) -> Path | None:
-        target = self._fabric.topology.index[self._roster.hosts[peer]]
-        return self._fabric.find(self._me, target, penalties, salt, self._part.summary.no_relay)
-
-    def fresh_path(self, peer: int, salt: int) -> Path | None:
-        return self.find(peer, self._penalties, salt)
-
-    def path_for(self, edge: Edge) -> Path:
-        """The planned path, unless a bad link on it sheds this edge and a better path exists."""
-        keep = self._keep
-        if not keep or all(keep.get(link, 1) > edge.phase for link in edge.path):
-            return edge.path
-        if (edge.chunk, edge.peer) not in self._detours:
-            other = self.fresh_path(edge.peer, edge.chunk) or edge.path
-            better = penalty(other, self._penalties) < penalty(edge.path, self._penalties)
-            self._detours[edge.chunk, edge.peer] = other if better else edge.path
-        return self._detours[edge.chunk, edge.peer]
+    def path_for(self, frame: Frame) -> Path:
+        return self.detours.path(frame.edge, frame.offset, frame.length)
 
     def shed(self, factors: dict[int, float]) -> None:
-        """Leave on each slow link only what it can carry in the planned time."""
-        summary, planned = self._part.summary, self._part.link_bytes
-        self._keep, self._detours = {}, {}
-        for link, factor in factors.items():
-            able = factor * self._fabric.rate[link] * summary.busiest_s
-            if able <= SHED_BELOW * planned[link]:
-                self._keep[link] = able and able / float(planned[link])
-        self._penalties = {link: 1 - factors[link] for link in self._keep} | self._forbidden
+        """Move frames off bad links, those in flight too."""
+        self.detours = Detours(self._fabric, self._part, self._roster, factors)
+        keep = self.detours.keep
         for flow in list(self._flows.values()):
-            if any(link in self._keep for link in flow.path):
+            if any(link in keep for link in flow.path):
                 self._resubmit(flow)
         for frame in self._in_flight():
             taken = frame.flow
-            stuck = taken and any(self._keep.get(link) == 0 for link in taken.path)
-            if taken and stuck and self.path_for(frame.edge) != taken.path:
+            stuck = taken and any(factors.get(link) == 0 for link in taken.path)
+            if taken and stuck and self.path_for(frame) != taken.path:
                 self._abandon(frame, taken)
                 self._resend(frame)
 
@@ -169,7 +147,7 @@ class Outbox:
         """Resend what is overdue. Returns, for each late frame, the cables that may be to blame."""
         now, blame = self._world.now(), []
         silent: set[Flow] = set()
-        late_s = max(self.late_s, 4 * self._site.usual_delay_s)
+        late_s = self._late_after_s()
         for frame in self._in_flight():
             if not (flow := frame.flow):
                 continue
@@ -215,8 +193,11 @@ class Outbox:
             return self._flows[path]
         way, round_trip_s, rate, relays = self._fabric.describe(path)
         window = min(rate * (round_trip_s + WINDOW_S), MAX_WINDOW_BYTES)
-        back = self._way_back(path, self._penalties) if relays else b""
-        flow = Flow(path, way[:LANE_BYTES], way[LANE_BYTES:], back, relays, round_trip_s, window)
+        if relays:
+            window = MAX_WINDOW_BYTES  # frames also wait at relays, whose credit is the limit
+        back = self._way_back(path, self.detours.penalties) if relays else b""
+        lane, *onward = (way[at : at + LANE_BYTES] for at in range(0, len(way), LANE_BYTES))
+        flow = Flow(path, lane, onward, back, relays, round_trip_s, rate, window)
         self._flows[path] = flow
         return flow
 
@@ -231,13 +212,17 @@ class Outbox:
         if other is None or other.setbacks >= FAILING:
             setbacks = sum(flow.setbacks for flow in self._flows.values())
             # Suspicions can be wrong, so half of the tries go by these setbacks alone.
-            known = self._forbidden if Random(setbacks).random() < 0.5 else self._penalties
+            known = (
+                self.detours.forbidden
+                if Random(setbacks).random() < 0.5
+                else self.detours.penalties
+            )
             penalties = defaultdict(float, known)
             for flow in self._flows.values():
                 if flow.setbacks >= FAILING:
                     for link in both_ways([flow.path]):
                         penalties[link] += flow.setbacks / FAILING / len(flow.path)
-            path = self.find(peer, penalties, self._roster.me + setbacks) or failing.path
+            path = self.detours.find(peer, self._roster.me + setbacks, penalties) or failing.path
             other = self._stand_ins[failing] = self._flow(path)
         return other
 
@@ -267,12 +252,31 @@ class Outbox:
                 return
 
     def _has_room(self, relay: int, length: int) -> bool:
-        credit = self._part.relay_credit.get(relay)
-        if credit is None:
-            credit = self._fabric.topology.hosts[relay].relay_buffer_bytes // len(
-                self._roster.hosts
-            )
-        return not self._through[relay] or self._through[relay] + length <= credit
+        return not self._through[relay] or self._through[relay] + length <= self._credit(relay)
+
+    def _credit(self, relay: int) -> int:
+        unplanned = self._fabric.topology.hosts[relay].relay_buffer_bytes // len(self._roster.hosts)
+        return self._part.relay_credit.get(relay, unplanned)
+
+    def _holds_s(self, frame: Frame, flow: Flow) -> list[float]:
+        """How long each relay waits, so that every leg keeps to the timetable.
+
+        A frame that is behind, off its planned path or short of credit goes on at once.
+        """
+        edge = frame.edge
+        short = any(2 * self._through[relay] > self._credit(relay) for relay in flow.relays)
+        if short or frame.attempts > 1 or flow.path != edge.path or len(edge.legs) == 1:
+            return [0.0] * len(flow.relays)
+        start_s, end_s = edge.legs[0]
+        share = (frame.due_s - start_s) / (end_s - start_s)
+        due_s = [(start + share * (end - start)) * self.stretch for start, end in edge.legs]
+        # It spends its latency, and its own length on the slowest link, in getting to each relay.
+        leg_s = flow.round_trip_s / 2 / len(due_s) + frame.length / flow.rate_bytes_per_s
+        holds_s, behind_s = [], 0.0
+        for earlier, later in pairwise(due_s):
+            holds_s.append(max(later - earlier - leg_s - behind_s, 0.0))
+            behind_s = max(behind_s + leg_s - (later - earlier), 0.0)
+        return holds_s
 
     def _transmit(self, frame: Frame, flow: Flow) -> None:
         site = self._site
@@ -288,7 +292,10 @@ class Outbox:
         flow.sent = frame.place = flow.sent + 1
         for relay in flow.relays:
             self._through[relay] += frame.length
-        parts = frame.read(frame)
+        parts, hops = frame.read(frame), b""
+        if flow.relays:
+            holds_s = self._holds_s(frame, flow)
+            hops = b"".join(map(frames.HOP.pack, holds_s, flow.onward))
         header = frames.Header(
             frame.length,
             len(flow.relays),
@@ -304,7 +311,7 @@ class Outbox:
             frame.kind,
         )
         self._world.send(
-            flow.lane, [frames.pack_header(header, flow.onward + flow.back, site.seed), *parts]
+            flow.lane, [frames.pack_header(header, hops + flow.back, site.seed), *parts]
         )
 
     def _land(self, frame: Frame, flow: Flow) -> None:
@@ -331,15 +338,20 @@ class Outbox:
         self._land(frame, frame.flow)
         self._world.after(min(delay_s, RESEND_S), partial(self.submit, frame))
 
+    def _late_after_s(self) -> float:
+        """Frames that leave a suspect queue up on its neighbours, which must not be blamed too."""
+        late_s = max(self.late_s, self.late_s / 2 + 2 * self._site.usual_delay_s)
+        return late_s * (SHEDDING_PATIENCE if self.detours.keep else 1)
+
     def _delay_s(self, frame: Frame, flow: Flow, now: float) -> float:
-        """How much longer than planned a frame has been in flight."""
+        """How much longer than planned a frame has been in flight; a little less for each relay."""
         edge = frame.edge
-        relaying_s = (edge.last_end_s - edge.end_s) * self.stretch if flow.path == edge.path else 0
-        return now - frame.sent_s - flow.round_trip_s - relaying_s
+        relaying_s = (edge.end_s - edge.legs[0][1]) * self.stretch if flow.path == edge.path else 0
+        return (now - frame.sent_s - flow.round_trip_s - relaying_s) / (1 + len(flow.relays) / 3)
 
     def _observe(self, frame: Frame, flow: Flow, now: float) -> None:
         delay_s, usual_s = self._delay_s(frame, flow, now), self._site.usual_delay_s
         self._site.usual_delay_s = usual_s * 1.1 + 1e-3 if delay_s > usual_s else usual_s / 1.1
-        if delay_s < max(self.late_s, 4 * usual_s) * 0.75:
+        if delay_s < self._late_after_s() * 0.75:
             for link in flow.path:
                 self._cleared_s[link >> 1] = frame.sent_s

@@ -116,7 +116,7 @@ class ReduceScatter(Transfer):
             self._uncredited[edge.chunk] = added
         if added and senders and senders[0].gated:
             size = sum(frame.length for frame in added)
-            self._transits[edge.chunk] = Transit(size, senders, edge.last_end_s)
+            self._transits[edge.chunk] = Transit(size, senders, edge.end_s)
             for turn in range(-1, len(senders)):
                 self._frames_left[edge.chunk, turn] = len(added)
         return added
@@ -138,7 +138,7 @@ class ReduceScatter(Transfer):
         for edge in edges:
             chunks[edge.peer].append(edge.chunk)
         for peer, granted in chunks.items():
-            edge = unplanned(peer, self.outbox.fresh_path(peer, 0) or ())
+            edge = unplanned(peer, self.outbox.detours.find(peer, 0) or ())
             for start, count in pieces(0, len(granted), self.part.summary.frame_bytes // 8):
                 body = np.array(granted[start : start + count], np.int64).tobytes()
                 read = lambda _, body=body: [body]  # noqa: E731

@@ -198,11 +198,13 @@ class Root:
         self._committed += 1
         self._begin_step()
         switched = self._versions.activate(self._ready_revision(), replace=True)
+        self.watch.forget_blame()
+        self._probe(
+            0 if self.watch.has_suspects else PROBE_GAP_S
+        )  # ahead of the next step's frames
         self._broadcast()
         if switched:
             self._follow()
-        self.watch.forget_blame()
-        self._probe(0 if self.watch.has_suspects else PROBE_GAP_S)
         if self._claim:
             self._soon(self._release_links, IDLE_S)
 

@@ -7,6 +7,7 @@ has one edge, from origin to target. In the other collectives edges join the job
 
 from __future__ import annotations
 
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -21,7 +22,7 @@ Path = tuple[int, ...]  # links
 FRAME_TIME_S = 0.008  # how long a frame may occupy a typical slow link
 MIN_FRAME_BYTES, MAX_FRAME_BYTES = 16 << 10, 1 << 20
 TINY_FRAME_BYTES = 64  # the least that a small relay buffer can force
-COLUMNS = 11
+COLUMNS = 9
 
 
 class Edge(NamedTuple):
@@ -31,30 +32,36 @@ class Edge(NamedTuple):
     offset: int
     length: int
     stream_bytes: int
-    start_s: float  # the first leg's interval
-    end_s: float
-    last_end_s: float  # when the last leg ends
     gated: bool  # the receiver is short of buffer, so the sender waits for its credit
     phase: float  # spread evenly over [0, 1); staggers edges that start together
     path: Path
+    legs: tuple[tuple[float, float], ...]  # when each route of the path starts and ends
+
+    @property
+    def start_s(self) -> float:
+        return self.legs[0][0]
+
+    @property
+    def end_s(self) -> float:
+        return self.legs[-1][1]
 
 
 class EdgeTable(msgspec.Struct):
     rows: bytes  # int64, COLUMNS an edge
     links: bytes  # int32, the paths end to end
+    intervals: bytes  # int64 picoseconds: the start and end of each leg of each edge
 
     def edges(self) -> list[Edge]:
-        links = np.frombuffer(self.links, np.int32).tolist()
-        edges, at = [], 0
+        links = iter(np.frombuffer(self.links, np.int32).tolist())
+        times_s = iter((np.frombuffer(self.intervals, np.int64) / PS_PER_S).tolist())
+        intervals, edges = zip(times_s, times_s, strict=True), []
         for row in np.frombuffer(self.rows, np.int64).reshape(-1, COLUMNS).tolist():
-            peer, stream, chunk, offset, length, total, start, end, last_end, gated, hops = row
+            peer, stream, chunk, offset, length, total, gated, hops, leg_count = row
             phase = (chunk * 0x9E3779B1 + peer * 0x85EBCA6B) % 2**32 / 2**32
-            times = start / PS_PER_S, end / PS_PER_S, last_end / PS_PER_S
-            path = tuple(links[at : at + hops])
+            path, legs = tuple(islice(links, hops)), tuple(islice(intervals, leg_count))
             edges.append(
-                Edge(peer, stream, chunk, offset, length, total, *times, bool(gated), phase, path)
+                Edge(peer, stream, chunk, offset, length, total, bool(gated), phase, path, legs)
             )
-            at += hops
         return edges
 
 
@@ -141,14 +148,16 @@ class Edges:
 
         first, last = (outer, inner) if inward else (inner, outer)
         order = np.argsort(schedule.send_end_ps[last], kind="stable")
-        self.first_send, self.last_send = first[order], last[order]
-        self.chunk = chunk[self.first_send]
-        self.sender, self.receiver = source[self.first_send], target[self.last_send]
+        self.chunk = chunk[first[order]]
+        self.sender, self.receiver = source[first[order]], target[last[order]]
 
         travel = slice(None, None, 1 if inward else -1)
         leg_edge = np.argsort(order)[np.concatenate(leg_edges[travel])]
         by_edge = np.argsort(leg_edge, kind="stable")
-        route = schedule.send_route[np.concatenate(leg_sends[travel])[by_edge]]
+        self.sends = np.concatenate(leg_sends[travel])[by_edge]
+        self.legs = np.bincount(leg_edge, minlength=len(order))
+        self.send_start = np.cumsum(self.legs) - self.legs
+        route = schedule.send_route[self.sends]
         hops = np.diff(offsets)[route]
         self.links = links[_spans(offsets[route], hops)].astype(np.int32)
         self.hops = np.bincount(leg_edge[by_edge], hops, len(order)).astype(np.int64)
@@ -225,7 +234,7 @@ class SliceCutter:
 
     def _table(self, chosen: np.ndarray, peers: np.ndarray) -> EdgeTable:
         schedule, edges = self._schedule, self._edges
-        chunk, first = edges.chunk[chosen], edges.first_send[chosen]
+        chunk = edges.chunk[chosen]
         origin, target = schedule.chunk_origin[chunk], schedule.chunk_target[chunk]
         owner, demand = np.maximum(origin, target), schedule.workload.demand
         columns = (
@@ -235,11 +244,12 @@ class SliceCutter:
             schedule.chunk_offset[chunk],
             schedule.chunk_bytes[chunk],
             demand[origin, target] if demand.ndim == 2 else demand[owner],
-            schedule.send_start_ps[first],
-            schedule.send_end_ps[first],
-            schedule.send_end_ps[edges.last_send[chosen]],
             self._gated[chosen],
             edges.hops[chosen],
+            edges.legs[chosen],
         )
         links = edges.links[_spans(edges.link_start[chosen], edges.hops[chosen])]
-        return EdgeTable(np.stack(columns, axis=1, dtype=np.int64).tobytes(), links.tobytes())
+        sends = edges.sends[_spans(edges.send_start[chosen], edges.legs[chosen])]
+        intervals = schedule.send_start_ps[sends], schedule.send_end_ps[sends]
+        rows, times = (np.stack(table, axis=1, dtype=np.int64) for table in (columns, intervals))
+        return EdgeTable(rows.tobytes(), links.tobytes(), times.tobytes())

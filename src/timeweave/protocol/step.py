@@ -75,7 +75,11 @@ class Step:
             return
         now, first = self._world.now(), self._pace is None
         head_start_s = min(pace.head_start_s, EARLY_S) / pace.stretch
-        self._anchor = now, max(self._position_s(now), head_start_s)
+        position_s = self._position_s(now)
+        if self._pace and self._checked and self._factors and pace.stretch > self._pace.stretch:
+            # The link failed a while ago, and its frames since then now need the others' time.
+            position_s -= 2 * pace.late_s * (1 / self._pace.stretch - 1 / pace.stretch)
+        self._anchor = now, max(position_s, head_start_s)
         self._pace, self._checked = pace, checked
         self.outbox.late_s, self.outbox.stretch = pace.late_s, pace.stretch
         self._alarm += 1
@@ -87,16 +91,19 @@ class Step:
         """Move frames off bad links. True if that changed the load."""
         if factors == self._factors:
             return False
+        ports = self.fabric.table.links_out[self.fabric.topology.index[self._site.host]]
+        if any(factors.get(port) == 0 != self._factors.get(port) for port in ports):
+            self._site.relay.purge()
         self._factors = factors
         self.outbox.shed(factors)
         load = defaultdict(float, self._exact_load or {})
-        for edge, frames in self._transfer.sends():
-            if (path := self.outbox.path_for(edge)) is not edge.path:
-                size = sum(frame.length for frame in frames)
-                for link in edge.path:
-                    load[link] -= size
-                for link in path:
-                    load[link] += size
+        for edge, frames in self._transfer.sends() if self.outbox.detours.keep else ():
+            for frame in frames:
+                if (path := self.outbox.path_for(frame)) is not edge.path:
+                    for link in edge.path:
+                        load[link] -= frame.length
+                    for link in path:
+                        load[link] += frame.length
         before, self.load = self.load, pack_load(load)
         return self.load != before
 
@@ -152,7 +159,7 @@ class Step:
             and lead_s / 4 > MIN_TICK_S
             and horizon_s < self.summary.finish_s
             and site.open_steps == 1
-            and site.world.now() > site.relayed_s + 1
+            and site.world.now() > site.relay.used_s + 1
         )
 
     def _work(self) -> None:

@@ -56,18 +56,19 @@ def fitted(edge: Edge, stream_units: int) -> tuple[int, int]:
     )
 
 
-def unplanned(peer: int, path: Path) -> Edge:
+def unplanned(peer: int, path: Path, until_s: float = 0.0) -> Edge:
     """An edge for a whole stream that the schedule has no send for."""
-    return Edge(peer, peer, 0, 0, 1, 1, 0.0, 0.0, 0.0, False, 0.5, path)
+    return Edge(peer, peer, 0, 0, 1, 1, False, 0.5, path, ((0.0, until_s),))
 
 
 def spread(
     edge: Edge, cuts: Sequence[tuple[int, int]], read: Callable[[Frame], Parts], width: int = 1
 ) -> list[Frame]:
     """An edge's frames, due evenly over its time."""
-    gap_s = (edge.end_s - edge.start_s) / max(len(cuts), 1)
+    start_s, end_s = edge.legs[0]
+    gap_s = (end_s - start_s) / max(len(cuts), 1)
     return [
-        Frame(edge, offset, units * width, edge.start_s + (i + edge.phase) * gap_s, read)
+        Frame(edge, offset, units * width, start_s + (i + edge.phase) * gap_s, read)
         for i, (offset, units) in enumerate(cuts)
     ]
 

@@ -1,0 +1,103 @@
+"""Finding, leaving and measuring bad links, on simulated time."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from benchmarks import clusters
+from tests.simulation.job import Controller, Job, Version
+from tests.simulation.network import Network
+from timeweave.plan.api import bound_s, plan
+
+BLOCK = 4096  # float32 elements
+
+
+class Scene:
+    """Sixteen hosts in four racks, whose controller replans for the rates that it is told."""
+
+    def __init__(self, steps, topology=None, collective="all-to-all", block=BLOCK * 4):
+        topology = (topology or clusters.leaf_spine(4, 4, 2)).slowed(1000)
+        hosts = tuple(range(len(topology.hosts)))
+        self.workload = replace(
+            clusters.whole_cluster(topology, collective, 4 * block * len(hosts) * 8),
+            ranks=(1,) * len(hosts),
+            size=4 * block * len(hosts),
+            message_cost_s=1e-4,
+        )
+        self.controller = Controller(self.replan({}), self.replan)
+        self.network = Network(topology, 1, self.controller)
+        self.network.queue_bytes = 1 << 20
+        self.job = Job(self.network, steps, lambda _: block)
+        self.uplink = len(topology.rate) - 2
+
+    def believing(self, factors):
+        topology = self.workload.topology
+        rate = topology.rate.copy()
+        for link, factor in factors.items():
+            rate[link] *= factor or 1
+        dead = tuple(link for link, factor in factors.items() if not factor)
+        return replace(self.workload, topology=topology.with_rates(rate), avoid_links=dead)
+
+    def replan(self, factors):
+        return Version(plan(self.believing(factors))[0], f"for {sorted(factors.items())}")
+
+    def run_to(self, step, fraction=0.0):
+        self.network.run(1e4, lambda: step in self.job.steps or not self.job.running)
+        self.network.run(self.network.now + fraction * bound_s(self.workload))
+
+    def set_rate(self, links, factor):
+        for link in links:
+            self.network.factor[link] = factor
+
+    def ratios(self, factors):
+        self.run_to(-1)
+        assert [client.failure for client in self.job.clients if client.failure] == []
+        least_s = bound_s(self.believing(factors)) / self.network.fabric.efficiency
+        return np.array([step.duration_s / least_s for step in self.job.steps.values()])
+
+
+@pytest.mark.parametrize("factor", [0.25, 0.0])
+def test_a_bad_uplink_is_left_in_the_step_then_measured_and_planned_for(factor):
+    scene = Scene(8, block=1 << 17)
+    cable = [scene.uplink, scene.uplink + 1]
+    scene.run_to(2, 0.3)
+    scene.set_rate(cable, factor)
+    ratios = scene.ratios(dict.fromkeys(cable, factor))
+    assert ratios[2] < 1.6
+    assert ratios[5:].max() < 1.1
+    assert scene.controller.factors == pytest.approx(dict.fromkeys(cable, factor), abs=0.02)
+    assert scene.job.steps[7].version != scene.job.steps[2].version
+
+
+def test_a_recovered_link_is_used_again():
+    scene = Scene(10, block=1 << 17)
+    cable = [scene.uplink, scene.uplink + 1]
+    scene.run_to(1, 0.3)
+    scene.set_rate(cable, 0.25)
+    scene.run_to(5, 0.3)
+    scene.set_rate(cable, 1)
+    assert scene.ratios({})[8:].max() < 1.1
+    assert scene.controller.factors == {}
+    assert len(scene.controller.reports) == 4  # each direction down once, and up once
+
+
+def test_a_slow_port_is_told_from_its_uplinks():
+    scene = Scene(5, block=1 << 17)
+    scene.run_to(1, 0.2)
+    scene.set_rate([0, 1], 0.05)
+    scene.ratios({})
+    assert scene.controller.factors == pytest.approx({0: 0.05, 1: 0.05}, abs=0.01)
+
+
+def test_a_pause_and_a_late_rank_cause_no_replan():
+    scene = Scene(5, block=1 << 17)
+    scene.run_to(1, 0.3)
+    host = scene.network.hosts[5]
+    host.pause()
+    scene.network.at(scene.network.now + 3, host.resume)
+    scene.job.skew_s = 4
+    scene.ratios({})
+    assert scene.controller.reports == []
