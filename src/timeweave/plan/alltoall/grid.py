@@ -39,19 +39,11 @@ class Packer:
             raise InputError(f"{epochs:,} epochs are too many for {links:,} links: {ADVICE}")
         self.traffic, self.options, self.visits = traffic, options, 0.0
         self.chunks = _first_chunks(traffic, traffic.pieces(epochs, grain), options.chunks)
-        open_routes = np.zeros((links + hosts) * epochs, np.int32)
-        relayed = traffic.depth.max() > 1
-        self.tolerance = RELAYED_TOLERANCE if relayed else TOLERANCE
-        window = RELAYED_WINDOW if relayed else WINDOW
-        window //= 4 if options.expired() else 1
-        route_cells = len(traffic.legs.route_source) * epochs
-        shared = len(self.chunks.epoch) > 1.1 * len(traffic.legs.route_source)
-        counted = route_cells <= (MOST_CELLS if shared else MOST_CELLS // 100)
-        route_chunks = np.zeros(route_cells * counted, np.int32)
-        self.grid = Grid(epochs, traffic.lag(epochs), links, open_routes, route_chunks, window)
+        self.tolerance = RELAYED_TOLERANCE if traffic.depth.max() > 1 else TOLERANCE
+        self.grid = _empty_grid(traffic, epochs, len(self.chunks.epoch), options.expired())
         buffer = np.maximum(workload.topology.relay_buffer, 1)
         room = np.concatenate([traffic.room(epochs), buffer - buffer // 10**11])  # for rounding
-        self.per_byte, self.fill = np.repeat(1 / room, epochs), np.zeros(len(open_routes))
+        self.per_byte, self.fill = np.repeat(1 / room, epochs), np.zeros(len(room) * epochs)
         path_links = np.diff(traffic.paths.offsets)
         self._work = new_workspace(traffic.legs, self.grid)
         self._cells_per_chunk = path_links.mean() + 2 * (traffic.depth.mean() - 1)
@@ -97,9 +89,8 @@ class Packer:
         boost = np.ones(len(self.fill))
         boost[: grid.link_count * grid.epochs] = np.repeat(use**-0.5, grid.epochs)
         count, run = len(chunks.size), 1 + len(chunks.size) // CACHED_ITEMS * 4
-        order = np.random.default_rng(0).permutation(-(-count // run))[:, None] * run + np.arange(
-            run
-        )
+        runs = np.random.default_rng(0).permutation(-(-count // run))
+        order = runs[:, None] * run + np.arange(run)
         order = order[order < count]
         rank = 64 * np.minimum(traffic.depth[chunks.path], 500) + np.log2(chunks.size)
         order = order[np.argsort(-rank.astype(np.int16)[order], kind="stable")]
@@ -150,6 +141,22 @@ class Packer:
         places = chunks.offsets, chunks.epoch
         packing = Packing(self.grid.epochs, chunks.path, chunks.size, *places, peak, buffer_peak)
         return packing.taking(live, chunks.size[live])
+
+
+def _empty_grid(traffic: Traffic, epochs: int, sends: int, hurried: bool) -> Grid:
+    links, hosts = len(traffic.workload.rate), len(traffic.workload.in_job)
+    routes = len(traffic.legs.route_source)
+    # Where hardly any two sends share a route, a large table of routes would tell nothing.
+    counted = routes * epochs <= (MOST_CELLS if sends > 1.1 * routes else MOST_CELLS // 100)
+    window = RELAYED_WINDOW if traffic.depth.max() > 1 else WINDOW
+    return Grid(
+        epochs=epochs,
+        lag=traffic.lag(epochs),
+        link_count=links,
+        open_routes=np.zeros((links + hosts) * epochs, np.int32),
+        route_chunks=np.zeros(routes * epochs * counted, np.int32),
+        window=window // 4 if hurried else window,
+    )
 
 
 def _first_chunks(traffic: Traffic, pieces: np.ndarray, per_pair: int | None) -> Chunks:

@@ -12,7 +12,7 @@ import numpy as np
 
 from timeweave.kernel import inner, kernel
 from timeweave.model.workload import Workload
-from timeweave.plan.alltoall.flow import Flow
+from timeweave.plan.alltoall.balance import Flow
 from timeweave.plan.alltoall.network import take_rows
 from timeweave.plan.alltoall.pressure import (
     SPLIT_COST,

@@ -27,6 +27,11 @@ def busy_time(load: np.ndarray, rate: np.ndarray) -> np.ndarray:
     return load[: len(rate)] / np.where(rate > 0, rate, np.inf)
 
 
+def usual_latency_s(workload: Workload) -> float:
+    """Of a route of two links."""
+    return 2 * float(np.median(workload.topology.latency_ps)) / PS_PER_S
+
+
 def port_times(workload: Workload) -> np.ndarray:
     """How long each host's ports need for all that it sends, and for all that it receives."""
     topology, hosts = workload.topology, len(workload.in_job)
