@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from timeweave.control import cluster, groups, planning
+from timeweave.control import cluster, groups, planning, slices
 from timeweave.model.topology import Host, Link
 from timeweave.protocol.slices import SliceCutter
 from timeweave.remote.admin import Collect
@@ -29,7 +29,8 @@ def uplink(service):
 
 
 @pytest.mark.parametrize("collective", ["all-to-all", "all-gather", "reduce-scatter"])
-def test_a_group_is_planned_on_first_use_and_served_its_slices(service, collective):
+def test_a_group_is_planned_on_first_use_and_served_its_slices(service, collective, monkeypatch):
+    monkeypatch.setattr(slices, "PART_BYTES", 1)
     hosts = service.hosts[9:2:-1]
     version = service.root("default", hosts, PlanKey(collective, 100_003)).next_version()
     schedule = service.schedule(version)
@@ -38,8 +39,9 @@ def test_a_group_is_planned_on_first_use_and_served_its_slices(service, collecti
     assert [service.hosts[host] for host in workload.hosts] == hosts
     assert 100_003 <= workload.size < 100_003 + 56
     assert workload.topology.rate.max() == service.topology.rate.max() / 1000
-    data = service.call("GET", f"/v1/schedules/{version}/slices/{hosts[0]}", into=bytes)
-    assert data == SliceCutter(schedule, version).cut(9)
+    for index, host in enumerate(service.hosts):
+        data = service.call("GET", f"/v1/schedules/{version}/slices/{host}", into=bytes)
+        assert data == SliceCutter(schedule, version).cut(index)
 
 
 def test_link_reports_replan_from_the_last_prices_and_reuse_old_versions(service):

@@ -1,4 +1,4 @@
-"""Each host's slice of a version, cut once by a worker and then served from memory."""
+"""Each host's slice of a version, cut once by workers and then served from memory."""
 
 from __future__ import annotations
 
@@ -13,6 +13,7 @@ from timeweave.remote.connection import Refused
 
 CACHE_BYTES = 256 << 20
 CUT_LIMIT_S = 300.0
+PART_BYTES, MAX_PARTS = 2 << 20, 4  # a larger schedule is shared out among workers
 
 
 class Slices:
@@ -38,12 +39,17 @@ class Slices:
         return slices[host]
 
     async def _cut(self, version: str) -> dict[str, bytes]:
-        task = tasks.Cut(await self._blobs.get(version), version)
+        schedule = await self._blobs.get(version)
+        parts = min(1 + len(schedule) // PART_BYTES, MAX_PARTS, self._pool.lanes)
+        cuts = (self._cut_part(tasks.Cut(schedule, version, part, parts)) for part in range(parts))
+        return {host: data for cut in await asyncio.gather(*cuts) for host, data in cut.items()}
+
+    async def _cut_part(self, task: tasks.Cut) -> dict[str, bytes]:
         try:
             async with self._lanes:
                 return await self._pool.run(task, dict[str, bytes], CUT_LIMIT_S)
         except TaskFailed as error:
-            raise Unavailable(f"cannot cut version {version}: {error}") from error
+            raise Unavailable(f"cannot cut version {task.version}: {error}") from error
 
     def _account(self, version: str, cut: asyncio.Task[dict[str, bytes]]) -> None:
         if cut.cancelled() or cut.exception():

@@ -47,6 +47,8 @@ class Cut(msgspec.Struct, tag=True):
 
     schedule: bytes
     version: str
+    part: int  # cut the hosts whose numbers leave this remainder
+    parts: int
 
 
 class Verified(msgspec.Struct):

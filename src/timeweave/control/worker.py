@@ -122,9 +122,9 @@ def check(task: tasks.Check) -> tasks.Checked:
 def cut(task: tasks.Cut) -> dict[str, bytes]:
     schedule = decode_schedule(task.schedule)
     cutter = SliceCutter(schedule, task.version)
-    hosts = schedule.workload.topology.hosts
+    hosts = list(enumerate(schedule.workload.topology.hosts))[task.part :: task.parts]
     compress = zstandard.ZstdCompressor(level=1).compress
-    return {host.name: compress(cutter.cut(index)) for index, host in enumerate(hosts)}
+    return {host.name: compress(cutter.cut(index)) for index, host in hosts}
 
 
 def perform(task: tasks.Task) -> object:
