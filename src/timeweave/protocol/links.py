@@ -27,7 +27,7 @@ MIN_EVIDENCE, MAX_EVIDENCE = 2, 12  # late frames that a cable must explain, by 
 EXPLAINS = 0.3  # and their share of all the late frames
 HEALTHY = 0.88  # a link that measures this share of its rate has all of it
 CLEARLY_SLOW = 0.6  # below this, one measurement of a suspect is enough
-SLOW_AMONG_RIVALS = 0.3  # other jobs' frames can cut a healthy link's measurement to a third
+SLOW_IN_TRAFFIC = 0.3  # frames on its route can cut a healthy link's measurement to a third
 HYSTERESIS = 1.2
 TRAIN_S, MIN_PACKETS, MAX_PACKETS = 0.025, 9, 96
 MAX_TRAIN_S = 0.2  # a link so slow by design is not probed, as the train would clog it
@@ -42,7 +42,6 @@ OWN_BELIEF_S = 10.0  # for this long, a measurement here outranks what the contr
 class Probe:
     link: int
     route: Route
-    among_rivals: bool
 
 
 class LinkWatch:
@@ -65,6 +64,7 @@ class LinkWatch:
         self._probed_s: dict[int, float] = {}
         self._last_route: dict[int, Route] = {}
         self._probes: dict[int, Probe] = {}
+        self.quiet = False  # set by the root while no frames are on the links
         self.factors: dict[int, float] = {}  # what senders act on; 0 for a suspect
 
     @property
@@ -118,13 +118,14 @@ class LinkWatch:
         if self._publish():
             self._site.world.log("suspect", links=self.describe())
 
-    def probe(self, among_rivals: bool) -> None:
-        """Measure the suspects and the links believed slow. Call this when the links are quiet."""
+    def probe(self, suspects_only: bool) -> bool:
+        """Measure the suspects, and the links believed slow. True if a probe left."""
         busy = {probe.link for probe in self._probes.values()}
-        watched = (self._suspects | set(self._beliefs)) - busy
+        watched = self._suspects.union(() if suspects_only else self._beliefs) - busy
         order = sorted(watched, key=lambda k: (k not in self._suspects, self._probed_s.get(k, 0)))
         for link in order[: MAX_PROBES - len(busy)]:
-            self._probe(link, among_rivals)
+            self._probe(link)
+        return len(self._probes) > len(busy)
 
     def on_result(self, result: ProbeResult) -> None:
         if not (probe := self._probes.pop(result.probe, None)):
@@ -133,10 +134,14 @@ class LinkWatch:
         # A train shows only a link that is slower than its sender and the rest of its route.
         others = (rate[k] * (self._beliefs.get(k) or 1) for k in probe.route if k != probe.link)
         ceiling = min(rate[probe.link], 0.7 * result.departure_bytes_per_s, *others)
-        slow = arrival < ceiling * (SLOW_AMONG_RIVALS if probe.among_rivals else HEALTHY)
-        self._measured(probe, arrival / rate[probe.link] if slow else 1.0)
+        measured = arrival / rate[probe.link]
+        if arrival >= ceiling * HEALTHY:
+            measured = 1.0
+        elif not self.quiet and measured > SLOW_IN_TRAFFIC * ceiling / rate[probe.link]:
+            measured = max(measured, self._beliefs.get(probe.link, 1.0))
+        self._measured(probe, measured)
 
-    def _probe(self, link: int, among_rivals: bool) -> None:
+    def _probe(self, link: int) -> None:
         site, fabric = self._site, self._fabric
         topology = fabric.topology
         bad = Counter(dict.fromkeys(self.factors, 4))
@@ -151,7 +156,7 @@ class LinkWatch:
         source = topology.names[fabric.table.tail[route[0]]]
         target = topology.names[fabric.table.head[route[-1]]]
         number = next(site.serials)
-        self._probes[number], self._last_route[link] = Probe(link, route, among_rivals), route
+        self._probes[number], self._last_route[link] = Probe(link, route), route
         share = 1 if link in self._suspects else min(2 * self._beliefs.get(link, 1), 1)
         packets = int(fabric.rate[link] * share * TRAIN_S / fabric.mtu)
         packets = min(max(packets, MIN_PACKETS), MAX_PACKETS)
@@ -185,7 +190,7 @@ class LinkWatch:
             and new < old
             and not (link in self._suspects and 0 < new < CLEARLY_SLOW)
         ):
-            self._probe(link, probe.among_rivals)
+            self._probe(link)
             return
         was_late = link in self._suspects
         self._suspects.discard(link)

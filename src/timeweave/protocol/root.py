@@ -25,7 +25,7 @@ from timeweave.remote.messages import GroupOrders, GroupReport
 
 GATHER_S = 0.02  # reports that come this close together get one answer
 IDLE_S = 0.05  # a job that pauses for less keeps its share of the links
-PROBE_GAP_S = 1.0
+PROBE_GAP_S, PROBE_WAIT_S = 1.0, 0.25
 
 
 class Root:
@@ -59,7 +59,7 @@ class Root:
         self._part: Slice | None = None
         self._pace: Pace | None = None
         self._limit_s = limits.STEP_LIMIT_S
-        self._audit = False
+        self._audit = self._whole = False
         self._call_times_s: list[float] = []
         self._head_start_s = 0.0
 
@@ -130,10 +130,30 @@ class Root:
         elif self._pace:
             if status.load != before.load:
                 self._soon(self._repace)
-            if status.late:
+            # Where switches hash, nobody knows which links a frame took.
+            if status.late and self._site.fabric.topology.routing == "static":
                 self.watch.blame(status.late, 3 * self._pace.late_s)
                 self._soon(self.watch.judge, self._pace.late_s / 8)
-        if self._pace and len(self._held) == len(self._latest):
+        if self._pace and not self._whole and len(self._held) == len(self._latest):
+            self._whole = True
+            self.watch.forget_blame()
+            self._finish()
+
+    def _finish(self) -> None:
+        """Every host holds its result. The links are quiet, so suspects are measured first."""
+        watch = self.watch
+        if watch.has_suspects and watch.probe(suspects_only=True):
+            watch.quiet = not self._rivals.claims
+            self._await_probes(self._world.now() + PROBE_WAIT_S)
+        else:
+            self._probe(PROBE_GAP_S)  # ahead of the next step's frames
+            self._commit()
+
+    def _await_probes(self, until_s: float) -> None:
+        if self.watch.has_suspects and self._world.now() < until_s:
+            self._world.after(GATHER_S / 4, partial(self._await_probes, until_s))
+        elif not self.failure:
+            self.watch.quiet = False
             self._commit()
 
     def _start(self) -> None:
@@ -198,10 +218,6 @@ class Root:
         self._committed += 1
         self._begin_step()
         switched = self._versions.activate(self._ready_revision(), replace=True)
-        self.watch.forget_blame()
-        self._probe(
-            0 if self.watch.has_suspects else PROBE_GAP_S
-        )  # ahead of the next step's frames
         self._broadcast()
         if switched:
             self._follow()
@@ -221,7 +237,7 @@ class Root:
     def _probe(self, gap_s: float) -> None:
         if self.watch.factors and self._world.now() >= self._probed_s + gap_s:
             self._probed_s = self._world.now()
-            self.watch.probe(among_rivals=bool(self._rivals.claims))
+            self.watch.probe(suspects_only=bool(self._pace) and not self._whole)
 
     def _claim_links(self, links: bytes) -> None:
         now, site = self._world.now(), self._site
@@ -329,7 +345,7 @@ class Root:
                 self.fail("counts do not match: a rank sends what another does not expect")
         elif not self._pace:
             self._check_plan(phase_s)
-        elif phase_s > self._limit_s:
+        elif phase_s > self._limit_s and not self._whole:
             waiting = [roster.hosts[i] for i in self._calls if i not in self._held]
             self.fail(
                 f"too slow: after {phase_s:.0f} s of a step planned for "
