@@ -50,6 +50,8 @@ def lay_out(
         "MASTER_ADDR": placement.sites[hosts[0].name].management_address,
         "MASTER_PORT": placement.free_port,
         "GLOO_SOCKET_IFNAME": PLAIN_INTERFACE if settings.shaped else "lo",
+        # No name server can be reached, and PyTorch would wait for one at every reverse lookup.
+        **({"RES_OPTIONS": "attempts:0"} if settings.shaped else {}),
     }
     processes: list[Process] = []
     first = 0
