@@ -63,5 +63,5 @@ over 1.02, every method gets a second look in the background, and the job switch
 
 The slices of a 1,008-host all-to-all are 227 MB. Fetching them all took 3.1 to 5.3 s, even for a version
 that had been served before. Compressed they are 51 MB, and a version that is already cut is served in
-1.0 s. Cutting in four workers brought a new version from 2.6-4.4 s to 2.6-2.9 s, which is less than I
-hoped: each worker repeats 0.8 s of shared work.
+1.0 s. Cutting in four workers brought a new version from 2.6-4.4 s to 2.6-3.1 s (once 4.7 s), which is
+less than I hoped: each worker repeats 0.8 s of shared work.

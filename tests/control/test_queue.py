@@ -53,6 +53,9 @@ def test_a_solve_that_is_bound_to_be_slow_gets_a_fallback_beside_it_at_once():
     queue, huge = Queue(8), [need("huge", hosts=2048)]
     started = queue.start_some(huge, 0, LONG_AGO) + queue.start_some(huge, 0.1, LONG_AGO)
     assert [solve.fallback for solve in started] == [False, True]
+    assert queue.in_the_way(huge, 0.2) is None
+    huge[0].priority = None
+    assert queue.in_the_way(huge, 0.3) is started[1]
 
 
 def test_work_that_nobody_waits_for_gives_way():

@@ -81,7 +81,11 @@ class Queue:
         return started
 
     def in_the_way(self, needs: Collection[Need], now_s: float) -> Solving | None:
-        """A solve that nobody waits for, if it keeps a lane from somebody who does wait."""
+        """An overtaken fallback, or a solve that keeps a lane from more urgent work."""
+        desperate = {need.demand for need in needs if need.desperate}
+        for solve in self.solving:
+            if solve.fallback and solve.demand not in desperate:
+                return solve
         under_way, needed = {s.demand for s in self.solving}, {need.demand for need in needs}
         urgent = [need for need in needs if need.priority in (Priority.REPAIR, Priority.FIRST)]
         if all(need.demand in under_way or now_s < need.retry_at_s for need in urgent):
