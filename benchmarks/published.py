@@ -30,7 +30,7 @@ def main(folder: Path, switch_copy: bool | None) -> None:
     rows = json.loads((folder / "results.json").read_text())
     for copying in (False, True) if switch_copy is None else (switch_copy,):
         click.echo(f"\n{'With' if copying else 'Without'} switch copy (* theirs omits latency)\n")
-        click.echo(f"| {HEADER} | our command (s) |\n" + "|---" * 8 + "|")
+        click.echo(f"| {HEADER} | our command (s) | routes at once |\n" + "|---" * 9 + "|")
         chosen = [row for row in rows if row["switch_copy"] == copying]
         no_later = quick = 0
         for row in chosen:
@@ -46,7 +46,8 @@ def main(folder: Path, switch_copy: bool | None) -> None:
             click.echo(
                 f"| {Path(row['topology']).stem} | {row['collective']} | {row['size']} "
                 f"| {theirs_us:.7g}{'*' * row['latency_dropped']} | {ours_us:.7g} "
-                f"| {ours_us / theirs_us:.4f} | {row['solver_s']:g} | {run.time_s:.2f} |"
+                f"| {ours_us / theirs_us:.4f} | {row['solver_s']:g} | {run.time_s:.2f} "
+                f"| {run.result['routes_at_once_per_port']} |"
             )
         click.echo(
             f"\nOf {len(chosen)}: {no_later} finish no later, {quick} plan in {TARGET_S:g} s"

@@ -71,7 +71,9 @@ def test_whole_chunks_are_near_the_true_optimum_on_random_meshes(collective, see
 def test_the_scalable_planner_is_near_the_solver_on_random_graphs(seed):
     workload = random_workload(seed, max_hosts=3, block_bytes=16 << 20, plain=True)
     whole = api.plan(workload, Options(chunks=1))[1]
-    solution = solve_exactly(workload, Options(), 1.5 * whole.finish_s, api.certificate(workload))
+    solution = solve_exactly(
+        workload, Options(1, 16), 1.5 * whole.finish_s, api.certificate(workload)
+    )
     exact_s = verify(solution.schedule).finish_s
     assert solution.optimal
     assert verify(api.plan_on_grid(workload, Options())).finish_s <= 1.1 * exact_s
