@@ -22,10 +22,11 @@ from timeweave.protocol.node import Node
 from timeweave.protocol.slices import Slice
 from timeweave.remote.connection import Controllers
 from timeweave.remote.messages import Cluster, GroupOrders, GroupReport, LinkReport, Registration
+from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer, TraceRequest, TraceUpload
 
 log = logging.getLogger(__name__)
 
-REGISTER_EVERY_S = 3.0
+HEARTBEAT_EVERY_S = 3.0
 CALL_TIMEOUT_S = 15.0
 RETRY_S = 0.5
 GATHER_S = 0.1  # link measurements this close together cause one replan
@@ -43,7 +44,7 @@ class Errands:
         self._refreshing = asyncio.Lock()
 
     async def join(self) -> Fabric:
-        """Wait for a controller, register, and stay registered."""
+        """Wait for a controller, and register."""
         while True:
             try:
                 fabric = await self._load_fabric()
@@ -51,8 +52,11 @@ class Errands:
             except TimeweaveError as error:
                 await self._pause(error)
             else:
-                self._run("register", self._stay_registered())
                 return fabric
+
+    def start(self, node: Node) -> None:
+        self.node = node
+        self._run("heartbeat", self._beat())
 
     async def prepare(self, membership: Membership) -> None:
         """Make sure that every member can be addressed."""
@@ -117,13 +121,28 @@ class Errands:
     async def _refresh(self) -> None:
         self.node.fabric_loaded(await self._load_fabric(), newest=True)
 
-    async def _stay_registered(self) -> None:
+    async def _beat(self) -> None:
+        beat = Heartbeat(self._registration, self.node.site.recent.counters)
         while True:
-            await asyncio.sleep(REGISTER_EVERY_S)
+            await asyncio.sleep(HEARTBEAT_EVERY_S)
             try:
-                await self._call("POST", "/v1/agents", self._registration)
+                answer = await self._call(
+                    "POST", "/v1/agents/heartbeat", beat, into=HeartbeatAnswer
+                )
             except TimeweaveError as error:
                 await self._pause(error)
+            else:
+                for request in answer.traces:
+                    if request.id not in self._tasks:
+                        self._run(request.id, self._upload_trace(request))
+
+    async def _upload_trace(self, request: TraceRequest) -> None:
+        site = self.node.site
+        upload = TraceUpload(site.host, site.recent.traces(request.job, site.world.now()))
+        try:
+            await self._call("POST", f"/v1/traces/{request.id}", upload)
+        except TimeweaveError as error:
+            log.warning("trace not sent", extra={"error": str(error)})
 
     async def _fetch_slice(self, version: str) -> None:
         path = f"/v1/schedules/{version}/slices/{quote(self._registration.host, safe='')}"

@@ -98,7 +98,8 @@ async def _serve(state: StateDir, host: str, listen: str, advertise: str, port: 
     errands = Errands(Controllers(state), registration)
     streams, packets = Streams(listener, incarnation, key), Packets(datagrams)
     fabric = await errands.join()
-    node = errands.node = Node(RealWorld(streams, packets, errands), host, incarnation, key, fabric)
+    node = Node(RealWorld(streams, packets, errands), host, incarnation, key, fabric)
+    errands.start(node)
 
     def lane_failed(lane: Lane, refused: bool) -> None:
         node.lane_failed(lane, errands.directory.host_of(lane) if refused else None)

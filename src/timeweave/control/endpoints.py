@@ -11,10 +11,11 @@ import msgspec
 from aiohttp import web
 
 from timeweave.control.leader import Leader
+from timeweave.control.telemetry import MAX_UPLOAD_BYTES
 from timeweave.errors import InputError
 from timeweave.model.limits import MAX_TEXT_BYTES
 from timeweave.model.topology_file import decode_topology
-from timeweave.remote import admin, messages
+from timeweave.remote import admin, messages, telemetry
 from timeweave.remote.connection import Refused
 
 MAX_BODY_BYTES = 4 << 20
@@ -62,12 +63,36 @@ async def _body(request: web.Request, into: type[T], limit_bytes: int = MAX_BODY
         raise InputError(f"bad request body: {error}") from None
 
 
-@endpoint("POST", "/v1/agents", settles=False)
-async def register_agent(leader: Leader, request: web.Request) -> object:
-    if leader.cluster.register(await _body(request, messages.Registration)):
+async def _register(leader: Leader, agent: messages.Registration) -> None:
+    if leader.cluster.register(agent):
         leader.planning.poke()
         await leader.catalog.settle()
+
+
+@endpoint("POST", "/v1/agents", settles=False)
+async def register_agent(leader: Leader, request: web.Request) -> object:
+    await _register(leader, await _body(request, messages.Registration))
     return {"revision": leader.cluster.settings.revision}
+
+
+@endpoint("POST", "/v1/agents/heartbeat", settles=False)
+async def hear_agent(leader: Leader, request: web.Request) -> object:
+    heartbeat = await _body(request, telemetry.Heartbeat)
+    await _register(leader, heartbeat.agent)
+    return leader.telemetry.hear(heartbeat)
+
+
+@endpoint("GET", "/v1/trace", settles=False)
+async def get_trace(leader: Leader, request: web.Request) -> object:
+    hosts = (host.name for host in leader.cluster.hosts() if host.state != "silent")
+    return await leader.telemetry.trace(request.query.get("job", ""), hosts)
+
+
+@endpoint("POST", "/v1/traces/{id}", settles=False)
+async def upload_trace(leader: Leader, request: web.Request) -> object:
+    upload = await _body(request, telemetry.TraceUpload, MAX_UPLOAD_BYTES)
+    leader.telemetry.take(request.match_info["id"], upload, request.content.total_bytes)
+    return {}
 
 
 @endpoint("GET", "/v1/cluster")

@@ -16,6 +16,7 @@ from timeweave.control.planning import Planning
 from timeweave.control.pool import Pool
 from timeweave.control.rendezvous import Rendezvous
 from timeweave.control.slices import Slices
+from timeweave.control.telemetry import Telemetry
 from timeweave.control.versions import Versions
 from timeweave.model.topology import Topology
 from timeweave.remote import admin
@@ -33,7 +34,7 @@ TRIM_EVERY_S = 10.0
 class Seed:
     """What an empty store starts from."""
 
-    topology: Topology
+    topology: Topology | None
     slowdown: float = 1.0
     address_base: str | None = None
     mtu: int = 9000
@@ -50,13 +51,15 @@ class Leader:
         self.jobs = Jobs(catalog, cluster, planning, pool)
         self.versions = Versions(catalog, groups, planning)
         self.rendezvous = Rendezvous(catalog.store)
+        self.telemetry = Telemetry()
 
     async def load(self, seed: Seed | None) -> None:
         await self.cluster.load()
         if seed and not self.cluster.settings.wirings:
-            async with self.catalog.stored(seed.topology.to_json()) as file:
-                self.cluster.replace_topology(seed.topology, file, seed.address_base)
-                self.cluster.change(slowdown=seed.slowdown, mtu=seed.mtu)
+            self.cluster.change(slowdown=seed.slowdown, mtu=seed.mtu)
+            if seed.topology:
+                async with self.catalog.stored(seed.topology.to_json()) as file:
+                    self.cluster.replace_topology(seed.topology, file, seed.address_base)
             await self.catalog.settle()
 
     async def keep_house(self) -> None:

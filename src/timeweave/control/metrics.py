@@ -7,10 +7,11 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from prometheus_client import REGISTRY, Counter, Histogram, generate_latest
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector, CollectorRegistry
 
 from timeweave.remote.admin import Health, Status
+from timeweave.remote.telemetry import Counters
 
 REQUESTS = Counter("timeweave_requests", "API requests", ["route", "status"])
 SOLVES = Counter("timeweave_solves", "Solves that ended", ["kind", "outcome"])
@@ -33,8 +34,9 @@ def _gauge(name: str, text: str, labels: list[str], values: Mapping) -> GaugeMet
 class _Snapshot(Collector):
     health: Health
     status: Status | None  # only the leader has one
+    agents: Mapping[str, Counters]
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
+    def collect(self) -> Iterator[Metric]:
         status = self.status
         yield _gauge("ready", "1 if this controller is ready", [], {(): self.health.ready})
         yield _gauge("leader", "1 if this controller leads", [], {(): status is not None})
@@ -58,9 +60,22 @@ class _Snapshot(Collector):
             ("workers", "Solves that may run at once", status.queue.workers),
         ):
             yield _gauge(name, text, [], {(): value})
+        agents = {h.name: self.agents[h.name] for h in status.hosts if h.name in self.agents}
+        times_s = {(host,): counters.last_step_s for host, counters in agents.items()}
+        yield _gauge("agent_last_step_seconds", "From call to commit", ["host"], times_s)
+        for name, text in (
+            ("steps", "Steps that committed"),
+            ("failures", "Steps that failed"),
+            ("sent_bytes", "Payload sent in steps that committed"),
+            ("resends", "Frames sent again in steps that committed"),
+        ):
+            family = CounterMetricFamily(f"timeweave_agent_{name}", text, labels=["host"])
+            for host, counters in agents.items():
+                family.add_metric([host], getattr(counters, name))
+            yield family
 
 
-def render(health: Health, status: Status | None) -> bytes:
+def render(health: Health, status: Status | None, agents: Mapping[str, Counters]) -> bytes:
     registry = CollectorRegistry()
-    registry.register(_Snapshot(health, status))
+    registry.register(_Snapshot(health, status, agents))
     return generate_latest(REGISTRY) + generate_latest(registry)

@@ -154,7 +154,8 @@ class _Api:
         leader, status = self._controller.leader, None
         with contextlib.suppress(Unavailable):
             status = leader.status() if leader else None
-        body = metrics.render(self._controller.health(), status)
+        agents = leader.telemetry.counters if leader else {}
+        body = metrics.render(self._controller.health(), status, agents)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 

@@ -11,6 +11,7 @@ from timeweave.protocol import limits
 from timeweave.protocol.calls import HostCall, RankCall, Roster, abridge
 from timeweave.protocol.datagrams import Counts, Orders, Pace, Status, Table
 from timeweave.protocol.frames import Header
+from timeweave.protocol.recent import Record
 from timeweave.protocol.site import Site
 from timeweave.protocol.step import EARLY_BYTES, Step
 from timeweave.protocol.uplink import Uplink
@@ -26,20 +27,6 @@ HISTORY = 32
 class Attachment:
     ranks: list[int]
     calls: deque[list[RankCall]] = field(default_factory=deque)
-
-
-@dataclass
-class Record:
-    """One step as this host saw it. Times are on its own clock."""
-
-    step: int
-    call: str
-    called_s: float
-    version: str = ""
-    paced_s: float | None = None
-    held_s: float | None = None
-    committed_s: float | None = None
-    resends: int = 0
 
 
 class Member:
@@ -277,11 +264,14 @@ class Member:
             self._uplink.send(awaiting=True)
 
     def _commit(self) -> None:
-        self.history[-1].committed_s = self._world.now()
+        step, record = self.step, self.history[-1]
+        assert step
         self._close_step()
+        record.committed_s = self._world.now()
         for client, attachment in self.clients.items():
             attachment.calls.popleft()
             client.committed(self.number)
+        self._site.recent.committed(self.roster, record, step.outbox.log, step.fabric.topology)
         self.number += 1
         self._uplink.relax()
 
@@ -301,6 +291,7 @@ class Member:
             self._world.log(
                 "failed", group=self.roster.membership.group, reason=reason, recent=recent
             )
+        self._site.recent.counters.failures += self._first_call_s is not None
         certain = certain or not self._held
         self._close_step()
         self._early.clear()

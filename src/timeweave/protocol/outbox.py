@@ -178,6 +178,8 @@ class Outbox:
 
     def close(self) -> None:
         self._closed = True
+        now = self._world.now()  # a commit may overtake the last acknowledgements
+        self.log += [(f.sent_s, now, f.length, f.edge.path) for f in self._unacked.values()]
         for serial in self._unacked:
             del self._site.awaiting_ack[serial]
         self._unacked.clear()

@@ -9,6 +9,7 @@ from timeweave.model.membership import Member
 from timeweave.protocol import datagrams
 from timeweave.protocol.datagrams import Message, Way
 from timeweave.protocol.fabric import Fabric, Penalties
+from timeweave.protocol.recent import Recent
 from timeweave.protocol.relay import Relay
 from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.world import LANE_BYTES, World
@@ -32,6 +33,7 @@ class Site:
         self.serials = count(incarnation % 2**30 << 32)  # unlike any earlier incarnation's
         self.awaiting_ack: dict[int, Callable[[int], None]] = {}
         self.relay = Relay(world, self.seed)
+        self.recent = Recent()
         self.open_steps = 0
         self.usual_delay_s = 0.0  # tracks the median of acknowledgements' extra delay
         self._deliver = deliver

@@ -9,7 +9,7 @@ from timeweave.model.workload import Collective
 
 
 class Registration(msgspec.Struct, frozen=True):
-    """POST /v1/agents: sent when an agent starts, and then every few seconds as a sign of life."""
+    """POST /v1/agents: sent when an agent starts, and then inside each heartbeat."""
 
     host: str
     incarnation: int

@@ -1,0 +1,94 @@
+"""Agents' counters and the gathering of traces. All of it is in the leader's memory only."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import secrets
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from timeweave.remote.connection import Refused
+from timeweave.remote.telemetry import (
+    Counters,
+    Heartbeat,
+    HeartbeatAnswer,
+    HostStep,
+    Trace,
+    TraceRequest,
+    TraceUpload,
+)
+
+GATHER_S = 8.0  # two heartbeats and an upload
+MAX_TRACES = 2
+MAX_UPLOAD_BYTES, MAX_TRACE_BYTES = 16 << 20, 256 << 20
+
+
+@dataclass
+class Gathering:
+    job: str
+    awaited: set[str]
+    uploads: list[tuple[TraceUpload, float]] = field(default_factory=list)  # and when each came
+    size_bytes: int = 0
+    complete: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Telemetry:
+    def __init__(self) -> None:
+        self.counters: dict[str, Counters] = {}
+        self._gatherings: dict[str, Gathering] = {}
+
+    def hear(self, heartbeat: Heartbeat) -> HeartbeatAnswer:
+        host = heartbeat.agent.host
+        self.counters[host] = heartbeat.counters
+        wanted = self._gatherings.items()
+        return HeartbeatAnswer([TraceRequest(id_, g.job) for id_, g in wanted if host in g.awaited])
+
+    def take(self, trace_id: str, upload: TraceUpload, size_bytes: int) -> None:
+        gathering = self._gatherings.get(trace_id)
+        if gathering is None or upload.host not in gathering.awaited:
+            return  # late, or a repeat
+        gathering.awaited.remove(upload.host)
+        if gathering.size_bytes + size_bytes <= MAX_TRACE_BYTES:
+            gathering.size_bytes += size_bytes
+            gathering.uploads.append((upload, time.monotonic()))
+        if not gathering.awaited:
+            gathering.complete.set()
+
+    async def trace(self, job: str, hosts: Iterable[str]) -> Trace:
+        if len(self._gatherings) >= MAX_TRACES:
+            raise Refused(f"{MAX_TRACES} traces are being gathered already; try again", 429)
+        trace_id, gathering = secrets.token_hex(8), Gathering(job, set(hosts))
+        self._gatherings[trace_id] = gathering
+        try:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(gathering.complete.wait(), GATHER_S)
+        finally:
+            del self._gatherings[trace_id]
+        return _latest_common_step(gathering)
+
+
+def _latest_common_step(gathering: Gathering) -> Trace:
+    """Of the group that committed last, the latest of the steps that the most hosts have."""
+    steps: dict[int, dict[str, list[HostStep]]] = defaultdict(dict)
+    members, committed_s = {}, {}
+    for upload, came_s in gathering.uploads:
+        for trace in upload.groups:
+            if trace.steps:
+                steps[trace.group][upload.host] = trace.steps
+                committed_s[trace.group] = came_s - trace.age_s
+                if trace.root_of:
+                    members[trace.group] = trace.root_of
+    if not steps:
+        whose = f" of a launch of the job {gathering.job!r}" if gathering.job else ""
+        raise Refused(f"no live agent remembers a committed step{whose}", 404)
+    group = max(steps, key=committed_s.__getitem__)
+    by_host, membership = steps[group], members.get(group)
+    holders = Counter(step.step for kept in by_host.values() for step in kept)
+    number = max(holders, key=lambda step: (holders[step], step))
+    hosts = [member.host for member in membership.members] if membership else sorted(by_host)
+    found = {host: s for host in hosts for s in by_host.get(host, ()) if s.step == number}
+    job = membership.job if membership else gathering.job
+    return Trace(job, number, found, [host for host in hosts if host not in found])
