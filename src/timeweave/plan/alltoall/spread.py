@@ -19,7 +19,7 @@ from timeweave.plan.alltoall.router import port_times
 
 PASSES, PASS_CROSSINGS = (3, 60), 10_000_000  # as many passes as fit that much work
 STIFFNESS = 4.0  # of the limit on a link's total, against one host's evenness
-PORT_RISK = 4.0
+PORT_RISK = 4.0  # the extra weight of the ports of the host that has the least to spare
 LEAST_SPLIT = 0.04  # of a path's bytes
 FEW_PEERS = 13
 PATHS_PER_HOST = (26, 64)  # with few peers, few enough to run all at once; else, at least
