@@ -1,0 +1,62 @@
+"""Break a testbed under load, and check what its clients saw against every promise.
+
+python -m tests.promises run out/faults --hosts 16 --faults 100 --seed 1
+python -m tests.promises check out/faults...
+"""
+
+from __future__ import annotations
+
+import sys
+from pathlib import Path
+
+import click
+
+from tests.promises import checker, driver, record
+from tests.promises.history import History
+
+EXAMPLES = 5
+
+
+@click.group(help=__doc__)
+def main() -> None:
+    pass
+
+
+@main.command()
+@click.argument("folder", type=click.Path(file_okay=False, path_type=Path))
+@click.option("--hosts", type=click.IntRange(8), default=driver.Settings.hosts)
+@click.option("--faults", type=click.IntRange(1), default=driver.Settings.faults, help="At least.")
+@click.option("--seed", type=click.IntRange(0), default=driver.Settings.seed)
+@click.option("--jobs", type=click.IntRange(1), default=1, help="Deal the hosts to this many.")
+@click.option("--torch", is_flag=True, help="Add a job on the PyTorch backend.")
+@click.option("--torus", is_flag=True, help="No switches, so that hosts relay.")
+@click.option("--slowdown", type=click.FloatRange(1), default=driver.Settings.slowdown)
+def run(folder: Path, **settings) -> None:
+    """Write a record to FOLDER, and check it."""
+    driver.run(driver.Settings(**settings), folder)
+    _judge([folder])
+
+
+@main.command()
+@click.argument("folders", nargs=-1, required=True, type=click.Path(exists=True, path_type=Path))
+def check(folders: tuple[Path, ...]) -> None:
+    """Check the records in FOLDERS, and add up what they cover."""
+    _judge(list(folders))
+
+
+def _judge(folders: list[Path]) -> None:
+    histories = [History(record.Reader(folder).new_events()) for folder in folders]
+    total = 0
+    for folder, history in zip(folders, histories, strict=True):
+        if not history.calls:
+            raise click.ClickException(f"{folder} holds no record of any call")
+        for promise, sentences in checker.violations(history).items():
+            total += len(sentences)
+            click.echo(f"{folder}: {promise}: {len(sentences)}")
+            click.echo("\n".join(f"    {sentence}" for sentence in sentences[:EXAMPLES]))
+    click.echo(f"{checker.summary(histories)}\n{total} violations")
+    sys.exit(total > 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,53 @@
+"""Judges a record against every promise. It imports nothing from the system that it judges."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Sequence
+
+from tests.promises import liveness, record, safety
+from tests.promises.history import History, Outage
+
+
+def violations(history: History) -> dict[str, list[str]]:
+    """By the name of the check; empty if every promise was kept."""
+    found = {check.__name__: list(check(history)) for check in safety.CHECKS + liveness.CHECKS}
+    return {name: sentences for name, sentences in found.items() if sentences}
+
+
+def _label(outage: Outage) -> str:
+    if outage.kind == "kill-controller":
+        return f"kill-controller/{outage.fault.get('disk', 'kept')}"
+    if outage.kind == "partition":
+        who = "controller" if "controllers" in outage.fault else "host"
+        return f"partition/{who}/{outage.fault.get('plane', 'all')}"
+    return outage.kind
+
+
+def summary(histories: Sequence[History]) -> str:
+    """How much was checked, so that a run in which little happened cannot pass for evidence."""
+    faults = Counter(_label(outage) for history in histories for outage in history.outages)
+    calls = Counter(call.outcome for history in histories for call in history.calls if call.ended)
+    generations = [g for history in histories for g in history.generations.values()]
+    steps = [step.returns[0] for g in generations for step in g.steps.values() if step.returns]
+    acknowledged = [a for history in histories for a in history.all(record.Asked) if a.version]
+    reports: dict[str, float] = {}
+    for history in histories:
+        for waited_s, kind, _ in liveness.report_times(history):
+            reports[kind] = max(waited_s, reports.get(kind, 0))
+    go_on_s = sorted(waited_s for h in histories for waited_s, _ in liveness.go_on_times(h)) or [0]
+
+    def listed(counts: dict, form: str = "{}") -> str:
+        return ", ".join(f"{name} {form.format(count)}" for name, count in sorted(counts.items()))
+
+    return "\n".join(
+        [
+            f"{faults.total()} faults: {listed(faults)}",
+            f"{len(steps)} steps in {len(generations)} generations, "
+            f"on {len({step.version for step in steps})} versions; calls: {listed(calls)}",
+            f"{len(acknowledged)} submits and rollbacks acknowledged",
+            f"longest wait with a needed host down: {listed(reports, '{:.1f} s')}",
+            f"going on after a failure: median {go_on_s[len(go_on_s) // 2]:.1f} s, "
+            f"worst {go_on_s[-1]:.1f} s",
+        ]
+    )

@@ -1,0 +1,248 @@
+"""Runs jobs on a testbed, injects a seed's faults, and leaves a record. It judges nothing."""
+
+from __future__ import annotations
+
+import math
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.clusters import leaf_spine, torus
+from tests.promises import record
+from tests.promises.episodes import Blow, Episodes
+from tests.promises.publisher import Publisher
+from tests.promises.rank import KINDS
+from timeweave.errors import InputError
+from timeweave.model.topology import Host, Topology
+from timeweave.testbed import api
+
+ROOT = Path(__file__).parents[2]
+HOLD_LIMIT_S = 65.0  # longer than any promise, so that undoing a fault never hides a broken one
+SETTLE_LIMIT_S = 90.0
+TORCH_HOSTS = 3
+
+
+@dataclass(frozen=True)
+class Settings:
+    hosts: int = 16
+    faults: int = 50
+    seed: int = 1
+    jobs: int = 1
+    torch: bool = False
+    torus: bool = False
+    slowdown: float = 2000.0
+
+
+def wiring(settings: Settings) -> Topology:
+    """As square as it can be. Up to 32 hosts, every third has two ranks."""
+    side = max(n for n in range(1, math.isqrt(settings.hosts) + 1) if settings.hosts % n == 0)
+    whole = torus(side) if settings.torus else leaf_spine(settings.hosts // side, side, 2)
+    if side < 2 or len(whole.hosts) != settings.hosts:
+        raise InputError(f"{settings.hosts} hosts cannot be wired in equal racks or a square")
+    hosts = (
+        msgspec.structs.replace(host, ranks=2 if settings.hosts <= 32 and number % 3 == 1 else 1)
+        for number, host in enumerate(whole.hosts)
+    )
+    return replace(whole, hosts=tuple(hosts))
+
+
+@dataclass
+class Job:
+    name: str
+    hosts: list[Host]
+    backend: str = "numpy"
+    launches: int = 0
+    launch: api.Launch | None = None
+    broken: bool = False
+    sizes: dict[int, int] = field(default_factory=dict)  # the ranks in each generation
+    calls: dict[int, record.Called] = field(default_factory=dict)  # each process's latest
+    commits: dict[tuple[int, int], float] = field(default_factory=dict)  # when each was called
+
+    @property
+    def group(self) -> str:
+        return f"{self.name}.{self.launches}"
+
+    @property
+    def ranks(self) -> int:
+        return sum(host.ranks for host in self.hosts)
+
+    def steps_since(self, since: float, whole: bool) -> int:
+        """The most steps that one generation has called since then, and committed."""
+        steps = Counter(
+            generation
+            for (generation, _), called_at in self.commits.items()
+            if called_at > since and (not whole or self.sizes[generation] == self.ranks)
+        )
+        return max(steps.values(), default=0)
+
+
+class Driver:
+    def __init__(self, bed: api.Testbed, folder: Path, settings: Settings) -> None:
+        self._bed, self._folder, self._settings = bed, folder, settings
+        self._write, self._reader = record.Writer(folder, "driver"), record.Reader(folder)
+        hosts = list(bed.topology.hosts)
+        self._jobs = [Job(f"job{n}", hosts[n :: settings.jobs]) for n in range(settings.jobs)]
+        jobs = {job.name: job.hosts for job in self._jobs}
+        self._publisher = Publisher(bed.folder, folder, jobs, settings.seed)
+        if settings.torch:
+            self._jobs.append(Job("torch", hosts[:: len(hosts) // TORCH_HOSTS][:3], "torch"))
+        self._log = (folder / "ranks.log").open("w")
+        self._versions: set[str] = set()
+        self._undo_at: dict[int, float] = {}
+
+    def run(self) -> None:
+        try:
+            for job in self._jobs:
+                self._launch(job)
+            settled = self._settle(len(KINDS))
+            self._publisher.start()
+            episodes, injected = iter(Episodes(self._bed.topology, self._settings.seed)), 0
+            while settled and injected < self._settings.faults:
+                blows = next(episodes)
+                if sum(blow.fault.controller is not None for blow in blows) > 1:
+                    self._settle(len(KINDS))  # with no controller, a first call could get no plan
+                self._episode(blows)
+                injected += len(blows)
+                settled = self._settle(1)
+        finally:
+            for job in self._jobs:
+                self._stop(job)
+            self._log.close()
+        self._publisher.finish()
+
+    def _launch(self, job: Job) -> None:
+        job.launches += 1
+        job.broken, job.commits = False, {}
+        self._write(record.Launched(job.group, job.ranks))
+        arguments = [str(self._folder), job.group, str(self._settings.seed), job.backend]
+        job.launch = self._bed.launch(
+            [sys.executable, "-m", "tests.promises.rank", *arguments],
+            job=job.name,
+            hosts=[host.name for host in job.hosts],
+            rejoin=job.backend == "numpy",
+            env={
+                "PYTHONPATH": f"{ROOT}:{ROOT / 'src'}",
+                "OPENBLAS_NUM_THREADS": "1",
+                "HOSTS": " ".join(host.name for host in job.hosts for _ in range(host.ranks)),
+            },
+            stdout=self._log,
+            stderr=self._log,
+        )
+
+    def _stop(self, job: Job) -> None:
+        if job.launch:
+            self._write(record.Stopped(job.group))
+            job.launch.kill()
+            job.launch.wait()
+
+    def _episode(self, blows: list[Blow]) -> None:
+        held = []
+        for blow in blows:
+            self._wait(lambda: False, blow.gap_s)
+            number = self._inject(blow)
+            if blow.lasts_s is None:
+                held.append(number)
+            else:
+                self._undo_at[number] = time.time() + blow.lasts_s
+        since = time.time()
+
+        def went_on() -> bool:
+            return all(job.broken or job.steps_since(since, False) >= 2 for job in self._jobs)
+
+        self._wait(lambda: not self._undo_at and (not held or went_on()), HOLD_LIMIT_S)
+        for number in held:
+            self._undo(number)
+
+    def _inject(self, blow: Blow) -> int:
+        for tries_left in reversed(range(50)):
+            at = time.time()
+            try:
+                number = self._bed.fault(blow.fault)
+                break
+            except InputError:  # the last controller is no follower until it sees that it is alone
+                if not tries_left:
+                    raise
+                time.sleep(0.2)
+        self._write(
+            record.Injected(number, msgspec.to_builtins(blow.fault), [*blow.victims], at=at)
+        )
+        return number
+
+    def _undo(self, number: int) -> None:
+        self._bed.undo(number)
+        self._write(record.Undone(number))
+
+    def _settle(self, steps: int) -> bool:
+        """Wait until every rank is stepping again. A PyTorch job restarts, as under torchrun."""
+        healed_at = time.time()
+
+        def recovered() -> bool:
+            for job in self._jobs:
+                if job.broken and self._has_exited(job):
+                    self._stop(job)
+                    self._launch(job)
+            stepping = all(job.steps_since(healed_at, True) >= steps for job in self._jobs)
+            return stepping and self._bed.controllers_ready()
+
+        settled = self._wait(recovered, SETTLE_LIMIT_S)
+        groups, crashed = [job.group for job in self._jobs], self._bed.describe().crashed
+        ready = settled or self._bed.controllers_ready()
+        self._write(record.Settled(healed_at, groups, ready, crashed))
+        return settled
+
+    @staticmethod
+    def _has_exited(job: Job) -> bool:
+        return not any(Path(f"/proc/{pid}").exists() for pid in job.launch.pids().values())
+
+    def _wait(self, done: Callable[[], bool], limit_s: float) -> bool:
+        """Meanwhile follow the record, and undo the faults whose time is up."""
+        deadline = time.time() + limit_s
+        while time.time() < deadline:
+            self._follow()
+            for number in [n for n, at in self._undo_at.items() if at <= time.time()]:
+                del self._undo_at[number]
+                self._undo(number)
+            if done():
+                return True
+            time.sleep(min(0.15, max(0, deadline - time.time())))
+        return False
+
+    def _follow(self) -> None:
+        jobs = {job.group: job for job in self._jobs}
+        for event in self._reader.new_events():
+            if not isinstance(event, record.RankEvent) or not (job := jobs.get(event.group)):
+                continue
+            match event:
+                case record.Joined():
+                    job.sizes[event.generation] = len(event.members)
+                case record.Called():
+                    job.calls[event.pid] = event
+                case record.Ended(outcome="returned"):
+                    call = job.calls[event.pid]
+                    job.commits.setdefault((call.generation, call.index), call.at)
+                    if event.version not in self._versions:
+                        self._versions.add(event.version)
+                        self._publisher.versions_seen.put(event.version)
+                case record.Ended() | record.Crashed():
+                    job.broken = job.backend == "torch"
+
+
+def run(settings: Settings, folder: Path) -> None:
+    """Leaves the record in `folder`, and the nodes' logs in `folder`/state/logs."""
+    folder.mkdir(parents=True, exist_ok=True)
+    if any(folder.glob("*.jsonl")):
+        raise InputError(f"{folder} already holds a record")
+    workers = 2 if settings.hosts <= 64 else None
+    with api.up(
+        wiring(settings),
+        folder / "state",
+        controllers=3,
+        slowdown=settings.slowdown,
+        workers=workers,
+    ) as bed:
+        Driver(bed, folder.absolute(), settings).run()

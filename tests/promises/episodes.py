@@ -1,0 +1,151 @@
+"""Which faults a seed gives. An episode is a few that overlap, after which the cluster heals."""
+
+from __future__ import annotations
+
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.sparse.csgraph import connected_components
+
+from timeweave.model.faults import Fault
+from timeweave.model.topology import Link, Topology
+
+
+@dataclass(frozen=True)
+class Blow:
+    fault: Fault
+    gap_s: float  # since the one before
+    lasts_s: float | None  # None: until the survivors have gone on, so the system must act alone
+    victims: tuple[str, ...] = ()
+
+
+# One round of the deck. The first word is what happens to hosts, and the rest are side dishes.
+DECK = (
+    "kill controller links",
+    "controller links links control-partition",
+    "pause controller",
+    "kill kill",
+    "links links links links controller",
+    "freeze",
+    "kill pause links controller",
+    "blackout",
+    "blip links controller",
+    "cut-off controller",
+    "kill controller control-partition",
+    "links links links control-partition",
+    "unplug",
+    "pause blip kill controller",
+    "kill links links",
+    "links links links links controller",
+)
+
+
+class Episodes:
+    """Faults never leave the survivors disconnected, in a minority, or short of good disks."""
+
+    def __init__(self, topology: Topology, seed: int) -> None:
+        self._topology = topology
+        self._hosts = [host.name for host in topology.hosts]
+        self._random = random.Random(seed)
+        self._down: set[str] = set()
+        self._cut: set[Link] = set()
+
+    def __iter__(self) -> Iterator[list[Blow]]:
+        deck = list(DECK)  # the first round is in order, so that short runs are varied
+        while True:
+            for card in deck:
+                self._down, self._cut = set(), set()
+                words = card.replace("-", "_").split()
+                self._random.shuffle(words)
+                yield [blow for word in words for blow in getattr(self, f"_{word}")()]
+            self._random.shuffle(deck)
+
+    def _blow(self, fault: Fault, lasts_s: float | None, *victims: str) -> Blow:
+        # Half follow at once, to land in the same step, and the rest may land in the reform.
+        gap_s = self._random.uniform(0, self._random.choice([0.1, 1.5]))
+        return Blow(fault, gap_s, lasts_s, victims)
+
+    def _brief_s(self) -> float:
+        return self._random.uniform(0.2, 4)
+
+    def _connected(self, down: set[str], cut: set[Link]) -> bool:
+        index = {name: number for number, name in enumerate(self._topology.names)}
+        graph = np.zeros((len(index), len(index)), bool)
+        for link in self._topology.links:
+            if link not in cut and not {link.tail, link.head} & down:
+                graph[index[link.tail], index[link.head]] = True
+        _, part = connected_components(graph, directed=False)
+        return len({part[index[host]] for host in self._hosts if host not in down}) == 1
+
+    def _victim(self) -> str:
+        """The first host leads its group's steps, so it is chosen more often."""
+        while True:
+            first = self._random.random() < 0.25
+            host = self._hosts[0] if first else self._random.choice(self._hosts)
+            if host not in self._down and self._connected(self._down | {host}, self._cut):
+                self._down.add(host)
+                return host
+
+    def _kill(self) -> list[Blow]:
+        host = self._victim()
+        lasts_s = self._random.choice([None, self._brief_s()])
+        return [self._blow(Fault("kill-host", host=host), lasts_s, host)]
+
+    def _pause(self) -> list[Blow]:
+        host = self._victim()
+        return [self._blow(Fault("pause-host", host=host), self._brief_s(), host)]
+
+    def _freeze(self) -> list[Blow]:
+        host = self._victim()
+        return [self._blow(Fault("pause-host", host=host), None, host)]
+
+    def _blip(self) -> list[Blow]:
+        host = self._victim()
+        return [self._blow(Fault("partition", hosts=(host,)), self._brief_s(), host)]
+
+    def _cut_off(self) -> list[Blow]:
+        hosts = tuple(self._victim() for _ in range(self._random.randint(1, 2)))
+        return [self._blow(Fault("partition", hosts=hosts), None, *hosts)]
+
+    def _unplug(self) -> list[Blow]:
+        """Every port of a host is cut, but it still reaches the controllers."""
+        host = self._victim()
+        ports = [link for link in self._topology.links if host in (link.tail, link.head)]
+        cuts = [Fault("cut-link", tail=port.tail, head=port.head) for port in ports]
+        return [Blow(cut, 0, None, (host,) if cut is cuts[-1] else ()) for cut in cuts]
+
+    def _links(self) -> list[Blow]:
+        link = self._random.choice(self._topology.links)
+        ends, factor = {"tail": link.tail, "head": link.head}, self._random.uniform(0.1, 0.7)
+        draw = self._random.random()
+        if draw < 0.4 and self._connected(self._down, self._cut | {link}):
+            self._cut.add(link)
+            fault = Fault("cut-link", **ends)
+        elif draw < 0.7:
+            fault = Fault("degrade-link", factor=factor, **ends)
+        else:
+            fault = Fault("slow-host", host=self._random.choice(self._hosts), factor=factor)
+        return [self._blow(fault, self._random.choice([None, self._brief_s()]))]
+
+    def _control_partition(self) -> list[Blow]:
+        host = self._random.choice([self._hosts[0], *self._hosts[:: len(self._hosts) // 4]])
+        return [self._blow(Fault("partition", hosts=(host,), plane="control"), self._brief_s())]
+
+    def _controller(self) -> list[Blow]:
+        role = self._random.choice(["leader", "leader", "follower"])
+        faults = [
+            *(Fault("kill-controller", controller=role, disk=d) for d in ("kept", "empty", "old")),
+            Fault("pause-controller", controller=role),
+            Fault("partition", controllers=(role,), plane="control"),
+        ]
+        lasts_s = self._random.choice([None, self._brief_s()])
+        return [self._blow(self._random.choice(faults), lasts_s)]
+
+    def _blackout(self) -> list[Blow]:
+        """All three controllers die, and the leader may lose its disk."""
+        disk = self._random.choice(["kept", "empty", "old"])
+        follower = Blow(Fault("kill-controller", controller="follower"), 0, None)
+        leader = Blow(Fault("kill-controller", controller="leader", disk=disk), 0, None)
+        return [leader, follower, follower]

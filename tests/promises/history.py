@@ -1,0 +1,170 @@
+"""A record, sorted into calls, steps, generations and faults. No promise is judged here."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from math import inf
+from typing import Any, TypeVar
+
+from tests.promises import record
+
+E = TypeVar("E", bound=record.Event)
+
+
+@dataclass
+class Outage:
+    fault: dict[str, Any]
+    victims: list[str]
+    start: float
+    end: float = inf
+
+    @property
+    def kind(self) -> str:
+        return self.fault["kind"]
+
+    @property
+    def on_links(self) -> bool:
+        return self.kind in ("cut-link", "degrade-link", "slow-host")
+
+    @property
+    def hides_controllers_from(self) -> list[str]:
+        return self.fault.get("hosts", []) if self.kind == "partition" else []
+
+    def overlaps(self, start: float, end: float) -> bool:
+        return self.start <= end and self.end >= start
+
+
+@dataclass
+class Call:
+    called: record.Called
+    ended: record.Ended | None = None
+    reformed: record.Joined | None = None  # what the reform() after it said
+
+    @property
+    def outcome(self) -> str | None:
+        return self.ended and self.ended.outcome
+
+    @property
+    def raised(self) -> bool:
+        return self.outcome in ("failed", "unknown")
+
+    def __str__(self) -> str:
+        call = self.called
+        return (
+            f"{call.group} generation {call.generation} call {call.index} ({call.kind}), "
+            f"rank {call.rank} on {call.host}"
+        )
+
+
+@dataclass
+class Step:
+    calls: dict[int, Call] = field(default_factory=dict)  # by launch id
+
+    @property
+    def start(self) -> float:
+        return min(call.called.at for call in self.calls.values())
+
+    @property
+    def returns(self) -> list[record.Ended]:
+        return [call.ended for call in self.calls.values() if call.outcome == "returned"]
+
+    @property
+    def counts(self) -> bool:
+        """Some rank was told that it stands, by the call or by the reform after it."""
+        settled = (c.reformed for c in self.calls.values() if c.raised and c.reformed)
+        return bool(self.returns) or any(reformed.counted for reformed in settled)
+
+
+@dataclass
+class Generation:
+    group: str
+    number: int
+    joins: list[record.Joined] = field(default_factory=list)
+    steps: dict[int, Step] = field(default_factory=lambda: defaultdict(Step))
+    asked_at: float = inf  # when the first of its members began the join that made it
+
+    @property
+    def members(self) -> list[int]:
+        return self.joins[0].members
+
+    @property
+    def hosts(self) -> list[str]:
+        return self.joins[0].hosts
+
+    @property
+    def errors(self) -> list[Call]:
+        calls = (call for step in self.steps.values() for call in step.calls.values())
+        return sorted((call for call in calls if call.raised), key=lambda call: call.ended.at)
+
+    def __str__(self) -> str:
+        return f"{self.group} generation {self.number}"
+
+
+class History:
+    def __init__(self, events: Iterable[record.Event]) -> None:
+        ordered = sorted(events, key=lambda event: event.at)
+        # Killing a launch breaks its group, which is no fault of the system's.
+        self.stopped_at = {e.group: e.at for e in ordered if isinstance(e, record.Stopped)}
+        self.events = [
+            event
+            for event in ordered
+            if not isinstance(event, record.RankEvent)
+            or event.at < self.stopped_at.get(event.group, inf)
+        ]
+        outages = {e.number: Outage(e.fault, e.victims, e.at) for e in self.all(record.Injected)}
+        for undone in self.all(record.Undone):
+            outages[undone.number].end = undone.at
+        self.outages = list(outages.values())
+        self.generations: dict[tuple[str, int], Generation] = {}
+        self.calls: list[Call] = []
+        self.waits: list[tuple[record.RankEvent, float]] = []  # a call or a join, and its end
+        processes = defaultdict(list)
+        for event in self.all(record.RankEvent):
+            processes[event.group, event.rank, event.pid].append(event)
+        for own in processes.values():
+            self._add_process(own)
+
+    def all(self, kind: type[E]) -> list[E]:
+        return [event for event in self.events if isinstance(event, kind)]
+
+    def following(self, generation: Generation) -> Generation | None:
+        return self.generations.get((generation.group, generation.number + 1))
+
+    def woken_at(self, host: str, start: float, end: float) -> float:
+        """The later of `start` and the end of the host's last pause before `end`."""
+        pauses = (o for o in self.outages if o.kind == "pause-host" and host in o.victims)
+        return max([start, *(min(o.end, end) for o in pauses if o.overlaps(start, end))])
+
+    def _add_process(self, events: list[record.RankEvent]) -> None:
+        call = None
+        for before, event, after in zip([None, *events], events, [*events[1:], None], strict=False):
+            if isinstance(event, record.Called | record.Joining):
+                self.waits.append((event, after.at if after else self._death_of(event)))
+            if isinstance(event, record.Called):
+                call = Call(event)
+                self.calls.append(call)
+                self._generation(event).steps[event.index].calls[event.rank] = call
+            elif isinstance(event, record.Ended):
+                call.ended = event
+            elif isinstance(event, record.Joined):
+                generation = self._generation(event)
+                generation.joins.append(event)
+                generation.asked_at = min(generation.asked_at, (before or event).at)
+                if call:
+                    call.reformed, call = event, None
+
+    def _generation(self, event: record.Called | record.Joined) -> Generation:
+        key = event.group, event.generation
+        return self.generations.setdefault(key, Generation(*key))
+
+    def _death_of(self, last: record.RankEvent) -> float:
+        kills = [
+            max(outage.start, last.at)
+            for outage in self.outages
+            if outage.kind == "kill-host" and last.host in outage.victims
+            # A kill is stamped just before it is sent, so a rank may write once more.
+            if outage.end >= last.at and outage.start >= last.at - 2
+        ]
+        return min([*kills, self.stopped_at.get(last.group, self.events[-1].at)])

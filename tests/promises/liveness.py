@@ -1,0 +1,167 @@
+"""Promises about failing and going on. Each check yields a sentence for every violation."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Iterator
+
+from tests.promises import record
+from tests.promises.history import Generation, History, Outage
+
+REPORT_LIMIT_S = 30.0
+GO_ON_LIMIT_S = 10.0
+HANG_LIMIT_S = 60.0  # 30 s for the other ranks to arrive, and 30 s to run
+
+
+def _recent(history: History, generation: Generation, until: float) -> list[Outage]:
+    """The faults in force at some time since the generation was last shown to work."""
+    whole = [
+        s.start for s in generation.steps.values() if len(s.returns) == len(generation.members)
+    ]
+    since = max(whole, default=generation.asked_at)
+    return [outage for outage in history.outages if outage.overlaps(since, until)]
+
+
+def _culprits(history: History, generation: Generation, until: float) -> set[str]:
+    """The hosts whose faults excuse a failure.
+
+    A host that is down does, and it may be a relay. So does a member that cannot reach the
+    controllers, but only while the generation is new, and has schedules still to fetch.
+    """
+    recent = _recent(history, generation, until)
+    culprits = {host for outage in recent for host in outage.victims}
+    if len(generation.steps) <= 4:
+        hidden = {host for outage in recent for host in outage.hides_controllers_from}
+        culprits |= hidden & set(generation.hosts)
+    return culprits
+
+
+def _names(error: str, hosts: set[str]) -> bool:
+    return not hosts.isdisjoint(re.findall(r"\w+", error))
+
+
+def harmless_faults_complete(history: History) -> Iterator[str]:
+    """Slow or cut links with a way round, and faults of the controllers, fail no call."""
+    for generation in history.generations.values():
+        for first in generation.errors[:1]:
+            culprits = _culprits(history, generation, first.ended.at)
+            if culprits.isdisjoint(generation.hosts) and not _names(first.ended.error, culprits):
+                yield f"{first}: failed with no host that it needs down ({first.ended.error})"
+
+
+def culprit_named(history: History) -> Iterator[str]:
+    """A rank on a healthy host is told which host was at fault."""
+    for generation in history.generations.values():
+        for call in generation.errors:
+            culprits = _culprits(history, generation, call.ended.at)
+            healthy = culprits and call.called.host not in culprits
+            if healthy and not _names(call.ended.error, culprits):
+                yield f"{call}: names none of {sorted(culprits)} ({call.ended.error})"
+                break
+
+
+def report_times(history: History) -> Iterator[tuple[float, str, str]]:
+    """For each call that met a needed host down: the wait, the kind of fault, and the call."""
+    for called, end in history.waits:
+        if not isinstance(called, record.Called):
+            continue
+        generation = history.generations[called.group, called.generation]
+        for outage in history.outages:
+            if set(outage.victims).isdisjoint(generation.hosts):
+                continue
+            # Undoing a kill brings back no rank of this generation.
+            killed = outage.kind == "kill-host" and outage.start > generation.joins[-1].at
+            start = history.woken_at(called.host, max(called.at, outage.start), end)
+            waited_s = (end if killed else min(end, outage.end)) - start
+            if waited_s > 0:
+                yield waited_s, outage.kind, f"{generation}, rank {called.rank}"
+
+
+def reported_in_time(history: History) -> Iterator[str]:
+    for waited_s, kind, who in report_times(history):
+        if waited_s > REPORT_LIMIT_S:
+            yield f"{who}: still waiting {waited_s:.1f} s after a {kind}"
+
+
+def no_hang(history: History) -> Iterator[str]:
+    for began, end in history.waits:
+        if end - history.woken_at(began.host, began.at, end) > HANG_LIMIT_S:
+            yield f"{began.group}, rank {began.rank}: blocked for {end - began.at:.0f} s"
+
+
+def go_on_times(history: History) -> Iterator[tuple[float, str]]:
+    """From the last survivor's error until a later generation has committed a step.
+
+    The clock restarts when a further fault hits a member, and does not run while a member cannot
+    reach the controllers. If links that survivors use are slow, it stops once they have reformed.
+    """
+    for generation in history.generations.values():
+        if not (errors := generation.errors) or not (later := history.following(generation)):
+            continue
+        culprits = _culprits(history, generation, errors[-1].ended.at)
+        survivors = [call.ended.at for call in errors if call.called.host not in culprits]
+        if not survivors:
+            continue
+        start, reformed_at = survivors[-1], later.joins[0].at
+        while later and not (later.steps and later.steps[0].returns):
+            later = history.following(later)
+        end = min(e.at for e in later.steps[0].returns) if later else history.events[-1].at
+        end = min(end, history.stopped_at.get(generation.group, end))
+        outages = [outage for outage in history.outages if outage.overlaps(start, end)]
+        ends = [{o.fault.get("from"), o.fault.get("to")} for o in outages if o.on_links]
+        if any(culprits.isdisjoint(nodes) for nodes in ends):
+            end = reformed_at
+        members = set(generation.hosts)
+        for outage in outages:
+            if outage.start < end and members.intersection(outage.victims):
+                # Finding out about this one has its own 30 s, unless it is the culprit.
+                if outage.start > errors[0].ended.at:
+                    end = min(end, max(reformed_at, outage.start))
+                start = max(start, outage.start)
+            elif outage.start < end and members.intersection(outage.hides_controllers_from):
+                start = max(start, min(outage.end, end))
+        yield end - start, str(generation)
+
+
+def survivors_go_on(history: History) -> Iterator[str]:
+    for waited_s, generation in go_on_times(history):
+        if waited_s > GO_ON_LIMIT_S:
+            yield f"{generation}: the survivors took {waited_s:.1f} s to go on"
+
+
+def everyone_rejoins(history: History) -> Iterator[str]:
+    """Once the faults are undone, every rank steps again and every controller is ready."""
+    ranks = {launched.group: launched.ranks for launched in history.all(record.Launched)}
+    whole = [
+        (generation.group, step.start)
+        for generation in history.generations.values()
+        if len(generation.members) == ranks[generation.group]
+        for step in generation.steps.values()
+        if step.returns
+    ]
+    for settled in history.all(record.Settled):
+        stepped = {group for group, at in whole if settled.healed_at < at < settled.at}
+        for group in set(settled.groups) - stepped:
+            yield f"{group} had no step with all its ranks after the heal at {settled.healed_at}"
+        if not settled.controllers_ready:
+            yield f"a controller was not ready after the heal at {settled.healed_at}"
+
+
+def nothing_crashes(history: History) -> Iterator[str]:
+    for crashed in history.all(record.Crashed):
+        yield f"{crashed.group}, rank {crashed.rank}: {crashed.error.splitlines()[-1]}"
+    for node in sorted(
+        {node for settled in history.all(record.Settled) for node in settled.crashed}
+    ):
+        yield f"{node} crashed"
+
+
+CHECKS = (
+    harmless_faults_complete,
+    culprit_named,
+    reported_in_time,
+    no_hang,
+    survivors_go_on,
+    everyone_rejoins,
+    nothing_crashes,
+)

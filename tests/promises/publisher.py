@@ -1,0 +1,104 @@
+"""An operator who reshapes and rolls back jobs throughout a run, and reads the schedules back."""
+
+from __future__ import annotations
+
+import queue
+import random
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+from tests.promises import record
+from tests.promises.rank import BLOCK_BYTES
+from timeweave.errors import InvalidSchedule, TimeweaveError, Unavailable
+from timeweave.model.schedule_file import decode_schedule, version_of
+from timeweave.model.topology import Host
+from timeweave.remote.admin import JobInfo, JobRequest, Rollback
+from timeweave.remote.connection import Controllers
+from timeweave.remote.statedir import StateDir
+from timeweave.verify import verify
+
+TIMEOUT_S = 20.0
+
+
+class Publisher(threading.Thread):
+    """The jobs are running ones, and the sizes are near their calls', so their versions change."""
+
+    def __init__(self, state: Path, folder: Path, jobs: dict[str, list[Host]], seed: int) -> None:
+        super().__init__(daemon=True)
+        self.versions_seen: queue.SimpleQueue[str] = queue.SimpleQueue()
+        self._controllers = Controllers(StateDir(state), outside=True)
+        self._write = record.Writer(folder, "publisher")
+        self._jobs, self._random = jobs, random.Random(seed)
+        self._acknowledged: dict[str, list[record.Asked]] = {job: [] for job in jobs}
+        self._stopping = threading.Event()
+
+    def run(self) -> None:
+        rest_s = max(len(hosts) for hosts in self._jobs.values()) / 16
+        while not self._stopping.wait(self._random.uniform(0, 2 * rest_s)):
+            job = self._random.choice(list(self._jobs))
+            self._read(job)
+            self._change(job)
+            if self._acknowledged[job]:
+                self._fetch(self._random.choice(self._acknowledged[job]).version)
+            for _ in range(min(3, self.versions_seen.qsize())):
+                self._fetch(self.versions_seen.get())
+
+    def finish(self) -> None:
+        self._stopping.set()
+        self.join()
+        for job, answers in self._acknowledged.items():
+            self._read(job)
+            for version in {answer.version for answer in answers}:
+                self._fetch(version, final=True)
+
+    def _call(self, method: str, path: str, body: object = None, *, into: type):
+        return self._controllers.call(method, path, body, into=into, timeout_s=TIMEOUT_S)
+
+    def _change(self, job: str) -> None:
+        if self._acknowledged[job] and self._random.random() < 0.3:
+            earlier = self._random.choice(self._acknowledged[job])
+            size = earlier.size
+            request = "POST", "/v1/schedules/rollback", Rollback(earlier.version, job)
+        else:
+            names, ranks = zip(*((host.name, host.ranks) for host in self._jobs[job]), strict=True)
+            size = sum(ranks) * self._random.randrange(BLOCK_BYTES, 3 * BLOCK_BYTES // 2, 8)
+            collective = self._random.choice(["all-to-all", "all-gather", "reduce-scatter"])
+            request = "PUT", f"/v1/jobs/{job}", JobRequest(collective, names, ranks, size)
+        try:
+            asked = record.Asked(job, size, self._call(*request, into=JobInfo).version)
+            self._acknowledged[job].append(asked)
+        except TimeweaveError as error:
+            asked = record.Asked(job, size, "", str(error))
+        self._write(asked)
+
+    def _read(self, job: str) -> None:
+        if not self._acknowledged[job]:
+            return
+        with suppress(Unavailable):
+            try:
+                version = self._call("GET", f"/v1/jobs/{job}", into=JobInfo).version
+            except Unavailable:
+                raise
+            except TimeweaveError:
+                version = ""
+            fetched = self._fetch(version) if version else None
+            if fetched is None or fetched.state != "unavailable":
+                self._write(record.Read(job, fetched and fetched.size))
+
+    def _fetch(self, version: str, final: bool = False) -> record.Fetched:
+        fetched = record.Fetched(version, "damaged", final=final)
+        try:
+            data = self._call("GET", f"/v1/schedules/{version}", into=bytes)
+            if version_of(data) == version:
+                schedule = decode_schedule(data)
+                verify(schedule)
+                fetched.state, fetched.size = "verified", schedule.workload.size
+        except Unavailable:
+            fetched.state = "unavailable"
+        except InvalidSchedule:
+            fetched.state = "invalid"
+        except TimeweaveError:
+            fetched.state = "missing"
+        self._write(fetched)
+        return fetched

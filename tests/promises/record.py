@@ -1,0 +1,151 @@
+"""What a run writes down. Every process appends JSON lines to a file of its own, on one clock."""
+
+from __future__ import annotations
+
+import os
+import time
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+Kind = Literal["all-to-all", "varying", "all-gather", "reduce-scatter"]
+
+
+class Event(msgspec.Struct, tag=True, kw_only=True):
+    at: float = msgspec.field(default_factory=time.time)
+
+
+class RankEvent(Event, kw_only=True):
+    group: str  # the job, and which launch of it
+    rank: int  # its launch id
+    host: str
+    pid: int
+
+
+class Joining(RankEvent):
+    """It calls connect() or reform()."""
+
+
+class Refused(RankEvent):
+    error: str
+
+
+class Joined(RankEvent):
+    generation: int
+    members: list[int]
+    hosts: list[str]
+    committed_step: int | None = None  # None after connect(), like the next two
+    counted: bool | None = None
+    rejoined: bool | None = None
+    buffers_changed: bool = False  # since the failed call ended
+
+
+class Called(RankEvent):
+    generation: int
+    index: int  # the rank's own count of its calls in this generation
+    kind: Kind
+    sent: list[int]  # a digest of each block of the input
+
+
+class Ended(RankEvent):
+    outcome: Literal["returned", "unknown", "failed"]
+    got: list[int]  # a digest of each block of the output
+    input_changed: bool = False
+    all_bits_set: bool = False
+    version: str = ""
+    fallback: bool = False
+    step: int | None = None
+    error: str = ""
+    retry_accepted: bool = False  # a call after the error, before any reform, did not raise
+
+
+class Crashed(RankEvent):
+    error: str
+
+
+class Launched(Event):
+    group: str
+    ranks: int
+
+
+class Stopped(Event):
+    """The driver is about to kill this launch."""
+
+    group: str
+
+
+class Injected(Event):
+    number: int
+    fault: dict[str, Any]
+    victims: list[str]  # the hosts that it kills, freezes or cuts off from the links
+
+
+class Undone(Event):
+    number: int
+
+
+class Settled(Event):
+    """The driver has undone every fault, and has stopped waiting for recovery."""
+
+    healed_at: float
+    groups: list[str]
+    controllers_ready: bool
+    crashed: list[str]
+
+
+class Asked(Event):
+    """A submit or a rollback, recorded when it ends. Its size tells it from the job's others."""
+
+    job: str
+    size: int
+    version: str  # empty unless it was acknowledged
+    error: str = ""
+
+
+class Read(Event):
+    """The size of the schedule that the controllers say a job has now; None if they know no job."""
+
+    job: str
+    size: int | None
+
+
+class Fetched(Event):
+    version: str
+    state: Literal["verified", "missing", "damaged", "invalid", "unavailable"]
+    size: int | None = None
+    final: bool = False  # after the last fault
+
+
+AnyEvent = (
+    Joining | Refused | Joined | Called | Ended | Crashed
+    | Launched | Stopped | Injected | Undone | Settled | Asked | Read | Fetched
+)  # fmt: skip
+
+
+class Writer:
+    def __init__(self, folder: Path, name: str) -> None:
+        self._fd = os.open(folder / f"{name}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+
+    def __call__(self, event: Event) -> None:
+        os.write(self._fd, msgspec.json.encode(event) + b"\n")
+
+
+class Reader:
+    """Follows a record as it grows. A line that a kill cut short is never returned."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._offsets: dict[Path, int] = {}
+        self._decoder = msgspec.json.Decoder(AnyEvent)
+
+    def new_events(self) -> list[Event]:
+        events: list[Event] = []
+        for path in self._folder.glob("*.jsonl"):
+            offset = self._offsets.get(path, 0)
+            with path.open("rb") as file:
+                file.seek(offset)
+                lines, newline, _ = file.read().rpartition(b"\n")
+            self._offsets[path] = offset + len(lines) + len(newline)
+            events += self._decoder.decode_lines(lines)
+        return sorted(events, key=lambda event: event.at)

@@ -1,0 +1,172 @@
+"""The checker passes a right record, and catches each way of doctoring it."""
+
+import numpy as np
+import pytest
+
+from tests.promises import checker, liveness, rank, record, safety
+from tests.promises.history import History
+
+ALL, SURVIVORS = [0, 1, 2], [0, 1]
+DEAD = "host h2 is dead"
+
+
+def right_record() -> dict[str, record.Event]:
+    """Three ranks step twice; h2 dies as a third step commits; two go on; h2 returns."""
+    events: dict[str, record.Event] = {}
+
+    def who(rank_id, at):
+        restarted = rank_id == 2 and at > 20
+        return {"group": "g", "rank": rank_id, "host": f"h{rank_id}", "pid": restarted, "at": at}
+
+    def join(name, at, generation, members, *settled):
+        hosts = [f"h{member}" for member in members]
+        for r in members:
+            told = () if r == 2 else settled
+            events[f"{name} asks {r}"] = record.Joining(**who(r, at))
+            events[f"{name} {r}"] = record.Joined(
+                generation, list(members), hosts, *told, **who(r, at + 1)
+            )
+
+    def step(name, at, generation, index, number, kind, members):
+        blocks = {r: [100 * at + 10 * r + to + 2**63 for to in members] for r in members}
+        for r in members:
+            column = [blocks[sender][0 if kind == "all-gather" else r] for sender in members]
+            got = [sum(column) % 2**64] if kind == "reduce-scatter" else column
+            sent = blocks[r][:1] if kind == "all-gather" else blocks[r]
+            events[f"{name} call {r}"] = record.Called(generation, index, kind, sent, **who(r, at))
+            events[f"{name} end {r}"] = record.Ended(
+                "returned", got, version="v", step=number, **who(r, at + 1)
+            )
+
+    join("connect", 0, 0, ALL)
+    step("swap", 2, 0, 0, 0, "varying", ALL)
+    step("sum", 4, 0, 1, 1, "reduce-scatter", ALL)
+    step("last", 6, 0, 2, 2, "all-gather", ALL)
+    del events["last end 2"]
+    events["last end 1"] = record.Ended(
+        "unknown", events["last end 1"].got, error=DEAD, **who(1, 7)
+    )
+    events["doomed call"] = record.Called(0, 3, "all-gather", [5], **who(0, 7.1))
+    events["doomed end"] = record.Ended("failed", [9], all_bits_set=True, error=DEAD, **who(0, 7.2))
+    join("shrink", 8, 1, SURVIVORS, 2, True, False)
+    events["shrink 0"].counted = False
+    step("pair", 10, 1, 0, 3, "all-to-all", SURVIVORS)
+    join("grow", 22, 2, ALL, 3, True, False)
+    step("whole", 24, 2, 0, 4, "all-to-all", ALL)
+    return events | {
+        "launch": record.Launched("g", 3, at=-1),
+        "kill": record.Injected(1, {"kind": "kill-host", "host": "h2"}, ["h2"], at=6.9),
+        "undo": record.Undone(1, at=20),
+        "settle": record.Settled(20, ["g"], True, [], at=26),
+        "stop": record.Stopped("g", at=27),
+        "submit": record.Asked("job", 64, "v64", at=1),
+        "reshape": record.Asked("job", 96, "v96", at=2),
+        "lost answer": record.Asked("job", 32, "", at=3),
+        "read": record.Read("job", 96, at=4),
+        "read again": record.Read("job", 32, at=5),
+        "fetch": record.Fetched("v64", "verified", 64, final=True, at=28),
+        "fetch more": record.Fetched("v96", "verified", 96, final=True, at=28),
+    }
+
+
+def change(name, **fields):
+    def doctor(events):
+        for field, value in fields.items():
+            setattr(events[name], field, value(events) if callable(value) else value)
+
+    return doctor
+
+
+def delay(after, by_s):
+    def doctor(events):
+        for event in events.values():
+            event.at += by_s * (event.at >= after)
+        events["settle"].healed_at += by_s * (after <= 20)
+
+    return doctor
+
+
+def drop(*prefixes):
+    def doctor(events):
+        for name in [name for name in events if name.startswith(prefixes)]:
+            del events[name]
+
+    return doctor
+
+
+def summed(*senders):
+    return lambda events: [sum(events[f"sum call {r}"].sent[0] for r in senders) % 2**64]
+
+
+DOCTORED = [
+    ("exact", change("swap end 1", got=lambda events: events["swap end 1"].got[::-1])),
+    ("exact", change("whole end 1", got=lambda events: events["swap end 1"].got)),
+    ("exact", change("sum end 0", got=summed(0, 1))),
+    ("exact", change("sum end 0", got=summed(0, 1, 2, 2))),
+    ("exact", change("last end 1", got=[1, 2, 3])),
+    ("exact", drop("last call 2")),
+    ("complete_everywhere", change("last end 1", outcome="failed", all_bits_set=True)),
+    ("same_version", change("sum end 2", version="w")),
+    ("same_version", change("sum end 2", fallback=True)),
+    ("buffers", change("sum end 2", input_changed=True)),
+    ("buffers", change("doomed end", all_bits_set=False)),
+    ("buffers", change("shrink 0", buffers_changed=True)),
+    ("broken_until_reform", change("doomed end", retry_accepted=True)),
+    ("reform_agrees", change("grow 1", members=[0, 1])),
+    ("reform_agrees", change("shrink 1", committed_step=1)),
+    ("reform_settles", change("shrink 1", counted=False)),
+    ("reform_settles", change("shrink 0", counted=True)),
+    ("reform_settles", change("shrink 0", rejoined=True)),
+    ("reform_settles", change("whole end 0", step=3)),
+    ("schedules_survive", change("fetch", state="missing", size=None)),
+    ("schedules_survive", change("fetch", state="unavailable", size=None)),
+    ("schedules_survive", drop("fetch more")),
+    ("schedules_survive", change("read", size=64)),
+    ("schedules_survive", change("read", size=None)),
+    ("schedules_verified", change("fetch", state="invalid")),
+    ("harmless_faults_complete", change("kill", fault={"kind": "slow-host"}, victims=[])),
+    ("harmless_faults_complete", change("undo", at=3)),
+    ("culprit_named", change("doomed end", error="host h22 is dead")),
+    ("reported_in_time", delay(7, 31)),
+    ("no_hang", delay(3, 61)),
+    ("no_hang", delay(9, 61)),
+    ("survivors_go_on", delay(9, 7)),
+    ("survivors_go_on", delay(11, 7)),
+    ("everyone_rejoins", drop("whole")),
+    ("everyone_rejoins", change("settle", controllers_ready=False)),
+    ("nothing_crashes", change("settle", crashed=["h1"])),
+]
+
+
+def test_a_right_record_passes():
+    assert checker.violations(History(right_record().values())) == {}
+
+
+@pytest.mark.parametrize(("promise", "doctor"), DOCTORED)
+def test_a_doctored_record_is_caught(promise, doctor):
+    events = right_record()
+    doctor(events)
+    assert promise in checker.violations(History(events.values()))
+
+
+def test_every_check_has_a_doctored_record():
+    checks = {check.__name__ for check in safety.CHECKS + liveness.CHECKS}
+    assert checks == {promise for promise, _ in DOCTORED}
+
+
+def test_fingerprints_add_up_as_the_blocks_do():
+    counts = np.array([len(rank.WEIGHTS)])
+    blocks = np.random.default_rng(1).integers(-(2**63), 2**63, (5, counts[0]))
+    (whole,) = rank.digests(blocks.sum(axis=0), counts)
+    assert whole == sum(rank.digests(block, counts)[0] for block in blocks) % 2**64
+    assert whole != rank.digests(np.roll(blocks.sum(axis=0), 1), counts)[0]
+
+
+def test_a_line_is_read_only_once_it_is_whole(tmp_path):
+    record.Writer(tmp_path, "driver")(record.Undone(1, at=1))
+    reader = record.Reader(tmp_path)
+    with (tmp_path / "driver.jsonl").open("a", buffering=1) as file:
+        print('{"type":"Undone",', end="", file=file, flush=True)
+        assert reader.new_events() == [record.Undone(1, at=1)]
+        print('"number":2,"at":2}', file=file)
+        assert reader.new_events() == [record.Undone(2, at=2)]

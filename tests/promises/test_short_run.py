@@ -1,0 +1,27 @@
+"""Real clients, agents and controllers keep every promise through a minute of faults."""
+
+import pytest
+
+from tests.promises import checker, driver, record
+from tests.promises.history import History
+from timeweave.control.replicated.etcd_process import find_etcd
+from timeweave.errors import InputError
+from timeweave.testbed.api import CannotShape
+
+
+@pytest.mark.cluster
+def test_no_promise_is_broken(tmp_path):
+    try:
+        find_etcd()
+    except InputError as error:
+        pytest.skip(str(error))
+    try:
+        driver.run(driver.Settings(hosts=8, faults=18, seed=1), tmp_path)
+    except CannotShape as error:
+        pytest.skip(str(error))
+
+    history = History(record.Reader(tmp_path).new_events())
+    assert checker.violations(history) == {}, f"the record and the logs are in {tmp_path}"
+    assert len(history.outages) >= 18
+    assert {"returned", "failed"} <= {call.outcome for call in history.calls}
+    assert any(asked.version for asked in history.all(record.Asked))
