@@ -21,6 +21,8 @@ _LOAD = np.dtype([("link", "<u4"), ("bytes", "<f4")])
 # Frames leave early enough to keep a short queue on the busiest link, which then never idles.
 LEAD_SHARE, LEAD_BYTES, MIN_LEAD_S = 0.03, 320 << 10, 0.004
 LATE_SHARE, MIN_LATE_S, MAX_LATE_S = 0.05, 0.1, 1.0
+FULL = 0.8  # a link busy for this share of the step may be full at times
+TREE_SLACK = 1.025  # room for acknowledgements
 CLAIM_LIFE_S = 3.0
 
 
@@ -75,7 +77,11 @@ def pace(
         return Pace(1e-6, MIN_LEAD_S, MAX_LATE_S, float(busy_s.max(initial=0)))
     busiest = int(busy_s.argmax())
     stretch = float(busy_s[busiest]) / summary.busiest_s
+    full = busy_s > FULL * busy_s[busiest]
+    if summary.collective != "all-to-all":
+        # Trees fill every link for part of the step, and a queue delays all that comes after it.
+        stretch, full = stretch * TREE_SLACK, busy_s > 0
     duration_s = stretch * summary.finish_s
-    lead_s = max(min(LEAD_SHARE * duration_s, LEAD_BYTES / float(rate[busiest])), MIN_LEAD_S)
+    lead_s = max(min(LEAD_SHARE * duration_s, LEAD_BYTES / float(rate[full].max())), MIN_LEAD_S)
     late_s = min(max(LATE_SHARE * duration_s + 2 * lead_s, MIN_LATE_S), MAX_LATE_S)
     return Pace(stretch, lead_s, late_s, duration_s)
