@@ -124,6 +124,8 @@ def controller(
     from timeweave.model.topology_file import load_topology
     from timeweave.model.units import parse_size
 
+    if address_base and not topology:
+        raise InputError("--address-base needs --topology; or give it to `topology apply`")
     set_up_logs(controller=index)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -132,7 +134,7 @@ def controller(
         index,
         data,
         listen,
-        Seed(load_topology(topology), slowdown, address_base, mtu) if topology else None,
+        Seed(load_topology(topology) if topology else None, slowdown, address_base, mtu),
         workers or min(len(os.sched_getaffinity(0)), MAX_DEFAULT_WORKERS),
         solve_limit_s,
         parse_size(solve_memory),
