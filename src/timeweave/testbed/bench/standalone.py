@@ -29,6 +29,7 @@ from timeweave.testbed.bench.results import StepResult
 from timeweave.testbed.bench.senders import TimeweaveSender
 
 MAX_TRIES = 5
+ADMIT_EVERY = 5  # steps between reforms, while some ranks are missing
 
 
 def _pool(group: Group, figures: list[float]) -> np.ndarray:
@@ -65,15 +66,21 @@ def _attempt(sender: TimeweaveSender, step: int, tries: int) -> StepResult:
 
 
 def _run_steps(sender: TimeweaveSender, first: int, end: int) -> list[tuple[StepResult, tuple]]:
-    """Each attempt, with the hosts that it ran on. After a failure the survivors go on."""
-    done, step, tries = [], first, 0
+    """Each attempt, with the hosts that it ran on.
+
+    After a failure the survivors go on, and a process that is started again joins them later.
+    """
+    group, all_ranks = sender.group, sum(sender.payload.traffic.ranks)
+    done, step, tries, agreed_generation = [], first, 0, 0
     while step < end:
         hosts = sender.joined.hosts
         try:
-            if tries:
+            depleted = agreed_generation and group.size < all_ranks
+            if tries or (depleted and step % ADMIT_EVERY == 0):
                 sender.reform()
-                step = int(_pool(sender.group, [step - first]).max()) + first
-                hosts = sender.joined.hosts
+            if group.generation != agreed_generation:
+                step = int(_pool(group, [step - first]).max()) + first
+                hosts, agreed_generation = sender.joined.hosts, group.generation
             if step < end:
                 done.append((_attempt(sender, step, tries), hosts))
             step, tries = step + 1, 0
@@ -82,9 +89,10 @@ def _run_steps(sender: TimeweaveSender, first: int, end: int) -> list[tuple[Step
                 raise
             failed = StepResult(step, "failed", 0, None, None, len(hosts), 0, 0, 0, "", False)
             done.append((msgspec.structs.replace(failed, error=str(error)), hosts))
-        if sender.group.rank == 0 and done:
+        if done and (group.rank == 0 or tries):
             last = done[-1][0]
-            click.echo(f"step {last.step}: {last.error or f'{last.time_s:.4f} s'}", err=True)
+            outcome = last.error or f"{last.time_s:.4f} s on {last.hosts} hosts"
+            click.echo(f"step {last.step}: {outcome}", err=True)
     return done
 
 
