@@ -5,6 +5,7 @@ from __future__ import annotations
 import heapq
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
+from functools import cached_property
 from itertools import pairwise
 from math import prod
 from random import Random
@@ -56,6 +57,15 @@ class Fabric:
         self._lane_of = lane_of
         self._descriptions: dict[Path, Description] = {}
         self._trees: dict[object, dict[int, int]] = {}
+
+    @cached_property
+    def knows_routes(self) -> bool:
+        """Whether frames take the links planned for them, as no switch has a choice to hash."""
+        table = self.table
+        lasts = {table.tail[k] for links in table.links_in[: table.host_count] for k in links}
+        return self.topology.routing == "static" or all(
+            len(table.trees(last)) == 1 for last in lasts if last >= table.host_count
+        )
 
     def legs(self, path: Path) -> list[Route]:
         head, hosts = self.table.head, self.table.host_count

@@ -131,7 +131,7 @@ class Root:
             if status.load != before.load:
                 self._soon(self._repace)
             # Where switches hash, nobody knows which links a frame took.
-            if status.late and self._site.fabric.topology.routing == "static":
+            if status.late and self._site.fabric.knows_routes:
                 self.watch.blame(status.late, 3 * self._pace.late_s)
                 self._soon(self.watch.judge, self._pace.late_s / 8)
         if self._pace and not self._whole and len(self._held) == len(self._latest):
