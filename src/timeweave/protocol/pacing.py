@@ -78,10 +78,11 @@ def pace(
     busiest = int(busy_s.argmax())
     stretch = float(busy_s[busiest]) / summary.busiest_s
     full = busy_s > FULL * busy_s[busiest]
+    late_share = LATE_SHARE
     if summary.collective != "all-to-all":
         # Trees fill every link for part of the step, and a queue delays all that comes after it.
-        stretch, full = stretch * TREE_SLACK, busy_s > 0
+        stretch, full, late_share = stretch * TREE_SLACK, busy_s > 0, 2 * LATE_SHARE
     duration_s = stretch * summary.finish_s
     lead_s = max(min(LEAD_SHARE * duration_s, LEAD_BYTES / float(rate[full].max())), MIN_LEAD_S)
-    late_s = min(max(LATE_SHARE * duration_s + 2 * lead_s, MIN_LATE_S), MAX_LATE_S)
+    late_s = min(max(late_share * duration_s + 2 * lead_s, MIN_LATE_S), MAX_LATE_S)
     return Pace(stretch, lead_s, late_s, duration_s)

@@ -17,6 +17,7 @@ from timeweave.plan.gather.draft import Routes
 from timeweave.plan.gather.network import Network
 
 WIDENING_ROUNDS = 12
+TRIM_MARGINS = (1.2, 1.5, 2.0)
 
 
 @dataclass(frozen=True, eq=False)
@@ -47,6 +48,19 @@ class Lanes:
             growing = rate * least(spare > capacity * 1e-6)
             rate = rate + growing * least(spare / np.maximum(growing @ uses, 1e-9))
         return replace(self, rate=rate)
+
+    def trimmed(self) -> Lanes:
+        """Lanes into each host cut to a little more than it needs, if a fluid loses nothing."""
+        network, target = self.routes.network, self.routes.target
+        need = (network.shard.sum() - network.shard * network.in_job) / self.seconds
+        supply = np.bincount(target, self.rate, network.host_count)
+        for margin in TRIM_MARGINS:
+            lanes = replace(
+                self, rate=self.rate * np.minimum(margin * need[target] / supply[target], 1)
+            )
+            if lanes.seconds <= self.seconds * 1.001:
+                return lanes
+        return self
 
 
 @dataclass(frozen=True, eq=False)
