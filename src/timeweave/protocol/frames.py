@@ -1,13 +1,15 @@
 """Frames and their acknowledgements as bytes.
 
 A frame is a header, the hops that it has yet to make, the lanes for its acknowledgement, and a
-payload. Each hop checks the header and the lanes; the last one checks the payload.
+payload. Each hop checks the header and the lanes; the last one checks the payload. The sizes have a
+check of their own, so only damage to them costs the connection and the frames behind.
 """
 
 from __future__ import annotations
 
 import struct
 from typing import NamedTuple
+from zlib import crc32
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
@@ -16,15 +18,21 @@ from timeweave.protocol.world import LANE_BYTES, Parts
 
 _FIELDS = struct.Struct("<IHHQQQQIQIHB")
 _ACK = struct.Struct("<QI")
-_CHECK_BYTES = 4
+_CHECKS = struct.Struct("<II")  # of the sizes, and of the header and lanes
+_CHECK_BYTES = _CHECKS.size
+_SIZES = struct.Struct("<IHH")
 HOP = struct.Struct(
     f"<f{LANE_BYTES}s"
 )  # how many seconds a relay holds the frame, and its next lane
 HEADER_BYTES = _CHECK_BYTES + _FIELDS.size
 ACK_BYTES = _ACK.size
 MAX_LANES = 4096
+MAX_WIRE_BYTES = HEADER_BYTES + MAX_LANES * HOP.size + MAX_FRAME_BYTES
 
 DATA, CREDIT = 0, 1
+# A serial is the sender's number for the frame, plus ATTEMPT for each resend. Its acknowledgement
+# repeats it, plus LOST to ask for the frame again.
+ATTEMPT, LOST = 1 << 56, 1 << 63
 
 
 class Corrupt(Exception):
@@ -36,7 +44,7 @@ class Header(NamedTuple):
     hops: int
     lanes_back: int  # how many its acknowledgement takes; 0 if it returns on the connection
     checksum: int  # of the payload
-    serial: int  # the sender's number for it, the same in a resend
+    serial: int
     group: int  # names the generation and every member's incarnation
     step: int
     tag: int  # names the version and the call
@@ -61,23 +69,40 @@ def checksum(parts: Parts, seed: int) -> int:
 
 def pack_header(header: Header, lanes: bytes, seed: int) -> bytes:
     body = _FIELDS.pack(*header) + lanes
-    return _check(body, seed).to_bytes(_CHECK_BYTES, "little") + body
+    return _CHECKS.pack(crc32(body[: _SIZES.size]), _check(body, seed)) + body
+
+
+def pack_frame(header: Header, lanes: bytes, payload: Parts, seed: int) -> Parts:
+    """Fills in the header's checksum."""
+    length, hops, back, _, *rest = header
+    header = Header(length, hops, back, checksum(payload, seed), *rest)
+    return [pack_header(header, lanes, seed), *payload]
 
 
 def frame_size(start: bytes | memoryview) -> int:
     """The whole size of the frame that begins with these HEADER_BYTES or more."""
-    length, hops, back = struct.unpack_from("<IHH", start, _CHECK_BYTES)
+    sizes = start[_CHECK_BYTES : _CHECK_BYTES + _SIZES.size]
+    if crc32(sizes) != _CHECKS.unpack_from(start)[0]:
+        raise Corrupt("a frame's sizes fail their check")
+    length, hops, back = _SIZES.unpack(sizes)
     if length > MAX_FRAME_BYTES or hops + back > MAX_LANES:
         raise Corrupt("a frame is larger than the limit")
     return HEADER_BYTES + hops * HOP.size + back * LANE_BYTES + length
 
 
-def unpack_frame(frame: memoryview, seed: int) -> tuple[Header, bytes, memoryview]:
+def unpack_frame(frame: memoryview, seed: int) -> tuple[Header, bytes, memoryview | None]:
+    """The header, the lanes and the payload. With no payload, the other two are damaged."""
     header = Header._make(_FIELDS.unpack_from(frame, _CHECK_BYTES))
     end = HEADER_BYTES + header.hops * HOP.size + header.lanes_back * LANE_BYTES
-    if _check(frame[_CHECK_BYTES:end], seed) != int.from_bytes(frame[:_CHECK_BYTES], "little"):
-        raise Corrupt("a frame's header fails its check")
+    if _check(frame[_CHECK_BYTES:end], seed) != _CHECKS.unpack_from(frame)[1]:
+        return header, b"", None
     return header, bytes(frame[HEADER_BYTES:end]), frame[end:]
+
+
+def intact(frame: memoryview, seed: int) -> bool:
+    """Whether the payload passes its check. Raises Corrupt if the header does not."""
+    header, _, payload = unpack_frame(frame, seed)
+    return checksum([payload], seed) == header.checksum
 
 
 def pack_ack(serial: int, seed: int) -> bytes:
@@ -85,7 +110,9 @@ def pack_ack(serial: int, seed: int) -> bytes:
 
 
 def unpack_acks(data: bytes, seed: int) -> list[int]:
-    serials = [serial for serial, _ in _ACK.iter_unpack(data)]
-    if b"".join(pack_ack(serial, seed) for serial in serials) != data:
-        raise Corrupt("an acknowledgement fails its check")
-    return serials
+    """The serials that pass their check."""
+    return [
+        serial
+        for serial, check in _ACK.iter_unpack(data)
+        if check == _check(serial.to_bytes(8, "little"), seed)
+    ]

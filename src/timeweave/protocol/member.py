@@ -286,11 +286,8 @@ class Member:
         if self.ended_s is not None:
             return
         self.ended_s, self._failure = self._world.now(), reason
-        if True:
-            recent = [asdict(record) for record in self.history]
-            self._world.log(
-                "failed", group=self.roster.membership.group, reason=reason, recent=recent
-            )
+        recent = [asdict(record) for record in self.history]
+        self._world.log("failed", group=self.roster.membership.group, reason=reason, recent=recent)
         self._site.recent.counters.failures += self._first_call_s is not None
         certain = certain or not self._held
         self._close_step()

@@ -75,24 +75,31 @@ class Node:
             root.on_group_orders(orders)
 
     def on_frame(self, frame: memoryview) -> bytes:
-        """Take a whole frame. Returns what to write back on its connection. Raises Corrupt."""
+        """Take a whole frame. Returns what to write back on its connection."""
         site = self.site
         header, lanes, payload = frames.unpack_frame(frame, site.seed)
+        if payload is None:
+            # If the serial is what was damaged, the worst outcome is a needless resend.
+            return frames.pack_ack(header.serial | frames.LOST, site.seed)
         if header.hops:
             site.relay.forward(header, lanes, payload, site.relay_buffer_bytes)
             return b""
         member = self.members.get(header.group)
-        intact = frames.checksum([payload], site.seed) == header.checksum
-        if not member or not intact or not member.on_frame(header, payload):
-            return b""  # so its sender sends it again
+        answer = header.serial
+        if frames.checksum([payload], site.seed) != header.checksum:
+            answer += frames.LOST
+        elif not member or not member.on_frame(header, payload):
+            return b""  # so its sender sends it again, later
         if not lanes:
-            return frames.pack_ack(header.serial, site.seed)
-        site.post(lanes, datagrams.Receipt(header.serial))
+            return frames.pack_ack(answer, site.seed)
+        site.post(lanes, datagrams.Receipt(answer))
         return b""
 
     def on_acks(self, data: bytes) -> None:
-        """Take a whole number of acknowledgements. Raises Corrupt."""
+        """Take a whole number of acknowledgements."""
         for serial in frames.unpack_acks(data, self.site.seed):
+            if serial >= frames.LOST and serial % frames.ATTEMPT not in self.site.awaiting_ack:
+                self._report_lost(self.site.relay.damaged(serial - frames.LOST))
             self._acknowledge(serial)
 
     def lane_failed(self, lane: Lane, refused_by: str | None = None) -> None:
@@ -100,6 +107,7 @@ class Node:
         for member in self.members.values():
             if member.step and (blame := member.step.outbox.lane_failed(lane)):
                 member.on_late(blame)
+        self._report_lost(self.site.relay.lane_failed(lane))
         if refused_by:
             self._host_gone(refused_by, None)
 
@@ -152,8 +160,12 @@ class Node:
             self._world.after(CONNECT_GAP_S, partial(self._connect, rest))
 
     def _acknowledge(self, serial: int) -> None:
-        if on_ack := self.site.awaiting_ack.get(serial):
+        if on_ack := self.site.awaiting_ack.get(serial % frames.ATTEMPT):
             on_ack(serial)
+
+    def _report_lost(self, lost: list[tuple[datagrams.Way, int]]) -> None:
+        for way, serial in lost:
+            self.site.post(way, datagrams.Receipt(serial | frames.LOST))
 
     def _host_gone(self, host: str, incarnation: int | None) -> None:
         for member in self.members.values():

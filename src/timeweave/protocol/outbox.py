@@ -16,10 +16,17 @@ from random import Random
 from timeweave.protocol import frames
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.detours import Detours
-from timeweave.protocol.fabric import Fabric, Penalties, both_ways, cables
+from timeweave.protocol.fabric import (
+    ETHERNET_BYTES,
+    TCP_IP_BYTES,
+    Fabric,
+    Penalties,
+    both_ways,
+    cables,
+)
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Edge, Path, Slice
-from timeweave.protocol.world import LANE_BYTES, Lane, Parts
+from timeweave.protocol.world import LANE_BYTES, LARGE_BYTES, Lane, Parts
 
 WINDOW_S = 0.3  # of the path's slowest link, on top of its round trip
 MAX_WINDOW_BYTES = 8 << 20
@@ -27,6 +34,10 @@ RESEND_S, MAX_RESEND_S = 1.5, 6.0
 FAILING = 3  # setbacks, after which frames try other paths
 RETRY_S = 0.05
 SHEDDING_PATIENCE = 3
+FAST_BYTES_PER_S = 1e9  # a slower path gains nothing from more threads and connections
+ATTEMPTS = frames.LOST // frames.ATTEMPT  # that acknowledgements can tell apart
+OVERHEAD_BYTES = frames.HEADER_BYTES + ETHERNET_BYTES + TCP_IP_BYTES
+FEW_FRAMES, FEW_BYTES = 16, 64 << 10  # the most in flight after a break, or on an untried path
 
 
 @dataclass(slots=True, eq=False)
@@ -45,6 +56,7 @@ class Frame:
     place: int = 0  # among the frames sent on its flow
     attempts: int = 0
     reports: int = 0
+    given_up: tuple[Flow, ...] = ()  # where its earlier attempts went
 
 
 @dataclass(slots=True, eq=False)
@@ -61,11 +73,14 @@ class Flow:
     credit_bytes: float
     queue: deque[Frame] = field(default_factory=deque)
     heard_s: float = float("-inf")
+    reset_s: float = float("-inf")
     frames: int = 0  # in flight
     most_frames: float = float("inf")
+    frame_bytes: int = FEW_BYTES  # of the latest to be sent
     sent: int = 0
     acked: int = 0  # the place of the latest frame to be acknowledged
-    setbacks: int = 0  # since then: 1 for each reset, and FAILING for each timeout
+    doubted: int = 0  # the place of the latest frame to be sent before a setback
+    setbacks: int = 0  # since `acked`: 1 for each loss, and FAILING for each timeout
 
 
 class Outbox:
@@ -86,6 +101,7 @@ class Outbox:
         self._closed = False
         self.late_s = RESEND_S
         self.stretch = 1.0
+        self.heavy = False  # whether the step is large enough to pay for waking other threads
         self.resends = 0
         self.log: list[tuple[float, float, int, Path]] = []  # sent, acknowledged, bytes, path
 
@@ -116,17 +132,28 @@ class Outbox:
                 self._abandon(frame, taken)
                 self._resend(frame)
 
-    def on_ack(self, serial: int) -> None:
-        frame = self._unacked.pop(serial)
-        del self._site.awaiting_ack[serial]
+    def on_ack(self, answer: int) -> None:
+        lost, serial = divmod(answer, frames.LOST)
+        attempt, serial = divmod(serial, frames.ATTEMPT)
+        frame, now = self._unacked[serial], self._world.now()
+        latest = attempt == (frame.attempts - 1) % ATTEMPTS
+        if lost:
+            if latest:
+                self._on_lost(frame)
+            return
+        del self._unacked[serial], self._site.awaiting_ack[serial]
         self._owed_s.pop(frame.edge.peer, None)
+        if attempt < len(frame.given_up) < ATTEMPTS:
+            came_by = frame.given_up[attempt]
+            came_by.heard_s, came_by.setbacks = now, 0  # slow, then, and not dead
+            came_by.most_frames += 1
         if flow := frame.flow:
-            now = self._world.now()
-            flow.heard_s, flow.acked, flow.setbacks = now, max(flow.acked, frame.place), 0
-            flow.most_frames += 1
+            if latest:
+                flow.heard_s, flow.acked, flow.setbacks = now, max(flow.acked, frame.place), 0
+                flow.most_frames += 1
+                self.log.append((frame.sent_s, now, frame.length, flow.path))
             if frame.attempts == 1:
                 self._observe(frame, flow, now)
-            self.log.append((frame.sent_s, now, frame.length, flow.path))
             self._land(frame, flow)
         if frame.on_ack:
             frame.on_ack(frame)
@@ -185,7 +212,14 @@ class Outbox:
         self._unacked.clear()
         self._flows.clear()
         self._starved.clear()
-        self._world.release_buffers()
+        self._world.release_buffers(self)
+
+    def _on_lost(self, frame: Frame) -> None:
+        """Its receiver got it damaged, or a relay's connection broke under it."""
+        if flow := frame.flow:
+            if frame.place > flow.doubted:
+                self._set_back(flow, 1)
+            self._resend(frame, RETRY_S * max(flow.setbacks - 1, 0))
 
     def _in_flight(self) -> list[Frame]:
         return [frame for frame in self._unacked.values() if frame.flow]
@@ -226,6 +260,8 @@ class Outbox:
                         penalties[link] += flow.setbacks / FAILING / len(flow.path)
             path = self.detours.find(peer, self._roster.me + setbacks, penalties) or failing.path
             other = self._stand_ins[failing] = self._flow(path)
+            if not other.sent:
+                other.most_frames = FEW_FRAMES
         return other
 
     def _resubmit(self, flow: Flow) -> None:
@@ -235,12 +271,15 @@ class Outbox:
 
     def _set_back(self, flow: Flow, setbacks: int) -> None:
         """Send fewer at once, so that a lane that keeps breaking still gets some across."""
-        flow.setbacks += setbacks
-        flow.most_frames = max(min(flow.frames // 2, 4), 1) if flow.setbacks == 1 else 1
+        flow.setbacks, flow.doubted = flow.setbacks + setbacks, flow.sent
+        flow.most_frames = max(
+            min(FEW_BYTES // flow.frame_bytes, FEW_FRAMES) >> flow.setbacks - 1, 1
+        )
         if flow.setbacks >= FAILING:
             self._world.after(0, partial(self._resubmit, flow))
-        if flow.relays:
-            flow.back = self._way_back(flow.path, both_ways([self._paths_back[flow.path]]))
+        # A break takes the acknowledgements on the connection with it, so ask for datagrams.
+        tried = self._paths_back.get(flow.path, ())
+        flow.back = self._way_back(flow.path, both_ways([tried]))
 
     def _drain(self, flow: Flow) -> None:
         while flow.queue and flow.credit_bytes > 0 and flow.frames < flow.most_frames:
@@ -288,8 +327,8 @@ class Outbox:
             site.awaiting_ack[frame.serial] = self.on_ack
         frame.attempts += 1
         frame.flow, frame.sent_s, frame.reports = flow, self._world.now(), 0
-        flow.credit_bytes -= frame.length
-        flow.frames += 1
+        flow.credit_bytes -= frame.length + OVERHEAD_BYTES
+        flow.frames, flow.frame_bytes = flow.frames + 1, frame.length
         self._owed_s.setdefault(frame.edge.peer, frame.sent_s)
         flow.sent = frame.place = flow.sent + 1
         for relay in flow.relays:
@@ -302,8 +341,8 @@ class Outbox:
             frame.length,
             len(flow.relays),
             len(flow.back) // LANE_BYTES,
-            frames.checksum(parts, site.seed),
-            frame.serial,
+            0,
+            frame.serial + (frame.attempts - 1) % ATTEMPTS * frames.ATTEMPT,
             self._roster.id,
             self._step,
             self._tag,
@@ -312,14 +351,19 @@ class Outbox:
             self._roster.me,
             frame.kind,
         )
-        self._world.send(
-            flow.lane, [frames.pack_header(header, hops + flow.back, site.seed), *parts]
-        )
+        large = self.heavy and frame.length >= LARGE_BYTES and not flow.relays
+        if large and flow.rate_bytes_per_s >= FAST_BYTES_PER_S:
+            make = partial(frames.pack_frame, header, b"", parts, site.seed)
+            self._world.send_large(flow.lane, self, make)
+        else:
+            self._world.send(
+                flow.lane, frames.pack_frame(header, hops + flow.back, parts, site.seed)
+            )
 
     def _land(self, frame: Frame, flow: Flow) -> None:
         """Take a frame out of flight and spend the credit that it frees."""
         frame.flow = None
-        flow.credit_bytes += frame.length
+        flow.credit_bytes += frame.length + OVERHEAD_BYTES
         flow.frames -= 1
         for relay in flow.relays:
             self._through[relay] -= frame.length
@@ -331,12 +375,16 @@ class Outbox:
 
     def _abandon(self, frame: Frame, flow: Flow) -> None:
         """TCP backs off for minutes on a dead link, so a later use must start a new connection."""
-        if not flow.relays and self._delay_s(frame, flow, self._world.now()) > self.late_s / 2:
+        now = self._world.now()
+        overdue = self._delay_s(frame, flow, now) > self.late_s / 2
+        if overdue and not flow.relays and frame.sent_s >= flow.reset_s:
+            flow.reset_s = now
             self._world.reset(flow.lane)
 
     def _resend(self, frame: Frame, delay_s: float = 0) -> None:
         assert frame.flow
         self.resends += 1
+        frame.given_up += (frame.flow,)
         self._land(frame, frame.flow)
         self._world.after(min(delay_s, RESEND_S), partial(self.submit, frame))
 

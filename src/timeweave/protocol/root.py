@@ -198,7 +198,14 @@ class Root:
         share = self._rivals.share(self._weight, fabric) if self._rivals.claims else 1.0
         self._pace = pace(summary, fabric, load, self.watch.factors, share)
         self._pace.head_start_s = self._head_start_s
-        self._limit_s = max(self._limit_s, limits.STEP_LIMIT_RATIO * self._pace.duration_s)
+        # The limit follows the schedule: were it to follow the pace, a trickle could extend it.
+        planned_s = self._pace.duration_s
+        if self.watch.factors:
+            scaled_s = summary.finish_s * self._mean_size() / max(summary.size, 1)
+            planned_s = min(
+                planned_s, max(scaled_s, pace(summary, fabric, load, {}, share).duration_s)
+            )
+        self._limit_s = max(self._limit_s, limits.STEP_LIMIT_RATIO * planned_s)
         if self._rival_hosts:
             self._claim_links(np.flatnonzero(load > 0).astype(np.int32).tobytes())
 

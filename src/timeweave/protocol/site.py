@@ -30,7 +30,7 @@ class Site:
         self.fabric = fabric  # the newest
         self.fabrics = {fabric.topology.wiring: fabric}
         self.slices: dict[str, Slice] = {}
-        self.serials = count(incarnation % 2**30 << 32)  # unlike any earlier incarnation's
+        self.serials = count(incarnation % 2**24 << 32)  # unlike any earlier incarnation's
         self.awaiting_ack: dict[int, Callable[[int], None]] = {}
         self.relay = Relay(world, self.seed)
         self.recent = Recent()
