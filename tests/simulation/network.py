@@ -10,6 +10,7 @@ from random import Random
 
 from timeweave.model.routes import Route
 from timeweave.model.topology import Topology
+from timeweave.protocol.copier import move
 from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.frames import Corrupt, frame_size
 from timeweave.protocol.node import Node
@@ -186,6 +187,7 @@ class Host:
         self.incarnation = self.network.random.getrandbits(53)
         self.connections: dict[bytes, Connection] = {}
         self._life = object()
+        self._owners: set[object] = set()
         self.node = Node(self, self.name, self.incarnation, KEY, self.network.fabric)
 
     def kill(self) -> None:
@@ -232,8 +234,18 @@ class Host:
     def doze(self, for_s: float) -> None:
         """Waking costs nothing here."""
 
-    def release_buffers(self) -> None:
-        """`send` has copied them."""
+    def send_large(self, lane: bytes, owner: object, make) -> None:
+        self._in_background(owner, lambda: self.send(lane, make()))
+
+    def copy(self, owner: object, moves, done) -> None:
+        self._in_background(owner, lambda: (move(moves), done()))
+
+    def _in_background(self, owner: object, work: Callable[[], object]) -> None:
+        self._owners.add(owner)
+        self.after(self.network.random.expovariate(1e4), lambda: owner in self._owners and work())
+
+    def release_buffers(self, owner: object) -> None:
+        self._owners.discard(owner)
 
     def datagram(self, lane: bytes, data: bytes) -> None:
         network = self.network

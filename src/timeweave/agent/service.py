@@ -12,14 +12,18 @@ import signal
 import socket
 import time
 from collections.abc import Callable
+from functools import partial
 
 import uvloop
 
 from timeweave.agent.clients import Connection
+from timeweave.agent.copies import Copies
 from timeweave.agent.errands import Errands
 from timeweave.agent.packets import Packets
+from timeweave.agent.sockets import accept_forever
 from timeweave.agent.streams import Streams
 from timeweave.errors import TimeweaveError
+from timeweave.protocol import frames
 from timeweave.protocol.node import Node
 from timeweave.protocol.world import Lane, Parts
 from timeweave.remote.connection import Controllers
@@ -36,7 +40,8 @@ class RealWorld:
     def __init__(self, streams: Streams, packets: Packets, errands: Errands) -> None:
         self._loop, self._streams = asyncio.get_running_loop(), streams
         self.now = time.monotonic
-        self.reset, self.release_buffers = streams.reset, streams.release_buffers
+        self._copies = Copies()
+        self.reset, self.copy = streams.reset, self._copies.start
         self.doze, self.datagram = streams.readers.doze, packets.send
         self.fetch_slice, self.follow = errands.fetch_slice, errands.follow
         self.report_links = errands.report_links
@@ -46,6 +51,13 @@ class RealWorld:
 
     def send(self, lane: Lane, parts: Parts, done: Callable[[], None] | None = None) -> None:
         self._streams.open(lane).send(parts, done)
+
+    def send_large(self, lane: Lane, owner: object, make: Callable[[], Parts]) -> None:
+        self._streams.open(lane).send_large(owner, make)
+
+    def release_buffers(self, owner: object) -> None:
+        self._streams.release_buffers(owner)
+        self._copies.release(owner)
 
     def open(self, lane: Lane) -> None:
         self._streams.open(lane)
@@ -105,12 +117,11 @@ async def _serve(state: StateDir, host: str, listen: str, advertise: str, port: 
         node.lane_failed(lane, errands.directory.host_of(lane) if refused else None)
 
     streams.on_frame, streams.on_acks, streams.on_failure = node.on_frame, node.on_acks, lane_failed
+    streams.intact = partial(frames.intact, seed=node.site.seed)
     streams.start()
     loop.add_reader(datagrams.fileno(), packets.read, node.on_datagram)
     secret = state.key("ipc").hex()
-    loop.add_reader(
-        door.fileno(), lambda: Connection(door.accept()[0], node, secret, errands.prepare)
-    )
+    accept_forever(door, lambda sock: Connection(sock, node, secret, errands.prepare))
     gc.freeze()  # so that no collection in the middle of a step has much to scan
     gc.set_threshold(20_000)
     log.info("ready", extra={"port": registration.port, "incarnation": incarnation})

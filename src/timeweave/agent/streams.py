@@ -6,66 +6,45 @@ import asyncio
 import contextlib
 import errno
 import socket
-import struct
 from collections import deque
 from collections.abc import Callable
-from hashlib import blake2b
-from hmac import compare_digest
+from functools import partial
 from itertools import islice
 
 import numpy as np
 
-from timeweave.agent.lanes import ANY, unpack_lane
+from timeweave.agent import sockets
 from timeweave.agent.readers import Readers
+from timeweave.agent.sockets import GREETING_BYTES
+from timeweave.agent.stripes import MAX_PARTS, StripeIn, StripeOut
 from timeweave.protocol.frames import ACK_BYTES, HEADER_BYTES, Corrupt, frame_size
-from timeweave.protocol.world import LANE_BYTES, Lane, Parts
+from timeweave.protocol.world import LARGE_BYTES, Lane, Parts
 
-IP_BIND_ADDRESS_NO_PORT = 24
-GREETING_BYTES = 8 + LANE_BYTES + 16
-GREETING_WAIT_S = 30.0
-STUCK_MS = 10_000  # a connection that moves nothing for this long is dropped
-IDLE_PROBE_S = 300
 READ_BYTES = 96 << 10
+assert READ_BYTES < LARGE_BYTES, "a large frame needs memory of its own"
 WAKE_BYTES = 256 << 10  # the most of a frame that gathers in the kernel before it is read
-MAX_PARTS = 512
-
-
-def greeting(incarnation: bytes, lane: Lane, key: bytes) -> bytes:
-    """Opens a connection, and proves that its sender knows the cluster's secret."""
-    return incarnation + lane + blake2b(incarnation + lane, key=key, digest_size=16).digest()
-
-
-def _tune(sock: socket.socket) -> None:
-    sock.setblocking(False)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STUCK_MS)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, IDLE_PROBE_S)
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+REDIAL_S = 0.05
+STRIPE_ROOM = (64, 32, 16, 8)  # a lane gets its nth stripe while the agent has fewer than this
+MAX_STRIPES_IN = 128  # further ones are read on the loop
 
 
 class Outbound:
     def __init__(self, streams: Streams, lane: Lane) -> None:
         self._streams, self._loop, self._lane = streams, streams.loop, lane
         self._queue: deque[tuple[bytes | memoryview, Callable[[], None] | None]] = deque()
-        self._queue.append((greeting(streams.incarnation, lane, streams.key), None))
+        self._queue.append((sockets.greeting(streams.incarnation + lane, False, streams.key), None))
         self._acks = b""
-        self._socket = sock = socket.socket()
-        self._blocked = True
-        source, destination = unpack_lane(lane)
-        _tune(sock)
+        self._blocked = self._open = True
+        self._stripes: list[StripeOut] = []
+        self._socket: socket.socket | None = None
         try:
-            if source != ANY:
-                sock.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
-                sock.bind((source, 0))
-            sock.connect(destination)
-        except BlockingIOError:
-            pass
+            self._socket = sockets.dial(lane)
         except OSError as error:
-            self._loop.call_soon(self.close, error.errno)
+            # Not at once, or a sender that is short of descriptors would try again in a spin.
+            self._loop.call_later(REDIAL_S, self.close, error.errno)
             return
-        self._loop.add_writer(sock.fileno(), self._write)
-        streams.readers.add(sock, self._read)
+        self._loop.add_writer(self._socket.fileno(), self._write)
+        streams.readers.add(self._socket, self._read)
 
     def send(self, parts: Parts, done: Callable[[], None] | None) -> None:
         self._queue.extend((part, None) for part in parts[:-1])
@@ -75,15 +54,44 @@ class Outbound:
         else:
             self._streams.backed_up.add(self)
 
+    def send_large(self, owner: object, make: Callable[[], Parts]) -> None:
+        """On the least busy stripe, or on a new one if all are busy and there is room."""
+        stripes, streams = self._stripes, self._streams
+        room = STRIPE_ROOM[len(stripes)] if len(stripes) < len(STRIPE_ROOM) else 0
+        # Its acknowledgement needs this connection, which must therefore be up first.
+        may_add = len(streams.stripes_out) < room and not self._blocked
+        if may_add and all(stripe.backlog for stripe in stripes):
+            self._add_stripe()
+        if stripes:
+            min(stripes, key=lambda stripe: stripe.backlog).send(owner, make)
+        else:
+            self.send(make(), None)
+
+    def _add_stripe(self) -> None:
+        def ended() -> None:
+            streams.stripes_out.remove(stripe)
+            self.close()
+
+        streams = self._streams
+        greeting = sockets.greeting(streams.incarnation + self._lane, True, streams.key)
+        with contextlib.suppress(OSError):  # the lane works without it
+            stripe = StripeOut(sockets.dial(self._lane), greeting, ended)
+            self._stripes.append(stripe)
+            streams.stripes_out.add(stripe)
+
     def copy_queue(self) -> None:
         self._queue = deque((bytes(part), done) for part, done in self._queue)
 
     def close(self, cause: int | None = None) -> None:
-        if self._socket.fileno() < 0:
+        if not self._open:
             return
-        self._streams.readers.remove(self._socket)
-        self._loop.remove_writer(self._socket.fileno())
-        self._socket.close()
+        self._open = False
+        if self._socket:
+            self._streams.readers.remove(self._socket)
+            self._loop.remove_writer(self._socket.fileno())
+            self._socket.close()
+        for stripe in self._stripes:
+            stripe.close()
         for _, done in self._queue:
             if done:
                 self._loop.call_soon(done)
@@ -91,6 +99,7 @@ class Outbound:
         self._streams.closed(self._lane, self, cause)
 
     def _write(self) -> None:
+        assert self._socket
         queue = self._queue
         while queue:
             try:
@@ -117,6 +126,7 @@ class Outbound:
         self._blocked = bool(queue)
 
     def _read(self) -> None:
+        assert self._socket
         try:
             data = self._socket.recv(4096)
             acks = self._acks + data
@@ -137,13 +147,13 @@ class Outbound:
 class Inbound:
     def __init__(self, streams: Streams, sock: socket.socket) -> None:
         self._streams, self._socket = streams, sock
-        self._name = b""  # its greeting, once that is checked
+        self._name = b""  # once its greeting is checked
         self._frame = memoryview(bytearray(GREETING_BYTES))  # the unfinished one, or its header
         self._filled = 0
         self._wake_bytes = 1
-        _tune(sock)
+        sockets.tune(sock)
         streams.readers.add(sock, self._read)
-        streams.loop.call_later(GREETING_WAIT_S, self._close_stranger)
+        streams.loop.call_later(sockets.GREETING_WAIT_S, self._close_stranger)
 
     def _close_stranger(self) -> None:
         if not self._name:
@@ -153,7 +163,14 @@ class Inbound:
         if self._socket.fileno() >= 0:
             self._streams.readers.remove(self._socket)
             self._socket.close()
-            self._streams.inbound.pop(self._name, None)
+            if self._streams.inbound.get(self._name) is self:
+                del self._streams.inbound[self._name]
+
+    def acknowledge(self, acks: bytes) -> None:
+        with contextlib.suppress(OSError):
+            if not acks or self._socket.send(acks) == len(acks):
+                return
+        self.close()  # the sender is not reading them
 
     def _read(self) -> None:
         try:
@@ -163,7 +180,7 @@ class Inbound:
                 self._take(self._streams.scratch[: self._receive(self._streams.scratch)])
             # Frames trickle in packet by packet; waking once for all of them saves most wake-ups.
             wake_bytes = min(len(self._frame) - self._filled, WAKE_BYTES) or 1
-            if wake_bytes != self._wake_bytes:
+            if wake_bytes != self._wake_bytes and self._socket.fileno() >= 0:
                 self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, wake_bytes)
                 self._wake_bytes = wake_bytes
         except BlockingIOError:
@@ -187,11 +204,15 @@ class Inbound:
 
     def _greet(self, said: bytes) -> None:
         streams = self._streams
-        if not compare_digest(said, greeting(said[:8], said[8 : 8 + LANE_BYTES], streams.key)):
-            raise Corrupt("the peer does not know the cluster's secret")
-        if replaced := streams.inbound.get(said):
-            replaced.close()
-        self._name, streams.inbound[said] = said, self
+        self._name, is_stripe = sockets.read_greeting(said, streams.key)
+        if not is_stripe:
+            if replaced := streams.inbound.get(self._name):
+                replaced.close()
+            streams.inbound[self._name] = self
+        elif streams.stripes_in < MAX_STRIPES_IN:
+            streams.readers.remove(self._socket)
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+            streams.read_stripe(socket.socket(fileno=self._socket.detach()), self._name)
 
     def _take(self, data: memoryview) -> None:
         """Deliver the whole frames in `data`, and keep the start of the next."""
@@ -202,14 +223,14 @@ class Inbound:
                 self._frame, self._filled = np.empty(size, np.uint8).data, len(data)
                 self._frame[: len(data)] = data
                 break
-            acks += self._streams.on_frame(data[:size])
+            acks += self._streams.on_frame(data[:size], False)
             data = data[size:]
-        if acks and self._socket.send(acks) < len(acks):
-            raise Corrupt("the sender is not reading its acknowledgements")
+        self._streams.acknowledge(self._name, acks)
 
 
 class Streams:
-    on_frame: Callable[[memoryview], bytes]
+    on_frame: Callable[[memoryview, bool], bytes]  # and whether `intact` has passed it
+    intact: Callable[[memoryview], bool]  # runs on any thread
     on_acks: Callable[[bytes], None]
     on_failure: Callable[[Lane, bool], None]  # and whether nothing listens at its far end
 
@@ -220,11 +241,13 @@ class Streams:
         self.scratch = memoryview(bytearray(READ_BYTES))
         self.inbound: dict[bytes, Inbound] = {}
         self.backed_up: set[Outbound] = set()
+        self.stripes_out: set[StripeOut] = set()
+        self.stripes_in = 0
         self._outbound: dict[Lane, Outbound] = {}
         self._listener = listener
 
     def start(self) -> None:
-        self.readers.add(self._listener, self._accept)
+        sockets.accept_forever(self._listener, partial(Inbound, self))
 
     def open(self, lane: Lane) -> Outbound:
         if lane not in self._outbound:
@@ -235,7 +258,26 @@ class Streams:
         if connection := self._outbound.get(lane):
             connection.close()
 
-    def release_buffers(self) -> None:
+    def acknowledge(self, name: bytes, acks: bytes) -> None:
+        if connection := self.inbound.get(name):
+            connection.acknowledge(acks)
+
+    def read_stripe(self, sock: socket.socket, name: bytes) -> None:
+        def deliver(frame: memoryview, intact: bool) -> None:
+            self.acknowledge(name, self.on_frame(frame, intact))
+
+        def ended() -> None:
+            self.stripes_in -= 1
+            if connection:
+                connection.close()  # an idle stripe's sender would not notice
+
+        connection = self.inbound.get(name)
+        StripeIn(sock, self.intact, deliver, ended)
+        self.stripes_in += 1
+
+    def release_buffers(self, owner: object) -> None:
+        for stripe in self.stripes_out:
+            stripe.release(owner)
         for connection in self.backed_up:
             connection.copy_queue()
         self.backed_up.clear()
@@ -245,9 +287,4 @@ class Streams:
         self.backed_up.discard(connection)
         self.loop.call_soon(self.on_failure, lane, cause == errno.ECONNREFUSED)
         if cause in (errno.ECONNRESET, errno.EPIPE):
-            self.loop.call_later(0.05, self.open, lane)  # a refusal tells at once of a dead agent
-
-    def _accept(self) -> None:
-        with contextlib.suppress(BlockingIOError, ConnectionError):
-            while True:
-                Inbound(self, self._listener.accept()[0])
+            self.loop.call_later(REDIAL_S, self.open, lane)  # a refusal tells of a dead agent

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator
 
 from timeweave.protocol.calls import HostCall
+from timeweave.protocol.copier import Copier
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Frame, Outbox
 from timeweave.protocol.slices import Edge, Slice
@@ -13,8 +14,8 @@ from timeweave.protocol.world import Parts
 
 
 class AllGather(Transfer):
-    def __init__(self, call: HostCall, part: Slice, outbox: Outbox) -> None:
-        super().__init__(call, part, outbox)
+    def __init__(self, call: HostCall, part: Slice, outbox: Outbox, copier: Copier) -> None:
+        super().__init__(call, part, outbox, copier)
         self._block = len(call.data[0])
         self._onward: dict[tuple[int, int], list[Frame]] = {  # for each piece yet to come
             piece: [] for edge in part.receives for piece in self._pieces(edge)
@@ -33,15 +34,13 @@ class AllGather(Transfer):
     def receive(self, header: Header, payload: memoryview) -> None:
         onward = self._onward.pop((header.offset, len(payload)), None)
         if onward is not None:
-            self._write(header.offset, payload)
             self.missing -= 1
-            for frame in onward:
-                self.unblock(frame)
+            self._write(header.offset, payload, onward)
 
     def local_work(self) -> Iterator[None]:
         for rank, data in zip(self.call.own, self.call.data, strict=True):
             for start, count in pieces(0, self._block, LOCAL_PIECE_BYTES // len(self.call.out)):
-                self._write(rank * self._block + start, data[start : start + count])
+                self._write(rank * self._block + start, data[start : start + count], [])
                 yield
 
     def _pieces(self, edge: Edge) -> list[tuple[int, int]]:
@@ -56,6 +55,10 @@ class AllGather(Transfer):
             return window(self.call.data, own_offset, frame.length)
         return [self.call.out[0][frame.offset : frame.offset + frame.length]]
 
-    def _write(self, offset: int, payload: memoryview) -> None:
-        for out in self.call.out:
-            out[offset : offset + len(payload)] = payload
+    def _write(self, offset: int, payload: memoryview, onward: list[Frame]) -> None:
+        def pass_on() -> None:
+            for frame in onward:
+                self.unblock(frame)
+
+        moves = [(out[offset : offset + len(payload)], payload) for out in self.call.out]
+        self.copier.copy(moves, len(payload), pass_on)

@@ -10,6 +10,7 @@ import numpy as np
 
 from timeweave.errors import CollectiveError
 from timeweave.protocol.calls import HostCall
+from timeweave.protocol.copier import Copier, scattered
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Frame, Outbox
 from timeweave.protocol.slices import Edge, Slice
@@ -18,7 +19,6 @@ from timeweave.protocol.transfer import (
     Transfer,
     fitted,
     pieces,
-    scatter,
     spread,
     unplanned,
     window,
@@ -27,8 +27,8 @@ from timeweave.protocol.world import Parts
 
 
 class AllToAll(Transfer):
-    def __init__(self, call: HostCall, part: Slice, outbox: Outbox) -> None:
-        super().__init__(call, part, outbox)
+    def __init__(self, call: HostCall, part: Slice, outbox: Outbox, copier: Copier) -> None:
+        super().__init__(call, part, outbox, copier)
         roster = self.roster
         if call.counts is None:
             starts = np.arange(roster.size + 1) * (call.size // roster.size)
@@ -61,7 +61,7 @@ class AllToAll(Transfer):
         # A frame out of range means that the counts disagree, which the root will find.
         if (source, offset) not in self._seen and offset + len(payload) <= self._expected[source]:
             self._seen.add((source, offset))
-            scatter(payload, window(self._inbound(source), offset, len(payload)))
+            self._write(payload, self._inbound(source), offset)
             self.missing -= len(payload)
 
     def local_work(self) -> Iterator[None]:
@@ -71,7 +71,7 @@ class AllToAll(Transfer):
         inbound, offset = self._inbound(me), 0
         for segment in self._outbound(me):
             for start, count in pieces(0, len(segment), LOCAL_PIECE_BYTES):
-                scatter(segment[start : start + count], window(inbound, offset + start, count))
+                self._write(segment[start : start + count], inbound, offset + start)
                 if len(segment) > LOCAL_PIECE_BYTES // 8:
                     yield
             offset += len(segment)
@@ -96,6 +96,9 @@ class AllToAll(Transfer):
             for link in edge.path:
                 load[link] += self._sent[edge.peer]
         return load
+
+    def _write(self, payload: memoryview, stream: list[memoryview], offset: int) -> None:
+        self.copier.copy(scattered(payload, window(stream, offset, len(payload))), len(payload))
 
     def _read(self, frame: Frame) -> Parts:
         return window(self._outbound(frame.edge.peer), frame.offset, frame.length)

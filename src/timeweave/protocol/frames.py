@@ -16,7 +16,7 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 from timeweave.protocol.slices import MAX_FRAME_BYTES
 from timeweave.protocol.world import LANE_BYTES, Parts
 
-_FIELDS = struct.Struct("<IHHQQQQIQIHB")
+_FIELDS = struct.Struct("<IHHQQQQIQIHB?")
 _ACK = struct.Struct("<QI")
 _CHECKS = struct.Struct("<II")  # of the sizes, and of the header and lanes
 _CHECK_BYTES = _CHECKS.size
@@ -42,7 +42,7 @@ class Corrupt(Exception):
 class Header(NamedTuple):
     length: int
     hops: int
-    lanes_back: int  # how many its acknowledgement takes; 0 if it returns on the connection
+    lanes_back: int  # how many its acknowledgement takes as a datagram; 0 for no datagram
     checksum: int  # of the payload
     serial: int
     group: int  # names the generation and every member's incarnation
@@ -52,6 +52,7 @@ class Header(NamedTuple):
     chunk: int
     source: int  # the sender's position in the group
     kind: int
+    direct: bool  # it passes no relay, so it is acknowledged on its connection
 
 
 def _check(data: bytes | memoryview, seed: int) -> int:
@@ -100,9 +101,9 @@ def unpack_frame(frame: memoryview, seed: int) -> tuple[Header, bytes, memoryvie
 
 
 def intact(frame: memoryview, seed: int) -> bool:
-    """Whether the payload passes its check. Raises Corrupt if the header does not."""
+    """Whether the header and the payload pass their checks."""
     header, _, payload = unpack_frame(frame, seed)
-    return checksum([payload], seed) == header.checksum
+    return payload is not None and checksum([payload], seed) == header.checksum
 
 
 def pack_ack(serial: int, seed: int) -> bytes:

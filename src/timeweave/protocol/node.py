@@ -74,8 +74,11 @@ class Node:
         if root := self._roots.get(group):
             root.on_group_orders(orders)
 
-    def on_frame(self, frame: memoryview) -> bytes:
-        """Take a whole frame. Returns what to write back on its connection."""
+    def on_frame(self, frame: memoryview, intact: bool = False) -> bytes:
+        """Take a whole frame. Returns what to write back on its connection.
+
+        `intact` says that `frames.intact` has passed it already.
+        """
         site = self.site
         header, lanes, payload = frames.unpack_frame(frame, site.seed)
         if payload is None:
@@ -86,14 +89,13 @@ class Node:
             return b""
         member = self.members.get(header.group)
         answer = header.serial
-        if frames.checksum([payload], site.seed) != header.checksum:
+        if not intact and frames.checksum([payload], site.seed) != header.checksum:
             answer += frames.LOST
         elif not member or not member.on_frame(header, payload):
             return b""  # so its sender sends it again, later
-        if not lanes:
-            return frames.pack_ack(answer, site.seed)
-        site.post(lanes, datagrams.Receipt(answer))
-        return b""
+        if lanes:
+            site.post(lanes, datagrams.Receipt(answer))
+        return frames.pack_ack(answer, site.seed) if header.direct else b""
 
     def on_acks(self, data: bytes) -> None:
         """Take a whole number of acknowledgements."""

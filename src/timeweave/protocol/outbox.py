@@ -56,7 +56,7 @@ class Frame:
     place: int = 0  # among the frames sent on its flow
     attempts: int = 0
     reports: int = 0
-    given_up: tuple[Flow, ...] = ()  # where its earlier attempts went
+    given_up: tuple[tuple[Flow, float], ...] = ()  # where and when its earlier attempts went
 
 
 @dataclass(slots=True, eq=False)
@@ -74,6 +74,7 @@ class Flow:
     queue: deque[Frame] = field(default_factory=deque)
     heard_s: float = float("-inf")
     reset_s: float = float("-inf")
+    slow_s: float = 0.0  # the longest that an acknowledgement has lately taken
     frames: int = 0  # in flight
     most_frames: float = float("inf")
     frame_bytes: int = FEW_BYTES  # of the latest to be sent
@@ -95,7 +96,7 @@ class Outbox:
         self._through: defaultdict[int, int] = defaultdict(int)  # bytes in flight by relay
         self.detours = Detours(fabric, part, roster, {})
         self._stand_ins: dict[Flow, Flow] = {}  # for flows that give no answer
-        self._paths_back: dict[Path, Path] = {}
+        self._paths_back: dict[Path, deque[Path]] = defaultdict(partial(deque, maxlen=3))
         self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
         self._cleared_s: dict[int, float] = {}  # cable -> when its last punctual frame left
         self._closed = False
@@ -109,7 +110,7 @@ class Outbox:
         if self._closed or (frame.attempts and frame.serial not in self._unacked):
             return
         path = self.path_for(frame)
-        flow = self._flow(path)
+        flow = self._flow(path, planned=path is frame.edge.path)
         if flow.setbacks >= FAILING:
             flow = self._stand_in(flow, frame.edge.peer)
         flow.queue.append(frame)
@@ -144,13 +145,14 @@ class Outbox:
         del self._unacked[serial], self._site.awaiting_ack[serial]
         self._owed_s.pop(frame.edge.peer, None)
         if attempt < len(frame.given_up) < ATTEMPTS:
-            came_by = frame.given_up[attempt]
+            came_by, sent_s = frame.given_up[attempt]
             came_by.heard_s, came_by.setbacks = now, 0  # slow, then, and not dead
-            came_by.most_frames += 1
+            came_by.slow_s = max(came_by.slow_s, now - sent_s)
         if flow := frame.flow:
             if latest:
                 flow.heard_s, flow.acked, flow.setbacks = now, max(flow.acked, frame.place), 0
                 flow.most_frames += 1
+                flow.slow_s = max(now - frame.sent_s, 0.8 * flow.slow_s)
                 self.log.append((frame.sent_s, now, frame.length, flow.path))
             if frame.attempts == 1:
                 self._observe(frame, flow, now)
@@ -187,6 +189,7 @@ class Outbox:
                     blame.append(sorted(unclear))
             # TCP repairs losses on one lane, but nothing tells of a frame that a relay lost.
             patience_s = 2 * late_s if flow.relays else max(RESEND_S, 3 * late_s)
+            patience_s = max(patience_s, 1.5 * (flow.slow_s - flow.round_trip_s))
             patience_s = min(patience_s * (1 + flow.setbacks / FAILING / 2), MAX_RESEND_S)
             if delay_s > late_s and flow.acked > frame.place:
                 self._resend(frame)  # overtaken on an ordered path, so it was dropped
@@ -224,12 +227,12 @@ class Outbox:
     def _in_flight(self) -> list[Frame]:
         return [frame for frame in self._unacked.values() if frame.flow]
 
-    def _flow(self, path: Path) -> Flow:
+    def _flow(self, path: Path, planned: bool = False) -> Flow:
         if path in self._flows:
             return self._flows[path]
         way, round_trip_s, rate, relays = self._fabric.describe(path)
-        window = min(rate * (round_trip_s + WINDOW_S), MAX_WINDOW_BYTES)
-        if relays:
+        window = min(rate * (round_trip_s + WINDOW_S * (1 + len(relays))), MAX_WINDOW_BYTES)
+        if relays and planned:
             window = MAX_WINDOW_BYTES  # frames also wait at relays, whose credit is the limit
         back = self._way_back(path, self.detours.penalties) if relays else b""
         lane, *onward = (way[at : at + LANE_BYTES] for at in range(0, len(way), LANE_BYTES))
@@ -238,8 +241,11 @@ class Outbox:
         return flow
 
     def _way_back(self, path: Path, penalties: Penalties) -> bytes:
+        """Each call for a path prefers the links that the latest ways back did not take."""
+        tried = self._paths_back[path]
+        penalties = both_ways(tried) if tried else penalties
         back = self._fabric.retrace(path, penalties, self._roster.me + self.resends) or ()
-        self._paths_back[path] = back
+        tried.append(back)
         return self._fabric.describe(back).way
 
     def _stand_in(self, failing: Flow, peer: int) -> Flow:
@@ -277,9 +283,9 @@ class Outbox:
         )
         if flow.setbacks >= FAILING:
             self._world.after(0, partial(self._resubmit, flow))
-        # A break takes the acknowledgements on the connection with it, so ask for datagrams.
-        tried = self._paths_back.get(flow.path, ())
-        flow.back = self._way_back(flow.path, both_ways([tried]))
+        # A break takes the acknowledgements on the connection with it, so ask for datagrams too.
+        if setbacks >= FAILING or not flow.back:
+            flow.back = self._way_back(flow.path, self.detours.penalties)
 
     def _drain(self, flow: Flow) -> None:
         while flow.queue and flow.credit_bytes > 0 and flow.frames < flow.most_frames:
@@ -350,6 +356,7 @@ class Outbox:
             frame.edge.chunk,
             self._roster.me,
             frame.kind,
+            not flow.relays,
         )
         large = self.heavy and frame.length >= LARGE_BYTES and not flow.relays
         if large and flow.rate_bytes_per_s >= FAST_BYTES_PER_S:
@@ -384,7 +391,7 @@ class Outbox:
     def _resend(self, frame: Frame, delay_s: float = 0) -> None:
         assert frame.flow
         self.resends += 1
-        frame.given_up += (frame.flow,)
+        frame.given_up += ((frame.flow, frame.sent_s),)
         self._land(frame, frame.flow)
         self._world.after(min(delay_s, RESEND_S), partial(self.submit, frame))
 

@@ -10,6 +10,7 @@ import numpy as np
 
 from timeweave.protocol import frames
 from timeweave.protocol.calls import HostCall
+from timeweave.protocol.copier import Copier, scattered
 from timeweave.protocol.credit import Credit, Transit
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Frame, Outbox
@@ -19,7 +20,6 @@ from timeweave.protocol.transfer import (
     Transfer,
     fitted,
     pieces,
-    scatter,
     spread,
     unplanned,
     window,
@@ -40,8 +40,10 @@ class Sum:
 
 
 class ReduceScatter(Transfer):
-    def __init__(self, call: HostCall, part: Slice, outbox: Outbox, buffer_bytes: int) -> None:
-        super().__init__(call, part, outbox)
+    def __init__(
+        self, call: HostCall, part: Slice, outbox: Outbox, copier: Copier, buffer_bytes: int
+    ) -> None:
+        super().__init__(call, part, outbox, copier)
         assert call.summation
         self._summation = call.summation
         self._data = [np.frombuffer(data, call.summation.dtype) for data in call.data]
@@ -164,4 +166,4 @@ class ReduceScatter(Transfer):
     def _write(self, offset: int, partial: np.ndarray) -> None:
         result = self._summation.finish(partial).view(np.uint8).data
         start = (offset - self.call.own.start * self._block) * self._summation.dtype.itemsize
-        scatter(result, window(self.call.out, start, len(result)))
+        self.copier.copy(scattered(result, window(self.call.out, start, len(result))), len(result))

@@ -11,6 +11,7 @@ from xxhash import xxh3_64_intdigest
 from timeweave.protocol.all_gather import AllGather
 from timeweave.protocol.all_to_all import AllToAll
 from timeweave.protocol.calls import HostCall
+from timeweave.protocol.copier import LOCAL_BACKLOG_BYTES, Copier
 from timeweave.protocol.datagrams import Pace
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Outbox
@@ -23,6 +24,7 @@ from timeweave.protocol.transfer import Transfer
 EARLY_BYTES = 32 << 20  # the most that a host keeps for a step that it has not begun
 EARLY_S = 0.25  # how far the timetable may run before the root has checked the calls
 MIN_TICK_S = 0.002
+HEAVY_BYTES = 4 << 20  # of one host's buffers, from which a step uses more than one thread
 
 
 class Step:
@@ -41,12 +43,14 @@ class Step:
         self._tag = xxh3_64_intdigest(f"{self.summary.version} {call.signature}".encode()) >> 32
         self._hosts = len(call.roster.hosts)
         self.outbox = Outbox(site, self.fabric, part, call.roster, number, self._tag)
+        heavy = self.outbox.heavy = call.size * len(call.data) >= HEAVY_BYTES
+        copier = self._copier = Copier(site.world, self.outbox, heavy, self._work)
         self._transfer: Transfer
         if call.collective == "reduce-scatter":
-            self._transfer = ReduceScatter(call, part, self.outbox, site.relay_buffer_bytes)
+            self._transfer = ReduceScatter(call, part, self.outbox, copier, site.relay_buffer_bytes)
         else:
             kind = AllToAll if call.collective == "all-to-all" else AllGather
-            self._transfer = kind(call, part, self.outbox)
+            self._transfer = kind(call, part, self.outbox, copier)
         self._timetable = self._transfer.timetable()
         self._next = next(self._timetable, None)
         self._exact_load = self._transfer.exact_load()
@@ -67,7 +71,7 @@ class Step:
 
     @property
     def whole(self) -> bool:
-        return self._local_done and not self._transfer.missing
+        return self._local_done and not self._transfer.missing and not self._copier.backlog_bytes
 
     def set_pace(self, pace: Pace, checked: bool) -> None:
         """Go on at this pace; only a little way unless the root has `checked` the calls."""
@@ -119,7 +123,7 @@ class Step:
         self.outbox.close()
         # Frames refer back to the transfer; cutting that frees the buffers without a collection.
         vars(self._transfer).clear()
-        del self._local_work, self._timetable, self._next
+        del self._copier, self._local_work, self._timetable, self._next
 
     def _position_s(self, now: float) -> float:
         if self._pace is None:
@@ -163,8 +167,8 @@ class Step:
         )
 
     def _work(self) -> None:
-        if not self._open:
-            return
+        if not self._open or self._copier.backlog_bytes >= LOCAL_BACKLOG_BYTES:
+            return  # the next copy to finish comes back here
         for _ in self._local_work:
             self._world.after(0, self._work)
             return

@@ -9,6 +9,7 @@ from itertools import count, pairwise
 
 from timeweave.model.fit import fit
 from timeweave.protocol.calls import HostCall
+from timeweave.protocol.copier import Copier
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Frame, Outbox
 from timeweave.protocol.slices import Edge, Path, Slice
@@ -29,14 +30,6 @@ def window(segments: Iterable[memoryview], offset: int, length: int) -> list[mem
                 break
         offset = max(offset - size, 0)
     return found
-
-
-def scatter(payload: memoryview, segments: Iterable[memoryview]) -> None:
-    at = 0
-    for segment in segments:
-        end = at + len(segment)
-        segment[:] = payload[at:end]
-        at = end
 
 
 def pieces(low: int, high: int, most: int) -> list[tuple[int, int]]:
@@ -76,8 +69,9 @@ def spread(
 class Transfer(ABC):
     """Turns a slice and a call into frames, and arriving frames into the result."""
 
-    def __init__(self, call: HostCall, part: Slice, outbox: Outbox) -> None:
+    def __init__(self, call: HostCall, part: Slice, outbox: Outbox, copier: Copier) -> None:
         self.call, self.roster, self.part, self.outbox = call, call.roster, part, outbox
+        self.copier = copier
         self.missing = 0  # of the result, from the network, in any unit
 
     @abstractmethod
@@ -86,7 +80,7 @@ class Transfer(ABC):
 
     @abstractmethod
     def receive(self, header: Header, payload: memoryview) -> None:
-        """Take a checked frame, which may be a repeat. `payload` is valid only in this call."""
+        """Take a checked frame, which may be a repeat. Only a large `payload` outlives this call."""
 
     @abstractmethod
     def local_work(self) -> Iterator[None]:
