@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from hashlib import blake2b
 from hmac import compare_digest
+from math import inf
 
 import msgspec
 
@@ -46,6 +47,8 @@ class Status(_Message, tag=0):
     way: Way = b""  # how this came
     way_back: Way = b""
     wants_reply: bool = False
+    sent_s: float = 0.0
+    echo_s: float = -inf  # the `sent_s` of the latest orders that it has had
 
 
 class Table(_Message):
@@ -76,6 +79,8 @@ class Orders(_Message, tag=1):
     audit: bool  # some pair's counts disagree: find it
     failure: str  # if set, no step after `committed` will ever commit
     unreachable: tuple[str, ...]  # the hosts whose silence caused the failure
+    sent_s: float = 0.0
+    echo_s: float = -inf  # the `sent_s` of the status that asked for these
     table: Table | None = None  # left out for a member that has seen it
 
 
@@ -87,9 +92,9 @@ class Counts(_Message, tag=2):
 
 
 class Receipt(_Message, tag=3):
-    """Acknowledges a frame that came through relays."""
+    """Acknowledges a frame that came through relays. It repeats the last few, in case."""
 
-    serial: int
+    serials: tuple[int, ...]
 
 
 class Knock(_Message, tag=4):

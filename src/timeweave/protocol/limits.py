@@ -3,6 +3,7 @@
 TICK_S = 0.25
 KNOCK_AFTER_S = 1.5  # of silence, before asking whether a host's agent is gone
 MEMBER_SILENCE_S = 20.0
+STALE_S = 3.0  # a message proves its sender alive no later than this after what it answers
 ROOT_SILENCE_S = 23.0  # longer, so that a root that still speaks gets to name the culprit
 DEAF_S = 24.0  # for a host that the root hears, but that frames do not reach
 WAKING_S = 1.5  # after a stall of its own, an agent listens for this long before it blames others

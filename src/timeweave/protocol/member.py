@@ -100,7 +100,7 @@ class Member:
             self._fail(reason, certain=False)
 
     def on_orders(self, orders: Orders, arrived_s: float) -> None:
-        self._uplink.heard(arrived_s)
+        self._uplink.heard(orders, arrived_s)
         if self._orders and orders.serial < self._orders.serial:
             return
         self._orders = orders

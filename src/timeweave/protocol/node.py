@@ -22,6 +22,7 @@ from timeweave.remote.messages import GroupOrders
 
 UDP_IP_BYTES = 28
 SWEEP_S = 5.0
+REPEATS = 5
 CONNECT_BATCH, CONNECT_GAP_S = 16, 0.05
 
 
@@ -34,6 +35,7 @@ class Node:
         self.members: dict[int, Member] = {}
         self._roots: dict[int, Root] = {}
         self._prober = Prober(self.site)
+        self._answers: dict[datagrams.Way, tuple[int, ...]] = {}  # the latest sent each way
         world.after(SWEEP_S, self._sweep)
 
     def attach(
@@ -94,7 +96,9 @@ class Node:
         elif not member or not member.on_frame(header, payload):
             return b""  # so its sender sends it again, later
         if lanes:
-            site.post(lanes, datagrams.Receipt(answer))
+            answers = self._answers[lanes] = (*self._answers.get(lanes, ())[-REPEATS:], answer)
+            for _ in range(1 + (answer >= frames.ATTEMPT)):  # twice where things have been lost
+                site.post(lanes, datagrams.Receipt(answers))
         return frames.pack_ack(answer, site.seed) if header.direct else b""
 
     def on_acks(self, data: bytes) -> None:
@@ -140,7 +144,8 @@ class Node:
             case datagrams.Counts(group=group) if group in self.members:
                 self.members[group].on_counts(message)
             case datagrams.Receipt():
-                self._acknowledge(message.serial)
+                for serial in message.serials:
+                    self._acknowledge(serial)
             case datagrams.Knock(host=site.host) if message.incarnation != site.incarnation:
                 site.post(message.way_back, datagrams.Gone(site.host, message.incarnation))
             case datagrams.Gone():
@@ -167,7 +172,7 @@ class Node:
 
     def _report_lost(self, lost: list[tuple[datagrams.Way, int]]) -> None:
         for way, serial in lost:
-            self.site.post(way, datagrams.Receipt(serial | frames.LOST))
+            self.site.post(way, datagrams.Receipt((serial | frames.LOST,)))
 
     def _host_gone(self, host: str, incarnation: int | None) -> None:
         for member in self.members.values():
@@ -189,6 +194,7 @@ class Node:
 
     def _sweep(self) -> None:
         self._world.after(SWEEP_S, self._sweep)
+        self._answers.clear()
         before_s = self._world.now() - limits.REMEMBER_S
         for group, member in list(self.members.items()):
             if member.ended_s is not None and member.ended_s < before_s:

@@ -32,7 +32,9 @@ WINDOW_S = 0.3  # of the path's slowest link, on top of its round trip
 MAX_WINDOW_BYTES = 8 << 20
 RESEND_S, MAX_RESEND_S = 1.5, 6.0
 FAILING = 3  # setbacks, after which frames try other paths
+UNLUCKY = 6  # attempts, after which each further loss of a frame is a setback
 RETRY_S = 0.05
+CLOGGED_S = 1.0  # a path whose frames are delayed this long is given fewer
 SHEDDING_PATIENCE = 3
 FAST_BYTES_PER_S = 1e9  # a slower path gains nothing from more threads and connections
 ATTEMPTS = frames.LOST // frames.ATTEMPT  # that acknowledgements can tell apart
@@ -82,6 +84,11 @@ class Flow:
     acked: int = 0  # the place of the latest frame to be acknowledged
     doubted: int = 0  # the place of the latest frame to be sent before a setback
     setbacks: int = 0  # since `acked`: 1 for each loss, and FAILING for each timeout
+    lossy: bool = False  # it has been known to lose a frame
+
+    @property
+    def few_frames(self) -> int:
+        return min(FEW_BYTES // self.frame_bytes, FEW_FRAMES)
 
 
 class Outbox:
@@ -152,6 +159,8 @@ class Outbox:
             if latest:
                 flow.heard_s, flow.acked, flow.setbacks = now, max(flow.acked, frame.place), 0
                 flow.most_frames += 1
+                if self._delay_s(frame, flow, now) > CLOGGED_S:
+                    flow.most_frames = max(min(flow.most_frames - 2, flow.frames), 2)
                 flow.slow_s = max(now - frame.sent_s, 0.8 * flow.slow_s)
                 self.log.append((frame.sent_s, now, frame.length, flow.path))
             if frame.attempts == 1:
@@ -191,7 +200,8 @@ class Outbox:
             patience_s = 2 * late_s if flow.relays else max(RESEND_S, 3 * late_s)
             patience_s = max(patience_s, 1.5 * (flow.slow_s - flow.round_trip_s))
             patience_s = min(patience_s * (1 + flow.setbacks / FAILING / 2), MAX_RESEND_S)
-            if delay_s > late_s and flow.acked > frame.place:
+            if (delay_s > late_s or flow.lossy) and flow.acked > frame.place:
+                flow.lossy = True
                 self._resend(frame)  # overtaken on an ordered path, so it was dropped
             elif min(delay_s, now - flow.heard_s) > patience_s:
                 if flow not in silent:
@@ -199,6 +209,11 @@ class Outbox:
                     self._set_back(flow, FAILING)
                 self._abandon(frame, flow)
                 self._resend(frame)
+            elif flow.lossy and not flow.setbacks:
+                quiet_s = now - max(frame.sent_s, flow.heard_s)
+                if quiet_s > RETRY_S + 2 * max(flow.slow_s, flow.round_trip_s):
+                    self._set_back(flow, 1)  # its answer shows what became of those before it
+                    self._resend(frame)
         return blame
 
     def deaf_peer(self, for_s: float) -> int | None:
@@ -220,7 +235,9 @@ class Outbox:
     def _on_lost(self, frame: Frame) -> None:
         """Its receiver got it damaged, or a relay's connection broke under it."""
         if flow := frame.flow:
-            if frame.place > flow.doubted:
+            flow.lossy, flow.heard_s = True, self._world.now()
+            flow.most_frames = min(flow.most_frames, max(flow.few_frames, 4))
+            if frame.attempts >= UNLUCKY and frame.place > flow.doubted:
                 self._set_back(flow, 1)
             self._resend(frame, RETRY_S * max(flow.setbacks - 1, 0))
 
@@ -278,9 +295,7 @@ class Outbox:
     def _set_back(self, flow: Flow, setbacks: int) -> None:
         """Send fewer at once, so that a lane that keeps breaking still gets some across."""
         flow.setbacks, flow.doubted = flow.setbacks + setbacks, flow.sent
-        flow.most_frames = max(
-            min(FEW_BYTES // flow.frame_bytes, FEW_FRAMES) >> flow.setbacks - 1, 1
-        )
+        flow.most_frames = max(flow.few_frames >> flow.setbacks - 1, 1)
         if flow.setbacks >= FAILING:
             self._world.after(0, partial(self._resubmit, flow))
         # A break takes the acknowledgements on the connection with it, so ask for datagrams too.

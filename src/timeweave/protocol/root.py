@@ -35,7 +35,8 @@ class Root:
         self.failure = ""
         self._unreachable: tuple[str, ...] = ()
         self._latest: list[Status | None] = [None] * len(roster.hosts)
-        self._heard_s = [self._world.now()] * len(roster.hosts)
+        self._formed_s = self._world.now()
+        self._heard_s = [self._formed_s] * len(roster.hosts)
         self._by_host: dict[str, Status] = {}
         self._serial = 0
         self._versions = Versions()
@@ -80,7 +81,9 @@ class Root:
         before = self._latest[source]
         if before and before.serial >= status.serial:
             return
-        self._latest[source], self._heard_s[source] = status, arrived_s
+        # A status that waited at a paused relay does not show that its host is still there.
+        heard_s = min(arrived_s, max(status.echo_s, self._formed_s) + limits.STALE_S)
+        self._latest[source], self._heard_s[source] = status, heard_s
         self._by_host[self.roster.hosts[source]] = status
         serial = self._serial
         if status.fault:
@@ -90,8 +93,8 @@ class Root:
                 self._note(status, now)
             if not before or status.table_ready > before.table_ready:
                 self._activate()
-        if serial == self._serial and (status.wants_reply or not before):
-            self._tell([status])
+        if status.wants_reply or (not before and serial == self._serial):
+            self._tell([status], status.sent_s)
 
     def on_group_orders(self, orders: GroupOrders) -> None:
         if self.failure:
@@ -277,7 +280,7 @@ class Root:
         self._serial += 1
         self._tell([status for status in self._latest if status])
 
-    def _tell(self, members: list[Status]) -> None:
+    def _tell(self, members: list[Status], echo_s: float = float("-inf")) -> None:
         orders = Orders(
             self.roster.id,
             self._serial,
@@ -288,6 +291,8 @@ class Root:
             self._audit,
             self.failure,
             self._unreachable,
+            self._world.now(),
+            echo_s,
         )
         bodies = [datagrams.encode(orders)]
         orders.table = self._versions.table

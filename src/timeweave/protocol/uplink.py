@@ -7,8 +7,9 @@ from collections.abc import Callable
 from functools import partial
 
 from timeweave.protocol.calls import Roster
-from timeweave.protocol.datagrams import Status
+from timeweave.protocol.datagrams import Orders, Status
 from timeweave.protocol.fabric import both_ways, penalty
+from timeweave.protocol.limits import STALE_S
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Path
 
@@ -20,7 +21,8 @@ FIRST_RETRY_S = 0.1
 class Uplink:
     def __init__(self, site: Site, roster: Roster, status: Callable[[], Status | None]) -> None:
         self._site, self._world, self._roster, self._status = site, site.world, roster, status
-        self.heard_s = self._world.now()
+        self.heard_s = self._answered_s = self._world.now()
+        self._echo_s = float("-inf")
         self._heartbeat_s = max(HEARTBEAT_S, len(roster.hosts) / HEARTBEATS_PER_S)
         self._bad: dict[int, float] = {}
         self._failed: deque[Path] = deque(maxlen=3)
@@ -30,8 +32,11 @@ class Uplink:
         self._fabric = site.fabric
         self._choose()
 
-    def heard(self, arrived_s: float) -> None:
-        self.heard_s, self._asked = arrived_s, False
+    def heard(self, orders: Orders, arrived_s: float) -> None:
+        """Orders that waited at a paused relay do not show that the root is still there."""
+        self._answered_s = max(self._answered_s, orders.echo_s)
+        self._echo_s = max(self._echo_s, orders.sent_s)
+        self.heard_s, self._asked = min(arrived_s, self._answered_s + STALE_S), False
 
     def avoid(self, wiring: str, factors: dict[int, float]) -> None:
         if wiring == self._fabric.topology.wiring and factors.keys() != self._bad.keys():
@@ -52,6 +57,7 @@ class Uplink:
             return
         status.way, status.way_back = self._way or b"", self._way_back
         status.wants_reply = wants_reply
+        status.sent_s, status.echo_s = self._world.now(), self._echo_s
         self._site.post(self._way, status)
         if awaiting:
             self._retry_s = (
