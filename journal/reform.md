@@ -48,8 +48,10 @@ compare-and-swap already prevents a split; the quorum only stops a minority from
 
 A host that is cut off on the data links can still reach the controller, so those rules alone
 would readmit it for ever. Dropping it at the first blame would also drop a host whose partition had
-just healed. It is dropped at the second. The price, measured with both of a host's ports cut and
-every rank reforming together, is a second failed step of 23 s.
+just healed. Dropping it at the second cost a second failed step of 23 s, measured with both of a
+host's ports cut. The hosts' own errors tell the two cases apart: one that is back hears the root's
+verdict and repeats it, while one that is still cut off blames the other side. So sides that blame
+each other are split at once, and the second blame is left for links that fail one way only.
 
 ## Which step counts
 

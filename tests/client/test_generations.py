@@ -6,7 +6,7 @@ import random
 import msgspec
 import pytest
 
-from timeweave.control.generations import GRACE_S, Record, decide, last_counted_step
+from timeweave.control.generations import GRACE_S, Record, cut_off, decide, last_counted_step
 from timeweave.remote.rendezvous import Join, Progress, name_ranks
 
 LONG_S = 1000.0
@@ -104,13 +104,35 @@ def test_an_arrival_from_before_its_agent_restarted_is_dropped():
 @pytest.mark.parametrize(("steps_between", "kept"), [(0, [0, 1, 2]), (1, [0, 1, 2, 3])])
 def test_a_host_that_stays_unreachable_is_left_out(steps_between, kept):
     def arrivals(generation, step):
-        blamed = [("h3",)] * 3 + [("h0",)]
+        blamed = [("h3",)] * 4  # it hears the verdict, but is not heard
         progress = Progress(step, step)
         return [join(h, generation, unreachable=blamed[h], progress=progress) for h in range(4)]
 
     once = formed(launched(), arrivals(0, 5))
     assert hosts_of(once) == [0, 1, 2, 3]
     assert hosts_of(formed(once, arrivals(1, 5 + steps_between))) == kept
+
+
+@pytest.mark.parametrize(
+    ("blames", "kept"),
+    [
+        (["3", "3", "3", "0"], [0, 1, 2]),
+        (["123", "0", "0", "0"], [1, 2, 3]),  # the root is the one cut off
+        (["23", "23", "0", "0"], [0, 1]),
+        (["234", "234", "0", "0", "0"], [2, 3, 4]),
+        (["1", "0"], [0]),
+        (["3", "3", "3", "3"], [0, 1, 2, 3]),  # it woke, and heard the verdict
+        (["", "0", "0", "0"], [0, 1, 2, 3]),  # the root woke
+    ],
+)
+def test_the_first_reform_leaves_out_the_far_side_of_a_split(blames, kept):
+    hosts = len(blames)
+    arrivals = [
+        join(host, 0, hosts=hosts, unreachable=tuple(f"h{other}" for other in blamed))
+        for host, blamed in enumerate(blames)
+    ]
+    assert hosts_of(formed(launched(hosts), arrivals)) == kept
+    assert cut_off(arrivals) == {f"h{host}" for host in range(hosts) if host not in kept}
 
 
 @pytest.mark.parametrize(

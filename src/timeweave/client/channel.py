@@ -60,7 +60,7 @@ class Channel:
         attach: ipc.Attach,
         who: str,
         rank_bytes_per_s: float,
-        sign_of_life: Callable[[], bool],
+        sign_of_life: Callable[[tuple[str, ...]], bool],
     ) -> None:
         """After a failure, `sign_of_life` is called for as long as it returns True."""
         self.pool = Pool()
@@ -194,7 +194,7 @@ class Channel:
         self._agent.hang_up()
         self._end(verdict, agent_let_go)
         if verdict is not None:  # else the agent is gone, and nobody should wait for this rank
-            while not self._closed.wait(SIGN_DELAY_S) and self._sign_of_life():
+            while not self._closed.wait(SIGN_DELAY_S) and self._sign_of_life(self.unreachable):
                 pass
 
     def _read_until_failed(self) -> ipc.Failed:

@@ -124,7 +124,9 @@ class Group:
             ipc.Attach(membership, self._identity.ranks, self._request.patience_s),
             f"{name_ranks(self.ranks)} on {self._identity.host}",
             self._identity.rank_bytes_per_s,
-            lambda: self._joiner.ask_to_be_waited_for(sign),
+            lambda blamed: self._joiner.ask_to_be_waited_for(
+                msgspec.structs.replace(sign, unreachable=blamed)
+            ),
         )
         self.start = Calls(self._channel, self.size, self.ranks)
 

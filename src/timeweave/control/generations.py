@@ -8,7 +8,8 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
 4. Otherwise it needs half of the members' ranks or hosts, and GRACE_S with no new arrival
    (twice that without a strict majority). It also waits, up to the arrival timeout, for
    ranks that have said that they are alive.
-5. A host that most members blame twice running, with no step between, is left out.
+5. When the data links have split the group, the largest side goes on and waits for no other.
+6. A host that most members blame twice running, with no step between, is left out.
 """
 
 from __future__ import annotations
@@ -47,6 +48,28 @@ def last_counted_step(reports: Sequence[Progress]) -> int:
     return max(seen, held)
 
 
+def cut_off(joins: Sequence[Join]) -> set[str]:
+    """The hosts beyond a split in the data links: they and the largest side blame each other.
+
+    Hosts that blame the same hosts are one side. A blamed host that has woken or been reconnected
+    hears the verdict and repeats it, so it is on the side that blames it, and stays.
+    """
+    sides: dict[frozenset[str], list[Join]] = {}
+    for join in sorted(joins, key=lambda join: min(join.ranks)):
+        if join.unreachable:
+            sides.setdefault(frozenset(join.unreachable), []).append(join)
+    if len(sides) < 2:
+        return set()
+    blamed = max(sides, key=lambda blamed: sum(len(join.ranks) for join in sides[blamed]))
+    staying = {join.host for join in sides.pop(blamed)}
+    return {
+        join.host
+        for their_blame, side in sides.items()
+        if their_blame & staying and any(join.host in blamed for join in side)
+        for join in side
+    } - staying
+
+
 def first_record(join: Join) -> Record:
     """A subgroup's generation 0, which its ranks derived without a controller."""
     members = tuple(Member("", 0, ranks) for ranks in join.first_members)
@@ -77,6 +100,7 @@ def decide(
             return f"generation {generation} formed without it, and has not called reform()"
         return f"{name_ranks(set(range(size)) - present)} of {size} did not connect"
 
+    # Hosts beyond a split are left out, but they count as having come.
     hosts = [member.ranks for member in record.membership.members]
     missing = {rank for ranks in hosts for rank in ranks} - present
     if missing:
@@ -96,10 +120,11 @@ def decide(
     blame = Counter(host for join in members for host in set(join.unreachable) for _ in join.ranks)
     voters = sum(len(join.ranks) for join in members)
     suspects = frozenset(host for host, votes in blame.items() if 2 * votes > voters)
+    left_out = cut_off(members)
     if step == record.membership.committed_step:
-        kept = [join for join in arrivals if join.host not in suspects & record.suspects]
-        arrivals = kept or arrivals
-    return _next(record, arrivals, step, suspects)
+        left_out |= suspects & record.suspects
+    kept = [join for join in arrivals if join.host not in left_out]
+    return _next(record, kept or arrivals, step, suspects)
 
 
 def _current(arrivals: Sequence[Join], generation: int) -> list[Join]:

@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from timeweave.control.generations import Record, decide, first_record
+from timeweave.control.generations import Record, cut_off, decide, first_record
 from timeweave.control.store import ABSENT, Store
 from timeweave.errors import InputError, TimeweaveError
 from timeweave.remote.rendezvous import POLL_S, Answer, Join, name_ranks
@@ -143,9 +143,10 @@ class Rendezvous:
             return
         now = time.monotonic()
         came_s = [each.first_s for each in arrivals if each.join.generation == generation] or [now]
-        signs = (sign.join for sign in meeting.signs.values())
-        alive = {rank for join in signs if join.generation == generation for rank in join.ranks}
         joins = [each.join for each in arrivals]
+        signs = [each.join for each in meeting.signs.values() if each.join.generation == generation]
+        beyond = cut_off([*signs, *(join for join in joins if join.generation == generation)])
+        alive = {rank for join in signs if join.host not in beyond for rank in join.ranks}
         outcome = decide(record, joins, alive, now - max(came_s), now - min(came_s))
         if isinstance(outcome, str):
             meeting.waiting = outcome
