@@ -1,0 +1,62 @@
+# Checking the promises
+
+## The problem
+
+Tests written beside the code share its blind spots. This check was written from the contract and
+the manual, by someone who had not read the protocol, the client or the controller. Real ranks write
+down what they sent and got while a seeded driver breaks the testbed, and a separate program that
+imports nothing of the system judges the record.
+
+```sh
+python -m tests.promises run out/a --hosts 16 --faults 100 --seed 1 --jobs 2 --torch
+python -m tests.promises check out/a
+```
+
+## What is promised, and how it is checked
+
+The checks are functions in `tests/promises/safety.py` and `liveness.py`.
+
+| Promise | Check |
+|---|---|
+| A result is byte-exact, with changing counts too | `exact`: each block's hash at the receiver equals that at the sender, on fresh random data |
+| Each contribution is counted once | `exact`: a linear fingerprint of the sum equals the sum of the contributions' fingerprints |
+| A retry never pairs with another rank's next step | `exact`: calls are matched by each rank's own count, not by the system's step number |
+| `OutcomeUnknown` leaves an exact output | `exact` |
+| Success anywhere means that every receiver has its result | `complete_everywhere` |
+| All ranks of a step run one version, with one fallback label | `same_version`, while a publisher reshapes and rolls back the running jobs |
+| Inputs are untouched; a failed output has every bit set; a woken agent writes nothing | `buffers`, on ordinary and on shared arrays |
+| An error breaks the group until `reform()` | `broken_until_reform`: every error is followed by a barrier, which must raise |
+| One next generation, with agreed members and last step | `reform_agrees` |
+| A step counts for all or for none; `counted` and `rejoined` are right | `reform_settles`, which also demands step numbers with no gap or repeat |
+| Failure within 30 s of a needed host dying, freezing or being cut off | `reported_in_time`; a rank's own pause is not counted |
+| The error names the culprit | `culprit_named`, for ranks on healthy hosts |
+| No hang | `no_hang`: no call, connect or reform blocks for 60 s (30 to arrive and 30 to run) |
+| Slow links, cut links with a way round, and controller faults fail nothing; jobs step with all controllers down | `harmless_faults_complete` |
+| Survivors go on within 10 s | `survivors_go_on`, up to their first committed step |
+| Restarted and woken hosts join again; a controller returns with any disk | `everyone_rejoins`, `nothing_crashes` |
+| An acknowledged schedule survives, and every answer is current | `schedules_survive`: read back whole during and after the faults, and no job goes back |
+| No schedule is unverified | `schedules_verified`: acknowledged ones, and versions named in receipts, are fetched and verified |
+| The same on PyTorch, and with jobs that share links | `--torch`, `--jobs` |
+
+These promises need inputs or faults that this driver does not make, so other tests carry them:
+
+| Promise | Where |
+|---|---|
+| Mismatched calls, late ranks, Ctrl-C, odd buffers, dtypes and sizes; a trickle is ended | `tests/client` |
+| Corrupt frames, reset connections, relay buffers | `tests/simulation` |
+| Full disks, five controllers, power loss | `tests/storage`, `benchmarks/acknowledged.py` |
+| Overload, `drain`, `topology apply`, collection, authentication | `tests/control` |
+
+## Choices
+
+**Digests, not a shared generator.** If the checker recomputed the data, it would share code with the
+ranks and redo every step's work. With a digest of each block it needs neither. A hash cannot check a
+sum, so reductions use integers and a fingerprint that is linear modulo 2^64.
+
+**Episodes, not a steady stream of faults.** Under a steady stream some host is always down, so any
+failure has an excuse and the timing promises can hardly be broken. Here up to five faults overlap,
+then all are undone, and every rank must step again before the next. A fault excuses a failure only
+if the whole group has not finished a step since. Many faults are held until the survivors have gone
+on, so that healing never does the system's work for it.
+
+A seed fixes the faults, their order and their gaps, but not the machine's timing.
