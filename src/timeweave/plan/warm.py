@@ -16,6 +16,7 @@ import numpy as np
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Collective, Workload
 from timeweave.plan import api
+from timeweave.plan.place.search import place
 from timeweave.plan.small.planner import SmallPlanner
 from timeweave.plan.small.sends import assemble
 from timeweave.plan.small.shapes import cut_chunks
@@ -66,6 +67,11 @@ def _warm_verifier() -> None:
     verify(assemble(workload, chunks, routes, (both, both), times_ps, np.ones(2), "by hand"))
 
 
+def _warm_placement() -> None:
+    job = replace(next(_samples("all-to-all")), hosts=(0, 2), ranks=(1, 1))
+    place(job, range(4))
+
+
 PARTS: tuple[Callable[[], None], ...] = (
     _warm_all_to_all,
     _warm_gather,
@@ -80,8 +86,9 @@ def warm_here() -> None:
 
 
 def main() -> None:
-    with ProcessPoolExecutor(len(PARTS), multiprocessing.get_context("spawn")) as pool:
-        for done in [pool.submit(part) for part in PARTS]:
+    parts = (*PARTS, _warm_placement)  # a controller never places, so it need not load that
+    with ProcessPoolExecutor(len(parts), multiprocessing.get_context("spawn")) as pool:
+        for done in [pool.submit(part) for part in parts]:
             done.result()
 
 

@@ -54,11 +54,9 @@ def quick_gather(workload: Workload) -> Schedule:
 
 def warm_up() -> None:
     """Compile the kernels of the shallow trees, which few inputs reach."""
-    hosts = (Host("a"), Host("b"))
-    links = tuple(Link(host.name, "switch", 1) for host in hosts)
-    workload = Workload(
-        Topology(hosts, links, (Switch("switch"),)), "all-gather", (0, 1), (1, 1), 2
-    )
+    hosts, switches = (Host("a"), Host("b")), (Switch("left"), Switch("right"))
+    links = Link("a", "left", 1), Link("left", "right", 1), Link("right", "b", 1)
+    workload = Workload(Topology(hosts, links, switches), "all-gather", (0, 1), (1, 1), 2)
     _Search(workload, Options()).layered()
 
 

@@ -1,0 +1,36 @@
+"""Cached kernels must not outlive a change to anything that was compiled into them."""
+
+import subprocess
+import sys
+
+CALLER = """
+from timeweave.kernel import kernel
+from callee import value
+from constants import SCALE
+
+@kernel
+def scaled():
+    return SCALE * value()
+"""
+CALLEE = """
+from timeweave.kernel import inner
+
+@inner
+def value():
+    return {}
+"""
+RUN = "from caller import scaled; print(scaled(), sum(scaled.stats.cache_hits.values()))"
+
+
+def test_a_change_in_another_file_recompiles_and_no_change_does_not(tmp_path):
+    def result_and_hits(value, scale):
+        (tmp_path / "callee.py").write_text(CALLEE.format(value))
+        (tmp_path / "constants.py").write_text(f"SCALE = {scale}")
+        output = subprocess.check_output([sys.executable, "-Bc", RUN], cwd=tmp_path, text=True)
+        return tuple(map(int, output.split()))
+
+    (tmp_path / "caller.py").write_text(CALLER)
+    assert result_and_hits(1, 10) == (10, 0)
+    assert result_and_hits(1, 10) == (10, 1)
+    assert result_and_hits(2, 10) == (20, 0)
+    assert result_and_hits(2, 30) == (60, 0)
