@@ -19,7 +19,7 @@ FOLDER = Path(sys.argv[1])
 def scripted(real, name):
     def run(workload, *options):
         script = FOLDER / f"{name}-{workload.size}"
-        warm = bool(options) and options[0].warm_prices is not None
+        warm = bool(options) and options[0].previous is not None
         with open(FOLDER / "calls", "a") as calls:
             print(script.name + " warm" * warm, file=calls)
         action, *rest = script.read_text().split() if script.exists() else ["run"]

@@ -147,12 +147,13 @@ class Planning:
         return await self._pool.run(task, tasks.Verified, limit_s)
 
     async def _previous(self, solve: Solving) -> bytes:
-        """The schedule whose prices a repair starts from."""
+        """The running schedule, whose routes a replan keeps where it can."""
         need = self.assignments.needs.get((solve.job, solve.demand))
-        plan = need.plan if need and solve.priority is Priority.REPAIR else None
+        running = solve.priority in (Priority.REPAIR, Priority.IMPROVE)
+        plan = need.plan if need and running else None
         if plan is None or plan.basis is None or plan.basis.topology != solve.basis.topology:
             return b""
-        if solve.fallback or plan.facts.fallback or plan.demand.collective != "all-to-all":
+        if solve.fallback or plan.demand.collective != "all-to-all":
             return b""
         with contextlib.suppress(TimeweaveError):
             return await self._catalog.blobs.get(plan.version)

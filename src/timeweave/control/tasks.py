@@ -26,7 +26,7 @@ class Solve(msgspec.Struct, tag=True):
     fallback: bool
     hasty: bool  # use the scalable planner alone, which is most of the gain in a part of the time
     budget_s: float  # stop improving after this long
-    previous: bytes = b""  # an earlier schedule, whose prices are a good start
+    previous: bytes = b""  # the running schedule, whose routes and prices are the start
 
 
 class Bound(msgspec.Struct, tag=True):

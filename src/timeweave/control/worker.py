@@ -90,8 +90,8 @@ def solve(task: tasks.Solve) -> tasks.Verified:
     if task.fallback:
         schedule, verdict = api.plan_fallback(workload)
     else:
-        prices = decode_schedule(task.previous).certificate if task.previous else None
-        options = Options(deadline=deadline, warm_prices=prices)
+        previous = decode_schedule(task.previous) if task.previous else None
+        options = Options(deadline=deadline, previous=previous)
         contest = api.Contest(workload, options)
         if task.hasty and not moves_nothing(workload):
             contest.enter(lambda: api.plan_on_grid(workload, options))

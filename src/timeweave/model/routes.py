@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import heapq
 from collections.abc import Iterator
+from itertools import chain
 from math import prod
 
 from timeweave.model.topology import Topology
@@ -40,6 +41,10 @@ class RouteTable:
         for link in topology.rate.nonzero()[0].tolist():
             self.links_out[self.tail[link]].append(link)
             self.links_in[self.head[link]].append(link)
+        self._trunks_in = [
+            [link for link in links if self.tail[link] >= self.host_count]
+            for links in self.links_in
+        ]
         size = len(topology.switches)
         detours = next((count for most, count in DETOUR_CLASSES if size <= most), 0)
         self._detours = detours if topology.routing == "static" else 0
@@ -89,16 +94,13 @@ class RouteTable:
             return 0
         return self.paths(self.head[route[0]], self.tail[route[-1]]).get(route[1:-1])
 
-    def _trunks_in(self, switch: int) -> Iterator[int]:
-        return (link for link in self.links_in[switch] if self.tail[link] >= self.host_count)
-
     def _shortest_trees(self, last: int) -> list[Tree]:
         """Class k picks each switch's link by one digit of k, a digit for each distance."""
         levels: list[dict[int, list[int]]] = []
         seen, frontier = {last}, [last]
         while frontier:
             level: dict[int, list[int]] = {}
-            for link in sorted(link for switch in frontier for link in self._trunks_in(switch)):
+            for link in sorted(chain.from_iterable(self._trunks_in[node] for node in frontier)):
                 if self.tail[link] not in seen:
                     level.setdefault(self.tail[link], []).append(link)
             frontier = list(level)
@@ -110,9 +112,10 @@ class RouteTable:
         choices: dict[int, list[int]] = {}  # each switch's link in every class
         place = 1
         for level, radix in zip(levels, radices, strict=True):
+            digits = [k // place % radix for k in classes]
             for switch, links in level.items():
                 if complete:
-                    choices[switch] = [links[k // place % radix % len(links)] for k in classes]
+                    choices[switch] = [links[digit % len(links)] for digit in digits]
                 elif len(links) == 1:
                     choices[switch] = links * len(classes)
                 else:  # too many paths to list: take the links in turn, from a scrambled start
@@ -132,7 +135,7 @@ class RouteTable:
             distance, switch, via = heapq.heappop(queue)
             if switch not in tree:
                 tree[switch] = via
-                for link in self._trunks_in(switch):
+                for link in self._trunks_in[switch]:
                     if self.tail[link] not in tree:
                         weight = 1 << (seed * (link + 1) ** 2 % 2**64 >> 32) % 10
                         heapq.heappush(queue, (distance + weight, self.tail[link], link))

@@ -6,9 +6,8 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-import numpy as np
-
 from timeweave.errors import InputError
+from timeweave.model.schedule import Schedule
 
 
 def _ignore_progress(stage: str, fraction: float) -> None:
@@ -21,7 +20,7 @@ class Options:
     epochs: int | None = None
     deadline: float | None = None  # on `time.monotonic()`: stop improving, finish a valid schedule
     progress: Callable[[str, float], None] = _ignore_progress  # a stage's name, and 0 to 1
-    warm_prices: np.ndarray | None = None  # link prices from a plan for nearly the same workload
+    previous: Schedule | None = None  # one that is running: an all-to-all keeps most of its routes
     exact: bool = False  # also solve the whole integer program, which only a few hosts allow
 
     def __post_init__(self) -> None:

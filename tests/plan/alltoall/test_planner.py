@@ -151,9 +151,9 @@ def test_a_deadline_that_has_passed_still_gives_a_valid_schedule() -> None:
     assert {"balancing links", "choosing paths", "packing epochs"} == stages
 
 
-def test_warm_prices_that_are_out_of_date_do_no_harm() -> None:
+def test_a_previous_schedule_that_is_out_of_date_does_no_harm() -> None:
     before, _ = planned(uniform(with_wear(leaf_spine(4), 1)))
-    _, verdict = planned(uniform(with_wear(leaf_spine(4), 4)), warm_prices=before.certificate)
+    _, verdict = planned(uniform(with_wear(leaf_spine(4), 4)), previous=before)
     assert verdict.ratio < 1.005
 
 

@@ -95,8 +95,9 @@ class Balancer:
     def _first_guess(self) -> np.ndarray:
         """The links that are busiest at no price and, with equal weight, the last plan's prices."""
         guess = (self.best.load / self.capacity / self.best.time_s) ** 8
-        warm, rate = self.options.warm_prices, self.workload.rate
-        if warm is None or len(warm) != len(rate) or not dot(warm, rate) > 0:
+        previous, rate = self.options.previous, self.workload.rate
+        warm = previous.certificate if previous else np.zeros(0)
+        if len(warm) != len(rate) or not dot(warm, rate) > 0:
             return guess
         warm = np.pad(np.where(rate > 0, warm, 0), (0, len(guess) - len(rate)))
         return guess / dot(guess, self.capacity) + warm / dot(warm, self.capacity)

@@ -8,8 +8,7 @@ import numpy as np
 
 from timeweave.kernel import kernel
 from timeweave.model.topology import Topology
-from timeweave.plan.alltoall.network import offsets_of, take_rows
-from timeweave.plan.alltoall.paths import Paths
+from timeweave.plan.alltoall.network import Paths, offsets_of, take_rows
 
 
 class Legs(NamedTuple):
@@ -25,8 +24,11 @@ class Legs(NamedTuple):
 def cut_into_legs(topology: Topology, paths: Paths) -> Legs:
     leaves_host = (topology.tail < len(topology.hosts))[paths.links]
     starts = np.append(np.flatnonzero(leaves_host), len(paths.links))
-    route, first_leg = _number_routes(starts, paths.links)
-    route_offsets, route_links = take_rows(starts, paths.links, first_leg)
+    if len(starts) == len(paths.firsts()):  # one leg for each pair, so no two are equal
+        route, route_offsets, route_links = np.arange(len(paths.pair)), starts, paths.links
+    else:
+        route, first_leg = number_rows(starts, paths.links)
+        route_offsets, route_links = take_rows(starts, paths.links, first_leg)
     return Legs(
         offsets=offsets_of(np.add.reduceat(leaves_host, paths.offsets[:-1], dtype=np.int64)),
         route=route,
@@ -39,8 +41,8 @@ def cut_into_legs(topology: Topology, paths: Paths) -> Legs:
 
 
 @kernel
-def _number_routes(starts: np.ndarray, links: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Give equal legs the same number. Returns each leg's number and each number's first leg."""
+def number_rows(starts: np.ndarray, links: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Give equal legs (or paths) the same number. Returns the numbers, and each number's first."""
     legs = len(starts) - 1
     table = np.full(2 * legs + 1, -1)
     route, first_leg, routes = np.empty(legs, np.int64), np.empty(legs, np.int64), 0

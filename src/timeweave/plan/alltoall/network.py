@@ -33,6 +33,22 @@ class Network(NamedTuple):
     crossing_way: np.ndarray  # the way that each entry of `way_links` belongs to
 
 
+class Paths(NamedTuple):
+    """Walks from origin to target, through switches and relays. A pair's paths are adjacent."""
+
+    pair: np.ndarray  # target x hosts + origin
+    offsets: np.ndarray
+    links: np.ndarray
+    size: np.ndarray  # bytes on each
+
+    def firsts(self) -> np.ndarray:
+        """Where each pair's paths start, and the last pair's end."""
+        return np.flatnonzero(np.diff(self.pair, prepend=-1, append=-1))
+
+    def taking(self, rows: np.ndarray) -> Paths:
+        return Paths(self.pair[rows], *take_rows(self.offsets, self.links, rows), self.size[rows])
+
+
 class _Ways(NamedTuple):
     node_count: int
     tail: np.ndarray

@@ -1,19 +1,18 @@
 """Round the static flow: give each pair's bytes to a few paths, ignoring time.
 
 Every pair starts on one path drawn from the flow. Pairs that cross the fullest links then move to
-other draws, whole while that is enough, and in part only when it is not.
+other draws, whole while that is enough, and in part only when it is not. A replan starts
+from the paths of the last schedule instead, since every new route costs the agents a connection.
 """
 
 from __future__ import annotations
-
-from typing import NamedTuple
 
 import numpy as np
 
 from timeweave.kernel import inner, kernel
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.balance import Flow
-from timeweave.plan.alltoall.network import take_rows
+from timeweave.plan.alltoall.network import Paths, take_rows
 from timeweave.plan.alltoall.pressure import (
     SPLIT_COST,
     Cells,
@@ -25,6 +24,7 @@ from timeweave.plan.alltoall.pressure import (
     shuffled,
     slope,
 )
+from timeweave.plan.alltoall.resume import resume
 from timeweave.plan.alltoall.spread import spread
 from timeweave.plan.build import split_evenly
 from timeweave.plan.options import Options
@@ -37,15 +37,8 @@ HURRIED_DRAWS = 20_000
 PATIENCE_LINKS = 10_000_000  # visited in all passes, after which it settles for less
 MOST_PASSES = 150
 NEW_PATH_HANDICAP = 1.1
-
-
-class Paths(NamedTuple):
-    """Walks from origin to target, through switches and relays. A pair's paths are adjacent."""
-
-    pair: np.ndarray  # target x hosts + origin
-    offsets: np.ndarray
-    links: np.ndarray
-    size: np.ndarray  # bytes on each
+STICKY_EXCESS = 0.1  # in a replan, bytes leave a link with this share of the worst overflow
+STICKY_PEAK = 1.002  # the time that keeping the old paths may cost, against starting afresh
 
 
 def choose_paths(workload: Workload, flow: Flow, options: Options, whole: bool = False) -> Paths:
@@ -56,17 +49,29 @@ def choose_paths(workload: Workload, flow: Flow, options: Options, whole: bool =
         draws = np.minimum(draws, max(2, HURRIED_DRAWS // int(np.count_nonzero(wanted))))
     flows = min(flow.router.hashed_ways, MOST_FLOWS, 1 if whole else options.chunks or MOST_FLOWS)
     pair, offsets, links = flow.router.sample(flow.price, draws * (wanted > 0), flows)
-    firsts = np.flatnonzero(np.diff(pair, prepend=-1, append=-1))
-    paths = Paths(pair, offsets, links, np.zeros(len(pair), np.int64))
-    paths.size[firsts[:-1]] = wanted.ravel()[pair[firsts[:-1]]]
+    drawn = Paths(pair, offsets, links, np.zeros(len(pair), np.int64))
+    firsts = drawn.firsts()[:-1]
+    drawn.size[firsts] = wanted.ravel()[pair[firsts]]
     walks = max(flows, 1)
     most_paths = 1 if whole else (options.chunks or MOST_FLOWS * len(pair)) // walks
     per_byte = 1 / (np.where(workload.rate > 0, workload.rate, np.inf) * flow.time_s * walks)
-    if workload.varying and not options.expired():
-        spread(workload, paths, firsts, per_byte, most_paths)
-    size = _level(paths, firsts, per_byte, most_paths, options)
-    used = np.flatnonzero(size)
-    chosen = Paths(pair[used], *take_rows(offsets, links, used), size[used])
+
+    def settle(paths: Paths, is_new: np.ndarray) -> tuple[Paths, float]:
+        if workload.varying and not options.expired():
+            spread(workload, paths, paths.firsts(), per_byte, most_paths, is_new)
+        size, peak = _level(paths, per_byte, most_paths, options, sticky=not is_new.all())
+        return paths._replace(size=size).taking(np.flatnonzero(size)), peak
+
+    kept, kept_peak = None, np.inf
+    # Under ECMP the switches choose the routes, and a limit on chunks may not fit the old paths.
+    previous = options.previous if walks == 1 and not whole and options.chunks is None else None
+    if previous and (start := resume(previous, workload, flow.router.relays, drawn)):
+        kept, kept_peak = settle(*start)
+    if kept and kept_peak <= STICKY_PEAK:
+        return kept
+    chosen, peak = settle(drawn, np.ones(len(pair), bool))
+    if kept and kept_peak <= STICKY_PEAK * peak:
+        return kept
     return _separate_walks(workload, chosen, walks) if walks > 1 else chosen
 
 
@@ -80,10 +85,13 @@ def _separate_walks(workload: Workload, paths: Paths, walks: int) -> Paths:
 
 
 def _level(
-    paths: Paths, firsts: np.ndarray, per_byte: np.ndarray, most_paths: int, options: Options
-) -> np.ndarray:
-    """The bytes on each path once no link is over its fill of 1, or as near as it got."""
-    fill = link_bytes(paths, len(per_byte)) * per_byte
+    paths: Paths, per_byte: np.ndarray, most_paths: int, options: Options, sticky: bool
+) -> tuple[np.ndarray, float]:
+    """The bytes on each path once no link is over its fill of 1, and the fill that it got to.
+
+    If `sticky`, bytes leave only the links that are overfull, and not those that are nearly so.
+    """
+    firsts, fill = paths.firsts(), link_bytes(paths, len(per_byte)) * per_byte
     best_size, best_peak, stalled, splitting = paths.size.copy(), fill.max(), 0, False
     for number in range(MOST_PASSES):
         costly = number * len(paths.links) > PATIENCE_LINKS
@@ -95,12 +103,13 @@ def _level(
         peak = fill.max()
         excess = max(peak - 1, TOLERANCE)
         cells = cells_at(fill, per_byte, (4 + number % 3 * 3) / excess, peak)
-        _move_bytes(paths, firsts, cells, peak - 1.5 * excess, most_paths**splitting, number)
+        crowded = 1 + excess * STICKY_EXCESS if sticky else peak - 1.5 * excess
+        _move_bytes(paths, firsts, cells, crowded, most_paths**splitting, number)
         gained = (best_peak - fill.max()) / excess
         stalled, splitting = 0 if gained > 0.02 else stalled + 1, splitting or gained < 0.1
         if gained > 0:
             best_size, best_peak = paths.size.copy(), fill.max()
-    return best_size
+    return best_size, best_peak
 
 
 @kernel

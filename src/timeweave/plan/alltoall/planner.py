@@ -60,7 +60,8 @@ def warm_up() -> None:
     )
     topology = Topology(hosts, (*links, Link("a", "b", 50)), (Switch("a"), Switch("b")))
     workload = Workload(topology, "all-to-all", tuple(range(16)), (1,) * 16, 1 << 20, varying=True)
-    plan_all_to_all(workload, Options(chunks=3, epochs=2))
+    first = plan_all_to_all(workload, Options(chunks=3, epochs=2))
+    plan_all_to_all(workload, Options(epochs=2, previous=first))
 
 
 def _search_epochs(traffic: Traffic, options: Options) -> _Timed:

@@ -21,6 +21,7 @@ PASSES, PASS_CROSSINGS = (3, 60), 10_000_000  # as many passes as fit that much 
 STIFFNESS = 4.0  # of the limit on a link's total, against one host's evenness
 PORT_RISK = 4.0  # the extra weight of the ports of the host that has the least to spare
 LEAST_SPLIT = 0.04  # of a path's bytes
+NEW_PATH_SHARES = 0.25  # a replan judges a new path as if it took this share more of the bytes
 FEW_PEERS = 13
 PATHS_PER_HOST = (26, 64)  # with few peers, few enough to run all at once; else, at least
 
@@ -42,8 +43,12 @@ def spread(
     firsts: np.ndarray,
     per_byte: np.ndarray,
     most: int,
+    is_new: np.ndarray,
 ) -> None:
-    """Change the paths' sizes in place, giving no pair more than `most` paths."""
+    """Change the paths' sizes in place, giving no pair more than `most` paths.
+
+    In a replan, a path that `is_new` must do clearly better than one that is in use already.
+    """
     (pair, offsets, links, size), hosts = paths, len(workload.in_job)
     peers = np.bincount(pair[firsts[:-1]] // hosts).max()
     few, many = PATHS_PER_HOST
@@ -54,8 +59,11 @@ def spread(
     risk = PORT_RISK * (port_s / port_s.max()) ** 8
     total, toll = np.zeros((2, len(per_byte)))
     loads = _Loads(per_byte, total, toll, by_host[0], by_host[1], risk)
+    if replan := not is_new.all():
+        _add_all(pair, offsets, links, size, loads)
+    handicap = 0.5 + NEW_PATH_SHARES * replan * is_new
     for number in range(np.clip(PASS_CROSSINGS // len(links), *PASSES)):
-        _spread_once(pair, offsets, links, size, firsts, loads, most, number)
+        _spread_once(pair, offsets, links, size, firsts, handicap, loads, most, number, not replan)
         np.maximum(loads.toll + STIFFNESS * (loads.total - 1), 0, out=loads.toll)
 
 
@@ -67,6 +75,15 @@ def _add(loads: _Loads, pair: int, links: np.ndarray, size: int) -> None:
         loads.total[link] += share
         loads.sent[origin, link] += share
         loads.received[target, link] += share
+
+
+@inner
+def _add_all(
+    pair: np.ndarray, offsets: np.ndarray, links: np.ndarray, size: np.ndarray, loads: _Loads
+) -> None:
+    for path in range(len(pair)):
+        if size[path]:
+            _add(loads, pair[path], links[offsets[path] : offsets[path + 1]], size[path])
 
 
 @inner
@@ -90,15 +107,17 @@ def _spread_once(
     links: np.ndarray,
     size: np.ndarray,
     firsts: np.ndarray,
+    handicap: np.ndarray,
     loads: _Loads,
     most: int,
     number: int,
+    from_nothing: bool,
 ) -> None:
     """Offer each path its pair's other paths that are no longer: a detour spreads nothing."""
     for turn in range(len(firsts) - 1):
         index = shuffled(turn, len(firsts) - 1, number)
         first, end = firsts[index], firsts[index + 1]
-        if number == 0:
+        if number == 0 and from_nothing:
             _add(loads, pair[first], links[offsets[first] : offsets[first + 1]], size[first])
         for path in range(first, end):
             if size[path] == 0:
@@ -111,11 +130,12 @@ def _spread_once(
                 moved = int(moved / 2 ** (1 + (turn + number // 3) % 7))
             _add(loads, pair[path], source, -moved)
             may_open = moved == size[path] or (in_use < most and moved > LEAST_SPLIT * size[path])
-            best, least = path, _slope(loads, pair[path], source, moved // 2) * (1 - 1e-5)
+            best = path
+            least = _slope(loads, pair[path], source, int(moved * handicap[path])) * (1 - 1e-5)
             for other in range(first, end):
                 sink = links[offsets[other] : offsets[other + 1]]
                 if len(sink) <= len(source) and (may_open or size[other]):
-                    slope = _slope(loads, pair[path], sink, moved // 2)
+                    slope = _slope(loads, pair[path], sink, int(moved * handicap[other]))
                     if slope < least:
                         best, least = other, slope
             _add(loads, pair[path], links[offsets[best] : offsets[best + 1]], moved)

@@ -134,6 +134,10 @@ def _fullest_link(
         for link in legs.route_links[legs.route_offsets[route] : legs.route_offsets[route + 1]]:
             links.use[link] += amount * links.ps_per_byte[link]
             most = max(most, links.use[link])
+    if len(members) * 16 > len(links.use):  # cheaper than visiting the routes again
+        for link in range(len(links.use)):
+            links.use[link] = 0
+        return most
     for send in members:
         route = sends.route[send]
         for link in legs.route_links[legs.route_offsets[route] : legs.route_offsets[route + 1]]:

@@ -11,7 +11,8 @@ import numpy as np
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.legs import Legs, cut_into_legs
-from timeweave.plan.alltoall.paths import Paths, link_bytes
+from timeweave.plan.alltoall.network import Paths
+from timeweave.plan.alltoall.paths import link_bytes
 from timeweave.plan.alltoall.places import ROUTES_AT_ONCE
 from timeweave.plan.alltoall.router import busy_time
 
