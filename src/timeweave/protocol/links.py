@@ -1,71 +1,50 @@
 """What a group's root believes about the links.
 
-Late frames make a cable a suspect, and senders leave it for the rest of the step. Only a probe,
-between steps, turns a suspicion into a belief or drops it; so a late rank or a busy machine never
-causes a replan. Links believed slow are probed again and again, which is how recovery is noticed.
+Late frames put a cable on trial. Unless a probe gets across it at once, senders shun it for the
+rest of the step. Either way it stays a suspect until a probe between steps measures it, and only
+that changes a belief; so a late rank or a busy machine causes no replan. Links believed slow are
+probed again and again, which is how recovery is noticed.
 """
 
 from __future__ import annotations
 
-from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
 from functools import partial
-from random import Random
 
-from timeweave.model.routes import Route
-from timeweave.protocol.calls import Roster
-from timeweave.protocol.datagrams import ProbeOrder, ProbeResult, Status
-from timeweave.protocol.fabric import Fabric, both_ways
-from timeweave.protocol.probes import route_across
+from timeweave.protocol.blame import Blame
+from timeweave.protocol.datagrams import ProbeResult
+from timeweave.protocol.fabric import Fabric
+from timeweave.protocol.gauge import Gauge, Reading
 from timeweave.protocol.site import Site
 from timeweave.remote.messages import LinkReport
 
-MAX_SUSPECT_CABLES = 8  # more than this is a slow machine or network, not a bad link
 MAX_PROBES = 16
-MIN_EVIDENCE, MAX_EVIDENCE = 2, 12  # late frames that a cable must explain, by the group's size
-EXPLAINS = 0.3  # and their share of all the late frames
-HEALTHY = 0.88  # a link that measures this share of its rate has all of it
-CLEARLY_SLOW = 0.6  # below this, one measurement of a suspect is enough
+HEALTHY = 0.88  # a link that shows this share of its ceiling has all of its rate
+CLEARLY_SLOW = 0.6  # below this, one quiet measurement of a suspect is enough
 SLOW_IN_TRAFFIC = 0.3  # frames on its route can cut a healthy link's measurement to a third
-HYSTERESIS = 1.2
-TRAIN_S, MIN_PACKETS, MAX_PACKETS = 0.025, 9, 96
-MAX_TRAIN_S = 0.2  # a link so slow by design is not probed, as the train would clog it
-ANSWER_S, SLOWEST = (
-    0.8,
-    20,
-)  # a probe's answer is awaited this long, and for a link this much slower
+ACQUITS = 0.4
+HYSTERESIS, FINE_HYSTERESIS = 1.2, 1.03  # the second, downwards, for a link whose frames were late
 OWN_BELIEF_S = 10.0  # for this long, a measurement here outranks what the controllers say
-
-
-@dataclass
-class Probe:
-    link: int
-    route: Route
 
 
 class LinkWatch:
     def __init__(
-        self,
-        site: Site,
-        roster: Roster,
-        wiring: str,
-        statuses: Mapping[str, Status],
-        changed: Callable[[], None],
+        self, site: Site, wiring: str, gauge: Gauge, blame: Blame, changed: Callable[[], None]
     ) -> None:
-        self._statuses = statuses
-        self._site, self._roster, self._wiring, self._changed = site, roster, wiring, changed
-        self._random = Random(roster.id)
+        self._site, self._world, self._wiring = site, site.world, wiring
+        self._gauge, self._blame, self._changed = gauge, blame, changed
         self._beliefs: dict[int, float] = {}
         self._drained: list[int] = []
         self._suspects: set[int] = set()
-        self._blame: list[tuple[float, list[int]]] = []  # until when it counts, and the cables
+        self._shunned: set[int] = set()  # some of the suspects
+        self._trials: dict[int, set[int]] = {}  # cable -> its links that have yet to pass
+        self._acquitted_s: dict[int, float] = {}  # cable -> until when it is not tried again
         self._samples: dict[int, list[float]] = {}  # the last two of each link under watch
-        self._probed_s: dict[int, float] = {}
-        self._last_route: dict[int, Route] = {}
-        self._probes: dict[int, Probe] = {}
+        self._measured_s: dict[int, float] = {}
+        self._measuring: set[int] = set()
+        self._late_s = 0.0
         self.quiet = False  # set by the root while no frames are on the links
-        self.factors: dict[int, float] = {}  # what senders act on; 0 for a suspect
+        self.factors: dict[int, float] = {}  # what senders act on; 0 for a shunned link
 
     @property
     def _fabric(self) -> Fabric:
@@ -76,141 +55,118 @@ class LinkWatch:
         return bool(self._suspects)
 
     def describe(self) -> list[str]:
-        bad = sorted(self._suspects | set(self._beliefs))
+        bad = sorted(self._shunned | set(self._beliefs))
         return [self._fabric.topology.link_name(link) for link in bad]
 
     def adopt(self, beliefs: dict[int, float], drained: list[int]) -> None:
         """Take what the controllers know, from this and other groups."""
-        since_s = self._site.world.now() - OWN_BELIEF_S
-        own = {link for link, at_s in self._probed_s.items() if at_s > since_s}
-        self._beliefs = {k: f for k, f in beliefs.items() if k not in own and f < 1} | {
-            k: f for k, f in self._beliefs.items() if k in own
-        }
+        since_s = self._world.now() - OWN_BELIEF_S
+        own = {link for link, at_s in self._measured_s.items() if at_s > since_s}
+        theirs = {k: f for k, f in beliefs.items() if k not in own and f < 1}
+        self._beliefs = theirs | {k: f for k, f in self._beliefs.items() if k in own}
         self._drained = drained
         self._publish()
 
-    def blame(self, late: Iterable[list[int]], for_s: float) -> None:
-        until_s = self._site.world.now() + for_s
-        self._blame += ((until_s, cables) for cables in late)
-
-    def forget_blame(self) -> None:
-        self._blame.clear()
+    def blame(self, late: Iterable[list[int]], late_s: float) -> None:
+        self._late_s = late_s
+        self._blame.add(late, self._world.now() + 3 * late_s)
 
     def judge(self) -> None:
-        """Suspect the few cables that explain the late frames; all of them, where they tie."""
-        known, now = {link >> 1 for link in self._suspects}, self._site.world.now()
-        evidence = min(max(len(self._roster.hosts) // 8, MIN_EVIDENCE), MAX_EVIDENCE)
-        while True:
-            self._blame = [
-                (s, some) for s, some in self._blame if s > now and known.isdisjoint(some)
-            ]
-            counts = Counter(cable for _, cables in self._blame for cable in cables)
-            most = max(counts.values(), default=0)
-            worst = {cable for cable, count in counts.items() if count == most}
-            convincing = most >= max(evidence, EXPLAINS * len(self._blame))
-            if not convincing or len(known | worst) > MAX_SUSPECT_CABLES:
-                break
-            known |= worst
-        for link in both_ways([[2 * cable for cable in known]]):
-            if self._fabric.rate[link] and link not in self._suspects:
-                self._suspects.add(link)
+        now = self._world.now()
+        known = {link >> 1 for link in self._shunned} | set(self._trials)
+        known |= {cable for cable, until_s in self._acquitted_s.items() if until_s > now}
+        for cable in sorted(self._blame.culprits(known, now)):
+            links = {link for link in (2 * cable, 2 * cable + 1) if self._fabric.rate[link]}
+            self._suspects |= links
+            waiting = self._trials[cable] = set(links)
+            for link in sorted(links):
                 self._samples[link] = []
-        if self._publish():
-            self._site.world.log("suspect", links=self.describe())
+                self._send(link, 0.5, partial(self._tried, link, waiting))
+            self._world.after(self._late_s * 0.75, partial(self._shun, cable, waiting))
 
-    def probe(self, suspects_only: bool) -> bool:
-        """Measure the suspects, and the links believed slow. True if a probe left."""
-        busy = {probe.link for probe in self._probes.values()}
-        watched = self._suspects.union(() if suspects_only else self._beliefs) - busy
-        order = sorted(watched, key=lambda k: (k not in self._suspects, self._probed_s.get(k, 0)))
-        for link in order[: MAX_PROBES - len(busy)]:
-            self._probe(link)
-        return len(self._probes) > len(busy)
+    def end_step(self) -> None:
+        self._blame.clear()
+        self._trials.clear()
+        self._acquitted_s.clear()
+
+    def probe(self, everything: bool) -> bool:
+        """Measure the suspects, and perhaps the links believed slow. True if a probe left."""
+        before = len(self._measuring)
+        watched = self._suspects.union(self._beliefs if everything else ()) - self._measuring
+        order = sorted(watched, key=lambda k: (k not in self._suspects, self._measured_s.get(k, 0)))
+        for link in order[: max(MAX_PROBES - before, 0)]:
+            self._measure(link)
+        return len(self._measuring) > before
 
     def on_result(self, result: ProbeResult) -> None:
-        if not (probe := self._probes.pop(result.probe, None)):
-            return
-        rate, arrival = self._fabric.rate, result.arrival_bytes_per_s
-        # A train shows only a link that is slower than its sender and the rest of its route.
-        others = (rate[k] * (self._beliefs.get(k) or 1) for k in probe.route if k != probe.link)
-        ceiling = min(rate[probe.link], 0.7 * result.departure_bytes_per_s, *others)
-        measured = arrival / rate[probe.link]
-        if arrival >= ceiling * HEALTHY:
-            measured = 1.0
-        elif not self.quiet and measured > SLOW_IN_TRAFFIC * ceiling / rate[probe.link]:
-            measured = max(measured, self._beliefs.get(probe.link, 1.0))
-        self._measured(probe, measured)
+        self._gauge.on_result(self._fabric, result)
 
-    def _probe(self, link: int) -> None:
-        site, fabric = self._site, self._fabric
-        topology = fabric.topology
-        bad = Counter(dict.fromkeys(self.factors, 4))
-        crowded = Counter(k for probe in self._probes.values() for k in probe.route)
-        crowded.update(self._last_route.get(link, ()))
-        members = {topology.index[host] for host in self._roster.hosts if host in topology.index}
-        route = route_across(fabric, link, members, bad + crowded, self._random)
-        if route is None or max(map(self._train_s, route)) > MAX_TRAIN_S:
-            self._suspects.discard(link)
-            self._publish()
-            return
-        source = topology.names[fabric.table.tail[route[0]]]
-        target = topology.names[fabric.table.head[route[-1]]]
-        number = next(site.serials)
-        self._probes[number], self._last_route[link] = Probe(link, route), route
-        share = 1 if link in self._suspects else min(2 * self._beliefs.get(link, 1), 1)
-        packets = int(fabric.rate[link] * share * TRAIN_S / fabric.mtu)
-        packets = min(max(packets, MIN_PACKETS), MAX_PACKETS)
-        # The ways that members' statuses take are known to work.
-        to_source, from_target = self._statuses.get(source), self._statuses.get(target)
-        way = to_source.way_back if to_source else site.way(fabric, site.host, source, bad, number)
-        back = from_target.way if from_target else site.way(fabric, target, site.host, bad, number)
-        site.post(
-            way, ProbeOrder(number, fabric.describe(route).way, packets, fabric.mtu, back or b"")
+    def _send(self, link: int, expected: float, report: Callable[[Reading], None]) -> bool:
+        return self._gauge.measure(
+            self._fabric, link, expected, self._beliefs, self._suspects, report
         )
-        wait_s = ANSWER_S * (1 + len(self._samples.get(link, ()))) + SLOWEST * self._train_s(link)
-        site.world.after(wait_s, partial(self._lost, number))
 
-    def _train_s(self, link: int) -> float:
-        """How long the shortest train occupies a link that is healthy."""
-        return MIN_PACKETS * self._fabric.mtu / self._fabric.rate[link]
+    def _tried(self, link: int, waiting: set[int], reading: Reading) -> None:
+        cable, both = link >> 1, {link, link ^ 1}
+        # A train that crossed a backlog too late for its trial must show more to count.
+        enough = CLEARLY_SLOW if link in self._shunned else ACQUITS
+        if reading.measured > enough * min(reading.ceiling, self._beliefs.get(link, 1)):
+            waiting.discard(link)
+            if not waiting:
+                self._trials.pop(cable, None)
+                self._acquitted_s[cable] = self._world.now() + 3 * self._late_s
+                self._shunned -= both
+                self._publish()
 
-    def _lost(self, number: int) -> None:
-        if probe := self._probes.pop(number, None):
-            self._measured(probe, 0.0)
+    def _shun(self, cable: int, waiting: set[int]) -> None:
+        if self._trials.get(cable) is waiting:
+            del self._trials[cable]
+            self._shunned |= {2 * cable, 2 * cable + 1} & self._suspects
+            self._publish()
+            self._world.log("shunned", links=self.describe())
 
-    def _measured(self, probe: Probe, factor: float) -> None:
+    def _measure(self, link: int) -> None:
+        expected = 1 if link in self._suspects else min(2 * self._beliefs.get(link, 1), 1)
+        if self._send(link, expected, partial(self._read, link)):
+            self._measuring.add(link)
+        else:
+            self._settle(link)
+
+    def _read(self, link: int, reading: Reading) -> None:
         """A belief moves only as far as the last two measurements agree, but for a recovery."""
-        link = probe.link
+        self._measuring.discard(link)
+        self._measured_s[link] = self._world.now()
+        old, factor = self._beliefs.get(link, 1.0), reading.measured
+        if factor > HEALTHY * reading.ceiling:
+            factor = 1.0
+        elif factor > SLOW_IN_TRAFFIC * reading.ceiling and not self.quiet:
+            if factor > old * HYSTERESIS and link not in self._suspects:
+                self._suspects.add(link)  # better than believed: see by how much when it is quiet
+                return
+            factor = max(factor, old)
         samples = self._samples[link] = [*self._samples.get(link, [])[-1:], factor]
-        self._probed_s[link] = self._site.world.now()
-        old = self._beliefs.get(link, 1.0)
         new = 1.0 if factor == 1 else min(max(old, min(samples)), max(samples))
-        if (
-            len(samples) == 1
-            and new < old
-            and not (link in self._suspects and 0 < new < CLEARLY_SLOW)
-        ):
-            self._probe(link)
+        suspect = link in self._suspects
+        if len(samples) == 1 and new < old and not (suspect and 0 < new < CLEARLY_SLOW):
+            self._measure(link)
             return
-        was_late = link in self._suspects
+        lowest = old / (FINE_HYSTERESIS if suspect else HYSTERESIS)
+        if new != old and (1 in (old, new) or not lowest <= new <= old * HYSTERESIS):
+            self._believe(link, round(new, 3))
+        self._settle(link)
+
+    def _believe(self, link: int, factor: float) -> None:
+        self._beliefs = {k: f for k, f in (self._beliefs | {link: factor}).items() if f < 1}
+        self._world.log("link", link=self._fabric.topology.link_name(link), factor=factor)
+        self._world.report_links(LinkReport(self._wiring, {link: factor}))
+
+    def _settle(self, link: int) -> None:
         self._suspects.discard(link)
-        if (
-            1 in (old, new)
-            or not old / (1.03 if was_late else HYSTERESIS) <= new <= old * HYSTERESIS
-        ):
-            self._beliefs[link] = round(new, 3)
-            if new != old:
-                name = self._fabric.topology.link_name(link)
-                self._site.world.log("link", link=name, factor=self._beliefs[link])
-                self._site.world.report_links(LinkReport(self._wiring, {link: self._beliefs[link]}))
-            if new == 1:
-                del self._beliefs[link], self._samples[link]
+        self._shunned.discard(link)
         self._publish()
 
-    def _publish(self) -> bool:
-        factors = self._beliefs | dict.fromkeys([*self._drained, *self._suspects], 0.0)
-        if factors == self.factors:
-            return False
-        self.factors = factors
-        self._changed()
-        return True
+    def _publish(self) -> None:
+        factors = self._beliefs | dict.fromkeys([*self._drained, *self._shunned], 0.0)
+        if factors != self.factors:
+            self.factors = factors
+            self._changed()

@@ -226,7 +226,7 @@ class Member:
             if self.history[-1].paced_s is None:
                 self.history[-1].paced_s = self._world.now()
                 self._uplink.relax()
-            self._last_paces[version] = pace, call.size
+                self._last_paces[version] = pace, call.size
             step.set_pace(pace, checked=True)
             self._check_held()
         elif version in self._last_paces:

@@ -8,11 +8,10 @@ of all the jobs that are busy there.
 from __future__ import annotations
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
 
 import numpy as np
 
-from timeweave.protocol.datagrams import Claim, Pace
+from timeweave.protocol.datagrams import Pace
 from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.slices import Summary
 
@@ -23,7 +22,7 @@ LEAD_SHARE, LEAD_BYTES, MIN_LEAD_S = 0.03, 320 << 10, 0.004
 LATE_SHARE, MIN_LATE_S, MAX_LATE_S = 0.05, 0.1, 1.0
 FULL = 0.8  # a link busy for this share of the step may be full at times
 TREE_SLACK = 1.025  # room for acknowledgements
-CLAIM_LIFE_S = 3.0
+ACK_SHARE, ACK_QUEUE_BYTES = 0.012, 200 << 10  # what they add to a link, and how much may queue up
 
 
 def pack_load(load: Mapping[int, float]) -> bytes:
@@ -33,33 +32,6 @@ def pack_load(load: Mapping[int, float]) -> bytes:
 def add_loads(loads: Iterable[bytes], link_count: int) -> np.ndarray:
     entries = np.frombuffer(b"".join(loads), _LOAD)
     return np.bincount(entries["link"], entries["bytes"], link_count)
-
-
-@dataclass
-class Rivals:
-    """The other jobs' latest claims."""
-
-    claims: dict[int, tuple[Claim, float]]
-
-    def hear(self, claim: Claim, now: float) -> bool:
-        """True if it changes who is busy."""
-        known = self.claims.get(claim.group)
-        if known and known[0].serial >= claim.serial:
-            return False
-        self.claims[claim.group] = claim, now + CLAIM_LIFE_S
-        return not known or (known[0].links, known[0].weight) != (claim.links, claim.weight)
-
-    def expire(self, now: float) -> bool:
-        live = {group: entry for group, entry in self.claims.items() if entry[1] > now}
-        changed, self.claims = len(live) < len(self.claims), live
-        return changed
-
-    def share(self, weight: float, fabric: Fabric) -> np.ndarray:
-        total = np.full(len(fabric.rate), weight)
-        for claim, _ in self.claims.values():
-            if claim.wiring == fabric.topology.wiring:
-                total[np.frombuffer(claim.links, np.int32)] += claim.weight
-        return weight / total
 
 
 def pace(
@@ -82,6 +54,8 @@ def pace(
     if summary.collective != "all-to-all":
         # Trees fill every link for part of the step, and a queue delays all that comes after it.
         stretch, full, late_share = stretch * TREE_SLACK, busy_s > 0, 2 * LATE_SHARE
+    else:
+        stretch *= 1 + max(ACK_SHARE - ACK_QUEUE_BYTES / float(load[full].max()), 0)
     duration_s = stretch * summary.finish_s
     lead_s = max(min(LEAD_SHARE * duration_s, LEAD_BYTES / float(rate[full].max())), MIN_LEAD_S)
     late_s = min(max(late_share * duration_s + 2 * lead_s, MIN_LATE_S), MAX_LATE_S)

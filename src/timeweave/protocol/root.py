@@ -11,13 +11,14 @@ from __future__ import annotations
 from collections.abc import Callable
 from functools import partial
 
-import numpy as np
-
 from timeweave.protocol import datagrams, limits
+from timeweave.protocol.blame import Blame
 from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, plan_size
 from timeweave.protocol.datagrams import Claim, Orders, Pace, Status
+from timeweave.protocol.gauge import Gauge
 from timeweave.protocol.links import LinkWatch
-from timeweave.protocol.pacing import Rivals, add_loads, pace
+from timeweave.protocol.pacing import add_loads, pace
+from timeweave.protocol.sharing import Sharing
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Slice
 from timeweave.protocol.versions import Versions
@@ -25,6 +26,7 @@ from timeweave.remote.messages import GroupOrders, GroupReport
 
 GATHER_S = 0.02  # reports that come this close together get one answer
 IDLE_S = 0.05  # a job that pauses for less keeps its share of the links
+WARY_S = 0.15  # how long the claims of jobs that start together may take to come
 PROBE_GAP_S, PROBE_WAIT_S = 1.0, 0.25
 
 
@@ -42,11 +44,8 @@ class Root:
         self._versions = Versions()
         self._watches: dict[str, LinkWatch] = {}
         self._wiring = site.fabric.topology.wiring  # of the latest step
-        self._rivals = Rivals({})
-        self._rival_hosts: list[str] = []
-        self._weight = 1.0
-        self._claim = b""
-        self._claimed_s = self._probed_s = self._ticked_s = self._awake_s = self._world.now()
+        self._sharing = Sharing(site, roster.id)
+        self._probed_s = self._ticked_s = self._awake_s = self._world.now()
         self._due: set[Callable[[], None]] = set()
         self._begin_step()
         self._follow()
@@ -71,9 +70,8 @@ class Root:
     def _watch_for(self, wiring: str) -> LinkWatch:
         if wiring not in self._watches:
             changed = partial(self._soon, self._broadcast)
-            self._watches[wiring] = LinkWatch(
-                self._site, self.roster, wiring, self._by_host, changed
-            )
+            gauge, blame = Gauge(self._site, self.roster, self._by_host), Blame(len(self._latest))
+            self._watches[wiring] = LinkWatch(self._site, wiring, gauge, blame, changed)
         return self._watches[wiring]
 
     def on_status(self, status: Status, arrived_s: float) -> None:
@@ -99,7 +97,7 @@ class Root:
     def on_group_orders(self, orders: GroupOrders) -> None:
         if self.failure:
             return
-        self._weight, self._rival_hosts = orders.weight, orders.rivals
+        self._sharing.weight, self._sharing.rival_hosts = orders.weight, orders.rivals
         if orders.wiring in self._site.fabrics:
             self._watch_for(orders.wiring).adopt(orders.link_factors, orders.drained_links)
         if self._versions.assign(orders.assignments):
@@ -107,7 +105,7 @@ class Root:
             self._follow()
 
     def on_claim(self, claim: Claim) -> None:
-        if claim.group != self.roster.id and self._rivals.hear(claim, self._world.now()):
+        if self._sharing.hear(claim):
             self._soon(self._repace)
 
     def fail(self, reason: str, unreachable: tuple[str, ...] = ()) -> None:
@@ -135,18 +133,18 @@ class Root:
                 self._soon(self._repace)
             # Where switches hash, nobody knows which links a frame took.
             if status.late and self._site.fabric.knows_routes:
-                self.watch.blame(status.late, 3 * self._pace.late_s)
+                self.watch.blame(status.late, self._pace.late_s)
                 self._soon(self.watch.judge, self._pace.late_s / 8)
         if self._pace and not self._whole and len(self._held) == len(self._latest):
             self._whole = True
-            self.watch.forget_blame()
+            self.watch.end_step()
             self._finish()
 
     def _finish(self) -> None:
         """Every host holds its result. The links are quiet, so suspects are measured first."""
         watch = self.watch
-        if watch.has_suspects and watch.probe(suspects_only=True):
-            watch.quiet = not self._rivals.claims
+        if watch.has_suspects and watch.probe(everything=False):
+            watch.quiet = not self._sharing.contested
             self._await_probes(self._world.now() + PROBE_WAIT_S)
         else:
             self._probe(PROBE_GAP_S)  # ahead of the next step's frames
@@ -179,6 +177,8 @@ class Root:
             self._set_pace()
             if len(self._held) < len(self._latest):
                 self._broadcast()
+            if self._sharing.rival_hosts:
+                self._world.after(WARY_S, self._repace)
 
     def _calls_differ(self) -> bool:
         if len({call.signature for call in self._calls.values()}) > 1:
@@ -198,7 +198,7 @@ class Root:
         load = add_loads((call.load for call in self._calls.values()), len(fabric.rate))
         if self._calls[0].key != VARYING_KEY and not summary.from_matrix:
             load = load + self._part.link_bytes * (self._calls[0].size / max(summary.size, 1))
-        share = self._rivals.share(self._weight, fabric) if self._rivals.claims else 1.0
+        share = self._sharing.share(fabric, wary=self._world.now() < self._phase_s + 0.9 * WARY_S)
         self._pace = pace(summary, fabric, load, self.watch.factors, share)
         self._pace.head_start_s = self._head_start_s
         # The limit follows the schedule: were it to follow the pace, a trickle could extend it.
@@ -209,8 +209,7 @@ class Root:
                 planned_s, max(scaled_s, pace(summary, fabric, load, {}, share).duration_s)
             )
         self._limit_s = max(self._limit_s, limits.STEP_LIMIT_RATIO * planned_s)
-        if self._rival_hosts:
-            self._claim_links(np.flatnonzero(load > 0).astype(np.int32).tobytes())
+        self._sharing.claim(self._wiring, load)
 
     def _repace(self) -> None:
         if before := self._pace:
@@ -231,7 +230,7 @@ class Root:
         self._broadcast()
         if switched:
             self._follow()
-        if self._claim:
+        if self._sharing.rival_hosts:
             self._soon(self._release_links, IDLE_S)
 
     def _activate(self) -> None:
@@ -247,19 +246,11 @@ class Root:
     def _probe(self, gap_s: float) -> None:
         if self.watch.factors and self._world.now() >= self._probed_s + gap_s:
             self._probed_s = self._world.now()
-            self.watch.probe(suspects_only=bool(self._pace) and not self._whole)
-
-    def _claim_links(self, links: bytes) -> None:
-        now, site = self._world.now(), self._site
-        if links != self._claim or (links and now > self._claimed_s + 1):
-            self._claim, self._claimed_s = links, now
-            claim = Claim(self.roster.id, next(site.serials), self._wiring, self._weight, links)
-            for host in self._rival_hosts:
-                site.post(site.way(site.fabric, site.host, host, {}, claim.serial % 4), claim)
+            self.watch.probe(everything=not self._pace or self._whole)
 
     def _release_links(self) -> None:
         if not self._pace:
-            self._claim_links(b"")
+            self._sharing.release()
 
     def _follow(self) -> None:
         keys = list(self._versions.wanted.values())
@@ -311,9 +302,8 @@ class Root:
         now = self._world.now()
         stalled, self._ticked_s = now > self._ticked_s + 4 * limits.TICK_S, now
         self._world.after(limits.TICK_S, self._tick)
-        if self._rivals.expire(now):
+        if self._sharing.tick():
             self._repace()
-        self._claim_links(self._claim)
         # An overdue step may be held up by a false suspicion, or by a rate that is not yet known.
         if self._pace is None or now > self._phase_s + 2 * self._pace.duration_s + 1:
             self._probe(2 * PROBE_GAP_S)

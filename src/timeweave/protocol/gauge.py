@@ -1,0 +1,92 @@
+"""Measures single links for a group's root, by having hosts near them run probes."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass
+from functools import partial
+from random import Random
+
+from timeweave.model.routes import Route
+from timeweave.protocol.calls import Roster
+from timeweave.protocol.datagrams import ProbeOrder, ProbeResult, Status
+from timeweave.protocol.fabric import Fabric
+from timeweave.protocol.probes import route_across
+from timeweave.protocol.site import Site
+
+TRAIN_S, MIN_PACKETS, MAX_PACKETS = 0.025, 9, 96
+MAX_TRAIN_S = 0.2  # a link so slow by design is not probed, as the train would clog it
+ANSWER_S = 1.0  # a probe's answer is awaited this long,
+SLOWEST = 20  # and for as long as a link this many times slower would take
+
+
+@dataclass(frozen=True)
+class Reading:
+    """Shares of a link's nominal rate. Both are 0 if no answer came."""
+
+    measured: float
+    ceiling: float  # what a healthy link would show, behind this sender and on this route
+
+
+@dataclass
+class _Probe:
+    link: int
+    route: Route
+    beliefs: Mapping[int, float]
+    report: Callable[[Reading], None]
+
+
+class Gauge:
+    def __init__(self, site: Site, roster: Roster, statuses: Mapping[str, Status]) -> None:
+        self._site, self._roster, self._statuses = site, roster, statuses
+        self._random = Random(roster.id)
+        self._probes: dict[int, _Probe] = {}
+        self._last_route: dict[int, Route] = {}
+
+    def measure(
+        self,
+        fabric: Fabric,
+        link: int,
+        expected: float,
+        beliefs: Mapping[int, float],
+        doubted: Collection[int],
+        report: Callable[[Reading], None],
+    ) -> bool:
+        """Send a train long enough to time `expected` of the rate. False if none can be sent."""
+        site, index = self._site, fabric.topology.index
+        bad = Counter(dict.fromkeys([*beliefs, *doubted], 4))
+        crowded = Counter(k for probe in self._probes.values() for k in probe.route)
+        crowded.update(self._last_route.get(link, ()))
+        members = {index[host] for host in self._roster.hosts if host in index}
+        route = route_across(fabric, link, members, bad + crowded, self._random)
+        least_bytes = MIN_PACKETS * fabric.mtu
+        if route is None or least_bytes > MAX_TRAIN_S * fabric.describe(route).rate_bytes_per_s:
+            return False
+        number = next(site.serials)
+        self._probes[number], self._last_route[link] = _Probe(link, route, beliefs, report), route
+        packets = int(fabric.rate[link] * expected * TRAIN_S / fabric.mtu)
+        packets = min(max(packets, MIN_PACKETS), MAX_PACKETS)
+
+        # The ways that members' statuses take are known to work.
+        source = fabric.topology.names[fabric.table.tail[route[0]]]
+        target = fabric.topology.names[fabric.table.head[route[-1]]]
+        to_source, from_target = self._statuses.get(source), self._statuses.get(target)
+        way = to_source.way_back if to_source else site.way(fabric, site.host, source, bad, number)
+        back = from_target.way if from_target else site.way(fabric, target, site.host, bad, number)
+        lane = fabric.describe(route).way
+        site.post(way, ProbeOrder(number, lane, packets, fabric.mtu, back or b""))
+        wait_s = ANSWER_S + SLOWEST * least_bytes / fabric.rate[link]
+        site.world.after(wait_s, partial(self._lost, number))
+        return True
+
+    def on_result(self, fabric: Fabric, result: ProbeResult) -> None:
+        if probe := self._probes.pop(result.probe, None):
+            link, rate = probe.link, fabric.rate
+            others = (rate[k] * (probe.beliefs.get(k) or 1) for k in probe.route if k != link)
+            ceiling = min(rate[link], 0.7 * result.departure_bytes_per_s, *others)
+            probe.report(Reading(result.arrival_bytes_per_s / rate[link], ceiling / rate[link]))
+
+    def _lost(self, number: int) -> None:
+        if probe := self._probes.pop(number, None):
+            probe.report(Reading(0.0, 0.0))
