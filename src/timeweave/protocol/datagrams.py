@@ -92,7 +92,7 @@ class Counts(_Message, tag=2):
 
 
 class Receipt(_Message, tag=3):
-    """Acknowledges a frame that came through relays. It repeats the last few, in case."""
+    """Acknowledges a frame that came through relays. Any before the last are repeats."""
 
     serials: tuple[int, ...]
 

@@ -16,7 +16,7 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 from timeweave.protocol.slices import MAX_FRAME_BYTES
 from timeweave.protocol.world import LANE_BYTES, Parts
 
-_FIELDS = struct.Struct("<IHHQQQQIQIHB?")
+_FIELDS = struct.Struct("<IHHQQQQIQIHB??")
 _ACK = struct.Struct("<QI")
 _CHECKS = struct.Struct("<II")  # of the sizes, and of the header and lanes
 _CHECK_BYTES = _CHECKS.size
@@ -53,6 +53,7 @@ class Header(NamedTuple):
     source: int  # the sender's position in the group
     kind: int
     direct: bool  # it passes no relay, so it is acknowledged on its connection
+    lossy: bool  # its path has lost frames or answers, so answers are repeated
 
 
 def _check(data: bytes | memoryview, seed: int) -> int:

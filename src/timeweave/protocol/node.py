@@ -95,9 +95,11 @@ class Node:
             answer += frames.LOST
         elif not member or not member.on_frame(header, payload):
             return b""  # so its sender sends it again, later
-        if lanes:
+        if lanes and not header.lossy:
+            site.post(lanes, datagrams.Receipt((answer,)))
+        elif lanes:
             answers = self._answers[lanes] = (*self._answers.get(lanes, ())[-REPEATS:], answer)
-            for _ in range(1 + (answer >= frames.ATTEMPT)):  # twice where things have been lost
+            for _ in range(2):
                 site.post(lanes, datagrams.Receipt(answers))
         return frames.pack_ack(answer, site.seed) if header.direct else b""
 
@@ -144,8 +146,9 @@ class Node:
             case datagrams.Counts(group=group) if group in self.members:
                 self.members[group].on_counts(message)
             case datagrams.Receipt():
-                for serial in message.serials:
-                    self._acknowledge(serial)
+                for serial in message.serials[:-1]:
+                    self._acknowledge(serial, repeated=True)
+                self._acknowledge(message.serials[-1])
             case datagrams.Knock(host=site.host) if message.incarnation != site.incarnation:
                 site.post(message.way_back, datagrams.Gone(site.host, message.incarnation))
             case datagrams.Gone():
@@ -166,9 +169,9 @@ class Node:
         if rest := lanes[CONNECT_BATCH:]:
             self._world.after(CONNECT_GAP_S, partial(self._connect, rest))
 
-    def _acknowledge(self, serial: int) -> None:
+    def _acknowledge(self, serial: int, repeated: bool = False) -> None:
         if on_ack := self.site.awaiting_ack.get(serial % frames.ATTEMPT):
-            on_ack(serial)
+            on_ack(serial, repeated)
 
     def _report_lost(self, lost: list[tuple[datagrams.Way, int]]) -> None:
         for way, serial in lost:
@@ -190,6 +193,8 @@ class Node:
 
     def _versions_in_use(self) -> set[str]:
         tables = [member.table for member in self.members.values() if member.ended_s is None]
+        # A root goes on until it hears that its own member has failed.
+        tables += (self.members[g].table for g, root in self._roots.items() if not root.failure)
         return {version for table in tables for version in (*table.active.values(), *table.coming)}
 
     def _sweep(self) -> None:

@@ -29,12 +29,13 @@ from timeweave.protocol.slices import Edge, Path, Slice
 from timeweave.protocol.world import LANE_BYTES, LARGE_BYTES, Lane, Parts
 
 WINDOW_S = 0.3  # of the path's slowest link, on top of its round trip
-MAX_WINDOW_BYTES = 8 << 20
+MAX_WINDOW_BYTES, WINDOW_FRAMES = 8 << 20, 8  # whichever is more
 RESEND_S, MAX_RESEND_S = 1.5, 6.0
 FAILING = 3  # setbacks, after which frames try other paths
 UNLUCKY = 6  # attempts, after which each further loss of a frame is a setback
 RETRY_S = 0.05
 CLOGGED_S = 1.0  # a path whose frames are delayed this long is given fewer
+WARY_S = 10.0  # for this long after, later steps too start its lane slowly
 SHEDDING_PATIENCE = 3
 FAST_BYTES_PER_S = 1e9  # a slower path gains nothing from more threads and connections
 ATTEMPTS = frames.LOST // frames.ATTEMPT  # that acknowledgements can tell apart
@@ -120,7 +121,7 @@ class Outbox:
         flow = self._flow(path, planned=path is frame.edge.path)
         if flow.setbacks >= FAILING:
             flow = self._stand_in(flow, frame.edge.peer)
-        flow.queue.append(frame)
+        (flow.queue.appendleft if frame.attempts else flow.queue.append)(frame)
         self._drain(flow)
 
     def path_for(self, frame: Frame) -> Path:
@@ -135,12 +136,14 @@ class Outbox:
                 self._resubmit(flow)
         for frame in self._in_flight():
             taken = frame.flow
-            stuck = taken and any(factors.get(link) == 0 for link in taken.path)
+            # Suspicions come and go, and moving a frame at each would flood the links left.
+            stuck = taken and frame.attempts == 1 and any(factors.get(k) == 0 for k in taken.path)
             if taken and stuck and self.path_for(frame) != taken.path:
                 self._abandon(frame, taken)
                 self._resend(frame)
 
-    def on_ack(self, answer: int) -> None:
+    def on_ack(self, answer: int, repeated: bool) -> None:
+        """If `repeated`, the first answer was lost, so the time taken means nothing."""
         lost, serial = divmod(answer, frames.LOST)
         attempt, serial = divmod(serial, frames.ATTEMPT)
         frame, now = self._unacked[serial], self._world.now()
@@ -152,18 +155,15 @@ class Outbox:
         del self._unacked[serial], self._site.awaiting_ack[serial]
         self._owed_s.pop(frame.edge.peer, None)
         if attempt < len(frame.given_up) < ATTEMPTS:
-            came_by, sent_s = frame.given_up[attempt]
-            came_by.heard_s, came_by.setbacks = now, 0  # slow, then, and not dead
-            came_by.slow_s = max(came_by.slow_s, now - sent_s)
+            self._heard(*frame.given_up[attempt], now, repeated)  # slow, then, and not dead
         if flow := frame.flow:
             if latest:
-                flow.heard_s, flow.acked, flow.setbacks = now, max(flow.acked, frame.place), 0
-                flow.most_frames += 1
-                if self._delay_s(frame, flow, now) > CLOGGED_S:
-                    flow.most_frames = max(min(flow.most_frames - 2, flow.frames), 2)
-                flow.slow_s = max(now - frame.sent_s, 0.8 * flow.slow_s)
+                self._heard(flow, frame.sent_s, now, repeated)
+                flow.acked, flow.most_frames = max(flow.acked, frame.place), flow.most_frames + 1
+                again = frame.attempts > 1 and frame.given_up[-1][0] is flow
+                flow.lossy |= again and bool(flow.relays)
                 self.log.append((frame.sent_s, now, frame.length, flow.path))
-            if frame.attempts == 1:
+            if latest and not repeated:
                 self._observe(frame, flow, now)
             self._land(frame, flow)
         if frame.on_ack:
@@ -209,8 +209,8 @@ class Outbox:
                     self._set_back(flow, FAILING)
                 self._abandon(frame, flow)
                 self._resend(frame)
-            elif flow.lossy and not flow.setbacks:
-                quiet_s = now - max(frame.sent_s, flow.heard_s)
+            elif flow.lossy and frame.place > flow.doubted:
+                quiet_s = (now - max(frame.sent_s, flow.heard_s)) / (1 + flow.setbacks**2)
                 if quiet_s > RETRY_S + 2 * max(flow.slow_s, flow.round_trip_s):
                     self._set_back(flow, 1)  # its answer shows what became of those before it
                     self._resend(frame)
@@ -232,6 +232,12 @@ class Outbox:
         self._starved.clear()
         self._world.release_buffers(self)
 
+    def _heard(self, flow: Flow, sent_s: float, now: float, repeated: bool) -> None:
+        flow.heard_s, flow.setbacks = now, 0
+        flow.lossy |= repeated
+        if not repeated:
+            flow.slow_s = max(now - sent_s, 0.8 * flow.slow_s)
+
     def _on_lost(self, frame: Frame) -> None:
         """Its receiver got it damaged, or a relay's connection broke under it."""
         if flow := frame.flow:
@@ -248,19 +254,25 @@ class Outbox:
         if path in self._flows:
             return self._flows[path]
         way, round_trip_s, rate, relays = self._fabric.describe(path)
-        window = min(rate * (round_trip_s + WINDOW_S * (1 + len(relays))), MAX_WINDOW_BYTES)
+        most = max(MAX_WINDOW_BYTES, WINDOW_FRAMES * self._part.summary.frame_bytes)
+        window = min(rate * (round_trip_s + WINDOW_S * (1 + len(relays))), most)
         if relays and planned:
-            window = MAX_WINDOW_BYTES  # frames also wait at relays, whose credit is the limit
+            window = most  # frames also wait at relays, whose credit is the limit
         back = self._way_back(path, self.detours.penalties) if relays else b""
         lane, *onward = (way[at : at + LANE_BYTES] for at in range(0, len(way), LANE_BYTES))
         flow = Flow(path, lane, onward, back, relays, round_trip_s, rate, window)
+        if self._world.now() < self._site.clogged_s.get(lane, -WARY_S) + WARY_S:
+            flow.most_frames = FEW_FRAMES
         self._flows[path] = flow
         return flow
 
     def _way_back(self, path: Path, penalties: Penalties) -> bytes:
         """Each call for a path prefers the links that the latest ways back did not take."""
         tried = self._paths_back[path]
-        penalties = both_ways(tried) if tried else penalties
+        penalties = defaultdict(float, {} if tried else penalties)
+        for earlier in tried:
+            for link in earlier:
+                penalties[link] += 1 / len(earlier)
         back = self._fabric.retrace(path, penalties, self._roster.me + self.resends) or ()
         tried.append(back)
         return self._fabric.describe(back).way
@@ -297,9 +309,11 @@ class Outbox:
         flow.setbacks, flow.doubted = flow.setbacks + setbacks, flow.sent
         flow.most_frames = max(flow.few_frames >> flow.setbacks - 1, 1)
         if flow.setbacks >= FAILING:
+            self._site.clogged_s[flow.lane] = self._world.now()
             self._world.after(0, partial(self._resubmit, flow))
         # A break takes the acknowledgements on the connection with it, so ask for datagrams too.
-        if setbacks >= FAILING or not flow.back:
+        broke = setbacks < FAILING and self._world.now() > flow.reset_s + RESEND_S
+        if (broke and not flow.back) or (flow.back and setbacks >= FAILING):
             flow.back = self._way_back(flow.path, self.detours.penalties)
 
     def _drain(self, flow: Flow) -> None:
@@ -372,6 +386,7 @@ class Outbox:
             self._roster.me,
             frame.kind,
             not flow.relays,
+            flow.lossy,
         )
         large = self.heavy and frame.length >= LARGE_BYTES and not flow.relays
         if large and flow.rate_bytes_per_s >= FAST_BYTES_PER_S:
@@ -401,7 +416,9 @@ class Outbox:
         overdue = self._delay_s(frame, flow, now) > self.late_s / 2
         if overdue and not flow.relays and frame.sent_s >= flow.reset_s:
             flow.reset_s = now
-            self._world.reset(flow.lane)
+            others = (f for f in self._flows.values() if f.lane == flow.lane and f is not flow)
+            if all(other.heard_s < now - RESEND_S for other in others):
+                self._world.reset(flow.lane)
 
     def _resend(self, frame: Frame, delay_s: float = 0) -> None:
         assert frame.flow
@@ -423,6 +440,9 @@ class Outbox:
 
     def _observe(self, frame: Frame, flow: Flow, now: float) -> None:
         delay_s, usual_s = self._delay_s(frame, flow, now), self._site.usual_delay_s
+        if delay_s > CLOGGED_S:
+            flow.most_frames = max(min(flow.most_frames - 2, flow.frames), 2)
+            self._site.clogged_s[flow.lane] = now
         self._site.usual_delay_s = usual_s * 1.1 + 1e-3 if delay_s > usual_s else usual_s / 1.1
         if delay_s < self._late_after_s() * 0.75:
             for link in flow.path:
