@@ -7,6 +7,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import lru_cache, partial
+from math import inf
 from random import Random
 
 import numpy as np
@@ -23,6 +24,8 @@ STEPS = 3
 BLOCK_BYTES = 4096
 STEP_S = 0.4  # rates are scaled so that a planned step takes about this long
 HARMLESS = ("none", "loss", "corruption", "resets", "pause", "degrade", "cut", "switch", "relay")
+STORM_S = 10.0
+OUTLASTED, MOST_OUTLASTED = "outlasted by a storm", 0.001  # of all histories
 FATAL = ("kill", "restart", "freeze", "isolate", "leave")
 
 
@@ -61,7 +64,9 @@ def inject(job: Job, kind: str, random: Random, state: dict) -> None:
 
     def set_factor(links: list[int], factor: float) -> None:
         for link in links:
-            network.factor[link] = factor
+            # Degrading or mending a cable must not undo a cut that is meant to last.
+            if link not in state["isolated"] and (network.factor[link] or factor == 1):
+                network.factor[link] = factor
 
     if kind in ("loss", "corruption", "resets"):
         setattr(network, kind, random.choice([0.02, 0.1, 0.2 if kind == "loss" else 0.05]))
@@ -91,6 +96,7 @@ def inject(job: Job, kind: str, random: Random, state: dict) -> None:
             random.choice(victims).leave()
         elif kind == "isolate":
             set_factor(ports(host.index), 0)
+            state["isolated"].update(ports(host.index))
         elif kind == "freeze":
             state["frozen"].update(victims)
             host.pause()
@@ -102,8 +108,8 @@ def inject(job: Job, kind: str, random: Random, state: dict) -> None:
                 network.at(network.now + random.expovariate(1), host.start)
 
 
-def run_history(seed: int) -> Job:
-    """Raises Violation if a promise breaks."""
+def run_history(seed: int, calm_s: float = inf) -> str:
+    """How it ended. Raises Violation if a promise breaks. Storms stop at `calm_s`."""
     random = Random(seed)
     first, other = random.sample(versions(seed // SEEDS_A_WORKLOAD), 2)
     workload = first.schedule.workload
@@ -121,6 +127,8 @@ def run_history(seed: int) -> Job:
     kinds = random.sample(HARMLESS, random.choice([1, 2, 3]))
     kinds += random.sample(FATAL, random.choice([0, 0, 1, 2]))
     state = {"other": other, "frozen": set(), "cut": False, "dead_relay": False}
+    state["isolated"] = set()
+    network.at(calm_s, lambda: vars(network).update(corruption=0.0, resets=0.0))
     for kind in kinds:
         network.at(random.uniform(0, 2 * STEP_S), partial(inject, job, kind, random, state))
 
@@ -133,6 +141,12 @@ def run_history(seed: int) -> Job:
     network.run(STEPS * 40, finished)
     story = f"seed {seed}, {workload.collective}, faults {kinds}"
     require(not job.running, f"a rank hangs: {story}")
+    outlasted = any(client.failure.startswith("too slow: after") for client in job.clients)
+    if outlasted and (network.corruption or network.resets) and calm_s == inf:
+        # A connection that breaks every few frames has a ceiling on its rate, and a step that
+        # needs more must fail at its limit. The same history must be clean if the storm ends.
+        run_history(seed, STORM_S)
+        return OUTLASTED
     for client in job.clients:
         if client.failure:
             require(
@@ -140,19 +154,17 @@ def run_history(seed: int) -> Job:
             )
             in_time = client.failed_s <= state["fatal_s"] + 30 or client in state["frozen"]
             require(in_time, f"a failure came after more than 30 s: {story}: {client.failure}")
-    return job
+    return "failed in time" if any(client.failure for client in job.clients) else "completed"
 
 
 def run_workload(number: int) -> Counter[str]:
     tally: Counter[str] = Counter()
     for seed in range(number * SEEDS_A_WORKLOAD, (number + 1) * SEEDS_A_WORKLOAD):
         try:
-            job = run_history(seed)
+            tally[run_history(seed)] += 1
         except Exception as error:
             print(f"seed {seed}: {error!r}"[:400], flush=True)
             tally["violations"] += 1
-        else:
-            tally["failed in time" if any(c.failure for c in job.clients) else "completed"] += 1
     return tally
 
 
@@ -167,7 +179,7 @@ def main() -> None:
         numbers = range(first, first + arguments.histories // SEEDS_A_WORKLOAD)
         tally = sum(pool.map(run_workload, numbers), Counter())
     print(dict(tally))
-    raise SystemExit(tally["violations"] > 0)
+    raise SystemExit(tally["violations"] > 0 or tally[OUTLASTED] > MOST_OUTLASTED * tally.total())
 
 
 if __name__ == "__main__":

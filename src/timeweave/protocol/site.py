@@ -31,10 +31,11 @@ class Site:
         self.fabrics = {fabric.topology.wiring: fabric}
         self.slices: dict[str, Slice] = {}
         self.serials = count(incarnation % 2**24 << 32)  # unlike any earlier incarnation's
-        self.awaiting_ack: dict[int, Callable[[int], None]] = {}
+        self.awaiting_ack: dict[int, Callable[[int, bool], None]] = {}
         self.relay = Relay(world, self.seed)
         self.recent = Recent()
         self.open_steps = 0
+        self.clogged_s: dict[bytes, float] = {}  # when each lane's frames were last held up badly
         self.usual_delay_s = 0.0  # tracks the median of acknowledgements' extra delay
         self._deliver = deliver
 
