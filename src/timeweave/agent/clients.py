@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from timeweave.agent import ipc
+from timeweave.agent.sockets import GREETING_WAIT_S
 from timeweave.errors import InputError, TimeweaveError
 from timeweave.model.membership import Membership
 from timeweave.protocol.calls import RankCall
@@ -42,6 +43,7 @@ class Connection:
         self._attaching: asyncio.Task[None] | None = None
         sock.setblocking(False)
         self._loop.add_reader(sock.fileno(), self._read)
+        self._loop.call_later(GREETING_WAIT_S, lambda: self._welcomed or self._close("is silent"))
 
     def held(self, step: int, version: str, fallback: bool) -> bool:
         return self._send(ipc.Held(step, version, fallback))
@@ -84,7 +86,7 @@ class Connection:
                 self._handle(_decode(data), fds)
             else:
                 self._close("has left: its process exited or closed the group")
-        except (TimeweaveError, msgspec.DecodeError, OSError, ValueError) as error:
+        except (TimeweaveError, msgspec.DecodeError, OSError, ValueError, OverflowError) as error:
             self._refuse(error)
         finally:
             for fd in fds:
@@ -110,6 +112,8 @@ class Connection:
                 self._attaching = self._loop.create_task(self._attach(message))
             case ipc.Share() if fds:
                 self._segments[message.segment] = memoryview(mmap.mmap(fds[0], message.length))
+            case ipc.Share():
+                raise InputError("no memory file came with it; is the agent short of descriptors?")
             case ipc.Unshare():
                 self._segments.pop(message.segment, None)
             case ipc.Abort() if self._member:

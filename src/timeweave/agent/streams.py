@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import errno
 import socket
+import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -24,6 +25,7 @@ READ_BYTES = 96 << 10
 assert READ_BYTES < LARGE_BYTES, "a large frame needs memory of its own"
 WAKE_BYTES = 256 << 10  # the most of a frame that gathers in the kernel before it is read
 REDIAL_S = 0.05
+FINISH_S = 0.05  # for the frames that stripes are writing when their step ends
 STRIPE_ROOM = (64, 32, 16, 8)  # a lane gets its nth stripe while the agent has fewer than this
 MAX_STRIPES_IN = 128  # further ones are read on the loop
 
@@ -151,6 +153,7 @@ class Inbound:
         self._frame = memoryview(bytearray(GREETING_BYTES))  # the unfinished one, or its header
         self._filled = 0
         self._wake_bytes = 1
+        self.stripes: list[StripeIn] = []
         sockets.tune(sock)
         streams.readers.add(sock, self._read)
         streams.loop.call_later(sockets.GREETING_WAIT_S, self._close_stranger)
@@ -163,6 +166,8 @@ class Inbound:
         if self._socket.fileno() >= 0:
             self._streams.readers.remove(self._socket)
             self._socket.close()
+            for stripe in self.stripes:
+                stripe.close()
             if self._streams.inbound.get(self._name) is self:
                 del self._streams.inbound[self._name]
 
@@ -272,12 +277,15 @@ class Streams:
                 connection.close()  # an idle stripe's sender would not notice
 
         connection = self.inbound.get(name)
-        StripeIn(sock, self.intact, deliver, ended)
+        stripe = StripeIn(sock, self.intact, deliver, ended)
         self.stripes_in += 1
+        if connection:
+            connection.stripes.append(stripe)
 
     def release_buffers(self, owner: object) -> None:
+        until_s = time.monotonic() + FINISH_S
         for stripe in self.stripes_out:
-            stripe.release(owner)
+            stripe.release(owner, until_s - time.monotonic())
         for connection in self.backed_up:
             connection.copy_queue()
         self.backed_up.clear()

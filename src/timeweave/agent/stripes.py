@@ -22,9 +22,8 @@ from timeweave.protocol.frames import HEADER_BYTES, MAX_WIRE_BYTES, Corrupt, fra
 from timeweave.protocol.world import Parts
 
 MAX_PARTS = 512  # of one sendmsg
-FINISH_S = 0.02  # for a frame that is being written when its step ends
-MAX_UNDELIVERED = 4
-SPARE_BUFFERS = 24
+MAX_UNDELIVERED = 2
+SPARE_BUFFERS = 16
 
 _spare: deque[np.ndarray] = deque(maxlen=SPARE_BUFFERS)
 
@@ -89,11 +88,11 @@ class StripeOut(_Stripe):
             self._queue.append((owner, make))
             self._changed.notify_all()
 
-    def release(self, owner: object) -> None:
+    def release(self, owner: object, patience_s: float) -> None:
         """Drop an owner's frames. Returns once none of its memory is being read."""
         with self._changed:
             self._queue = deque(entry for entry in self._queue if entry[0] is not owner)
-            if not self._changed.wait_for(lambda: self._writing is not owner, FINISH_S):
+            if not self._changed.wait_for(lambda: self._writing is not owner, patience_s):
                 self.close()  # half a frame cannot be taken back
                 self._changed.wait_for(lambda: self._writing is not owner)
 

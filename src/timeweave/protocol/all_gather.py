@@ -9,7 +9,7 @@ from timeweave.protocol.copier import Copier
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Frame, Outbox
 from timeweave.protocol.slices import Edge, Slice
-from timeweave.protocol.transfer import LOCAL_PIECE_BYTES, Transfer, fitted, pieces, spread, window
+from timeweave.protocol.transfer import Transfer, fitted, pieces, spread, window
 from timeweave.protocol.world import Parts
 
 
@@ -38,8 +38,9 @@ class AllGather(Transfer):
             self._write(header.offset, payload, onward)
 
     def local_work(self) -> Iterator[None]:
+        most = self.copier.piece_bytes // len(self.call.out)
         for rank, data in zip(self.call.own, self.call.data, strict=True):
-            for start, count in pieces(0, self._block, LOCAL_PIECE_BYTES // len(self.call.out)):
+            for start, count in pieces(0, self._block, most):
                 self._write(rank * self._block + start, data[start : start + count], [])
                 yield
 

@@ -15,7 +15,6 @@ from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Frame, Outbox
 from timeweave.protocol.slices import Edge, Slice
 from timeweave.protocol.transfer import (
-    LOCAL_PIECE_BYTES,
     Transfer,
     fitted,
     pieces,
@@ -23,7 +22,7 @@ from timeweave.protocol.transfer import (
     unplanned,
     window,
 )
-from timeweave.protocol.world import Parts
+from timeweave.protocol.world import LARGE_BYTES, Parts
 
 
 class AllToAll(Transfer):
@@ -70,9 +69,9 @@ class AllToAll(Transfer):
             return
         inbound, offset = self._inbound(me), 0
         for segment in self._outbound(me):
-            for start, count in pieces(0, len(segment), LOCAL_PIECE_BYTES):
+            for start, count in pieces(0, len(segment), self.copier.piece_bytes):
                 self._write(segment[start : start + count], inbound, offset + start)
-                if len(segment) > LOCAL_PIECE_BYTES // 8:
+                if len(segment) >= LARGE_BYTES:
                     yield
             offset += len(segment)
 

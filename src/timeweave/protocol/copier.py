@@ -7,8 +7,9 @@ from functools import partial
 
 from timeweave.protocol.world import LARGE_BYTES, Moves, World
 
-LOCAL_BACKLOG_BYTES = 8 << 20  # past this, copies inside the host wait for those from the network
-MAX_BACKLOG_BYTES = 16 << 20  # past this the protocol copies for itself, which slows the senders
+INLINE_PIECE_BYTES = 2 << 20  # the most that a host copies before it looks at its sockets again
+LOCAL_BACKLOG_BYTES = 12 << 20  # past this, copies inside the host wait for those from the network
+MAX_BACKLOG_BYTES = 48 << 20  # past this the protocol copies for itself, which slows the senders
 
 
 def scattered(payload: memoryview, segments: Iterable[memoryview]) -> Moves:
@@ -32,6 +33,7 @@ class Copier:
     ) -> None:
         self._world, self._owner, self._heavy, self._on_done = world, owner, heavy, on_done
         self.backlog_bytes = 0
+        self.piece_bytes = 4 * INLINE_PIECE_BYTES if heavy else INLINE_PIECE_BYTES
 
     def copy(self, moves: Moves, size: int, then: Callable[[], None] | None = None) -> None:
         """`size` is that of the source, which must stay as it is if it has LARGE_BYTES or more."""

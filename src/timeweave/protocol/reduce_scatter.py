@@ -10,13 +10,12 @@ import numpy as np
 
 from timeweave.protocol import frames
 from timeweave.protocol.calls import HostCall
-from timeweave.protocol.copier import Copier, scattered
+from timeweave.protocol.copier import INLINE_PIECE_BYTES, Copier, scattered
 from timeweave.protocol.credit import Credit, Transit
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Frame, Outbox
 from timeweave.protocol.slices import Edge, Slice
 from timeweave.protocol.transfer import (
-    LOCAL_PIECE_BYTES,
     Transfer,
     fitted,
     pieces,
@@ -102,7 +101,7 @@ class ReduceScatter(Transfer):
 
     def local_work(self) -> Iterator[None]:
         if len(self.roster.hosts) == 1:
-            most = LOCAL_PIECE_BYTES // self._summation.width // len(self._data)
+            most = INLINE_PIECE_BYTES // self._summation.width // len(self._data)
             for offset, count in pieces(0, len(self._data[0]), most):
                 self._write(offset, self._own(offset, count))
                 yield

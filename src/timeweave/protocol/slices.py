@@ -20,7 +20,8 @@ from timeweave.model.workload import Collective
 Path = tuple[int, ...]  # links
 
 FRAME_TIME_S = 0.008  # how long a frame may occupy a typical slow link
-MIN_FRAME_BYTES, MAX_FRAME_BYTES = 16 << 10, 1 << 20
+MIN_FRAME_BYTES, MAX_FRAME_BYTES = 16 << 10, 4 << 20
+USUAL_FRAME_BYTES, FRAMES_A_SEND = 1 << 20, 16  # larger ones only where a send has this many
 TINY_FRAME_BYTES = 64  # the least that a small relay buffer can force
 COLUMNS = 9
 
@@ -189,7 +190,8 @@ class SliceCutter:
         self._relay_credit, least_credit = self._share_relays(hop_bytes)
         rates = topology.rate[link_bytes > 0]
         typical = np.quantile(rates, 0.05) * FRAME_TIME_S if len(rates) else MAX_FRAME_BYTES
-        frame_bytes = min(np.clip(typical, MIN_FRAME_BYTES, MAX_FRAME_BYTES), least_credit)
+        most = np.clip(length.max(initial=0) // FRAMES_A_SEND, USUAL_FRAME_BYTES, MAX_FRAME_BYTES)
+        frame_bytes = min(np.clip(typical, MIN_FRAME_BYTES, most), least_credit)
         matrix = workload.matrix
         self._summary = Summary(
             version=version,

@@ -15,8 +15,6 @@ from timeweave.protocol.outbox import Frame, Outbox
 from timeweave.protocol.slices import Edge, Path, Slice
 from timeweave.protocol.world import Parts
 
-LOCAL_PIECE_BYTES = 2 << 20  # the most that a host copies before it looks at its sockets again
-
 
 def window(segments: Iterable[memoryview], offset: int, length: int) -> list[memoryview]:
     """A byte range of segments laid end to end."""
