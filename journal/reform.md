@@ -60,6 +60,19 @@ arrivals hold it and none was told that it failed: an absent rank may have seen 
 on it. This needs "I do not hold it" to be final. A client that gives up therefore shuts its socket
 first and reads what is left afterwards, and an agent whose `Held` cannot be sent tells nobody.
 
+The independent check found the hole in that rule, once in 400 faults: the root was cut off after it
+had sent everything but before it held its own result. All survivors held theirs, so the step
+counted, and one receiver never had it. Three ways out:
+
+| option | cost | what is left |
+|---|---|---|
+| return only once a majority has seen the commit | a round trip a step: about 30 ms, or 1%, at 256 hosts (estimated, not built) | nothing |
+| the root's ranks return only once one other host has seen it; with only the root absent, count only a commit that was seen | none at 256 hosts, where a neighbour answers before the far racks hear | the root and another host lost in the same step |
+| state it as the guarantee | none | the case as found |
+
+We took the second. In what is left, every rank that stays holds the exact result with every
+contribution in it, and no call returned wrongly; only a host that was left out may lack it.
+
 Linux reports `ECONNRESET` ahead of queued messages when the peer died with unread ones. Treating
 that as the end would lose a `Held`, so the client reads on.
 

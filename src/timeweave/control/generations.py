@@ -37,15 +37,16 @@ class Record(msgspec.Struct, frozen=True):
     format: Literal[1] = 1
 
 
-def last_counted_step(reports: Sequence[Progress]) -> int:
+def last_counted_step(reports: Sequence[Progress], only_root_absent: bool = False) -> int:
     """A step counts if anyone saw it commit, or if all hold it and none knows that it failed.
 
     A step commits only once every rank holds it, so a commit that only an absent rank saw is
-    covered by the second case.
+    covered by the second case. The root's own ranks see a commit only after another host has, so
+    if no other is absent there is no such commit, and the root may not have held the step.
     """
     seen = max(report.committed for report in reports)
     held = min(report.committed if report.failed else report.held for report in reports)
-    return max(seen, held)
+    return seen if only_root_absent else max(seen, held)
 
 
 def cut_off(joins: Sequence[Join]) -> set[str]:
@@ -116,7 +117,10 @@ def decide(
         if missing.intersection(alive) and waited_s < max(join.patience_s for join in members):
             return absent
 
-    step = last_counted_step([join.progress for join in members])
+    returning = {rank for join in members for rank in join.ranks}
+    absent_hosts = [i for i, ranks in enumerate(hosts) if not returning.issuperset(ranks)]
+    only_root_absent = absent_hosts == [0] and len(hosts) > 1
+    step = last_counted_step([join.progress for join in members], only_root_absent)
     blame = Counter(host for join in members for host in set(join.unreachable) for _ in join.ranks)
     voters = sum(len(join.ranks) for join in members)
     suspects = frozenset(host for host, votes in blame.items() if 2 * votes > voters)

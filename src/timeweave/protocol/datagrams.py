@@ -81,6 +81,7 @@ class Orders(_Message, tag=1):
     unreachable: tuple[str, ...]  # the hosts whose silence caused the failure
     sent_s: float = 0.0
     echo_s: float = -inf  # the `sent_s` of the status that asked for these
+    witnessed: bool = True  # False, to the root's own host, until another has seen the commit
     table: Table | None = None  # left out for a member that has seen it
 
 

@@ -82,7 +82,9 @@ class LinkWatch:
             for link in sorted(links):
                 self._samples[link] = []
                 self._send(link, 0.5, partial(self._tried, link, waiting))
-            self._world.after(self._late_s * 0.75, partial(self._shun, cable, waiting))
+            # A train takes longer over a link that is known to be slow.
+            trial_s = self._late_s * (0.75 if links.isdisjoint(self._beliefs) else 2)
+            self._world.after(trial_s, partial(self._shun, cable, waiting))
 
     def end_step(self) -> None:
         self._blame.clear()

@@ -19,6 +19,7 @@ from timeweave.protocol.world import Client
 from timeweave.remote.rendezvous import name_ranks
 
 MAX_QUEUED_CALLS = 1024
+WITNESSES = 3  # the members that tell the root at once that they have seen a commit
 MAX_BLAME = 32  # late frames in one status
 HISTORY = 32
 
@@ -106,11 +107,11 @@ class Member:
         self._orders = orders
         if self.ended_s is not None:
             return
-        if orders.committed == self.number and self._held:
+        if orders.committed == self.number and self._held and orders.witnessed:
             self._commit()
         if orders.failure or self._fault:
             if orders.failure or not self._held:
-                self._fail(orders.failure or self._fault, True, orders.unreachable)
+                self._fail(orders.failure or self._fault, orders.witnessed, orders.unreachable)
             return
         if orders.table and orders.table.revision > self.table.revision:
             self.table = orders.table
@@ -274,6 +275,8 @@ class Member:
         self._site.recent.committed(self.roster, record, step.outbox.log, step.fabric.topology)
         self.number += 1
         self._uplink.relax()
+        if 0 < self.roster.me <= WITNESSES:
+            self._uplink.send()
 
     def _close_step(self) -> None:
         if self.step:

@@ -37,6 +37,7 @@ RETRY_S = 0.05
 CLOGGED_S = 1.0  # a path whose frames are delayed this long is given fewer
 WARY_S = 10.0  # for this long after, later steps too start its lane slowly
 SHEDDING_PATIENCE = 3
+BAD_PORT_BYTES = 256 << 10
 FAST_BYTES_PER_S = 1e9  # a slower path gains nothing from more threads and connections
 ATTEMPTS = frames.LOST // frames.ATTEMPT  # that acknowledgements can tell apart
 OVERHEAD_BYTES = frames.HEADER_BYTES + ETHERNET_BYTES + TCP_IP_BYTES
@@ -107,6 +108,7 @@ class Outbox:
         self._paths_back: dict[Path, deque[Path]] = defaultdict(partial(deque, maxlen=3))
         self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
         self._cleared_s: dict[int, float] = {}  # cable -> when its last punctual frame left
+        self._port_credit: dict[int, float] = {}  # of this host's bad ports
         self._closed = False
         self.late_s = RESEND_S
         self.stretch = 1.0
@@ -131,6 +133,12 @@ class Outbox:
         """Move frames off bad links, those in flight too."""
         self.detours = Detours(self._fabric, self._part, self._roster, factors)
         keep = self.detours.keep
+        # Frames that cannot leave a bad port must not fill its queue, where acknowledgements wait.
+        ports = self._fabric.table.links_out[self._fabric.topology.index[self._site.host]]
+        self._port_credit = {port: BAD_PORT_BYTES for port in ports if keep.get(port) == 0}
+        for frame in self._in_flight():
+            self._charge_port(frame, -1)
+        self._feed_starved()
         for flow in list(self._flows.values()):
             if any(link in keep for link in flow.path):
                 self._resubmit(flow)
@@ -321,7 +329,9 @@ class Outbox:
             frame = flow.queue[0]
             if frame.attempts and frame.serial not in self._unacked:
                 flow.queue.popleft()  # an earlier copy arrived while this one waited
-            elif all(self._has_room(relay, frame.length) for relay in flow.relays):
+            elif self._port_credit.get(flow.path[0], 1) > 0 and all(
+                self._has_room(relay, frame.length) for relay in flow.relays
+            ):
                 self._transmit(flow.queue.popleft(), flow)
             else:
                 self._starved[flow] = None
@@ -368,6 +378,7 @@ class Outbox:
         flow.sent = frame.place = flow.sent + 1
         for relay in flow.relays:
             self._through[relay] += frame.length
+        self._charge_port(frame, -1)
         parts, hops = frame.read(frame), b""
         if flow.relays:
             holds_s = self._holds_s(frame, flow)
@@ -399,16 +410,24 @@ class Outbox:
 
     def _land(self, frame: Frame, flow: Flow) -> None:
         """Take a frame out of flight and spend the credit that it frees."""
+        self._charge_port(frame, 1)
         frame.flow = None
         flow.credit_bytes += frame.length + OVERHEAD_BYTES
         flow.frames -= 1
         for relay in flow.relays:
             self._through[relay] -= frame.length
-        if flow.relays and self._starved:
-            starved, self._starved = self._starved, {}
-            for other in starved:
-                self._drain(other)
+        if self._starved and (flow.relays or self._port_credit):
+            self._feed_starved()
         self._drain(flow)
+
+    def _charge_port(self, frame: Frame, sign: int) -> None:
+        if self._port_credit and frame.flow and frame.flow.path[0] in self._port_credit:
+            self._port_credit[frame.flow.path[0]] += sign * frame.length
+
+    def _feed_starved(self) -> None:
+        starved, self._starved = self._starved, {}
+        for flow in starved:
+            self._drain(flow)
 
     def _abandon(self, frame: Frame, flow: Flow) -> None:
         """TCP backs off for minutes on a dead link, so a later use must start a new connection."""
@@ -436,7 +455,10 @@ class Outbox:
         """How much longer than planned a frame has been in flight; a little less for each relay."""
         edge = frame.edge
         relaying_s = (edge.end_s - edge.legs[0][1]) * self.stretch if flow.path == edge.path else 0
-        return (now - frame.sent_s - flow.round_trip_s - relaying_s) / (1 + len(flow.relays) / 3)
+        # On links too slow for even the smallest frames, each waits for a few others at every link.
+        queuing_s = 3 * len(flow.path) * max(frame.length / flow.rate_bytes_per_s - RETRY_S, 0)
+        planned_s = flow.round_trip_s + relaying_s + queuing_s
+        return (now - frame.sent_s - planned_s) / (1 + len(flow.relays) / 3)
 
     def _observe(self, frame: Frame, flow: Flow, now: float) -> None:
         delay_s, usual_s = self._delay_s(frame, flow, now), self._site.usual_delay_s

@@ -3,13 +3,16 @@
 A step goes through: every host has called; the calls match and a version is active, so the root
 sets the pace; every host holds its result, so the root commits. A failure before that is final for
 the whole generation. The root never does both for one step, and it is never replaced within a
-generation, so no two hosts can hear different verdicts.
+generation, so no two hosts can hear different verdicts. Its own ranks hear of a commit only once
+another host has, so that losing the root alone never leaves the survivors in doubt.
 """
 
 from __future__ import annotations
 
 from collections.abc import Callable
 from functools import partial
+
+import msgspec
 
 from timeweave.protocol import datagrams, limits
 from timeweave.protocol.blame import Blame
@@ -33,7 +36,7 @@ PROBE_GAP_S, PROBE_WAIT_S = 1.0, 0.25
 class Root:
     def __init__(self, site: Site, roster: Roster) -> None:
         self._site, self._world, self.roster = site, site.world, roster
-        self._committed = roster.membership.committed_step
+        self._committed = self._witnessed = roster.membership.committed_step
         self.failure = ""
         self._unreachable: tuple[str, ...] = ()
         self._latest: list[Status | None] = [None] * len(roster.hosts)
@@ -83,6 +86,9 @@ class Root:
         heard_s = min(arrived_s, max(status.echo_s, self._formed_s) + limits.STALE_S)
         self._latest[source], self._heard_s[source] = status, heard_s
         self._by_host[self.roster.hosts[source]] = status
+        if source and status.step - 1 > self._witnessed:
+            self._witnessed = status.step - 1
+            self._tell([own] if (own := self._latest[0]) else [])
         serial = self._serial
         if status.fault:
             self.fail(status.fault)
@@ -294,7 +300,8 @@ class Root:
                     status.way_back, bodies[status.table_seen < orders.table.revision]
                 )
             elif status.source == 0:
-                self._site.post(b"", orders)
+                witnessed = self._witnessed == self._committed or len(self._latest) == 1
+                self._site.post(b"", msgspec.structs.replace(orders, witnessed=witnessed))
 
     def _tick(self) -> None:
         if self.failure:
@@ -317,7 +324,7 @@ class Root:
     def _check_silence(self, now: float) -> None:
         quiet = [i for i, at_s in enumerate(self._heard_s) if now > at_s + limits.KNOCK_AFTER_S]
         silent = [i for i in quiet if now > self._heard_s[i] + limits.MEMBER_SILENCE_S]
-        if silent and self._first_call_s is not None:
+        if silent and (self._first_call_s is not None or self._witnessed < self._committed):
             self.fail(
                 f"{abridge([self.roster.name(i) for i in silent])} gave no sign of life for "
                 f"{limits.MEMBER_SILENCE_S:.0f} s: dead, frozen or cut off",
