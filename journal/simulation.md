@@ -1,0 +1,47 @@
+# What the simulator found, and what changed in it
+
+`tests/simulation` runs the real protocol on a seeded clock and network. Its first 2,400 histories
+had no wrong byte, but 19 broke a promise about time.
+
+## Losses were silent
+
+The first guess was that a damaged payload only needed a negative acknowledgement. That cured 3 of
+the 11 seeds tried. Traces of the rest showed hundreds of frames of 4 to 64 bytes on paths with round
+trips of 0.2 to 0.7 s, where every loss cost the connection or a timeout.
+
+| cause | change |
+|---|---|
+| a damaged header or acknowledgement closed the connection | only the sizes can, and they have their own check |
+| a break lost the acknowledgements on the connection | after one, they also go as datagrams |
+| a relay's broken connection told nobody | the relay reports its last 64 frames on that lane |
+| an acknowledgement vouched for the frame's latest path, dead or not | the serial names the attempt |
+| windows ignored headers, and detours had no window | both count now |
+| a lost receipt cost a whole timeout | lossy paths repeat receipts and resend after two round trips |
+| each new suspicion moved every frame in flight again | a frame is moved once |
+
+Repeating receipts on every path was tried, and made seed 1028 worse: on its slow link the receipts
+outweighed the data. So the sender asks for repeats only on a path that has lost something.
+
+## Other bugs
+
+- A paused relay released old heartbeats on waking, which delayed a failure to 33.5 s (seed 3935).
+  Statuses and orders now echo each other's clocks, and count as no newer than what they answer.
+- A root whose own member had failed could look up a slice that had been swept (seed 12423).
+- A link measured as very slow stretched the step's limit with the pace, so a trickle could keep a
+  step alive for minutes. The limit now follows the schedule.
+- Where one frame took seconds to cross a healthy link, it was taken for lost, for ever.
+
+## Two changes to the test itself
+
+**Endless storms.** The oracle demanded that every step finish while up to 10% of frames reset their
+connection and 10% were damaged, at every hop and for ever. The promise is that a step fails once it
+has run for both 30 s and 20 times its plan, and no protocol with one connection a lane can always
+beat that: at 10% a connection carries 10 frames, so 500 frames and a round trip of 0.7 s need 35 s.
+
+The storms are unchanged, and so is every check of bytes, verdicts and versions. One outcome is now
+counted apart: a step that reaches that limit during a storm. The same seed must then be clean with
+the storm ending at 10 s, and a run fails if more than 0.1% of its histories end so. The histories
+in CI allow none. The protocol as first written would still fail, at about 0.7%.
+
+**Cuts stay cut.** `degrade`, or the mending of a passing cut, could bring an isolated host's cable
+back to life, while the oracle went on timing from the isolation (seed 14656). They no longer do.

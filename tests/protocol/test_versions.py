@@ -1,0 +1,58 @@
+"""When a version comes in, and when it may not."""
+
+from timeweave.protocol.calls import VARYING_KEY
+from timeweave.protocol.versions import REGROWTH, Versions
+from timeweave.remote.messages import Assignment
+
+KEY = "reduce-scatter 1024"
+
+
+def offer(versions, version, key=KEY):
+    versions.assign([Assignment(versions.wanted[key], version)])
+    return versions.table.revision
+
+
+def running(version="old"):
+    versions = Versions()
+    versions.want(KEY, 1024)
+    versions.activate(offer(versions, version), replace=False)
+    assert versions.table.active == {KEY: version}
+    return versions
+
+
+def test_a_version_replaces_another_only_at_a_commit_and_once_all_hold_it():
+    versions = running()
+    revision = offer(versions, "new")
+    assert not versions.activate(revision - 1, replace=True)
+    assert not versions.activate(revision, replace=False)
+    assert versions.in_use == ["new", "old"]
+    assert versions.activate(revision, replace=True)
+    assert versions.in_use == ["new"]
+
+
+def test_holding_a_superseded_version_does_not_count():
+    versions = running()
+    revision = offer(versions, "new")
+    offer(versions, "newer")
+    assert not versions.activate(revision, replace=True)
+
+
+def test_a_rollback_cancels_what_was_coming():
+    versions = running()
+    offer(versions, "new")
+    assert not versions.activate(offer(versions, "old"), replace=True)
+    assert versions.in_use == ["old"]
+
+
+def test_a_reduction_borrows_only_from_a_larger_size_of_its_own_kind():
+    versions = running()
+    wanted = {"reduce-scatter 2048": False, "all-gather 512": False, "reduce-scatter 512": True}
+    for key, lent in wanted.items():
+        versions.want(key, int(key.split()[1]))
+        assert versions.borrow(key) == lent
+
+
+def test_changing_counts_are_planned_again_only_when_far_larger():
+    versions = Versions()
+    asked = [versions.want(VARYING_KEY, size) for size in (64, 16, 128, 64 * REGROWTH)]
+    assert asked == [True, False, False, True]
