@@ -6,8 +6,9 @@ from collections.abc import Iterator
 
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.copier import Copier
+from timeweave.protocol.flows import Frame
 from timeweave.protocol.frames import Header
-from timeweave.protocol.outbox import Frame, Outbox
+from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.slices import Edge, Slice
 from timeweave.protocol.transfer import Transfer, fitted, pieces, spread, window
 from timeweave.protocol.world import Parts

@@ -11,8 +11,9 @@ import numpy as np
 from timeweave.errors import CollectiveError
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.copier import Copier, scattered
+from timeweave.protocol.flows import Frame
 from timeweave.protocol.frames import Header
-from timeweave.protocol.outbox import Frame, Outbox
+from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.slices import Edge, Slice
 from timeweave.protocol.transfer import (
     Transfer,

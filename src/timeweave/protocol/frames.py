@@ -76,8 +76,7 @@ def pack_header(header: Header, lanes: bytes, seed: int) -> bytes:
 
 def pack_frame(header: Header, lanes: bytes, payload: Parts, seed: int) -> Parts:
     """Fills in the header's checksum."""
-    length, hops, back, _, *rest = header
-    header = Header(length, hops, back, checksum(payload, seed), *rest)
+    header = Header._make((*header[:3], checksum(payload, seed), *header[4:]))
     return [pack_header(header, lanes, seed), *payload]
 
 

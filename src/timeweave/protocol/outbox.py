@@ -7,8 +7,6 @@ a window, and each relay a share of its buffer, so a slow one holds up only what
 from __future__ import annotations
 
 from collections import defaultdict, deque
-from collections.abc import Callable
-from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
 from random import Random
@@ -24,9 +22,10 @@ from timeweave.protocol.fabric import (
     both_ways,
     cables,
 )
+from timeweave.protocol.flows import FEW_FRAMES, Flow, Frame
 from timeweave.protocol.site import Site
-from timeweave.protocol.slices import Edge, Path, Slice
-from timeweave.protocol.world import LANE_BYTES, LARGE_BYTES, Lane, Parts
+from timeweave.protocol.slices import Path, Slice
+from timeweave.protocol.world import LANE_BYTES, LARGE_BYTES, Lane
 
 WINDOW_S = 0.3  # of the path's slowest link, on top of its round trip
 MAX_WINDOW_BYTES, WINDOW_FRAMES = 8 << 20, 8  # whichever is more
@@ -41,56 +40,6 @@ BAD_PORT_BYTES = 256 << 10
 FAST_BYTES_PER_S = 1e9  # a slower path gains nothing from more threads and connections
 ATTEMPTS = frames.LOST // frames.ATTEMPT  # that acknowledgements can tell apart
 OVERHEAD_BYTES = frames.HEADER_BYTES + ETHERNET_BYTES + TCP_IP_BYTES
-FEW_FRAMES, FEW_BYTES = 16, 64 << 10  # the most in flight after a break, or on an untried path
-
-
-@dataclass(slots=True, eq=False)
-class Frame:
-    edge: Edge
-    offset: int
-    length: int  # bytes of payload
-    due_s: float  # on the timetable
-    read: Callable[[Frame], Parts]
-    waits: int = 1  # for its time, and perhaps its data and credit
-    kind: int = frames.DATA
-    on_ack: Callable[[Frame], None] | None = None
-    serial: int = -1
-    flow: Flow | None = None  # set while it is in flight
-    sent_s: float = 0.0
-    place: int = 0  # among the frames sent on its flow
-    attempts: int = 0
-    reports: int = 0
-    given_up: tuple[tuple[Flow, float], ...] = ()  # where and when its earlier attempts went
-
-
-@dataclass(slots=True, eq=False)
-class Flow:
-    """The frames on one path."""
-
-    path: Path
-    lane: Lane
-    onward: list[Lane]  # the lanes after the first
-    back: bytes  # the lanes that acknowledgements take, if it has relays
-    relays: list[int]
-    round_trip_s: float
-    rate_bytes_per_s: float
-    credit_bytes: float
-    queue: deque[Frame] = field(default_factory=deque)
-    heard_s: float = float("-inf")
-    reset_s: float = float("-inf")
-    slow_s: float = 0.0  # the longest that an acknowledgement has lately taken
-    frames: int = 0  # in flight
-    most_frames: float = float("inf")
-    frame_bytes: int = FEW_BYTES  # of the latest to be sent
-    sent: int = 0
-    acked: int = 0  # the place of the latest frame to be acknowledged
-    doubted: int = 0  # the place of the latest frame to be sent before a setback
-    setbacks: int = 0  # since `acked`: 1 for each loss, and FAILING for each timeout
-    lossy: bool = False  # it has been known to lose a frame
-
-    @property
-    def few_frames(self) -> int:
-        return min(FEW_BYTES // self.frame_bytes, FEW_FRAMES)
 
 
 class Outbox:
@@ -205,7 +154,7 @@ class Outbox:
                 if unclear:
                     blame.append(sorted(unclear))
             # TCP repairs losses on one lane, but nothing tells of a frame that a relay lost.
-            patience_s = 2 * late_s if flow.relays else max(RESEND_S, 3 * late_s)
+            patience_s = 2 * late_s / self._wariness if flow.relays else max(RESEND_S, 3 * late_s)
             patience_s = max(patience_s, 1.5 * (flow.slow_s - flow.round_trip_s))
             patience_s = min(patience_s * (1 + flow.setbacks / FAILING / 2), MAX_RESEND_S)
             if (delay_s > late_s or flow.lossy) and flow.acked > frame.place:
@@ -399,14 +348,12 @@ class Outbox:
             not flow.relays,
             flow.lossy,
         )
+        make = partial(frames.pack_frame, header, hops + flow.back, parts, site.seed)
         large = self.heavy and frame.length >= LARGE_BYTES and not flow.relays
         if large and flow.rate_bytes_per_s >= FAST_BYTES_PER_S:
-            make = partial(frames.pack_frame, header, b"", parts, site.seed)
             self._world.send_large(flow.lane, self, make)
         else:
-            self._world.send(
-                flow.lane, frames.pack_frame(header, hops + flow.back, parts, site.seed)
-            )
+            self._world.send(flow.lane, make())
 
     def _land(self, frame: Frame, flow: Flow) -> None:
         """Take a frame out of flight and spend the credit that it frees."""
@@ -449,7 +396,11 @@ class Outbox:
     def _late_after_s(self) -> float:
         """Frames that leave a suspect queue up on its neighbours, which must not be blamed too."""
         late_s = max(self.late_s, self.late_s / 2 + 2 * self._site.usual_delay_s)
-        return late_s * (SHEDDING_PATIENCE if self.detours.keep else 1)
+        return late_s * self._wariness
+
+    @property
+    def _wariness(self) -> int:
+        return SHEDDING_PATIENCE if self.detours.keep else 1
 
     def _delay_s(self, frame: Frame, flow: Flow, now: float) -> float:
         """How much longer than planned a frame has been in flight; a little less for each relay."""

@@ -12,8 +12,9 @@ from timeweave.protocol import frames
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.copier import INLINE_PIECE_BYTES, Copier, scattered
 from timeweave.protocol.credit import Credit, Transit
+from timeweave.protocol.flows import Frame
 from timeweave.protocol.frames import Header
-from timeweave.protocol.outbox import Frame, Outbox
+from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.slices import Edge, Slice
 from timeweave.protocol.transfer import (
     Transfer,

@@ -10,8 +10,9 @@ from itertools import count, pairwise
 from timeweave.model.fit import fit
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.copier import Copier
+from timeweave.protocol.flows import Frame
 from timeweave.protocol.frames import Header
-from timeweave.protocol.outbox import Frame, Outbox
+from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.slices import Edge, Path, Slice
 from timeweave.protocol.world import Parts
 
