@@ -23,6 +23,7 @@ HEALTHY = 0.88  # a link that shows this share of its ceiling has all of its rat
 CLEARLY_SLOW = 0.6  # below this, one quiet measurement of a suspect is enough
 SLOW_IN_TRAFFIC = 0.3  # frames on its route can cut a healthy link's measurement to a third
 ACQUITS = 0.4
+CAUTION_GROWTH, CAUTION_DECAY, MAX_CAUTION = 1.4, 0.9, 12  # for each wrong link, and each step
 HYSTERESIS, FINE_HYSTERESIS = 1.2, 1.03  # the second, downwards, for a link whose frames were late
 OWN_BELIEF_S = 10.0  # for this long, a measurement here outranks what the controllers say
 
@@ -43,6 +44,7 @@ class LinkWatch:
         self._measured_s: dict[int, float] = {}
         self._measuring: set[int] = set()
         self._late_s = 0.0
+        self._caution = 1.0  # lengthens trials where healthy links have been shunned
         self.quiet = False  # set by the root while no frames are on the links
         self.factors: dict[int, float] = {}  # what senders act on; 0 for a shunned link
 
@@ -76,17 +78,10 @@ class LinkWatch:
         known = {link >> 1 for link in self._shunned} | set(self._trials)
         known |= {cable for cable, until_s in self._acquitted_s.items() if until_s > now}
         for cable in sorted(self._blame.culprits(known, now)):
-            links = {link for link in (2 * cable, 2 * cable + 1) if self._fabric.rate[link]}
-            self._suspects |= links
-            waiting = self._trials[cable] = set(links)
-            for link in sorted(links):
-                self._samples[link] = []
-                self._send(link, 0.5, partial(self._tried, link, waiting))
-            # A train takes longer over a link that is known to be slow.
-            trial_s = self._late_s * (0.75 if links.isdisjoint(self._beliefs) else 2)
-            self._world.after(trial_s, partial(self._shun, cable, waiting))
+            self._try(cable)
 
     def end_step(self) -> None:
+        self._caution = max(self._caution * CAUTION_DECAY, 1)
         self._blame.clear()
         self._trials.clear()
         self._acquitted_s.clear()
@@ -108,6 +103,17 @@ class LinkWatch:
             self._fabric, link, expected, self._beliefs, self._suspects, report
         )
 
+    def _try(self, cable: int) -> None:
+        links = {link for link in (2 * cable, 2 * cable + 1) if self._fabric.rate[link]}
+        self._suspects |= links
+        waiting = self._trials[cable] = set(links)
+        for link in sorted(links):
+            self._samples[link] = []
+            self._send(link, 0.5, partial(self._tried, link, waiting))
+        # A train takes longer over a link that is known to be slow.
+        trial_s = self._caution * self._late_s * (0.75 if links.isdisjoint(self._beliefs) else 2)
+        self._world.after(trial_s, partial(self._shun, cable, waiting))
+
     def _tried(self, link: int, waiting: set[int], reading: Reading) -> None:
         cable, both = link >> 1, {link, link ^ 1}
         # A train that crossed a backlog too late for its trial must show more to count.
@@ -126,6 +132,12 @@ class LinkWatch:
             self._shunned |= {2 * cable, 2 * cable + 1} & self._suspects
             self._publish()
             self._world.log("shunned", links=self.describe())
+            # The fault may be the host's, and then its other ports are no way out.
+            table = self._fabric.table
+            for node in (table.tail[2 * cable], table.head[2 * cable]):
+                for port in table.links_out[node] if node < table.host_count else ():
+                    if port not in self._suspects and len(self._suspects) < MAX_PROBES:
+                        self._try(port >> 1)
 
     def _measure(self, link: int) -> None:
         expected = 1 if link in self._suspects else min(2 * self._beliefs.get(link, 1), 1)
@@ -141,6 +153,8 @@ class LinkWatch:
         old, factor = self._beliefs.get(link, 1.0), reading.measured
         if factor > HEALTHY * reading.ceiling:
             factor = 1.0
+            if link in self._shunned:
+                self._caution = min(self._caution * CAUTION_GROWTH, MAX_CAUTION)
         elif factor > SLOW_IN_TRAFFIC * reading.ceiling and not self.quiet:
             if factor > old * HYSTERESIS and link not in self._suspects:
                 self._suspects.add(link)  # better than believed: see by how much when it is quiet
