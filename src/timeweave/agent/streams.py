@@ -26,8 +26,8 @@ assert READ_BYTES < LARGE_BYTES, "a large frame needs memory of its own"
 WAKE_BYTES = 256 << 10  # the most of a frame that gathers in the kernel before it is read
 REDIAL_S = 0.05
 FINISH_S = 0.05  # for the frames that stripes are writing when their step ends
-STRIPE_ROOM = (64, 32, 16, 8)  # a lane gets its nth stripe while the agent has fewer than this
-MAX_STRIPES_IN = 128  # further ones are read on the loop
+STRIPE_ROOM = (16, 12, 8, 8)  # a lane gets its nth stripe while the agent has fewer than this
+MAX_STRIPES_IN = 32  # further ones are read on the loop
 
 
 class Outbound:

@@ -4,12 +4,14 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import lru_cache
 from itertools import chain, pairwise
+from typing import NamedTuple
 
 import numpy as np
 
 from timeweave.errors import CollectiveError
-from timeweave.protocol.calls import HostCall
+from timeweave.protocol.calls import HostCall, Roster
 from timeweave.protocol.copier import Copier, scattered
 from timeweave.protocol.flows import Frame
 from timeweave.protocol.frames import Header
@@ -26,20 +28,37 @@ from timeweave.protocol.transfer import (
 from timeweave.protocol.world import LARGE_BYTES, Parts
 
 
+class Layout(NamedTuple):
+    data_starts: np.ndarray  # host x local rank
+    out_starts: np.ndarray  # rank x local rank
+    sent: list[int]  # bytes, by host
+    expected: list[int]
+
+
+def _layout(roster: Roster, starts: np.ndarray) -> Layout:
+    """`starts` is local rank x (data, out) x where each rank's block starts, and the last ends."""
+    by_host = starts[:, :, roster.firsts]
+    return Layout(by_host[:, 0].T, starts[:, 1].T, *np.diff(by_host.sum(axis=0)).tolist())
+
+
+@lru_cache(32)
+def _even_layout(roster: Roster, size: int) -> Layout:
+    starts = np.arange(roster.size + 1) * (size // roster.size)
+    shape = len(roster.ranks(roster.me)), 2, roster.size + 1
+    return _layout(roster, np.broadcast_to(starts, shape))
+
+
 class AllToAll(Transfer):
     def __init__(self, call: HostCall, part: Slice, outbox: Outbox, copier: Copier) -> None:
         super().__init__(call, part, outbox, copier)
         roster = self.roster
         if call.counts is None:
-            starts = np.arange(roster.size + 1) * (call.size // roster.size)
-            starts = np.broadcast_to(starts, (len(call.data), 2, roster.size + 1))
+            layout = _even_layout(roster, call.size)
         else:
             starts = np.zeros((len(call.data), 2, roster.size + 1), np.int64)
             np.cumsum(call.counts, axis=2, out=starts[:, :, 1:])
-        by_host = starts[:, :, roster.firsts]
-        self._data_starts = by_host[:, 0].T  # host x local rank
-        self._out_starts = starts[:, 1].T  # rank x local rank
-        self._sent, self._expected = np.diff(by_host.sum(axis=0)).tolist()
+            layout = _layout(roster, starts)
+        self._data_starts, self._out_starts, self._sent, self._expected = layout
         self._seen: set[tuple[int, int]] = set()
         self.missing = sum(self._expected) - self._expected[roster.me]
 
