@@ -159,11 +159,11 @@ class LinkWatch:
             if factor > old * HYSTERESIS and link not in self._suspects:
                 self._suspects.add(link)  # better than believed: see by how much when it is quiet
                 return
-            factor = max(factor, old)
+            factor = 1.0 if factor > old * HYSTERESIS else old  # where it is never quiet
         samples = self._samples[link] = [*self._samples.get(link, [])[-1:], factor]
         new = 1.0 if factor == 1 else min(max(old, min(samples)), max(samples))
         suspect = link in self._suspects
-        if len(samples) == 1 and new < old and not (suspect and 0 < new < CLEARLY_SLOW):
+        if len(samples) == 1 and new < old and not (self.quiet and 0 < new < CLEARLY_SLOW):
             self._measure(link)
             return
         lowest = old / (FINE_HYSTERESIS if suspect else HYSTERESIS)

@@ -5,7 +5,7 @@ from __future__ import annotations
 from functools import partial
 from itertools import pairwise
 from random import Random
-from statistics import fmean, median
+from statistics import median
 
 from timeweave.model.routes import Route
 from timeweave.protocol.datagrams import ProbeOrder, ProbePacket, ProbeResult
@@ -76,8 +76,7 @@ class Prober:
         tail = train[max(len(train) // 4, 3) :]
         if len(tail) > 1:
             first, _, size = tail[0]
-            gaps_s = [b[1] - a[1] for a, b in pairwise(tail)]
-            arrival_gap_s = min(fmean(gaps_s), 1.5 * median(gaps_s))
+            arrival_gap_s = median(b[1] - a[1] for a, b in pairwise(tail))
             departure_gap_s = (tail[-1][0].sent_s - first.sent_s) / (len(tail) - 1)
             rates = (size / max(gap_s, 1e-9) for gap_s in (arrival_gap_s, departure_gap_s))
             self._site.post(first.way_back, ProbeResult(probe, *rates))

@@ -33,7 +33,8 @@ class Sharing:
 
     @property
     def contested(self) -> bool:
-        return any(rival.busy for rival in self._rivals.values())
+        """Whether another job's frames may be on the links."""
+        return bool(self._rivals)
 
     def hear(self, claim: Claim) -> bool:
         """True if it changes who is busy."""
