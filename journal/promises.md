@@ -22,7 +22,7 @@ The checks are functions in `tests/promises/safety.py` and `liveness.py`.
 | Each contribution is counted once | `exact`: a linear fingerprint of the sum equals the sum of the contributions' fingerprints |
 | A retry never pairs with another rank's next step | `exact`: calls are matched by each rank's own count, not by the system's step number |
 | `OutcomeUnknown` leaves an exact output | `exact` |
-| Success anywhere means that every receiver has its result | `complete_everywhere` |
+| Success anywhere means that every receiver has its result | `complete_everywhere`, with the one exception below |
 | All ranks of a step run one version, with one fallback label | `same_version`, while a publisher reshapes and rolls back the running jobs |
 | Inputs are untouched; a failed output has every bit set; a woken agent writes nothing | `buffers`, on ordinary and on shared arrays |
 | An error breaks the group until `reform()` | `broken_until_reform`: every error is followed by a barrier, which must raise |
@@ -31,7 +31,7 @@ The checks are functions in `tests/promises/safety.py` and `liveness.py`.
 | Failure within 30 s of a needed host dying, freezing or being cut off | `reported_in_time`; a rank's own pause is not counted |
 | The error names the culprit | `culprit_named`, for ranks on healthy hosts |
 | No hang | `no_hang`: no call, connect or reform blocks for 60 s (30 to arrive and 30 to run) |
-| Slow links, cut links with a way round, and controller faults fail nothing; jobs step with all controllers down | `harmless_faults_complete` |
+| Slow links, pauses under 15 s, dead links and relays with a way round, and controller faults fail nothing; jobs step with all controllers down | `harmless_faults_complete` |
 | Survivors go on within 10 s | `survivors_go_on`, up to their first committed step |
 | Restarted and woken hosts join again; a controller returns with any disk | `everyone_rejoins`, `nothing_crashes` |
 | An acknowledged schedule survives, and every answer is current | `schedules_survive`: read back whole during and after the faults, and no job goes back |
@@ -60,3 +60,23 @@ if the whole group has not finished a step since. Many faults are held until the
 on, so that healing never does the system's work for it.
 
 A seed fixes the faults, their order and their gaps, but not the machine's timing.
+
+## What it found
+
+1. **A step counted that one receiver never got** (once in the first 550 faults). The root's host
+   was cut off after sending its part of an all-to-all, and before it had its own result. Every
+   survivor held its result, so `reform()` counted the step, in case the root had committed it. Now a
+   root's ranks return only after another host has seen the commit, and with the root alone absent,
+   only a commit that was seen counts. With the root and another host absent the doubt remains,
+   since removing it costs every step a round trip. `docs/guarantees.md` states that case, and
+   `safety._may_lack` allows exactly it. The first record still fails the check.
+2. **Survivors took 24 to 26 s to go on** (four times) when all the root's ports were cut while it
+   still reached the controllers. It was admitted again, and failed a second step. Now the largest
+   side of a split goes on at the first reform, and the same seeds pass.
+
+One alarm was the driver's. It took a step as proof of recovery by one rank's call, and stopped
+waiting, while the checker goes by the first call, which came 14 ms before the heal. The driver now
+goes by the first call too.
+
+Not a broken promise, but far from the aim of 5 s: on a torus, a killed host can take up to 24 s to
+be reported when a second host is down.

@@ -61,7 +61,8 @@ class Job:
     broken: bool = False
     sizes: dict[int, int] = field(default_factory=dict)  # the ranks in each generation
     calls: dict[int, record.Called] = field(default_factory=dict)  # each process's latest
-    commits: dict[tuple[int, int], float] = field(default_factory=dict)  # when each was called
+    starts: dict[tuple[int, int], float] = field(default_factory=dict)  # each step's first call
+    commits: set[tuple[int, int]] = field(default_factory=set)
 
     @property
     def group(self) -> str:
@@ -75,8 +76,9 @@ class Job:
         """The most steps that one generation has called since then, and committed."""
         steps = Counter(
             generation
-            for (generation, _), called_at in self.commits.items()
-            if called_at > since and (not whole or self.sizes[generation] == self.ranks)
+            for generation, index in self.commits
+            if self.starts[generation, index] > since
+            and (not whole or self.sizes[generation] == self.ranks)
         )
         return max(steps.values(), default=0)
 
@@ -117,7 +119,7 @@ class Driver:
 
     def _launch(self, job: Job) -> None:
         job.launches += 1
-        job.broken, job.commits = False, {}
+        job.broken, job.starts, job.commits = False, {}, set()
         self._write(record.Launched(job.group, job.ranks))
         arguments = [str(self._folder), job.group, str(self._settings.seed), job.backend]
         job.launch = self._bed.launch(
@@ -222,9 +224,11 @@ class Driver:
                     job.sizes[event.generation] = len(event.members)
                 case record.Called():
                     job.calls[event.pid] = event
+                    step = event.generation, event.index
+                    job.starts[step] = min(event.at, job.starts.get(step, event.at))
                 case record.Ended(outcome="returned"):
                     call = job.calls[event.pid]
-                    job.commits.setdefault((call.generation, call.index), call.at)
+                    job.commits.add((call.generation, call.index))
                     if event.version not in self._versions:
                         self._versions.add(event.version)
                         self._publisher.versions_seen.put(event.version)

@@ -10,6 +10,7 @@ from tests.promises.history import Generation, History, Outage
 
 REPORT_LIMIT_S = 30.0
 GO_ON_LIMIT_S = 10.0
+SHORT_PAUSE_S = 15.0
 HANG_LIMIT_S = 60.0  # 30 s for the other ranks to arrive, and 30 s to run
 
 
@@ -25,15 +26,20 @@ def _recent(history: History, generation: Generation, until: float) -> list[Outa
 def _culprits(history: History, generation: Generation, until: float) -> set[str]:
     """The hosts whose faults excuse a failure.
 
-    A host that is down does, and it may be a relay. So does a member that cannot reach the
-    controllers, but only while the generation is new, and has schedules still to fetch.
+    A member that is down does, unless for a short pause. A relay does not, as the driver always
+    leaves a way round. A member that cannot reach the controllers does only while the generation
+    is new, and has schedules still to fetch.
     """
     recent = _recent(history, generation, until)
-    culprits = {host for outage in recent for host in outage.victims}
+    culprits = {
+        host
+        for outage in recent
+        if outage.kind != "pause-host" or min(outage.end, until) - outage.start >= SHORT_PAUSE_S
+        for host in outage.victims
+    }
     if len(generation.steps) <= 4:
-        hidden = {host for outage in recent for host in outage.hides_controllers_from}
-        culprits |= hidden & set(generation.hosts)
-    return culprits
+        culprits |= {host for outage in recent for host in outage.hides_controllers_from}
+    return culprits & set(generation.hosts)
 
 
 def _names(error: str, hosts: set[str]) -> bool:
@@ -41,11 +47,10 @@ def _names(error: str, hosts: set[str]) -> bool:
 
 
 def harmless_faults_complete(history: History) -> Iterator[str]:
-    """Slow or cut links with a way round, and faults of the controllers, fail no call."""
+    """Short pauses, links and relays with a way round, and controllers fail no call."""
     for generation in history.generations.values():
         for first in generation.errors[:1]:
-            culprits = _culprits(history, generation, first.ended.at)
-            if culprits.isdisjoint(generation.hosts) and not _names(first.ended.error, culprits):
+            if not _culprits(history, generation, first.ended.at):
                 yield f"{first}: failed with no host that it needs down ({first.ended.error})"
 
 
