@@ -29,6 +29,8 @@ outweighed the data. So the sender asks for repeats only on a path that has lost
 - A root whose own member had failed could look up a slice that had been swept (seed 12423).
 - A link measured as very slow stretched the step's limit with the pace, so a trickle could keep a
   step alive for minutes. The limit now follows the schedule.
+- A relay dropped its queues at each new suspicion of its only live port, so a frame that needed
+  longer than the gap between suspicions never arrived (seed 37419). It drops them once a step.
 - Where one frame took seconds to cross a healthy link, it was taken for lost, for ever.
 
 ## Two changes to the test itself

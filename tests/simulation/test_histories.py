@@ -9,7 +9,7 @@ from tests.simulation.job import Violation
 from timeweave.protocol import all_to_all, frames, member, reduce_scatter, root, step
 
 WORKLOADS = 30
-ONCE_BROKEN = [558, 953, 1028, 1554, 2408, 2490, 3935, 4500, 5144, 12423]
+ONCE_BROKEN = [558, 953, 1028, 1554, 2408, 2490, 3935, 4500, 5144, 12423, 37419]
 
 
 @pytest.mark.parametrize("workload", range(WORKLOADS))

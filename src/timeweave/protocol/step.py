@@ -56,6 +56,7 @@ class Step:
         self._next = next(self._timetable, None)
         self._exact_load = self._transfer.exact_load()
         self._factors: dict[int, float] = {}
+        self._purged: set[int] = set()
         self.load = pack_load(self._exact_load or {})
 
         self._pace: Pace | None = None
@@ -100,7 +101,9 @@ class Step:
         if factors == self._factors:
             return False
         ports = self.fabric.table.links_out[self.fabric.topology.index[self._site.host]]
-        if any(factors.get(port) == 0 != self._factors.get(port) for port in ports):
+        # Only once for a port: if suspicion of it comes and goes, it may be the one way through.
+        if newly := {port for port in ports if factors.get(port) == 0} - self._purged:
+            self._purged |= newly
             self._site.relay.purge()
         self._factors = factors
         self.outbox.shed(factors)
