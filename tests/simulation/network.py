@@ -234,8 +234,6 @@ class Host:
     def doze(self, for_s: float) -> None:
         """Waking costs nothing here."""
 
-    poll = doze
-
     def send_large(self, lane: bytes, owner: object, make) -> None:
         self._in_background(owner, lambda: self.send(lane, make()))
 

@@ -43,7 +43,6 @@ class RealWorld:
         self._copies = Copies()
         self.reset, self.copy = streams.reset, self._copies.start
         self.doze, self.datagram = streams.readers.doze, packets.send
-        self.poll = streams.readers.poll
         self.fetch_slice, self.follow = errands.fetch_slice, errands.follow
         self.report_links = errands.report_links
 

@@ -18,13 +18,12 @@ from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.pacing import pack_load
 from timeweave.protocol.reduce_scatter import ReduceScatter
 from timeweave.protocol.site import Site
-from timeweave.protocol.slices import USUAL_FRAME_BYTES, Slice
+from timeweave.protocol.slices import Slice
 from timeweave.protocol.transfer import Transfer
 
 EARLY_BYTES = 32 << 20  # the most that a host keeps for a step that it has not begun
 EARLY_S = 0.25  # how far the timetable may run before the root has checked the calls
 MIN_TICK_S = 0.002
-POLL_S = 0.004  # on fast links, a host stays awake for this long in a step that is shorter
 HEAVY_BYTES = 8 << 20  # of one host's buffers, from which a step uses more than one thread
 
 
@@ -92,9 +91,6 @@ class Step:
         self._release(self._alarm)
         if first:
             self._watch(now)
-        fast = self.summary.frame_bytes >= USUAL_FRAME_BYTES and self._site.open_steps == 1
-        if fast and pace.duration_s < POLL_S and not self.outbox.heavy:
-            self._world.poll(POLL_S)
 
     def shed(self, factors: dict[int, float]) -> bool:
         """Move frames off bad links. True if that changed the load."""

@@ -38,9 +38,6 @@ class World(Protocol):
     def doze(self, for_s: float) -> None:
         """A hint: frames and acknowledgements may wait this long, to be read together."""
 
-    def poll(self, for_s: float) -> None:
-        """A hint: for this long, what comes is worth staying awake for."""
-
     def release_buffers(self, owner: object) -> None:
         """Stop using the ranks' buffers before returning.
 
