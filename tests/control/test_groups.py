@@ -51,7 +51,7 @@ def test_link_reports_replan_from_the_last_prices_and_reuse_old_versions(service
     slow = root.next_version()
     assert root.sync().link_factors == dict.fromkeys(links, 0.25)
     rates = [service.schedule(version).workload.rate[links] for version in (slow, healthy)]
-    assert np.allclose(rates[0] / rates[1], 0.25)
+    assert np.allclose(rates[0] / rates[1], 0.215)  # less the room for probes
     port = service.links_of(service.hosts[-1])[:2]
     service.report(port, 0.0)
     assert used_links(service.schedule(root.next_version())).isdisjoint(port)

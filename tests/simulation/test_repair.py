@@ -11,6 +11,7 @@ from benchmarks import clusters
 from tests.simulation.job import Controller, Job, Version
 from tests.simulation.network import Network
 from timeweave.plan.api import bound_s, plan
+from timeweave.protocol.pacing import plannable
 
 BLOCK = 4096  # float32 elements
 
@@ -42,6 +43,7 @@ class Scene:
         return replace(self.workload, topology=topology.with_rates(rate), avoid_links=dead)
 
     def replan(self, factors):
+        factors = {link: float(plannable(np.array(f))) for link, f in factors.items()}
         return Version(plan(self.believing(factors))[0], f"for {sorted(factors.items())}")
 
     def run_to(self, step, fraction=0.0):

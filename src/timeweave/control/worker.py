@@ -39,6 +39,7 @@ from timeweave.model.workload_checks import check_workload
 from timeweave.plan import api
 from timeweave.plan.build import moves_nothing
 from timeweave.plan.options import Options
+from timeweave.protocol.pacing import plannable
 from timeweave.protocol.slices import SliceCutter
 from timeweave.verify import Verdict, verify
 
@@ -55,7 +56,7 @@ def _topology(text: bytes, slowdown: float = 1.0) -> Topology:
 def _workload(problem: tasks.Problem) -> Workload:
     """The demand on the rates that are really the job's."""
     topology, basis = _topology(problem.topology, problem.slowdown), problem.basis
-    part = basis.factors * basis.shares
+    part = plannable(basis.factors) * basis.shares
     closed = part == 0
     if (part[~closed] != 1).any():
         topology = topology.with_rates(topology.rate * np.where(closed, 1, part))

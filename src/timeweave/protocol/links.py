@@ -24,7 +24,7 @@ CLEARLY_SLOW = 0.6  # below this, one quiet measurement of a suspect is enough
 SLOW_IN_TRAFFIC = 0.3  # frames on its route can cut a healthy link's measurement to a third
 ACQUITS = 0.4
 CAUTION_GROWTH, CAUTION_DECAY, MAX_CAUTION = 1.4, 0.9, 12  # for each wrong link, and each step
-HYSTERESIS, FINE_HYSTERESIS = 1.2, 1.03  # the second, downwards, for a link whose frames were late
+HYSTERESIS, FINE_HYSTERESIS = 1.2, 1.06  # the second, downwards, for a suspect
 OWN_BELIEF_S = 10.0  # for this long, a measurement here outranks what the controllers say
 
 
@@ -155,18 +155,19 @@ class LinkWatch:
             factor = 1.0
             if link in self._shunned:
                 self._caution = min(self._caution * CAUTION_GROWTH, MAX_CAUTION)
-        elif factor > SLOW_IN_TRAFFIC * reading.ceiling and not self.quiet:
-            if factor > old * HYSTERESIS and link not in self._suspects:
-                self._suspects.add(link)  # better than believed: see by how much when it is quiet
-                return
-            factor = 1.0 if factor > old * HYSTERESIS else old  # where it is never quiet
+        if link not in self._suspects:
+            if not old / HYSTERESIS <= factor <= old * HYSTERESIS or factor == 1:
+                self._suspects.add(link)  # see by how much it has changed when the links are quiet
+                self._samples[link] = [factor]
+            return
+        if factor > SLOW_IN_TRAFFIC * reading.ceiling and not self.quiet:
+            factor = 1.0 if factor > min(2 * old, HEALTHY) else old  # where it is never quiet
         samples = self._samples[link] = [*self._samples.get(link, [])[-1:], factor]
         new = 1.0 if factor == 1 else min(max(old, min(samples)), max(samples))
-        suspect = link in self._suspects
         if len(samples) == 1 and new < old and not (self.quiet and 0 < new < CLEARLY_SLOW):
             self._measure(link)
             return
-        lowest = old / (FINE_HYSTERESIS if suspect else HYSTERESIS)
+        lowest = old / FINE_HYSTERESIS
         if new != old and (1 in (old, new) or not lowest <= new <= old * HYSTERESIS):
             self._believe(link, round(new, 3))
         self._settle(link)

@@ -21,8 +21,14 @@ _LOAD = np.dtype([("link", "<u4"), ("bytes", "<f4")])
 LEAD_SHARE, LEAD_BYTES, MIN_LEAD_S = 0.03, 320 << 10, 0.004
 LATE_SHARE, MIN_LATE_S, MAX_LATE_S = 0.05, 0.1, 1.0
 FULL = 0.8  # a link busy for this share of the step may be full at times
+PROBE_ROOM = 0.035
 TREE_SLACK = 1.025  # room for acknowledgements
 ACK_SHARE, ACK_QUEUE_BYTES = 0.012, 200 << 10  # what they add to a link, and how much may queue up
+
+
+def plannable(factors: np.ndarray) -> np.ndarray:
+    """The share of each link to plan for. A slow one keeps room for the probes that watch it."""
+    return np.where(factors < 1, np.maximum(factors - PROBE_ROOM, 0.8 * factors), 1)
 
 
 def pack_load(load: Mapping[int, float]) -> bytes:

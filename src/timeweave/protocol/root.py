@@ -148,10 +148,11 @@ class Root:
 
     def _finish(self) -> None:
         """Every host holds its result. The links are quiet, so suspects are measured first."""
+        assert self._pace
         watch = self.watch
         if watch.has_suspects and watch.probe(everything=False):
             watch.quiet = not self._sharing.contested
-            self._await_probes(self._world.now() + PROBE_WAIT_S)
+            self._await_probes(self._world.now() + max(PROBE_WAIT_S, self._pace.late_s))
         else:
             self._probe(PROBE_GAP_S)  # ahead of the next step's frames
             self._commit()
@@ -250,7 +251,9 @@ class Root:
         return min(status.table_ready if status else 0 for status in self._latest)
 
     def _probe(self, gap_s: float) -> None:
-        if self.watch.factors and self._world.now() >= self._probed_s + gap_s:
+        if (
+            self.watch.factors or self.watch.has_suspects
+        ) and self._world.now() >= self._probed_s + gap_s:
             self._probed_s = self._world.now()
             self.watch.probe(everything=not self._pace or self._whole)
 
