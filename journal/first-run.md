@@ -1,0 +1,20 @@
+# The first run
+
+Tag `first-run`, commit 1c1f26a: the first state in which a topology became a verified, published
+schedule and its all-to-all ran with every byte checked. Later versions are timed against it.
+
+`timeweave bench examples/small` (16 hosts, one degraded uplink, slowdown 1000, bound 3,120 ms), on a
+32-core machine that had other work:
+
+| run | steps, ms | median ratio |
+|---|---|---|
+| the very first | 7,195, 6,395, 6,796, 3,339 | 2.11 |
+| the next | 3,277 to 3,300 | 1.056 |
+
+We kept no logs of the very first, so its slow steps are unexplained. The planner's kernels were still
+being compiled then, and a fallback would fit.
+
+At 256 hosts that code reached 1.052 in steady steps on a mostly quiet machine, using three quarters
+of 32 cores. With other work on the machine it fell to 2.9 and replanned for links that were healthy.
+Most of [pacing.md](pacing.md) and [repair.md](repair.md) follows from those two facts.
+[docs/benchmarks.md](../docs/benchmarks.md) has the alternating comparison with the present code.
