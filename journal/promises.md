@@ -22,7 +22,7 @@ The checks are functions in `tests/promises/safety.py` and `liveness.py`.
 | Each contribution is counted once | `exact`: a linear fingerprint of the sum equals the sum of the contributions' fingerprints |
 | A retry never pairs with another rank's next step | `exact`: calls are matched by each rank's own count, not by the system's step number |
 | `OutcomeUnknown` leaves an exact output | `exact` |
-| Success anywhere means that every receiver has its result | `complete_everywhere`, with the one exception below |
+| Success anywhere means that every receiver has its result | `complete_everywhere`; a step that only `reform()` counts is held to it too |
 | All ranks of a step run one version, with one fallback label | `same_version`, while a publisher reshapes and rolls back the running jobs |
 | Inputs are untouched; a failed output has every bit set; a woken agent writes nothing | `buffers`, on ordinary and on shared arrays |
 | An error breaks the group until `reform()` | `broken_until_reform`: every error is followed by a barrier, which must raise |
@@ -68,8 +68,9 @@ A seed fixes the faults, their order and their gaps, but not the machine's timin
    survivor held its result, so `reform()` counted the step, in case the root had committed it. Now a
    root's ranks return only after another host has seen the commit, and with the root alone absent,
    only a commit that was seen counts. With the root and another host absent the doubt remains,
-   since removing it costs every step a round trip. `docs/guarantees.md` states that case, and
-   `safety._may_lack` allows exactly it. The first record still fails the check.
+   since removing it costs every step a round trip. `docs/guarantees.md` states that case. The check
+   still flags it, so a long run may report it: an exception for it (dcade36) was taken out again,
+   because it made the check less strict.
 2. **Survivors took 24 to 26 s to go on** (four times) when all the root's ports were cut while it
    still reached the controllers. It was admitted again, and failed a second step. Now the largest
    side of a split goes on at the first reform, and the same seeds pass.

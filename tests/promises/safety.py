@@ -34,25 +34,9 @@ def exact(history: History) -> Iterator[str]:
                 yield f"{call}: {call.outcome}, with a wrong output"
 
 
-def _may_lack(history: History, generation: Generation, step: Step, call: Call) -> bool:
-    """The one stated exception: a failed host may lack a step that only `reform()` counted.
-
-    It must have been left out, and so must two hosts in all, one of them the group's first.
-    """
-    if step.returns or call.outcome != "failed" or not (later := history.following(generation)):
-        return False
-    stayed = {join.host for join in later.joins if join.rejoined is False}
-    absent = set(generation.hosts) - stayed
-    return len(absent) > 1 and {generation.hosts[0], call.called.host} <= absent
-
-
 def complete_everywhere(history: History) -> Iterator[str]:
-    for generation, step in _steps(history):
-        failed = [
-            call
-            for call in step.calls.values()
-            if call.outcome == "failed" and not _may_lack(history, generation, step, call)
-        ]
+    for _, step in _steps(history):
+        failed = [call for call in step.calls.values() if call.outcome == "failed"]
         if failed and step.counts:
             yield f"{failed[0]}: has no result of a step that counts ({failed[0].ended.error})"
 
@@ -94,15 +78,14 @@ def reform_agrees(history: History) -> Iterator[str]:
 
 def reform_settles(history: History) -> Iterator[str]:
     """A step counts for all or for none, and those that count are numbered without a gap."""
-    for generation, step in _steps(history):
+    for _, step in _steps(history):
         counts = step.counts
         for call in step.calls.values():
             if not call.reformed:
                 continue
             if call.reformed.rejoined != (call.reformed.generation > call.called.generation + 1):
                 yield f"{call}: `rejoined` is wrong in generation {call.reformed.generation}"
-            denied = counts and not call.reformed.counted
-            if denied and not _may_lack(history, generation, step, call):
+            if counts and not call.reformed.counted:
                 yield f"{call}: was told that a step which counts does not"
 
     last: dict[str, int | None] = {}  # the number of each group's last step that counts

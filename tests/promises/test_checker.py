@@ -151,26 +151,6 @@ def test_a_doctored_record_is_caught(promise, doctor):
     assert promise in checker.violations(History(events.values()))
 
 
-@pytest.mark.parametrize(
-    ("absent", "returned", "allowed"),
-    [({0, 1}, False, True), ({0, 1}, True, False), ({0}, False, False), ({1, 2}, False, False)],
-)
-def test_who_may_lack_a_step_that_counts(absent, returned, allowed):
-    events, everyone = [], [0, 1, 2, 3]
-    stayed = [r for r in everyone if r not in absent]
-    for r in everyone:
-        who = {"group": "g", "rank": r, "host": f"h{r}", "pid": r}
-        outcome = "failed" if r in absent else "returned" if returned else "unknown"
-        events += [
-            record.Joined(0, everyone, [f"h{m}" for m in everyone], **who, at=0),
-            record.Called(0, 0, "all-gather", [r], **who, at=1),
-            record.Ended(outcome, everyone, **who, at=2),
-        ]
-        if r in stayed:
-            events += [record.Joined(1, stayed, [], 0, True, False, **who, at=3)]
-    assert allowed == (not list(safety.complete_everywhere(History(events))))
-
-
 def test_every_check_has_a_doctored_record():
     checks = {check.__name__ for check in safety.CHECKS + liveness.CHECKS}
     assert checks == {promise for promise, _ in DOCTORED}
