@@ -11,8 +11,8 @@ schedule and its all-to-all ran with every byte checked. Later versions are time
 | the very first | 7,195, 6,395, 6,796, 3,339 | 2.11 |
 | the next | 3,277 to 3,300 | 1.056 |
 
-We kept no logs of the very first, so its slow steps are unexplained. The planner's kernels were still
-being compiled then, and a fallback would fit.
+We kept no logs of the very first, so its slow steps are unexplained. The planner's kernels may still
+have been compiling, and a fallback would fit.
 
 At 256 hosts that code reached 1.052 in steady steps on a mostly quiet machine, using three quarters
 of 32 cores. With other work on the machine it fell to 2.9 and replanned for links that were healthy.

@@ -96,7 +96,9 @@ class Topology:
         """The same wiring with these bytes a second, positive for every link that exists."""
         gbps = (rate / BYTES_PER_S_PER_GBPS).reshape(-1, 2).tolist()
         links = tuple(
-            msgspec.structs.replace(k, gbps=out, back_gbps=back if k.duplex and back != out else None)
+            msgspec.structs.replace(
+                k, gbps=out, back_gbps=back if k.duplex and back != out else None
+            )
             for k, (out, back) in zip(self.links, gbps, strict=True)
         )
         return replace(self, links=links)

@@ -52,7 +52,8 @@ class Explanation:
         lines = [
             f"The schedule takes {format_time(verdict.finish_s)}, {verdict.ratio - 1:.2%} above "
             f"the lower bound of {format_time(verdict.bound_s)}."
-            + " It is a fallback." * self.schedule.fallback,
+            + " It is a fallback."
+            * self.schedule.fallback,
             self._limit_sentence(),
             f"The best topology-blind sender ({name}) would take {format_time(blind_s)}, "
             f"{blind_s / verdict.finish_s:.2f} times as long.",
@@ -65,13 +66,17 @@ class Explanation:
         if self.limit == "latency":
             return f"Latency limits it: the farthest pair of hosts is {floor} apart."
         if self.limit == "message cost":
-            return f"The cost of messages limits it: the busiest host needs {floor} to start its own."
+            return (
+                f"The cost of messages limits it: the busiest host needs {floor} to start its own."
+            )
         topology, links = self.schedule.workload.topology, self.bottleneck
         slow = np.count_nonzero(self.healthy_rate[links] > topology.rate[links])
         busy = np.average(self.usage[links].mean(axis=1), weights=topology.rate[links])
         which = topology.link_name(links[0])
         which = f"{len(links):,} links, among them {which}," if len(links) > 1 else f"link {which}"
-        sentence = f"Bandwidth limits it: {which} must carry {floor} of traffic, at {busy:.1%} load."
+        sentence = (
+            f"Bandwidth limits it: {which} must carry {floor} of traffic, at {busy:.1%} load."
+        )
         return sentence + f" Slow links among them: {slow}." * bool(slow)
 
     def _upgrade_sentence(self) -> str:
