@@ -141,7 +141,6 @@ class Outbox:
     def check(self) -> list[list[int]]:
         """Resend what is overdue. Returns, for each late frame, the cables that may be to blame."""
         now, blame = self._world.now(), []
-        silent: set[Flow] = set()
         late_s = self._late_after_s()
         for frame in self._in_flight():
             if not (flow := frame.flow):
@@ -161,8 +160,8 @@ class Outbox:
                 flow.lossy = True
                 self._resend(frame)  # overtaken on an ordered path, so it was dropped
             elif min(delay_s, now - flow.heard_s) > patience_s:
-                if flow not in silent:
-                    silent.add(flow)
+                # Frames that left together time out one by one, but are one piece of evidence.
+                if frame.place > flow.doubted or flow.setbacks < FAILING:
                     self._set_back(flow, FAILING)
                 self._abandon(frame, flow)
                 self._resend(frame)
