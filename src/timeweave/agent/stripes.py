@@ -23,7 +23,7 @@ from timeweave.protocol.world import Parts
 
 MAX_PARTS = 512  # of one sendmsg
 MAX_UNDELIVERED = 2
-SPARE_BUFFERS = 10
+SPARE_BUFFERS = 16
 
 _spare: deque[np.ndarray] = deque(maxlen=SPARE_BUFFERS)
 

@@ -8,8 +8,8 @@ from functools import partial
 from timeweave.protocol.world import LARGE_BYTES, Moves, World
 
 INLINE_PIECE_BYTES = 2 << 20  # the most that a host copies before it looks at its sockets again
-LOCAL_BACKLOG_BYTES = 8 << 20  # past this, copies inside the host wait for those from the network
-MAX_BACKLOG_BYTES = 28 << 20  # past this the protocol copies for itself, which slows the senders
+LOCAL_BACKLOG_BYTES = 12 << 20  # past this, copies inside the host wait for those from the network
+MAX_BACKLOG_BYTES = 48 << 20  # past this the protocol copies for itself, which slows the senders
 
 
 def scattered(payload: memoryview, segments: Iterable[memoryview]) -> Moves:

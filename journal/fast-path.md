@@ -1,0 +1,85 @@
+# The agent on fast links
+
+All figures are all-to-alls between two hosts on the loopback of one 32-core virtual machine (AMD EPYC),
+of which other work used between a half and nearly all. Differences under about 20% are noise. "Back to
+back" is a loop of calls on the same buffers. `benchmarks/two_hosts.py` pauses between steps to check
+every byte, so it starts each one with cold caches and sleeping cores, and is slower.
+
+## The problem
+
+With 1 GiB a host the benchmark gave 0.64 GB/s each way, against a target of 2.5. The agent was one
+thread, which hashed, wrote, read, hashed again and copied every byte, and copied the host's own half too.
+
+What the machine can do, without Timeweave:
+
+| Work | GB/s |
+|---|---|
+| xxh3, from memory | 20 |
+| A copy | 7 to 9 |
+| One TCP connection, with a thread at each end | 1.2 to 2.1 with BBR, 1.6 to 2.0 with Reno |
+| Four connections | 4.5 to 6.9, also with two such tests at once |
+
+I had expected the checksum to be the cost, and one extra thread to be the cure. The checksum is a tenth
+of the cost, and no number of threads takes a single connection to the target.
+
+## Options
+
+**Receive straight into the output.** It would save one copy of three. But a frame is checked only once it
+is whole, and its repeat may come by another path meanwhile, so the protocol would need claims on byte
+ranges that can be revoked across threads. It does nothing for sums, or for frames that come before their
+step. Not built: the target can be reached while unchecked bytes stay out of the ranks' buffers.
+
+**Stripes** (chosen). A lane gets up to four more one-way connections, each with a blocking thread at both
+ends. They hash and move bytes and never see the protocol's state. Two further threads copy. The protocol
+only says which work may be done late (`send_large`, `copy`), and `release_buffers` cancels or waits for
+all of it before a rank hears a verdict.
+
+| Back to back, 256 MiB to 1 GiB a host | GB/s each way |
+|---|---|
+| Stripes with 1 MiB frames (4ff0251) | 0.9 to 1.1 |
+| The same with a 32 MiB window, or with Reno | 0.9, 1.0 |
+| 4 MiB frames and larger local copies | 2.7 to 3.0 |
+| 8 MiB frames | 2.7, and slower at 16 MiB a host |
+| 4 MiB frames, and a copy backlog of 8 MiB local, 28 in all, with 10 spare buffers | 2.4 to 2.6 |
+| The same with four copying threads | 2.5 |
+| A backlog of 12 and 48 MiB, with 16 spare buffers (chosen) | 3.4 to 3.6 |
+
+The first row was the surprise: eleven threads, each three quarters idle, and a millisecond a frame
+whatever the window. A frame caused about twenty context switches, and futex calls took a fifth of the
+CPU time. My reading is that hand-overs of the interpreter's lock are the serial resource; it fits the
+rate following the frame's size. Frames grow to 4 MiB only where a send has sixteen of them.
+
+The price is memory: the agent's own grows from 46 MB to about 98 in such a step.
+
+Threads are used only on paths of 1 GB/s or more (copies: on any), in steps of 8 MiB a host or more, for
+frames of 256 KiB or more. At 4 to 8 MiB they won nothing. An agent has at most 16 stripes, so with hundreds
+of fast peers most lanes still run on the loop.
+
+Running the simulated histories with every frame and copy done late (`test_background.py`) found a real
+bug: a large frame left out the lanes for its acknowledgement, which it has only after a setback.
+
+## Small steps: not solved
+
+At 1 MiB a step takes about 3 ms and Gloo's 1.4. They are level near 4 MiB. The agent's profile is flat:
+about 0.9 ms for a step of any size, of which no function has a tenth, and as much again for 512 KiB each
+way. The client adds 0.3 ms. Gloo has no second process to wake, no checksum and no commit.
+
+**Polling instead of sleeping** (4a94fef, removed in 7a5f31c). An agent that never slept took a
+back-to-back 1 MiB step from 2.4 and 3.0 ms to 1.4 and 2.2. Polling for 4 ms of each short step gave 3.1 and
+3.4 ms on the benchmark against 3.3 and 4.0 without, and no gain at 64 KiB. That is within the noise, for
+more than twice the CPU time.
+
+What would close the gap is to keep small steps out of the agent, or a compiled loop. Both are large changes.
+
+## 64 hosts at slowdown 250
+
+Steps take either 1.02 or about 1.09 times the bound. An agent uses 7% of a core, so its speed is not the
+cause. A trace of a slow step shows nine hosts in ten done at 1.02 and a few 300 ms later, the size of a TCP
+timeout. With two such runs at once, 1% of segments were sent again, and 64 KiB frames in place of 150 KB did
+not help. The likely cure is in how much may queue on a link, and was not tried.
+
+## Traces of one step from many hosts
+
+Agents hear of a request with their heartbeats, up to 3 s apart, and a job may make thousands of steps in
+that time. Keeping every step is too much, and a barrier among agents needs a second round. Each keeps its
+latest step for each count of trailing zero bits in the step's number, so any two share a recent one.
