@@ -43,7 +43,7 @@ class Connection:
         self._attaching: asyncio.Task[None] | None = None
         sock.setblocking(False)
         self._loop.add_reader(sock.fileno(), self._read)
-        self._loop.call_later(GREETING_WAIT_S, lambda: self._welcomed or self._close("is silent"))
+        self._loop.call_later(GREETING_WAIT_S, self._close_stranger)
 
     def held(self, step: int, version: str, fallback: bool) -> bool:
         return self._send(ipc.Held(step, version, fallback))
@@ -65,6 +65,10 @@ class Connection:
             self._loop.call_soon(self._close, "has stopped reading from its agent")
             return False
         return True
+
+    def _close_stranger(self) -> None:
+        if not self._welcomed:
+            self._close("said nothing")
 
     def _close(self, reason: str) -> None:
         if self._socket.fileno() >= 0:
