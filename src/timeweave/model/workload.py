@@ -57,9 +57,9 @@ class Workload:
             demand[np.ix_(self.hosts, self.hosts)] = np.add.reduceat(by_host, firsts, axis=0)
         else:
             assert self.size is not None
-            demand = ranks * (self.size // sum(self.ranks))
+            shards = ranks * (self.size // sum(self.ranks))
             if self.collective != "all-to-all":
-                return demand
-            demand = np.outer(demand, ranks)
+                return shards
+            demand = np.outer(shards, ranks)
         np.fill_diagonal(demand, 0)
         return demand

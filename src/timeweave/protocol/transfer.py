@@ -79,7 +79,7 @@ class Transfer(ABC):
 
     @abstractmethod
     def receive(self, header: Header, payload: memoryview) -> None:
-        """Take a checked frame, perhaps a repeat. Only a large `payload` outlives this call."""
+        """Take a checked frame, perhaps a repeat. Only a large `payload` outlives this."""
 
     @abstractmethod
     def local_work(self) -> Iterator[None]:

@@ -108,13 +108,15 @@ class Explanation:
         return {"this schedule": self.verdict.finish_s, **dict(fastest_first)}
 
     def sender_table(self) -> Table:
-        return [("sender", "time", "ratio")] + [
+        heading: Table = [("sender", "time", "ratio")]
+        return heading + [
             (name, format_time(time_s), f"{time_s / self.verdict.bound_s:.3f}")
             for name, time_s in self.senders_s().items()
         ]
 
     def upgrade_table(self) -> Table:
-        return [("change", "cables", "new bound", "saves", "new plan")] + [
+        heading: Table = [("change", "cables", "new bound", "saves", "new plan")]
+        return heading + [
             (
                 each.action,
                 f"{each.cables:,}",
