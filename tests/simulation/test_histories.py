@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import re
+
 import pytest
 
 from tests.simulation.history import OUTLASTED, SEEDS_A_WORKLOAD, run_history, run_workload
@@ -90,6 +92,10 @@ def skip_checksums(patch):
 )
 def test_a_planted_bug_is_caught(plant, symptom, monkeypatch):
     plant(monkeypatch)
-    with pytest.raises(Violation, match=symptom):
-        for seed in range(WORKLOADS * SEEDS_A_WORKLOAD):
+    for seed in range(WORKLOADS * SEEDS_A_WORKLOAD):
+        try:
             run_history(seed)
+        except Violation as violation:
+            if re.search(symptom, str(violation)):  # a bug may break other promises first
+                return
+    pytest.fail("no history showed the bug's symptom")

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 
@@ -35,6 +35,8 @@ class _Probe:
     route: Route
     beliefs: Mapping[int, float]
     report: Callable[[Reading], None]
+    sent_s: float
+    crossings: Counter[int] = field(default_factory=Counter)  # of its links, by other trains
 
 
 class Gauge:
@@ -64,9 +66,15 @@ class Gauge:
         if route is None or least_bytes > MAX_TRAIN_S * fabric.describe(route).rate_bytes_per_s:
             return False
         number = next(site.serials)
-        self._probes[number], self._last_route[link] = _Probe(link, route, beliefs, report), route
-        packets = int(fabric.rate[link] * expected * TRAIN_S / fabric.mtu)
-        packets = min(max(packets, MIN_PACKETS), MAX_PACKETS)
+        probe = _Probe(link, route, beliefs, report, site.world.now())
+        for other in self._probes.values():
+            if other.sent_s > probe.sent_s - TRAIN_S:
+                other.crossings.update(route)
+                probe.crossings.update(other.route)
+        self._probes[number], self._last_route[link] = probe, route
+        # A train sized for a wide uplink would overflow the narrow ports on its route.
+        rate = min(fabric.rate[link] * expected, fabric.describe(route).rate_bytes_per_s)
+        packets = min(max(int(rate * TRAIN_S / fabric.mtu), MIN_PACKETS), MAX_PACKETS)
 
         # The ways that members' statuses take are known to work.
         source = fabric.topology.names[fabric.table.tail[route[0]]]
@@ -83,7 +91,11 @@ class Gauge:
     def on_result(self, fabric: Fabric, result: ProbeResult) -> None:
         if probe := self._probes.pop(result.probe, None):
             link, rate = probe.link, fabric.rate
-            others = (rate[k] * (probe.beliefs.get(k) or 1) for k in probe.route if k != link)
+            others = (
+                rate[k] * (probe.beliefs.get(k) or 1) / (1 + probe.crossings[k])
+                for k in probe.route
+                if k != link
+            )
             ceiling = min(rate[link], 0.7 * result.departure_bytes_per_s, *others)
             probe.report(Reading(result.arrival_bytes_per_s / rate[link], ceiling / rate[link]))
 

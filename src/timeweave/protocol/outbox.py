@@ -8,7 +8,6 @@ from __future__ import annotations
 
 from collections import defaultdict, deque
 from functools import partial
-from itertools import pairwise
 from random import Random
 
 from timeweave.protocol import frames
@@ -23,6 +22,7 @@ from timeweave.protocol.fabric import (
     cables,
 )
 from timeweave.protocol.flows import FEW_FRAMES, Flow, Frame
+from timeweave.protocol.gates import Gates
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.world import LANE_BYTES, LARGE_BYTES, Lane
@@ -36,7 +36,6 @@ RETRY_S = 0.05
 CLOGGED_S = 1.0  # a path whose frames are delayed this long is given fewer
 WARY_S = 10.0  # for this long after, later steps too start its lane slowly
 SHEDDING_PATIENCE = 3
-BAD_PORT_BYTES = 256 << 10
 FAST_BYTES_PER_S = 1e9  # a slower path gains nothing from more threads and connections
 ATTEMPTS = frames.LOST // frames.ATTEMPT  # that acknowledgements can tell apart
 OVERHEAD_BYTES = frames.HEADER_BYTES + ETHERNET_BYTES + TCP_IP_BYTES
@@ -50,14 +49,13 @@ class Outbox:
         self._roster, self._step, self._tag = roster, step, tag
         self._flows: dict[Path, Flow] = {}
         self._unacked: dict[int, Frame] = {}
-        self._starved: dict[Flow, None] = {}  # waiting for a relay's credit, oldest first
-        self._through: defaultdict[int, int] = defaultdict(int)  # bytes in flight by relay
+        self._starved: dict[Flow, None] = {}  # waiting at a gate, oldest first
+        self._gates = Gates(fabric, part, len(roster.hosts))
         self.detours = Detours(fabric, part, roster, {})
         self._stand_ins: dict[Flow, Flow] = {}  # for flows that give no answer
         self._paths_back: dict[Path, deque[Path]] = defaultdict(partial(deque, maxlen=3))
         self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
         self._cleared_s: dict[int, float] = {}  # cable -> when its last punctual frame left
-        self._port_credit: dict[int, float] = {}  # of this host's bad ports
         self._closed = False
         self.late_s = RESEND_S
         self.stretch = 1.0
@@ -82,11 +80,8 @@ class Outbox:
         """Move frames off bad links, those in flight too."""
         self.detours = Detours(self._fabric, self._part, self._roster, factors)
         keep = self.detours.keep
-        # Frames that cannot leave a bad port must not fill its queue, where acknowledgements wait.
         ports = self._fabric.table.links_out[self._fabric.topology.index[self._site.host]]
-        self._port_credit = {port: BAD_PORT_BYTES for port in ports if keep.get(port) == 0}
-        for frame in self._in_flight():
-            self._charge_port(frame, -1)
+        self._gates.narrow((port for port in ports if keep.get(port) == 0), self._in_flight())
         self._feed_starved()
         for flow in list(self._flows.values()):
             if any(link in keep for link in flow.path):
@@ -277,40 +272,11 @@ class Outbox:
             frame = flow.queue[0]
             if frame.attempts and frame.serial not in self._unacked:
                 flow.queue.popleft()  # an earlier copy arrived while this one waited
-            elif self._port_credit.get(flow.path[0], 1) > 0 and all(
-                self._has_room(relay, frame.length) for relay in flow.relays
-            ):
+            elif self._gates.admits(frame, flow):
                 self._transmit(flow.queue.popleft(), flow)
             else:
                 self._starved[flow] = None
                 return
-
-    def _has_room(self, relay: int, length: int) -> bool:
-        return not self._through[relay] or self._through[relay] + length <= self._credit(relay)
-
-    def _credit(self, relay: int) -> int:
-        unplanned = self._fabric.topology.hosts[relay].relay_buffer_bytes // len(self._roster.hosts)
-        return self._part.relay_credit.get(relay, unplanned)
-
-    def _holds_s(self, frame: Frame, flow: Flow) -> list[float]:
-        """How long each relay waits, so that every leg keeps to the timetable.
-
-        A frame that is behind, off its planned path or short of credit goes on at once.
-        """
-        edge = frame.edge
-        short = any(2 * self._through[relay] > self._credit(relay) for relay in flow.relays)
-        if short or frame.attempts > 1 or flow.path != edge.path or len(edge.legs) == 1:
-            return [0.0] * len(flow.relays)
-        start_s, end_s = edge.legs[0]
-        share = (frame.due_s - start_s) / (end_s - start_s)
-        due_s = [(start + share * (end - start)) * self.stretch for start, end in edge.legs]
-        # It spends its latency, and its own length on the slowest link, in getting to each relay.
-        leg_s = flow.round_trip_s / 2 / len(due_s) + frame.length / flow.rate_bytes_per_s
-        holds_s, behind_s = [], 0.0
-        for earlier, later in pairwise(due_s):
-            holds_s.append(max(later - earlier - leg_s - behind_s, 0.0))
-            behind_s = max(behind_s + leg_s - (later - earlier), 0.0)
-        return holds_s
 
     def _transmit(self, frame: Frame, flow: Flow) -> None:
         site = self._site
@@ -324,12 +290,10 @@ class Outbox:
         flow.frames, flow.frame_bytes = flow.frames + 1, frame.length
         self._owed_s.setdefault(frame.edge.peer, frame.sent_s)
         flow.sent = frame.place = flow.sent + 1
-        for relay in flow.relays:
-            self._through[relay] += frame.length
-        self._charge_port(frame, -1)
+        self._gates.charge(flow, frame.length)
         parts, hops = frame.read(frame), b""
         if flow.relays:
-            holds_s = self._holds_s(frame, flow)
+            holds_s = self._gates.holds_s(frame, flow, self.stretch)
             hops = b"".join(map(frames.HOP.pack, holds_s, flow.onward))
         header = frames.Header(
             frame.length,
@@ -356,19 +320,12 @@ class Outbox:
 
     def _land(self, frame: Frame, flow: Flow) -> None:
         """Take a frame out of flight and spend the credit that it frees."""
-        self._charge_port(frame, 1)
         frame.flow = None
         flow.credit_bytes += frame.length + OVERHEAD_BYTES
         flow.frames -= 1
-        for relay in flow.relays:
-            self._through[relay] -= frame.length
-        if self._starved and (flow.relays or self._port_credit):
+        if self._gates.charge(flow, -frame.length) and self._starved:
             self._feed_starved()
         self._drain(flow)
-
-    def _charge_port(self, frame: Frame, sign: int) -> None:
-        if self._port_credit and frame.flow and frame.flow.path[0] in self._port_credit:
-            self._port_credit[frame.flow.path[0]] += sign * frame.length
 
     def _feed_starved(self) -> None:
         starved, self._starved = self._starved, {}
@@ -416,6 +373,8 @@ class Outbox:
             flow.most_frames = max(min(flow.most_frames - 2, flow.frames), 2)
             self._site.clogged_s[flow.lane] = now
         self._site.usual_delay_s = usual_s * 1.1 + 1e-3 if delay_s > usual_s else usual_s / 1.1
+        if delay_s < self.late_s / 2 and flow.path[0] in self._port_credit:
+            self._port_credit[flow.path[0]] += frame.length  # the port is better than feared
         if delay_s < self._late_after_s() * 0.75:
             for link in flow.path:
                 self._cleared_s[link >> 1] = frame.sent_s

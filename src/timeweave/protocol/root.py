@@ -21,6 +21,7 @@ from timeweave.protocol.datagrams import Claim, Orders, Pace, Status
 from timeweave.protocol.gauge import Gauge
 from timeweave.protocol.links import LinkWatch
 from timeweave.protocol.pacing import add_loads, pace
+from timeweave.protocol.roll import Roll
 from timeweave.protocol.sharing import Sharing
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Slice
@@ -39,10 +40,7 @@ class Root:
         self._committed = self._witnessed = roster.membership.committed_step
         self.failure = ""
         self._unreachable: tuple[str, ...] = ()
-        self._latest: list[Status | None] = [None] * len(roster.hosts)
-        self._formed_s = self._world.now()
-        self._heard_s = [self._formed_s] * len(roster.hosts)
-        self._by_host: dict[str, Status] = {}
+        self._roll, self._size = Roll(roster, self._world.now()), len(roster.hosts)
         self._serial = 0
         self._versions = Versions()
         self._watches: dict[str, LinkWatch] = {}
@@ -73,22 +71,19 @@ class Root:
     def _watch_for(self, wiring: str) -> LinkWatch:
         if wiring not in self._watches:
             changed = partial(self._soon, self._broadcast)
-            gauge, blame = Gauge(self._site, self.roster, self._by_host), Blame(len(self._latest))
+            gauge, blame = Gauge(self._site, self.roster, self._roll.latest), Blame(self._size)
             self._watches[wiring] = LinkWatch(self._site, wiring, gauge, blame, changed)
         return self._watches[wiring]
 
     def on_status(self, status: Status, arrived_s: float) -> None:
         source, now = status.source, self._world.now()
-        before = self._latest[source]
+        before = self._roll.of(source)
         if before and before.serial >= status.serial:
             return
-        # A status that waited at a paused relay does not show that its host is still there.
-        heard_s = min(arrived_s, max(status.echo_s, self._formed_s) + limits.STALE_S)
-        self._latest[source], self._heard_s[source] = status, heard_s
-        self._by_host[self.roster.hosts[source]] = status
+        self._roll.note(status, arrived_s)
         if source and status.step - 1 > self._witnessed:
             self._witnessed = status.step - 1
-            self._tell([own] if (own := self._latest[0]) else [])
+            self._tell([own] if (own := self._roll.of(0)) else [])
         serial = self._serial
         if status.fault:
             self.fail(status.fault)
@@ -141,7 +136,7 @@ class Root:
             if status.late and self._site.fabric.knows_routes:
                 self.watch.blame(status.late, self._pace.late_s)
                 self._soon(self.watch.judge, self._pace.late_s / 8)
-        if self._pace and not self._whole and len(self._held) == len(self._latest):
+        if self._pace and not self._whole and len(self._held) == self._size:
             self._whole = True
             self.watch.end_step()
             self._finish()
@@ -167,7 +162,7 @@ class Root:
     def _start(self) -> None:
         """Set the pace, if every call is in and a version is ready."""
         calls = self._calls
-        if len(calls) < len(self._latest) or self._pace or self._audit or self._calls_differ():
+        if len(calls) < self._size or self._pace or self._audit or self._calls_differ():
             return
         if sum(call.balance for call in calls.values()) % 2**64:
             self._audit = True
@@ -182,7 +177,7 @@ class Root:
             if all(call.version for call in calls.values()):
                 self._head_start_s = self._phase_s - self._call_times_s[len(calls) // 2]
             self._set_pace()
-            if len(self._held) < len(self._latest):
+            if len(self._held) < self._size:
                 self._broadcast()
             if self._sharing.rival_hosts:
                 self._world.after(WARY_S, self._repace)
@@ -233,7 +228,7 @@ class Root:
             return
         self._committed += 1
         self._begin_step()
-        switched = self._versions.activate(self._ready_revision(), replace=True)
+        switched = self._versions.activate(self._roll.ready_revision, replace=True)
         self._broadcast()
         if switched:
             self._follow()
@@ -242,13 +237,10 @@ class Root:
 
     def _activate(self) -> None:
         table = self._versions.table
-        if table.coming and self._versions.activate(self._ready_revision(), replace=False):
+        if table.coming and self._versions.activate(self._roll.ready_revision, replace=False):
             self._start()
             if not self._pace:
                 self._broadcast()
-
-    def _ready_revision(self) -> int:
-        return min(status.table_ready if status else 0 for status in self._latest)
 
     def _probe(self, gap_s: float) -> None:
         if (
@@ -278,7 +270,7 @@ class Root:
 
     def _broadcast(self) -> None:
         self._serial += 1
-        self._tell([status for status in self._latest if status])
+        self._tell(list(self._roll.latest.values()))
 
     def _tell(self, members: list[Status], echo_s: float = float("-inf")) -> None:
         orders = Orders(
@@ -303,7 +295,7 @@ class Root:
                     status.way_back, bodies[status.table_seen < orders.table.revision]
                 )
             elif status.source == 0:
-                witnessed = self._witnessed == self._committed or len(self._latest) == 1
+                witnessed = self._witnessed == self._committed or self._size == 1
                 self._site.post(b"", msgspec.structs.replace(orders, witnessed=witnessed))
 
     def _tick(self) -> None:
@@ -325,31 +317,26 @@ class Root:
                 self._check_step(now, now - self._first_call_s)
 
     def _check_silence(self, now: float) -> None:
-        quiet = [i for i, at_s in enumerate(self._heard_s) if now > at_s + limits.KNOCK_AFTER_S]
-        silent = [i for i in quiet if now > self._heard_s[i] + limits.MEMBER_SILENCE_S]
+        silent = self._roll.quiet_since(now - limits.MEMBER_SILENCE_S)
         if silent and (self._first_call_s is not None or self._witnessed < self._committed):
             self.fail(
-                f"{abridge([self.roster.name(i) for i in silent])} gave no sign of life for "
+                f"{self._roll.name(silent)} gave no sign of life for "
                 f"{limits.MEMBER_SILENCE_S:.0f} s: dead, frozen or cut off",
                 tuple(self.roster.hosts[i] for i in silent),
             )
-        for i in quiet[:: 1 + len(quiet) // 16]:
+        for i in self._roll.to_knock_at(now):
             self._site.knock(self.roster.membership.members[i])
 
     def _check_step(self, now: float, waited_s: float) -> None:
         phase_s, roster = now - self._phase_s, self.roster
-        if len(self._calls) < len(self._latest):
-            timeout_s = max(status.arrival_timeout_s for status in self._latest if status)
+        if len(self._calls) < self._size:
+            timeout_s = self._roll.arrival_timeout_s
             if phase_s > limits.MISMATCH_WAIT_S and self._calls_differ():
                 return
             if waited_s > timeout_s - limits.TELLING_S:
-                absent = [
-                    status.absent if status and status.absent else roster.name(i)
-                    for i, status in enumerate(self._latest)
-                    if i not in self._calls
-                ]
+                absent = self._roll.name_absent(self._calls)
                 self.fail(
-                    f"late: {abridge(absent)} did not call step {self._committed + 1} "
+                    f"late: {absent} did not call step {self._committed + 1} "
                     f"within {timeout_s:g} s of the other ranks"
                 )
         elif self._audit:
@@ -372,9 +359,8 @@ class Root:
         elif waited_s > limits.BORROW_AFTER_S and self._versions.borrow(key):
             self._start()
         elif waited_s > limits.PLAN_WAIT_S:
-            revision = self._versions.table.revision
-            behind = [s.source for s in self._latest if s and s.table_ready < revision]
+            behind = self._roll.behind(self._versions.table.revision)
             cause = "the controllers published none"
             if behind:
-                cause = f"{abridge([self.roster.name(i) for i in behind])} could not fetch it"
+                cause = f"{self._roll.name(behind)} could not fetch it"
             self.fail(f"no schedule after {limits.PLAN_WAIT_S:.0f} s: {cause}")
