@@ -83,5 +83,5 @@ nothing until then, or a retry after `OutcomeUnknown` would sum the sums.
 
 Reading the socket in the caller's thread would save one wake-up a call. But Ctrl-C could then land
 between reading `Held` and recording it, and the sign of life needs a thread anyway. Against an agent
-that answers at once, a whole call costs 110 to 260 us on the shared machine, beside about 3 ms for a
+that answers at once, a whole call costs 110 to 260 us on a busy machine, beside about 3 ms for a
 real two-host step there, so the saving was not pursued.

@@ -63,6 +63,8 @@ def compare(build, description: str, batch: int = 16) -> None:
     groups = {"timeweave": dist.group.WORLD, "gloo": dist.new_group(backend="gloo")}
     results = {}
     for name, group in groups.items():
+        if dist.get_rank() == 0:
+            print(f"Training on {name}", file=sys.stderr)
         losses, times_s = train(build, group, options)
         results[name] = {"losses": losses, "step_s": times_s}
     ours, theirs = (torch.tensor(result["losses"]) for result in results.values())
