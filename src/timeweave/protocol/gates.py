@@ -27,6 +27,11 @@ class Gates:
             if frame.flow and frame.flow.path[0] in self._port_room:
                 self._port_room[frame.flow.path[0]] -= frame.length
 
+    def widen(self, port: int, length: int) -> None:
+        """A punctual frame shows that its port is better than feared."""
+        if port in self._port_room:
+            self._port_room[port] += length
+
     def admits(self, frame: Frame, flow: Flow) -> bool:
         through = self._through
         return self._port_room.get(flow.path[0], 1) > 0 and all(

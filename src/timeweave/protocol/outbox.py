@@ -373,8 +373,8 @@ class Outbox:
             flow.most_frames = max(min(flow.most_frames - 2, flow.frames), 2)
             self._site.clogged_s[flow.lane] = now
         self._site.usual_delay_s = usual_s * 1.1 + 1e-3 if delay_s > usual_s else usual_s / 1.1
-        if delay_s < self.late_s / 2 and flow.path[0] in self._port_credit:
-            self._port_credit[flow.path[0]] += frame.length  # the port is better than feared
+        if delay_s < self.late_s / 2:
+            self._gates.widen(flow.path[0], frame.length)
         if delay_s < self._late_after_s() * 0.75:
             for link in flow.path:
                 self._cleared_s[link >> 1] = frame.sent_s
