@@ -91,12 +91,11 @@ class Gauge:
     def on_result(self, fabric: Fabric, result: ProbeResult) -> None:
         if probe := self._probes.pop(result.probe, None):
             link, rate = probe.link, fabric.rate
-            others = (
-                rate[k] * (probe.beliefs.get(k) or 1) / (1 + probe.crossings[k])
-                for k in probe.route
-                if k != link
+            factors = {**probe.beliefs, link: 1.0}
+            shares = (
+                rate[k] * (factors.get(k) or 1) / (1 + probe.crossings[k]) for k in probe.route
             )
-            ceiling = min(rate[link], 0.7 * result.departure_bytes_per_s, *others)
+            ceiling = min(0.7 * result.departure_bytes_per_s, *shares)
             probe.report(Reading(result.arrival_bytes_per_s / rate[link], ceiling / rate[link]))
 
     def _lost(self, number: int) -> None:
