@@ -42,8 +42,8 @@ beat that: at 10% a connection carries 10 frames, so 500 frames and a round trip
 
 The storms are unchanged, and so is every check of bytes, verdicts and versions. One outcome is now
 counted apart: a step that reaches that limit during a storm. The same seed must then be clean with
-the storm ending at 10 s, and a run fails if more than 0.1% of its histories end so. The histories
-in CI allow none. The protocol as first written would still fail, at about 0.7%.
+the storm ending at 10 s. Such a history is only labelled, not excused: it still fails the run. A first
+version allowed 0.1% of them, and a review found that less strict than the oracle that it replaced.
 
 **Cuts stay cut.** `degrade`, or the mending of a passing cut, could bring an isolated host's cable
 back to life, while the oracle went on timing from the isolation (seed 14656). They no longer do.

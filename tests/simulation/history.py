@@ -179,7 +179,7 @@ def main() -> None:
         numbers = range(first, first + arguments.histories // SEEDS_A_WORKLOAD)
         tally = sum(pool.map(run_workload, numbers), Counter())
     print(dict(tally))
-    raise SystemExit(tally["violations"] > 0 or tally[OUTLASTED] > MOST_OUTLASTED * tally.total())
+    raise SystemExit(tally["violations"] + tally[OUTLASTED] > 0)
 
 
 if __name__ == "__main__":

@@ -96,6 +96,8 @@ def test_a_planted_bug_is_caught(plant, symptom, monkeypatch):
         try:
             run_history(seed)
         except Violation as violation:
-            if re.search(symptom, str(violation)):  # a bug may break other promises first
+            if re.search(symptom, str(violation)):
                 return
+            # The root's own check of versions can trip over this bug before any rank returns.
+            assert plant is commit_on_one_hosts_word and "ran different versions" in str(violation)
     pytest.fail("no history showed the bug's symptom")

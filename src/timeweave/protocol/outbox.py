@@ -257,6 +257,8 @@ class Outbox:
 
     def _set_back(self, flow: Flow, setbacks: int) -> None:
         """Send fewer at once, so that a lane that keeps breaking still gets some across."""
+        if flow.lossy:
+            flow.slow_s /= 2  # it loses frames, so one long delay in the past says little
         flow.setbacks, flow.doubted = flow.setbacks + setbacks, flow.sent
         flow.most_frames = max(flow.few_frames >> flow.setbacks - 1, 1)
         if flow.setbacks >= FAILING:

@@ -13,6 +13,7 @@ class Roll:
     def __init__(self, roster: Roster, now: float) -> None:
         self._roster, self._formed_s = roster, now
         self._heard_s = [now] * len(roster.hosts)
+        self._arrived_s = self._heard_s.copy()  # of the latest status, however old it was
         self.latest: dict[str, Status] = {}  # by host
 
     def of(self, position: int) -> Status | None:
@@ -23,6 +24,11 @@ class Roll:
         # A status that waited at a paused relay does not show that its host is still there.
         fresh_s = max(status.echo_s, self._formed_s) + limits.STALE_S
         self._heard_s[status.source] = min(arrived_s, fresh_s)
+        self._arrived_s[status.source] = arrived_s
+
+    def only_delayed(self, positions: list[int]) -> bool:
+        """Whether statuses from all of these kept coming, but too old to count."""
+        return all(self._arrived_s[i] > self._heard_s[i] + limits.STALE_S for i in positions)
 
     def quiet_since(self, since_s: float) -> list[int]:
         return [position for position, at_s in enumerate(self._heard_s) if at_s < since_s]

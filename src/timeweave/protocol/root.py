@@ -319,11 +319,13 @@ class Root:
     def _check_silence(self, now: float) -> None:
         silent = self._roll.quiet_since(now - limits.MEMBER_SILENCE_S)
         if silent and (self._first_call_s is not None or self._witnessed < self._committed):
-            self.fail(
-                f"{self._roll.name(silent)} gave no sign of life for "
-                f"{limits.MEMBER_SILENCE_S:.0f} s: dead, frozen or cut off",
-                tuple(self.roster.hosts[i] for i in silent),
-            )
+            names, for_s = self._roll.name(silent), limits.MEMBER_SILENCE_S
+            reason = f"{names} gave no sign of life for {for_s:.0f} s: dead, frozen or cut off"
+            if self._roll.only_delayed(silent):
+                reason = (
+                    f"too slow: {names} took over {for_s:.0f} s to answer; {self._slow_links()}"
+                )
+            self.fail(reason, tuple(self.roster.hosts[i] for i in silent))
         for i in self._roll.to_knock_at(now):
             self._site.knock(self.roster.membership.members[i])
 
@@ -349,8 +351,11 @@ class Root:
             self.fail(
                 f"too slow: after {phase_s:.0f} s of a step planned for "
                 f"{self._pace.duration_s:.2g} s, {abridge(waiting)} still lacked data; "
-                f"slow links: {abridge(self.watch.describe()) or 'none found'}"
+                f"{self._slow_links()}"
             )
+
+    def _slow_links(self) -> str:
+        return f"slow links: {abridge(self.watch.describe()) or 'none found'}"
 
     def _check_plan(self, waited_s: float) -> None:
         key = self._calls[0].key

@@ -16,6 +16,7 @@ from timeweave.protocol.slices import Path
 HEARTBEAT_S = 0.5
 HEARTBEATS_PER_S = 1000  # the most that a root should have to answer
 FIRST_RETRY_S = 0.1
+RETURN_EVERY = 5  # unanswered tries, after which the last paths that worked get another
 
 
 class Uplink:
@@ -26,7 +27,9 @@ class Uplink:
         self._heartbeat_s = max(HEARTBEAT_S, len(roster.hosts) / HEARTBEATS_PER_S)
         self._bad: dict[int, float] = {}
         self._failed: deque[Path] = deque(maxlen=3)
+        self._worked: tuple[Path | None, Path | None] | None = None  # out and back, when last heard
         self._asked = self._trusting = False
+        self._tries = 0  # since it was last heard
         self._alarm_s = float("inf")
         self._retry_s = self._heartbeat_s
         self._fabric = site.fabric
@@ -37,6 +40,7 @@ class Uplink:
         self._answered_s = max(self._answered_s, orders.echo_s)
         self._echo_s = max(self._echo_s, orders.sent_s)
         self.heard_s, self._asked = min(arrived_s, self._answered_s + STALE_S), False
+        self._worked, self._tries = self._pair, 0
 
     def avoid(self, wiring: str, factors: dict[int, float]) -> None:
         if wiring == self._fabric.topology.wiring and factors.keys() != self._bad.keys():
@@ -88,6 +92,7 @@ class Uplink:
         if site.fabric.topology.wiring != self._fabric.topology.wiring:
             self._bad = {}
             self._failed.clear()
+            self._worked = None
         elif failed:
             self._failed.append(failed)
         fabric = self._fabric = site.fabric
@@ -97,6 +102,10 @@ class Uplink:
         ends = site.host, self._roster.hosts[0]
         salt = next(site.serials)
         out, back = (site.path(fabric, *pair, penalties, salt) for pair in (ends, ends[::-1]))
+        self._tries += bool(failed)
+        if failed and self._worked and not self._tries % RETURN_EVERY:
+            out, back = self._worked  # it may have lost only a datagram or two
+        self._pair = out, back
         self._paths = (out or ()) + (back or ())
         self._way = None if out is None else fabric.describe(out).way
         self._way_back = fabric.describe(back or ()).way
