@@ -39,7 +39,7 @@ from timeweave.model.workload_checks import check_workload
 from timeweave.plan import api
 from timeweave.plan.build import moves_nothing
 from timeweave.plan.options import Options
-from timeweave.protocol.pacing import plannable
+from timeweave.protocol.pacing import EDGE_BYTES, plannable
 from timeweave.protocol.slices import SliceCutter
 from timeweave.verify import Verdict, verify
 
@@ -65,7 +65,12 @@ def _workload(problem: tasks.Problem) -> Workload:
     contended = bool(((basis.shares > 0) & (basis.shares < 1)).any())
     avoided = tuple(np.flatnonzero(closed & (topology.rate > 0)).tolist())
     varying = workload.varying or contended
-    return check_workload(replace(workload, varying=varying, avoid_links=avoided))
+    # On very slow links a message costs more in headers than in an agent's time.
+    headers_s = EDGE_BYTES / float(np.median(topology.rate[~closed])) if not closed.all() else 0
+    cost_s = max(workload.message_cost_s, headers_s)
+    return check_workload(
+        replace(workload, varying=varying, avoid_links=avoided, message_cost_s=cost_s)
+    )
 
 
 def _facts(schedule: Schedule, verdict: Verdict) -> Facts:

@@ -21,9 +21,10 @@ _LOAD = np.dtype([("link", "<u4"), ("bytes", "<f4")])
 LEAD_SHARE, LEAD_BYTES, MIN_LEAD_S = 0.03, 320 << 10, 0.004
 LATE_SHARE, MIN_LATE_S, MAX_LATE_S = 0.05, 0.1, 1.0
 FULL = 0.8  # a link busy for this share of the step may be full at times
+EDGE_BYTES = 128  # the headers of an edge's first frame and packet
 PROBE_ROOM = 0.035
 TREE_SLACK = 1.025  # room for acknowledgements
-ACK_SHARE, ACK_QUEUE_BYTES = 0.012, 200 << 10  # what they add to a link, and how much may queue up
+ACK_SHARE, ACK_QUEUE_BYTES = 0.009, 200 << 10  # what they add to a link, and how much may queue up
 
 
 def plannable(factors: np.ndarray) -> np.ndarray:
@@ -38,6 +39,11 @@ def pack_load(load: Mapping[int, float]) -> bytes:
 def add_loads(loads: Iterable[bytes], link_count: int) -> np.ndarray:
     entries = np.frombuffer(b"".join(loads), _LOAD)
     return np.bincount(entries["link"], entries["bytes"], link_count)
+
+
+def with_headers(summary: Summary, load: np.ndarray) -> np.ndarray:
+    """Headers are nothing beside large chunks, and nearly all of tiny ones."""
+    return load + EDGE_BYTES * np.minimum(np.frombuffer(summary.link_edges, np.float32), load)
 
 
 def pace(

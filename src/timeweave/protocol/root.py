@@ -20,7 +20,7 @@ from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, pla
 from timeweave.protocol.datagrams import Claim, Orders, Pace, Status
 from timeweave.protocol.gauge import Gauge
 from timeweave.protocol.links import LinkWatch
-from timeweave.protocol.pacing import add_loads, pace
+from timeweave.protocol.pacing import add_loads, pace, with_headers
 from timeweave.protocol.roll import Roll
 from timeweave.protocol.sharing import Sharing
 from timeweave.protocol.site import Site
@@ -201,15 +201,12 @@ class Root:
         if self._calls[0].key != VARYING_KEY and not summary.from_matrix:
             load = load + self._part.link_bytes * (self._calls[0].size / max(summary.size, 1))
         share = self._sharing.share(fabric, wary=self._world.now() < self._phase_s + 0.9 * WARY_S)
-        self._pace = pace(summary, fabric, load, self.watch.factors, share)
+        self._pace = pace(summary, fabric, with_headers(summary, load), self.watch.factors, share)
         self._pace.head_start_s = self._head_start_s
         # The limit follows the schedule: were it to follow the pace, a trickle could extend it.
-        planned_s = self._pace.duration_s
-        if self.watch.factors:
-            scaled_s = summary.finish_s * self._mean_size() / max(summary.size, 1)
-            planned_s = min(
-                planned_s, max(scaled_s, pace(summary, fabric, load, {}, share).duration_s)
-            )
+        scaled_s = summary.finish_s * self._mean_size() / max(summary.size, 1)
+        nominal_s = pace(summary, fabric, load, {}, share).duration_s
+        planned_s = min(self._pace.duration_s, max(scaled_s, nominal_s))
         self._limit_s = max(self._limit_s, limits.STEP_LIMIT_RATIO * planned_s)
         self._sharing.claim(self._wiring, load)
 

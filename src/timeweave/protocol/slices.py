@@ -81,6 +81,7 @@ class Summary(msgspec.Struct):
     finish_s: float
     busiest_s: float  # how long the busiest link is busy
     link_bytes: bytes  # float32: what each link carries
+    link_edges: bytes  # float32: how many edges cross each link
     avoid_links: list[int]
     no_relay: list[int]
 
@@ -206,6 +207,7 @@ class SliceCutter:
             finish_s=int(schedule.send_end_ps.max(initial=0)) / PS_PER_S,
             busiest_s=float((link_bytes[link_bytes > 0] / rates).max(initial=0)),
             link_bytes=link_bytes.astype(np.float32).tobytes(),
+            link_edges=np.bincount(edges.links, None, len(link_bytes)).astype(np.float32).tobytes(),
             avoid_links=[int(link) for link in workload.avoid_links],
             no_relay=[int(host) for host in workload.no_relay],
         )
