@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from collections import defaultdict, deque
 from functools import partial
+from math import inf
 from random import Random
 
 from timeweave.protocol import frames
@@ -56,6 +57,7 @@ class Outbox:
         self._paths_back: dict[Path, deque[Path]] = defaultdict(partial(deque, maxlen=3))
         self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
         self._cleared_s: dict[int, float] = {}  # cable -> when its last punctual frame left
+        self._port_delay_s: dict[int, float] = {}  # of the latest frame; its flows share a queue
         self._closed = False
         self.late_s = RESEND_S
         self.stretch = 1.0
@@ -149,7 +151,8 @@ class Outbox:
                     blame.append(sorted(unclear))
             # TCP repairs losses on one lane, but nothing tells of a frame that a relay lost.
             patience_s = 2 * late_s / self._wariness if flow.relays else max(RESEND_S, 3 * late_s)
-            patience_s = max(patience_s, 1.5 * (flow.slow_s - flow.round_trip_s))
+            queued_s = max(flow.slow_s - flow.round_trip_s, self._port_delay_s.get(flow.path[0], 0))
+            patience_s = max(patience_s, 1.5 * queued_s)
             patience_s = min(patience_s * (1 + flow.setbacks / FAILING / 2), MAX_RESEND_S)
             if (delay_s > late_s or flow.lossy) and flow.acked > frame.place:
                 flow.lossy = True
@@ -188,6 +191,7 @@ class Outbox:
         flow.lossy |= repeated
         if not repeated:
             flow.slow_s = max(now - sent_s, 0.8 * flow.slow_s)
+            self._port_delay_s[flow.path[0]] = now - sent_s - flow.round_trip_s
 
     def _on_lost(self, frame: Frame) -> None:
         """Its receiver got it damaged, or a relay's connection broke under it."""
@@ -242,8 +246,10 @@ class Outbox:
             penalties = defaultdict(float, known)
             for flow in self._flows.values():
                 if flow.setbacks >= FAILING:
+                    # One that has answered in this step is more likely slow than dead.
+                    weight = flow.setbacks / FAILING if flow.heard_s > -inf else flow.setbacks
                     for link in both_ways([flow.path]):
-                        penalties[link] += flow.setbacks / FAILING / len(flow.path)
+                        penalties[link] += weight / len(flow.path)
             path = self.detours.find(peer, self._roster.me + setbacks, penalties) or failing.path
             other = self._stand_ins[failing] = self._flow(path)
             if not other.sent:
