@@ -42,4 +42,6 @@ while a sender is descheduled. Hosts start before the root has checked the calls
 
 - **Jobs that start together each took the whole spine** until the others' claims arrived: 1.29 times
   the bound for their share. A root now starts as if every recently busy rival were busy, and speeds
-  up after 0.15 s: 0.99.
+  up after 0.15 s: 0.99 for the median job.
+- **Shares that add up to the whole link never drain a queue.** The jobs with the shortest steps stayed
+  at 1.3 to 1.9. Filling contested links to 94% brought the worst job to 1.10.

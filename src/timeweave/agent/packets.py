@@ -15,7 +15,7 @@ from timeweave.protocol.world import Lane
 
 IP_PKTINFO, SO_TIMESTAMPNS = 8, 35
 BUFFER_BYTES = 4 << 20  # the kernel grants no more than net.core.rmem_max
-BATCH = 64
+BATCH = 8192  # a full buffer: a root short of processor time must fall behind on frames instead
 _TIMESPEC = struct.Struct("ll")
 
 

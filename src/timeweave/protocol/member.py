@@ -21,6 +21,8 @@ from timeweave.remote.rendezvous import name_ranks
 MAX_QUEUED_CALLS = 1024
 WITNESSES = 3  # the members that tell the root at once that they have seen a commit
 MAX_BLAME = 32  # late frames in one status
+# When every host is late, their reports must not swamp the root. Each may send a burst at once.
+LATE_REPORTS_PER_S, LATE_BURST = 250, 8
 HISTORY = 32
 
 
@@ -49,6 +51,7 @@ class Member:
         self._early: list[tuple[Header, bytes]] = []
         self._early_bytes = 0
         self._late: list[list[int]] = []
+        self._late_until_s = float("-inf")  # its allowance of reports is spent up to this time
         self._fault = ""  # found here; the root must hear of it
         self._failure = ""  # what the clients were told
         self._audited_s = float("-inf")
@@ -152,6 +155,10 @@ class Member:
             self.fault(problem)
 
     def on_late(self, blame: list[list[int]]) -> None:
+        now, gap_s = self._world.now(), len(self.roster.hosts) / LATE_REPORTS_PER_S
+        if self._late_until_s > now + LATE_BURST * gap_s:
+            return
+        self._late_until_s = max(self._late_until_s, now) + gap_s
         self._late = blame[:MAX_BLAME]
         self._uplink.doubt(blame)
         self._uplink.send(wants_reply=True)

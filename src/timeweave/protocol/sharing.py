@@ -11,6 +11,7 @@ from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.site import Site
 
 REPEAT_S, CLAIM_LIFE_S = 1.0, 3.0
+CONTESTED_FILL = 0.94  # jobs overlap as they start and stop, and a full link never drains that
 RECENT_S = 5.0  # a job that was busy this lately may be starting a step right now
 
 
@@ -53,7 +54,7 @@ class Sharing:
         for rival in self._rivals.values():
             if (rival.busy or wary) and rival.claim.wiring == fabric.topology.wiring:
                 total[np.frombuffer(rival.claim.links, np.int32)] += rival.claim.weight
-        return self.weight / total
+        return np.where(total > self.weight, CONTESTED_FILL * self.weight / total, 1)
 
     def claim(self, wiring: str, load: np.ndarray) -> None:
         if self.rival_hosts:

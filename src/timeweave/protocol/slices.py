@@ -13,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from timeweave.errors import TimeweaveError
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Collective
@@ -95,7 +96,12 @@ class _Packed(msgspec.Struct):
 
 class Slice:
     def __init__(self, data: bytes) -> None:
-        packed = msgspec.msgpack.decode(data, type=_Packed)
+        try:
+            packed = msgspec.msgpack.decode(data, type=_Packed)
+        except msgspec.DecodeError as error:
+            raise TimeweaveError(
+                f"cannot read a slice ({error}): do the controllers run another release?"
+            ) from error
         self.summary = packed.summary
         self.sends = sorted(packed.sends.edges(), key=lambda edge: edge.start_s)
         self.targets = {edge.peer for edge in self.sends}

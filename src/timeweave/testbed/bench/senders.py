@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import gc
 import time
 from abc import ABC, abstractmethod
 from datetime import timedelta
@@ -71,6 +72,7 @@ class TimeweaveSender(Sender):
 
     def reform(self) -> None:
         self._enter(self.group.reform().counted)
+        gc.collect()  # the failure's traceback holds the old buffers, in a cycle
 
     def agent_peak_bytes(self) -> int:
         """The most memory that this host's agent has had, less the buffers that it shares."""
