@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from tests.graphs import random_workload
+from timeweave.errors import TimeweaveError
 from timeweave.model.topology import PS_PER_S
 from timeweave.plan.api import plan
 from timeweave.protocol.fabric import Fabric
@@ -45,3 +46,8 @@ def test_the_edges_are_exactly_the_schedules_sends(seed):
     )
     for relay, host in enumerate(topology.hosts):
         assert sum(part.relay_credit.get(relay, 0) for part in parts) <= host.relay_buffer_bytes
+
+
+def test_a_slice_from_another_release_is_an_error_and_no_crash():
+    with pytest.raises(TimeweaveError, match="another release"):
+        Slice(b"\x80")  # an empty map
