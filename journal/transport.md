@@ -52,3 +52,10 @@ A profile of 256 agents showed no hot function, only about 1,300 wake-ups a host
 cold caches. Waking once for a whole frame (`SO_RCVLOWAT`), and reading all sockets once for each tick
 of the timetable while nothing is urgent, left agents at about 10 of 32 cores. The delay workers take
 5 more. [fast-path.md](fast-path.md) covers large frames.
+
+## Only an answer proves the way to the root
+
+A member at first kept its path for as long as it heard anything from the root. The last independent
+check, with three jobs, showed a step failing after a relay outside the job had died: rivals' claims
+made the root speak several times a second, so the member never left its dead way out. It now changes
+path unless its own question was answered.

@@ -103,3 +103,23 @@ def test_a_pause_and_a_late_rank_cause_no_replan():
     scene.job.skew_s = 4
     scene.ratios({})
     assert scene.controller.reports == []
+
+
+def test_a_member_leaves_a_dead_way_to_the_root_although_it_still_hears_the_root():
+    """Rival jobs make the root speak often, which says nothing of the way to it."""
+    scene = Scene(2)
+    scene.job.skew_s = 25
+    scene.run_to(0)
+    network = scene.network
+    network.run(network.now + 1)
+    (root,) = network.hosts[0].node._roots.values()
+    (member,) = network.hosts[9].node.members.values()
+    scene.set_rate([member._uplink._pair[0][0]], 0)
+
+    def chatter():
+        root._broadcast()
+        network.at(network.now + 0.1, chatter)
+
+    chatter()
+    network.run(network.now + 5)
+    assert root._roll.quiet_since(network.hosts[0].now() - 2) == []

@@ -32,7 +32,7 @@ WINDOW_S = 0.3  # of the path's slowest link, on top of its round trip
 MAX_WINDOW_BYTES, WINDOW_FRAMES = 8 << 20, 8  # whichever is more
 RESEND_S, MAX_RESEND_S = 1.5, 6.0
 FAILING = 3  # setbacks, after which frames try other paths
-UNLUCKY = 6  # attempts, after which each further loss of a frame is a setback
+UNLUCKY = 12  # attempts, after which each further loss of a frame is a setback
 RETRY_S = 0.05
 CLOGGED_S = 1.0  # a path whose frames are delayed this long is given fewer
 WARY_S = 10.0  # for this long after, later steps too start its lane slowly
@@ -83,7 +83,9 @@ class Outbox:
         self.detours = Detours(self._fabric, self._part, self._roster, factors)
         keep = self.detours.keep
         ports = self._fabric.table.links_out[self._fabric.topology.index[self._site.host]]
-        self._gates.narrow((port for port in ports if keep.get(port) == 0), self._in_flight())
+        # A host's only port is narrowed only once measured: a false alarm would stall the host.
+        bad = [port for port in ports if keep.get(port) == 0 and (len(ports) > 1 or factors[port])]
+        self._gates.narrow(bad, self._in_flight())
         self._feed_starved()
         for flow in list(self._flows.values()):
             if any(link in keep for link in flow.path):

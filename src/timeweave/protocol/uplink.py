@@ -39,8 +39,9 @@ class Uplink:
         """Orders that waited at a paused relay do not show that the root is still there."""
         self._answered_s = max(self._answered_s, orders.echo_s)
         self._echo_s = max(self._echo_s, orders.sent_s)
-        self.heard_s, self._asked = min(arrived_s, self._answered_s + STALE_S), False
-        self._worked, self._tries = self._pair, 0
+        self.heard_s = min(arrived_s, self._answered_s + STALE_S)
+        if orders.echo_s > float("-inf"):  # only an answer shows that the way to the root works
+            self._worked, self._tries, self._asked = self._pair, 0, False
 
     def avoid(self, wiring: str, factors: dict[int, float]) -> None:
         if wiring == self._fabric.topology.wiring and factors.keys() != self._bad.keys():
