@@ -3,17 +3,20 @@
     python -m benchmarks.rollout                                # 1,000 agents, three controllers
     python -m benchmarks.rollout --racks 16 --servers 16 --collective all-to-all
 
-Each round reshapes the job to avoid another uplink. All agents hold a version by the time that a
-step starts on it, so that start is a late estimate of when the last one got it.
+Each round reshapes the job to avoid another uplink. The agents' logs say when each got its slice. A
+version runs only from the next step, and at 1,000 agents a step is a million sends.
 """
 
 from __future__ import annotations
 
+import json
 import tempfile
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
+from datetime import datetime
+from pathlib import Path
 
 import click
 import msgspec
@@ -31,6 +34,16 @@ MAX_STEPS = 20_000
 ROUND_S = 120
 
 
+def held_by_all_s(folder: str, version: str) -> float:
+    """When the last agent logged that it holds its slice, on the monotonic clock."""
+    lines = (
+        line for log in Path(folder).glob("logs/agent-*") for line in log.read_text().split("\n")
+    )
+    held = (json.loads(line) for line in lines if "slice held" in line and version in line)
+    last_s = max(datetime.fromisoformat(entry["time"]).timestamp() for entry in held)
+    return last_s - time.time() + time.monotonic()
+
+
 @click.command(help=__doc__)
 @click.option("--racks", default=40)
 @click.option("--servers", default=25)
@@ -46,7 +59,7 @@ def main(
     topology = replace(topology, hosts=single)
     bench = Bench(whole_cluster(topology, collective, block * len(single)), MAX_STEPS)
     uplinks = [2 * n for n, link in enumerate(topology.links) if link.head.startswith("spine")]
-    rows = [("round", "request to published, s", "published to running, s", "fallback")]
+    rows = [("round", "request to published, s", "then to held by all", "to running", "fallback")]
     settings = {"controllers": 3, "shaped": shaped, "slowdown": 1000 if shaped else 1}
     with (
         tempfile.TemporaryDirectory() as folder,
@@ -63,13 +76,15 @@ def main(
 
         def after(attempt: Attempt) -> None:
             version = max(each.version for each in attempt.timed.values())
+            click.echo(f"step {attempt.step} on version {version}: {rows[-1]}", err=True)
             if len(requests) == len(rows):
                 answer, asked_s, before = requests[-1]
                 if time.monotonic() - asked_s > ROUND_S:
                     raise Stopped(f"no new version ran within {ROUND_S} s")
                 if version and version not in before:
                     fallback, published_s = answer.result()
-                    spans_s = published_s - asked_s, attempt.start_s - published_s
+                    held_s = held_by_all_s(folder, version) - published_s
+                    spans_s = published_s - asked_s, held_s, attempt.start_s - published_s
                     rows.append((str(len(rows)), *(f"{s:.2f}" for s in spans_s), str(fallback)))
             elif len(rows) > rounds:
                 raise Stopped("done")

@@ -154,6 +154,7 @@ class Errands:
                 await self._pause(error)
             else:
                 self.node.slice_loaded(part)
+                log.info("slice held", extra={"version": version})
                 return
 
     async def _load_wiring(self, part: Slice) -> None:
