@@ -296,9 +296,11 @@ class Member:
         if self.ended_s is not None:
             return
         self.ended_s, self._failure = self._world.now(), reason
-        recent = [asdict(record) for record in self.history]
-        self._world.log("failed", group=self.roster.membership.group, reason=reason, recent=recent)
-        self._site.recent.counters.failures += self._first_call_s is not None
+        if self._first_call_s is not None:  # a group that ends between steps has not failed
+            recent = [asdict(record) for record in self.history]
+            group = self.roster.membership.group
+            self._world.log("failed", group=group, reason=reason, recent=recent)
+            self._site.recent.counters.failures += 1
         certain = certain or not self._held
         self._close_step()
         self._early.clear()
