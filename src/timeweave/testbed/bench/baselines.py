@@ -134,5 +134,15 @@ def mpirun_command(
         }
         placement = ["--leave-session-attached", "--host", ",".join(f"host{p}" for p in pids)]
     options = [part for name, value in settings.items() for part in ("--mca", name, str(value))]
-    start = ["mpirun", "--allow-run-as-root", "--bind-to", "none", "-n", str(len(pids))]
+    # Every user is root in a testbed, so the shared temporary folder's name would collide.
+    start = [
+        "env",
+        f"TMPDIR={folder}",
+        "mpirun",
+        "--allow-run-as-root",
+        "--bind-to",
+        "none",
+        "-n",
+        str(len(pids)),
+    ]
     return start + placement + options
