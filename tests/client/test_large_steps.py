@@ -24,13 +24,14 @@ def run_steps(group, under_way):
     for step in range(STEPS):
         data[:] = [block(step, group.rank, other) for other in range(HOSTS)]
         expected = np.array([block(step, other, group.rank) for other in range(HOSTS)])
-        pending = group.start.all_to_all(out, data)
-        if step == 3:
-            under_way.set()
         try:
+            pending = group.start.all_to_all(out, data)  # raises if the group broke between steps
+            if step == 3:
+                under_way.set()
             pending.wait()
         except CollectiveError as error:
             assert np.array_equal(out, expected) == isinstance(error, OutcomeUnknown)
+            assert isinstance(error, OutcomeUnknown) or (out == -1).all()
             return step, error
         assert np.array_equal(out, expected)
     return STEPS, None
