@@ -145,7 +145,7 @@ def test_verify_and_export(tmp_path, collective):
         for name in INTEGER_COLUMNS:
             assert arrays[name].dtype == np.int64
             assert np.array_equal(arrays[name], getattr(tight(collective), name))
-    assert "is the input" in CliRunner().invoke(main, ["export", plan, "-o", plan]).stderr
+    assert "is an input" in CliRunner().invoke(main, ["export", plan, "-o", plan]).stderr
 
 
 def test_an_invalid_schedule_is_neither_passed_nor_exported(tmp_path):

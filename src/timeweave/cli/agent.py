@@ -8,6 +8,7 @@ from pathlib import Path
 import click
 
 from timeweave.agent.service import serve
+from timeweave.cli.options import state_option
 from timeweave.errors import InputError
 from timeweave.logs import set_up_logs
 from timeweave.remote.statedir import StateDir, split_address
@@ -23,16 +24,16 @@ def _own_address(listen: str, state: StateDir) -> str:
 
 
 @click.command()
-@click.option("--dir", "folder", required=True, type=Path, envvar="TIMEWEAVE_DIR")
+@state_option
 @click.option("--host", help="This host's name in the topology.  [default: the hostname]")
 @click.option("--listen", default="127.0.0.1", show_default=True, help="The address to bind.")
 @click.option("--advertise", help="Where peers reach it.  [default: from --listen]")
 @click.option("--port", default=7421, show_default=True, type=click.IntRange(0, 65535))
-def agent(folder: Path, host: str | None, listen: str, advertise: str | None, port: int) -> None:
+def agent(state_dir: Path, host: str | None, listen: str, advertise: str | None, port: int) -> None:
     """Run one host's agent. It uses the same port for TCP and UDP."""
     host = host or socket.gethostname()
     set_up_logs(host=host)
-    state = StateDir(folder)
+    state = StateDir(state_dir)
     try:
         address = socket.gethostbyname(advertise) if advertise else _own_address(listen, state)
     except OSError as error:

@@ -12,7 +12,8 @@ from pathlib import Path
 import click
 import msgspec
 
-from timeweave.errors import TimeweaveError
+from timeweave.cli.options import PATH, unshaped_option
+from timeweave.cli.testbed import offering_unshaped
 from timeweave.model.units import parse_size
 from timeweave.model.workload_file import load_run, load_workload
 from timeweave.testbed import api
@@ -24,25 +25,15 @@ from timeweave.testbed.bench.run import Bench, check_fits, compare, controllers_
 
 DEFAULT_STEPS = 20
 
-unshaped_option = click.option(
-    "--unshaped", is_flag=True, help="Use the loopback, with no link limits or delays."
-)
-
 
 @contextmanager
 def _testbed_folder(kept: Path | None = None) -> Iterator[Path]:
-    try:
-        with tempfile.TemporaryDirectory(prefix="timeweave-") as scratch:
-            yield kept or Path(scratch)
-    except api.CannotShape as error:
-        raise TimeweaveError(
-            f"this machine cannot shape links: {error}. "
-            "With --unshaped the bytes still move, but timings say nothing about the topology"
-        ) from error
+    with offering_unshaped(), tempfile.TemporaryDirectory(prefix="timeweave-") as scratch:
+        yield kept or Path(scratch)
 
 
 @click.command()
-@click.argument("workload_dir", type=click.Path(path_type=Path))
+@click.argument("workload_dir", type=PATH)
 @click.option("--size", help="One rank's larger buffer; a matrix is scaled to this mean row.")
 @click.option(
     "--steps", type=click.IntRange(1), help=f"[default: the workload's, or {DEFAULT_STEPS}]"
@@ -63,7 +54,7 @@ def _testbed_folder(kept: Path | None = None) -> Iterator[Path]:
 @click.option("--plain-arrays", is_flag=True, help="Use ordinary arrays, which cost two copies.")
 @click.option("--reproducible", is_flag=True, help="Sum in rank order, whatever the schedule.")
 @unshaped_option
-@click.option("--dir", "kept", type=click.Path(path_type=Path), help="Keep the logs here.")
+@click.option("--dir", "kept", type=PATH, help="Keep the logs here.")
 @click.option("--json", "as_json", is_flag=True, help="Print JSON, with every step.")
 def bench(
     workload_dir: Path,

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import click
 
-from timeweave.cli.service import state_option
+from timeweave.cli.options import FOLDER, PATH, state_option
 from timeweave.errors import InputError
 from timeweave.remote.statedir import StateDir, split_address
 
@@ -61,7 +61,7 @@ def init(controllers: tuple[str, ...], state_dir: Path) -> None:
 @click.option(
     "--data",
     required=True,
-    type=click.Path(file_okay=False, path_type=Path),
+    type=FOLDER,
     help="Its own folder on a local disk.",
 )
 @click.option(
@@ -69,7 +69,7 @@ def init(controllers: tuple[str, ...], state_dir: Path) -> None:
 )
 @click.option(
     "--topology",
-    type=click.Path(path_type=Path),
+    type=PATH,
     help="The topology that a new cluster starts with.",
 )
 @click.option(

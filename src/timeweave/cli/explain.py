@@ -8,20 +8,21 @@ from pathlib import Path
 
 import click
 
-from timeweave.cli.files import FILE
-from timeweave.cli.plan import progress_bar
+from timeweave.cli.options import FILE, PATH, json_option, refuse_to_overwrite
+from timeweave.cli.progress import progress_bar
 
 
 @click.command()
-@click.argument("source", metavar="PLAN_OR_WORKLOAD_DIR", type=click.Path(path_type=Path))
+@click.argument("source", metavar="PLAN_OR_WORKLOAD_DIR", type=PATH)
 @click.option("--html", "-o", "html", type=FILE, help="Also write a self-contained page.")
 @click.option("--measured", type=FILE, help="The output of `timeweave bench --json`, to compare.")
-@click.option("--json", "as_json", is_flag=True, help="Print one JSON object.")
+@json_option
 def explain(source: Path, html: Path | None, measured: Path | None, as_json: bool) -> None:
     """Say what limits a schedule and what would help most. A workload is planned first."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    if html and html.resolve() in (source.resolve(), measured and measured.resolve()):
-        raise click.BadParameter(f"{html} is an input", param_hint="--html")
+    if html:
+        for given in filter(None, (source, measured)):
+            refuse_to_overwrite(given, html)
     with progress_bar() as progress:
         from timeweave.model.documents import write_atomically
         from timeweave.model.schedule_file import load_schedule

@@ -10,12 +10,13 @@ from typing import TYPE_CHECKING
 
 import click
 
+from timeweave.cli.options import PATH, json_option
+
 if TYPE_CHECKING:
     from timeweave.model.topology import Topology
     from timeweave.model.workload import Collective, Workload
     from timeweave.plan.place.search import Placement
 
-PATH = click.Path(path_type=Path)
 DEFAULT_BLOCK_BYTES = 1 << 20
 
 
@@ -32,7 +33,7 @@ DEFAULT_BLOCK_BYTES = 1 << 20
 @click.option("--regroup", is_flag=True, help="Also move single ranks of the matrix between hosts.")
 @click.option("--hostfile", type=PATH, help="Write each rank's host on a line, for SLURM_HOSTFILE.")
 @click.option("-o", "--output", type=PATH, help="Write the placed job as a new workload folder.")
-@click.option("--json", "as_json", is_flag=True, help="Print one JSON object.")
+@json_option
 def place_command(
     source: Path,
     free: str | None,

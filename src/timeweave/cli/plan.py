@@ -6,34 +6,18 @@ import atexit
 import gc
 import json
 import os
-import sys
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from dataclasses import asdict, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
+from timeweave.cli.options import FILE, PATH, json_option
+from timeweave.cli.progress import progress_bar
+
 if TYPE_CHECKING:
     from timeweave.model.workload import Workload
-
-
-@contextmanager
-def progress_bar() -> Iterator[Callable[[str, float], None]]:
-    """A bar on standard error if that is a terminal, else a callback that does nothing."""
-    if not sys.stderr.isatty():
-        yield lambda stage, fraction: None
-        return
-    from rich.console import Console
-    from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
-
-    columns = TextColumn("{task.description}", markup=False), BarColumn(), TimeElapsedColumn()
-    with Progress(*columns, console=Console(stderr=True), transient=True) as bar:
-        # The total is just out of reach, since rich stops the clock of a task that completes.
-        task = bar.add_task("loading", total=1.001)
-        yield lambda stage, fraction: bar.update(task, description=stage, completed=fraction)
 
 
 def _constrained(
@@ -66,12 +50,12 @@ def _constrained(
 
 
 @click.command()
-@click.argument("workload_dir", type=click.Path(path_type=Path))
+@click.argument("workload_dir", type=PATH)
 @click.option(
     "-o",
     "--output",
     required=True,
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=FILE,
     help="Where to write the schedule.",
 )
 @click.option("--chunks", type=click.IntRange(1), help="Chunks for each shard, or for each pair.")
@@ -90,7 +74,7 @@ def _constrained(
     "--message-cost-us", type=click.FloatRange(0), help="The least time between a host's sends."
 )
 @click.option("--exact", is_flag=True, help="Also solve the integer program (a few hosts only).")
-@click.option("--json", "as_json", is_flag=True, help="Print one JSON object.")
+@json_option
 def plan(
     workload_dir: Path,
     output: Path,

@@ -3,17 +3,17 @@
 from __future__ import annotations
 
 import asyncio
+from pathlib import Path
 
 import click
 
+from timeweave.cli.options import state_option
 from timeweave.control.replicated.recovery import recover_without
 from timeweave.remote.statedir import StateDir
 
 
 @click.command()
-@click.option(
-    "--dir", "state_dir", required=True, envvar="TIMEWEAVE_DIR", help="The cluster's folder."
-)
+@state_option
 @click.option(
     "--without",
     "lost",
@@ -23,7 +23,7 @@ from timeweave.remote.statedir import StateDir
     metavar="INDEX",
     help="A controller that is lost for good. Repeat it for a second one.",
 )
-def recover(state_dir: str, lost: tuple[int, ...]) -> None:
+def recover(state_dir: Path, lost: tuple[int, ...]) -> None:
     """Restart the controllers' store without waiting for a lost controller.
 
     Nothing acknowledged is lost unless a remaining disk is also old or empty.

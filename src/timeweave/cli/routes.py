@@ -8,6 +8,7 @@ from pathlib import Path
 import click
 import msgspec
 
+from timeweave.cli.options import PATH, json_option
 from timeweave.errors import InputError
 from timeweave.model.addresses import DEFAULT_BASE, AddressPlan, dotted
 from timeweave.model.names import find_node
@@ -18,7 +19,7 @@ MAX_INTERFACE_BYTES = 15
 
 
 @click.command()
-@click.argument("topology_file", metavar="TOPOLOGY", type=click.Path(path_type=Path))
+@click.argument("topology_file", metavar="TOPOLOGY", type=PATH)
 @click.option("--address-base", default=DEFAULT_BASE, show_default=True, help="The first address.")
 @click.option("--node", help="Print only this host's or switch's commands.")
 @click.option(
@@ -34,7 +35,7 @@ MAX_INTERFACE_BYTES = 15
     show_default=True,
     help="A host uses one routing table a port, from this one on.",
 )
-@click.option("--json", "as_json", is_flag=True, help="Print one JSON object instead.")
+@json_option
 def routes(
     topology_file: Path,
     address_base: str,

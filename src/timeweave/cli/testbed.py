@@ -4,38 +4,44 @@ from __future__ import annotations
 
 import signal
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import click
 
+from timeweave.cli.options import PATH, state_option, unshaped_option
 from timeweave.errors import TimeweaveError
 from timeweave.model.faults import parse_fault
 from timeweave.model.topology_file import load_topology
 from timeweave.testbed import api
 
-folder_option = click.option(
-    "--dir",
-    "folder",
-    required=True,
-    envvar="TIMEWEAVE_DIR",
-    type=click.Path(file_okay=False, path_type=Path),
-    help="The testbed's folder: its addresses, secret and logs.",
-)
+
+@contextmanager
+def offering_unshaped() -> Iterator[None]:
+    """Where the machine cannot shape links, say what can be done instead."""
+    try:
+        yield
+    except api.CannotShape as error:
+        raise TimeweaveError(
+            f"this machine cannot shape links: {error}. "
+            "With --unshaped the bytes still move, but timings say nothing about the topology"
+        ) from error
 
 
 @click.command()
-@click.argument("topology", type=click.Path(path_type=Path))
-@folder_option
+@click.argument("topology", type=PATH)
+@state_option
 @click.option("--controllers", type=click.Choice(["1", "3", "5"]), default="1", show_default=True)
 @click.option(
     "--slowdown", default=1.0, help="Divide every rate and multiply every latency by this."
 )
-@click.option("--unshaped", is_flag=True, help="Use the loopback, with no link limits or delays.")
+@unshaped_option
 @click.option("--weighted-ecmp", is_flag=True, help="Share other programs' flows by capacity.")
 @click.option("--workers", type=click.IntRange(1), help="Planner processes on each controller.")
 def up(
     topology: Path,
-    folder: Path,
+    state_dir: Path,
     controllers: str,
     slowdown: float,
     unshaped: bool,
@@ -44,10 +50,10 @@ def up(
 ) -> None:
     """Start a stand-in cluster on this machine, and return once it is ready."""
     graph = load_topology(topology)
-    try:
+    with offering_unshaped():
         api.up(
             graph,
-            folder,
+            state_dir,
             controllers=int(controllers),
             slowdown=slowdown,
             shaped=not unshaped,
@@ -55,20 +61,15 @@ def up(
             workers=workers,
             detach=True,
         )
-    except api.CannotShape as error:
-        raise TimeweaveError(
-            f"this machine cannot shape links: {error}. "
-            "With --unshaped, hosts share the loopback and timings say nothing about the topology"
-        ) from error
     links = "UNSHAPED: no link limits or delays" if unshaped else f"slowdown {slowdown:g}"
     click.echo(
-        f"Up in {folder}: {len(graph.hosts)} hosts, {len(graph.switches)} switches, "
+        f"Up in {state_dir}: {len(graph.hosts)} hosts, {len(graph.switches)} switches, "
         f"{len(graph.links)} links, controllers: {controllers} ({links})."
     )
 
 
 @click.command(context_settings={"allow_interspersed_args": False})
-@folder_option
+@state_option
 @click.option(
     "--job", default="default", show_default=True, help="The job that the ranks belong to."
 )
@@ -80,7 +81,7 @@ def up(
 @click.option("--rejoin", is_flag=True, help="Start a killed host's ranks again when it is back.")
 @click.argument("command", nargs=-1, required=True)
 def launch(
-    folder: Path,
+    state_dir: Path,
     job: str,
     hosts: str | None,
     per_host: bool,
@@ -92,7 +93,7 @@ def launch(
 
     Ctrl-C is passed on to the ranks, and a second one kills them.
     """
-    ranks = api.Testbed.open(folder).launch(
+    ranks = api.Testbed.open(state_dir).launch(
         command,
         job=job,
         hosts=hosts,
@@ -121,14 +122,14 @@ def launch(
 
 
 @click.command()
-@folder_option
+@state_option
 @click.argument("fault_text", metavar="JSON")
-def fault(folder: Path, fault_text: str) -> None:
+def fault(state_dir: Path, fault_text: str) -> None:
     """Inject one fault now, and print its number.
 
     In place of JSON, a fault's number undoes that fault, and `heal` undoes them all.
     """
-    bed = api.Testbed.open(folder)
+    bed = api.Testbed.open(state_dir)
     if fault_text.strip() in ("heal", '"heal"'):
         bed.heal()
     elif fault_text.isdecimal():
@@ -138,10 +139,10 @@ def fault(folder: Path, fault_text: str) -> None:
 
 
 @click.command()
-@folder_option
-def down(folder: Path) -> None:
+@state_option
+def down(state_dir: Path) -> None:
     """Stop a stand-in cluster and every rank on it. The folder keeps the logs."""
     try:
-        api.Testbed.open(folder).down()
+        api.Testbed.open(state_dir).down()
     except api.Gone:
-        click.echo(f"No testbed is running in {folder}.", err=True)
+        click.echo(f"No testbed is running in {state_dir}.", err=True)

@@ -8,19 +8,21 @@ from urllib.parse import urlencode
 import click
 import msgspec
 
+from timeweave.cli.options import FILE
 from timeweave.cli.service import Service, on_service
+from timeweave.model.documents import write_atomically
 from timeweave.remote.telemetry import Trace
 from timeweave.report.trace import chrome_trace
 
 
 @click.command()
 @click.option("--job", default="", help="As given to `launch`.  [default: the last to step]")
-@click.option("-o", "--output", type=Path, default="trace.json", show_default=True)
+@click.option("-o", "--output", type=FILE, default="trace.json", show_default=True)
 @on_service()
 def trace(service: Service, job: str, output: Path) -> None:
     """Write a job's latest step, over all of its hosts, for ui.perfetto.dev."""
     found: Trace = service.call("GET", f"/v1/trace?{urlencode({'job': job})}", into=Trace)
-    output.write_bytes(msgspec.json.encode(chrome_trace(found)))
+    write_atomically(output, msgspec.json.encode(chrome_trace(found)))
     hosts, missing = list(found.hosts), found.missing
     lacking = f"; missing: {', '.join(missing)}" if missing else ""
     service.show(

@@ -1,0 +1,95 @@
+"""Commands about a running cluster as a whole: `topology`, `drain` and `status`."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from urllib.parse import quote
+
+import click
+import msgspec
+
+from timeweave.cli.jobs import jobs_table
+from timeweave.cli.options import PATH
+from timeweave.cli.service import Service, on_service
+from timeweave.errors import Unavailable
+from timeweave.remote import admin
+
+
+@click.group()
+def topology() -> None:
+    """Change the topology of a running service."""
+
+
+@topology.command()
+@click.argument("file", metavar="TOPOLOGY", type=PATH)
+@click.option("--check", is_flag=True, help="Change nothing; show where its addresses would start.")
+@click.option("--address-base", default="", help="Where its routes' addresses start.")
+@on_service()
+def apply(service: Service, file: Path, check: bool, address_base: str) -> None:
+    """Replace the cluster's hosts, links and rates. Running jobs move at a step boundary."""
+    from timeweave.model.topology_file import load_topology
+    from timeweave.testbed.api import apply_topology
+
+    new = load_topology(file)
+
+    def put(base: str, flag: str = "") -> admin.Applied:
+        path = f"/v1/topology?address_base={quote(base, safe='')}{flag}"
+        return service.call("PUT", path, new.to_json(), into=admin.Applied)
+
+    answer = put(address_base, "&check")
+    if not check:
+        with apply_topology(service.state.path, new) as testbed_base:
+            answer = put(testbed_base or address_base)
+    addresses = f", addresses from {answer.address_base}" if answer.address_base else ""
+    outcome = "can be applied" if check else f"revision {answer.revision}"
+    service.show(answer, f"{outcome}: {len(new.hosts)} hosts{addresses}")
+
+
+@click.command()
+@click.argument("target", metavar="HOST_OR_LINK")
+@click.option("--undo", is_flag=True, help="Put it back into service.")
+@on_service()
+def drain(service: Service, target: str, undo: bool) -> None:
+    """Take a host, a switch or a link out of new schedules, and move running jobs off it.
+
+    A link is written A:B, or as its index in the topology's `links`.
+    """
+    now = service.call("POST", "/v1/drains", admin.Drain(target, undo), into=admin.Drained)
+    text = f"drained: {', '.join(now.hosts + now.links) or 'nothing'}"
+    if now.jobs:
+        text += f"\nstill have ranks on a drained host, until reshaped: {', '.join(now.jobs)}"
+    service.show(now, text)
+
+
+@click.command()
+@on_service(10.0)
+def status(service: Service) -> None:
+    """Show controllers, hosts, slow links, jobs, versions and the planning queue."""
+    now: admin.Status = service.call("GET", "/v1/status", into=admin.Status)
+    healths, lines = [], []
+    for index, address in enumerate(service.state.controllers):
+        try:
+            health = service.call("GET", "/v1/health", into=admin.Health, only=index, timeout_s=0.5)
+        except Unavailable:
+            health = admin.Health(False, index, None, "no answer")
+        healths.append(health)
+        role = health.detail or ("leads" if index == now.leader else "follows")
+        lines.append(f"controller {index} at {address}: {role}")
+    lines.append(f"hosts: {sum(h.state == 'live' for h in now.hosts)} live of {len(now.hosts)}")
+    listed = {
+        "silent": [host.name for host in now.hosts if host.state == "silent"],
+        "drained": [host.name for host in now.hosts if host.state == "drained"] + now.drained_links,
+        "slow links": [f"{link.name} at {link.factor:.0%}" for link in now.slow_links],
+    }
+    for title, names in listed.items():
+        if names:
+            more = f" and {len(names) - 12} more" if len(names) > 12 else ""
+            lines.append(f"{title}: {', '.join(names[:12])}{more}")
+    lines += [
+        f"versions: {now.versions} stored; fallbacks in use: {now.fallbacks}",
+        f"queue: {now.queue.waiting} waiting, {now.queue.solving} solving, "
+        f"{now.queue.unanswered} unanswered; {now.queue.workers} workers",
+        "",
+        jobs_table(now.jobs),
+    ]
+    service.show(msgspec.structs.asdict(now) | {"controllers": healths}, "\n".join(lines))

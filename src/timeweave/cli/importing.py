@@ -1,0 +1,123 @@
+"""`timeweave import`."""
+
+from __future__ import annotations
+
+import sys
+from contextlib import suppress
+from dataclasses import replace
+from math import inf
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal
+
+import click
+
+from timeweave.cli.options import FILE, refuse_to_overwrite
+from timeweave.errors import InputError
+
+if TYPE_CHECKING:
+    from timeweave.model.importers.survey import Kind, Survey
+
+RATE = "[SWITCHES=]GBPS"
+QUESTIONS = {"host": "each host's link to {}", "uplink": "all cables from {} up to each parent"}
+
+
+@click.command("import")
+@click.argument("file", type=click.Path(dir_okay=False, allow_dash=True, path_type=Path))
+@click.option("-o", "--output", type=FILE, required=True, help="The topology.json to write.")
+@click.option(
+    "--host-gbps", multiple=True, metavar=RATE, help="Rate of each host's link to a switch."
+)
+@click.option(
+    "--uplink-gbps", multiple=True, metavar=RATE, help="Total rate from a switch to each parent."
+)
+@click.option("--ranks", type=click.IntRange(1), help="Accelerators in each host.  [default: 1]")
+@click.option(
+    "--rank-gbps", type=float, help="Rate of a rank's link inside its host.  [default: 3200]"
+)
+@click.option("--latency-us", type=float, default=0.0, help="Latency of each link.  [default: 0]")
+@click.option("--hosts", metavar="LIST", help="Keep only these hosts, such as 'gpu[01-64]'.")
+@click.option("--keep-unnamed", is_flag=True, help="Make each adapter with no host name a host.")
+@click.option(
+    "--routing", type=click.Choice(["static", "ecmp"]), default="static", show_default=True
+)
+def import_command(
+    file: Path,
+    output: Path,
+    host_gbps: tuple[str, ...],
+    uplink_gbps: tuple[str, ...],
+    ranks: int | None,
+    rank_gbps: float | None,
+    latency_us: float,
+    hosts: str | None,
+    keep_unnamed: bool,
+    routing: Literal["static", "ecmp"],
+) -> None:
+    """Turn FILE into topology.json.
+
+    FILE (or - for standard input) holds the output of ibnetdiscover, ibnetdiscover -p or scontrol
+    show topology, or is Slurm's topology.conf. Rates that it lacks come from the flags, which may
+    be repeated for different switches, or else are asked for.
+    """
+    from timeweave.model import hostlist
+    from timeweave.model.documents import naming
+    from timeweave.model.importers.detect import read_survey
+    from timeweave.model.importers.survey import brief
+    from timeweave.model.topology import Host
+    from timeweave.model.topology_file import save_topology
+
+    refuse_to_overwrite(file, output)
+    survey = read_survey("/dev/stdin" if str(file) == "-" else file, keep_unnamed)
+    if hosts is not None:
+        with naming("--hosts"):
+            survey.keep_hosts(hostlist.expand(hosts))
+    _fill_rates(survey, "host", host_gbps)
+    _fill_rates(survey, "uplink", uplink_gbps)
+    _ask_for_rates(survey, file)
+    inside: dict[str, Any] = {"ranks": ranks, "rank_gbps": rank_gbps}
+    given = {key: value for key, value in inside.items() if value is not None}
+    with naming(file):
+        topology = survey.topology(lambda name: Host(name, **given), latency_us)
+    save_topology(replace(topology, routing=routing), output)
+
+    if ranks is None:
+        survey.notes.append(
+            "the file does not count accelerators: each host has 1 rank; see --ranks"
+        )
+    if cut_off := [host for island in survey.islands()[1:] for host in island]:
+        survey.notes.append(f"no links join these hosts to the rest: {brief(cut_off)}")
+    for note in survey.notes:
+        click.echo(f"note: {note}", err=True)
+    counts = map(len, (topology.hosts, topology.switches, topology.links))
+    click.echo("{}: {:,} hosts, {:,} switches, {:,} links".format(output, *counts), err=True)
+
+
+def _fill_rates(survey: Survey, kind: Kind, flags: tuple[str, ...]) -> None:
+    from timeweave.model import hostlist
+    from timeweave.model.documents import naming
+
+    # The first rate that a cable gets stays: so named switches go first, and later flags.
+    for flag in sorted(flags, key=lambda flag: "=" in flag)[::-1]:
+        switches, _, gbps = flag.rpartition("=")
+        with naming(f"--{kind}-gbps"):
+            survey.fill(kind, _parse_gbps(gbps), hostlist.expand(switches))
+
+
+def _ask_for_rates(survey: Survey, file: Path) -> None:
+    from timeweave.model.importers.survey import brief
+
+    questions = survey.questions()
+    wanted = [QUESTIONS[kind].format(brief(switches)) for kind, switches in questions]
+    if questions and not sys.stdin.isatty():
+        flags = " and ".join(dict.fromkeys(f"--{kind}-gbps" for kind, _ in questions))
+        raise InputError(f"{file} lacks the speed of {'; of '.join(wanted)}. Give {flags} {RATE}")
+    for (kind, switches), what in zip(questions, wanted, strict=True):
+        survey.fill(
+            kind, click.prompt(f"Gb/s of {what}", value_proc=_parse_gbps, err=True), switches
+        )
+
+
+def _parse_gbps(text: str) -> float:
+    with suppress(ValueError):
+        if 0 < float(text) < inf:
+            return float(text)
+    raise click.UsageError(f"{text!r} is not a positive number of gigabits a second")

@@ -1,0 +1,103 @@
+"""`timeweave job`."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+import click
+import msgspec
+
+from timeweave.cli.options import PATH
+from timeweave.cli.service import PLANNING_TIMEOUT_S, Service, milliseconds, on_service, table
+from timeweave.errors import InputError
+from timeweave.remote import admin
+
+
+def _job_path(name: str) -> str:
+    if not name.strip("."):
+        raise InputError(f"{name!r} is not a job's name")
+    return f"/v1/jobs/{quote(name, safe='')}"
+
+
+def jobs_table(jobs: Sequence[admin.JobInfo], alone: bool = False) -> str:
+    rows = []
+    for job in jobs:
+        for plan in job.plans:
+            flags = {
+                "fallback": plan.fallback,
+                "pinned": job.pinned,
+                "replanning": not plan.current,
+            }
+            notes = [word for word, holds in flags.items() if holds]
+            notes += filter(None, [plan.error])
+            size = "matrix" if plan.size is None else plan.size
+            times = [plan.finish_s, plan.bound_s] + [plan.bound_alone_s] * alone
+            owner = (job.name, f"{job.weight:g}", f"{job.share:.0%}", job.groups)
+            what = (plan.collective, size, plan.version or "-")
+            rows.append([*owner, *what, *map(milliseconds, times), ", ".join(notes)])
+    headings = ["job", "weight", "share", "groups", "collective", "size", "version", "planned ms"]
+    return table([*headings, "bound ms", *["alone ms"] * alone, ""], rows) if rows else "no jobs"
+
+
+@click.group()
+def job() -> None:
+    """Submit, reshape or remove a job."""
+
+
+@job.command()
+@click.argument("name")
+@click.argument("workload_dir", type=PATH)
+@click.option("--weight", type=click.FloatRange(1e-3, 1e3), help="Its claim on contended links.")
+@click.option("--no-wait", is_flag=True, help="Return once the request is stored.")
+@on_service(PLANNING_TIMEOUT_S)
+def submit(
+    service: Service, name: str, workload_dir: Path, weight: float | None, no_wait: bool
+) -> None:
+    """Plan and publish a schedule for the workload in WORKLOAD_DIR. The same NAME reshapes.
+
+    Hosts are matched by name. The links and rates are the running cluster's.
+    """
+    from timeweave.control.demands import demand_of
+    from timeweave.model.topology_file import FILE_NAMES, decode_topology
+    from timeweave.model.workload_file import load_run, load_workload
+    from timeweave.remote.messages import Cluster
+
+    cluster = service.call("GET", "/v1/cluster", into=Cluster)
+    has_own = any((workload_dir / file).exists() for file in FILE_NAMES)
+    topology = None if has_own else decode_topology(bytes(cluster.topology))
+    workload = load_workload(workload_dir, topology)
+    stated = load_run(workload_dir, workload.topology).weight
+    demand, matrix = demand_of(workload)
+    fields: dict[str, Any] = msgspec.structs.asdict(demand) | {"matrix": matrix or None}
+    weight = weight or (stated if stated != 1 else None)
+    request = admin.JobRequest(**fields, weight=weight, wait=not no_wait)
+    service.show_job(service.call("PUT", _job_path(name), request, into=admin.JobInfo))
+
+
+@job.command()
+@click.argument("name")
+@on_service()
+def remove(service: Service, name: str) -> None:
+    """Forget a submitted job. Its groups that still run go on, with plans of their own."""
+    service.call("GET", _job_path(name))  # names a misspelt job; removal itself may be repeated
+    service.show(service.call("DELETE", _job_path(name)), f"{name}: removed")
+
+
+@job.command("list")
+@on_service()
+def list_jobs(service: Service) -> None:
+    """List the submitted and the running jobs."""
+    jobs = service.call("GET", "/v1/jobs", into=list[admin.JobInfo])
+    service.show(jobs, jobs_table(jobs))
+
+
+@job.command()
+@click.argument("name")
+@on_service(PLANNING_TIMEOUT_S)
+def show(service: Service, name: str) -> None:
+    """Show a job's schedules, with their bounds for its share and alone."""
+    found = service.call("GET", f"{_job_path(name)}/bounds", into=admin.JobInfo)
+    service.show(found, jobs_table([found], alone=True))
