@@ -16,10 +16,11 @@ import pytest
 from tests.testbed.meter import two_racks
 from timeweave.errors import InputError
 from timeweave.model.faults import Fault
-from timeweave.model.topology import Host, Link
+from timeweave.model.topology import Host, Link, Topology
 from timeweave.model.topology_file import save_topology
 from timeweave.remote.statedir import StateDir
 from timeweave.testbed import api
+from timeweave.testbed.messages import log_file
 
 pytestmark = pytest.mark.cluster
 
@@ -281,3 +282,10 @@ def test_an_applied_topology_s_new_host_joins_collectives(tmp_path):
         subprocess.check_output([*TIMEWEAVE, "topology", "apply", file, "--dir", tmp_path])
         with bed.launch([sys.executable, "-c", program], hosts="a,e", ranks_per_host=1) as launch:
             assert launch.wait(120) == {0: 0, 1: 0}
+
+
+def test_a_host_cannot_take_a_controllers_name_or_log(tmp_path):
+    hosts = Host("controller 0"), Host("b")
+    with pytest.raises(InputError, match="keeps the name 'controller 0'"):
+        api.up(Topology(hosts, (Link("controller 0", "b", 1),)), tmp_path)
+    assert log_file(tmp_path, "../a b").parent == tmp_path / "logs"

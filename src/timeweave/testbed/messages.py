@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 import socket
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -17,6 +18,7 @@ from timeweave.model.faults import Fault
 from timeweave.testbed.linux import CannotShape
 
 SOCKET = "testbed.sock"
+SUPERVISOR = "the supervisor"
 
 T = TypeVar("T")
 
@@ -195,12 +197,15 @@ def connect(folder: Path) -> Channel:
 
 
 def controller_name(index: int) -> str:
-    """No host can have this name, since it holds a space."""
     return f"controller {index}"
 
 
+def is_host(node: str) -> bool:
+    return node != SUPERVISOR and not re.fullmatch(r"controller \d", node)
+
+
 def log_file(folder: Path, node: str) -> Path:
-    """Where the output of an agent, a controller or "the supervisor" goes."""
-    if " " in node:
+    """Where the output of an agent, a controller or the supervisor goes."""
+    if not is_host(node):
         return folder / "logs" / f"{node.removeprefix('the ').replace(' ', '-')}.log"
     return folder / "logs" / f"agent-{quote(node, safe='')[:200]}.log"

@@ -138,7 +138,7 @@ def _claim(folder: Path) -> socket.socket:
         fcntl.flock(os.open(folder, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         raise InputError(f"a testbed is already running in {folder}") from None
-    log = messages.log_file(folder, "the supervisor")
+    log = messages.log_file(folder, messages.SUPERVISOR)
     log.parent.mkdir(exist_ok=True)
     for old in (*log.parent.glob("agent-*.log"), *log.parent.glob("controller-*.log")):
         old.unlink()
