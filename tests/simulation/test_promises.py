@@ -122,6 +122,21 @@ def test_a_crash_is_named_within_five_seconds(victim):
     assert job.network.now < 5.5
 
 
+@pytest.mark.parametrize("victim", [0, 3, 6])
+def test_a_crash_between_steps_is_named_within_five_seconds_by_hosts_far_from_it(victim):
+    """No connection is open, and a dead host in the middle cuts the line in two."""
+    job = start(line(7, 1 << 20), "all-gather", 64)
+    for client in job.clients:
+        client.tamper = lambda calls: []
+    job.network.run(1)
+    job.network.hosts[victim].kill()
+    job.running.remove(job.clients[victim])
+    errors = finish(job)
+    del errors[victim]
+    assert all(f"host h{victim} (rank {victim}) is dead" in error for error in errors)
+    assert job.network.now < 6
+
+
 @pytest.mark.parametrize("victim", [0, 2])
 def test_a_pause_of_fifteen_seconds_costs_only_time(victim):
     job = start(star(), "reduce-scatter", 1 << 16, steps=2)

@@ -99,16 +99,19 @@ class Receipt(_Message, tag=3):
 
 
 class Knock(_Message, tag=4):
-    """Asks a silent host whether it is still the same incarnation; if not, it answers Gone."""
+    """Asks whether a silent member of a group is still there."""
 
-    host: str
+    group: int
+    asker: str
+    ahead: tuple[str, ...]  # the relays yet to pass, and then the member
     incarnation: int
-    way_back: Way
 
 
 class Gone(_Message, tag=5):
+    """Answers a knock: the agent that this host had when the group formed has stopped."""
+
+    group: int
     host: str
-    incarnation: int
 
 
 class Claim(_Message, tag=6):

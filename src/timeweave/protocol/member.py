@@ -11,6 +11,7 @@ from timeweave.protocol import limits
 from timeweave.protocol.calls import HostCall, RankCall, Roster, abridge
 from timeweave.protocol.datagrams import Counts, Orders, Pace, Status, Table
 from timeweave.protocol.frames import Header
+from timeweave.protocol.knocks import knock
 from timeweave.protocol.recent import Record
 from timeweave.protocol.site import Site
 from timeweave.protocol.step import EARLY_BYTES, Step
@@ -96,7 +97,10 @@ class Member:
             if not self._held:
                 self._fail(reason, certain=True)
 
-    def host_gone(self, position: int) -> None:
+    def host_gone(self, host: str) -> None:
+        if host not in self.roster.hosts:
+            return
+        position = self.roster.hosts.index(host)
         reason = f"{self.roster.name(position)} is dead: its agent has stopped"
         if position:
             self.fault(reason)
@@ -372,7 +376,7 @@ class Member:
                 (self.roster.hosts[0],),
             )
         elif silent_s > limits.KNOCK_AFTER_S:
-            self._site.knock(self.roster.membership.members[0])
+            knock(self._site, self.roster.id, self.roster.membership.members[0])
         deaf = self.step.outbox.deaf_peer(limits.DEAF_S) if self.step else None
         if deaf is not None and now > self._awake_s + limits.WAKING_S:
             self.fault(

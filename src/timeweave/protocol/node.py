@@ -12,6 +12,7 @@ from timeweave.protocol import datagrams, frames, limits
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.datagrams import Message
 from timeweave.protocol.fabric import ETHERNET_BYTES, Fabric
+from timeweave.protocol.knocks import Doorman
 from timeweave.protocol.member import Member
 from timeweave.protocol.probes import Prober
 from timeweave.protocol.root import Root
@@ -35,6 +36,7 @@ class Node:
         self.members: dict[int, Member] = {}
         self._roots: dict[int, Root] = {}
         self._prober = Prober(self.site)
+        self._doorman = Doorman(self.site)
         self._answers: dict[datagrams.Way, tuple[int, ...]] = {}  # the latest sent each way
         world.after(SWEEP_S, self._sweep)
 
@@ -117,7 +119,9 @@ class Node:
                 member.on_late(blame)
         self._report_lost(self.site.relay.lane_failed(lane))
         if refused_by:
-            self._host_gone(refused_by, None)
+            self._doorman.refused(refused_by)
+            for member in self.members.values():
+                member.host_gone(refused_by)
 
     def on_datagram(self, data: bytes, arrived_s: float) -> None:
         """`arrived_s` is when the kernel got it, which is long ago if this process stalled."""
@@ -137,7 +141,6 @@ class Node:
             self._on_message(message, arrived_s)
 
     def _on_message(self, message: Message, arrived_s: float) -> None:
-        site = self.site
         match message:
             case datagrams.Status(group=group) if group in self._roots:
                 self._roots[group].on_status(message, arrived_s)
@@ -149,10 +152,10 @@ class Node:
                 for serial in message.serials[:-1]:
                     self._acknowledge(serial, repeated=True)
                 self._acknowledge(message.serials[-1])
-            case datagrams.Knock(host=site.host) if message.incarnation != site.incarnation:
-                site.post(message.way_back, datagrams.Gone(site.host, message.incarnation))
-            case datagrams.Gone():
-                self._host_gone(message.host, message.incarnation)
+            case datagrams.Knock():
+                self._doorman.on_knock(message)
+            case datagrams.Gone(group=group) if group in self.members:
+                self.members[group].host_gone(message.host)
             case datagrams.Claim():
                 for root in self._roots.values():
                     root.on_claim(message)
@@ -177,12 +180,6 @@ class Node:
         for way, serial in lost:
             self.site.post(way, datagrams.Receipt((serial | frames.LOST,)))
 
-    def _host_gone(self, host: str, incarnation: int | None) -> None:
-        for member in self.members.values():
-            for position, peer in enumerate(member.roster.membership.members):
-                if peer.host == host and incarnation in (None, peer.incarnation):
-                    member.host_gone(position)
-
     def _busy_in(self, client: Client) -> str:
         """The group in which a client's process has a call open."""
         for member in self.members.values():
@@ -200,6 +197,7 @@ class Node:
     def _sweep(self) -> None:
         self._world.after(SWEEP_S, self._sweep)
         self._answers.clear()
+        self._doorman.sweep()
         before_s = self._world.now() - limits.REMEMBER_S
         for group, member in list(self.members.items()):
             if member.ended_s is not None and member.ended_s < before_s:

@@ -19,6 +19,7 @@ from timeweave.protocol.blame import Blame
 from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, plan_size
 from timeweave.protocol.datagrams import Claim, Orders, Pace, Status
 from timeweave.protocol.gauge import Gauge
+from timeweave.protocol.knocks import knock
 from timeweave.protocol.links import LinkWatch
 from timeweave.protocol.pacing import add_loads, pace, with_headers
 from timeweave.protocol.roll import Roll
@@ -201,11 +202,12 @@ class Root:
         if self._calls[0].key != VARYING_KEY and not summary.from_matrix:
             load = load + self._part.link_bytes * (self._calls[0].size / max(summary.size, 1))
         share = self._sharing.share(fabric, wary=self._world.now() < self._phase_s + 0.9 * WARY_S)
-        self._pace = pace(summary, fabric, with_headers(summary, load), self.watch.factors, share)
+        wire_load = with_headers(summary, load)
+        self._pace = pace(summary, fabric, wire_load, self.watch.factors, share)
         self._pace.head_start_s = self._head_start_s
         # The limit follows the schedule: were it to follow the pace, a trickle could extend it.
         scaled_s = summary.finish_s * self._mean_size() / max(summary.size, 1)
-        nominal_s = pace(summary, fabric, load, {}, share).duration_s
+        nominal_s = pace(summary, fabric, wire_load, {}, share).duration_s
         planned_s = min(self._pace.duration_s, max(scaled_s, nominal_s))
         self._limit_s = max(self._limit_s, limits.STEP_LIMIT_RATIO * planned_s)
         self._sharing.claim(self._wiring, load)
@@ -324,7 +326,7 @@ class Root:
                 )
             self.fail(reason, tuple(self.roster.hosts[i] for i in silent))
         for i in self._roll.to_knock_at(now):
-            self._site.knock(self.roster.membership.members[i])
+            knock(self._site, self.roster.id, self.roster.membership.members[i])
 
     def _check_step(self, now: float, waited_s: float) -> None:
         phase_s, roster = now - self._phase_s, self.roster

@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections.abc import Callable
 from itertools import count
 
-from timeweave.model.membership import Member
 from timeweave.protocol import datagrams
 from timeweave.protocol.datagrams import Message, Way
 from timeweave.protocol.fabric import Fabric, Penalties
@@ -68,12 +67,3 @@ class Site:
     ) -> Way | None:
         path = self.path(fabric, source, target, penalties, salt)
         return None if path is None else fabric.describe(path).way
-
-    def knock(self, peer: Member) -> None:
-        """Find out whether a silent host's agent has stopped, or started again."""
-        fabric, salt = self.fabric, next(self.serials)
-        if way := self.way(fabric, self.host, peer.host, {}, salt):
-            way_back = self.way(fabric, peer.host, self.host, {}, salt) or b""
-            self.post(way, datagrams.Knock(peer.host, peer.incarnation, way_back))
-            if len(way) == LANE_BYTES:
-                self.world.open(way)
