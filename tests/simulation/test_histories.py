@@ -58,7 +58,7 @@ def succeed_early(patch):
 def commit_on_one_hosts_word(patch):
     def trust(self, status, _):
         if status.held:
-            self._held.update(range(len(self.roster.hosts)))
+            self._round.held.update(range(len(self.roster.hosts)))
 
     before(patch, root.Root, "_note", trust)
 

@@ -4,10 +4,11 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict
 
 from timeweave.errors import InputError, TimeweaveError
 from timeweave.protocol import limits
+from timeweave.protocol.callers import Callers
 from timeweave.protocol.calls import HostCall, RankCall, Roster, abridge
 from timeweave.protocol.datagrams import Counts, Orders, Pace, Status, Table
 from timeweave.protocol.frames import Header
@@ -16,10 +17,9 @@ from timeweave.protocol.recent import Record
 from timeweave.protocol.site import Site
 from timeweave.protocol.step import EARLY_BYTES, Step
 from timeweave.protocol.uplink import Uplink
+from timeweave.protocol.vigil import Vigil
 from timeweave.protocol.world import Client
-from timeweave.remote.rendezvous import name_ranks
 
-MAX_QUEUED_CALLS = 1024
 WITNESSES = 3  # the members that tell the root at once that they have seen a commit
 MAX_BLAME = 32  # late frames in one status
 # When every host is late, their reports must not swamp the root. Each may send a burst at once.
@@ -27,16 +27,10 @@ LATE_REPORTS_PER_S, LATE_BURST = 250, 8
 HISTORY = 32
 
 
-@dataclass
-class Attachment:
-    ranks: list[int]
-    calls: deque[list[RankCall]] = field(default_factory=deque)
-
-
 class Member:
     def __init__(self, site: Site, roster: Roster, busy_in: Callable[[Client], str]) -> None:
         self._site, self._world, self.roster, self._busy_in = site, site.world, roster, busy_in
-        self.clients: dict[Client, Attachment] = {}
+        self.callers = Callers(roster)
         self.number = roster.membership.committed_step + 1  # of the first uncommitted step
         self.step: Step | None = None
         self.table = Table()
@@ -56,38 +50,29 @@ class Member:
         self._fault = ""  # found here; the root must hear of it
         self._failure = ""  # what the clients were told
         self._audited_s = float("-inf")
-        self._ticked_s = self._awake_s = self._world.now()
+        self._vigil = Vigil(self._world.now(), 2 * limits.TICK_S)
         self._uplink = Uplink(site, roster, self._status)
         self._uplink.send(awaiting=True, wants_reply=True)
         self._world.after(limits.TICK_S, self._tick)
 
     def attach(self, client: Client, launch_ids: tuple[int, ...], arrival_timeout_s: float) -> None:
-        own = self.roster.membership.members[self.roster.me].ranks
-        free = dict(zip(own, self.roster.ranks(self.roster.me), strict=True))
-        taken = {rank for attachment in self.clients.values() for rank in attachment.ranks}
         if self._failure:
             client.failed(self._failure, True, ())
-        elif not launch_ids or any(i not in free or free[i] in taken for i in launch_ids):
-            raise InputError(f"ranks {launch_ids} are not free ranks of host {self._site.host}")
         else:
-            self.clients[client] = Attachment([free[i] for i in launch_ids])
+            self.callers.attach(client, launch_ids)
             self._arrival_timeout_s = max(self._arrival_timeout_s, arrival_timeout_s)
 
     def call(self, client: Client, calls: list[RankCall]) -> None:
-        if not (attachment := self.clients.get(client)):
+        if client not in self.callers.ranks:
             return
-        queued = len(attachment.calls)
-        if len(calls) != len(attachment.ranks) or calls[0].step != self.number + queued:
-            self.leave(client, f"called step {calls[0].step} out of turn")
-        elif queued >= MAX_QUEUED_CALLS:
-            self.leave(client, f"has more than {MAX_QUEUED_CALLS} calls in flight")
+        if problem := self.callers.queue(client, calls, self.number):
+            self.leave(client, problem)
         else:
-            attachment.calls.append(calls)
             self._take_calls()
 
     def leave(self, client: Client, reason: str) -> None:
-        if attachment := self.clients.get(client):
-            self.fault(f"{name_ranks(attachment.ranks)} on host {self._site.host} {reason}")
+        if client in self.callers.ranks:
+            self.fault(f"{self.callers.name(client)} {reason}")
 
     def fault(self, reason: str) -> None:
         """Break the group. If this host holds the step, only the root can say what became of it."""
@@ -172,12 +157,7 @@ class Member:
         """Make the host's call, once each of its ranks has made its own."""
         if self._call or self.ended_s is not None:
             return
-        ranks = {
-            rank: call
-            for attachment in self.clients.values()
-            if attachment.calls
-            for rank, call in zip(attachment.ranks, attachment.calls[0], strict=True)
-        }
+        ranks = self.callers.first_calls()
         if ranks and self._first_call_s is None:
             self._first_call_s = self._world.now()
         own = self.roster.ranks(self.roster.me)
@@ -268,7 +248,7 @@ class Member:
         # Data from every host proves that their calls match, unless counts can leave some out.
         if self._pace or (call.size and call.counts is None):
             self.history[-1].held_s = self._world.now()
-            for client in list(self.clients):
+            for client in list(self.callers.ranks):
                 if not client.held(self.number, step.summary.version, step.summary.fallback):
                     self.leave(client, "has left")
                     return
@@ -280,9 +260,7 @@ class Member:
         assert step
         self._close_step()
         record.committed_s = self._world.now()
-        for client, attachment in self.clients.items():
-            attachment.calls.popleft()
-            client.committed(self.number)
+        self.callers.commit(self.number)
         self._site.recent.committed(self.roster, record, step.outbox.log, step.fabric.topology)
         self.number += 1
         self._uplink.relax()
@@ -308,9 +286,7 @@ class Member:
         certain = certain or not self._held
         self._close_step()
         self._early.clear()
-        clients, self.clients = self.clients, {}
-        for client in clients:
-            client.failed(reason, certain, unreachable)
+        self.callers.fail(reason, certain, unreachable)
 
     def _status(self) -> Status | None:
         """None once the root needs to hear no more."""
@@ -334,7 +310,7 @@ class Member:
             status.signature, status.key = call.signature, call.key
             status.size, status.balance = call.size, call.balance
         else:
-            status.absent = self._absent()
+            status.absent = self.callers.name_absent(self._busy_in)
         if step := self.step:
             status.version, status.held = step.summary.version, self._held
             status.load, status.late = step.load, self._late
@@ -346,29 +322,16 @@ class Member:
             return ""
         return abridge([fabric.topology.link_name(link) for link in sorted(orders.factors)])
 
-    def _absent(self) -> str:
-        absent, elsewhere = set(self.roster.ranks(self.roster.me)), ""
-        for client, attachment in self.clients.items():
-            if attachment.calls:
-                absent -= set(attachment.ranks)
-            else:
-                elsewhere = elsewhere or self._busy_in(client)
-        waiting = f" (waiting in group {elsewhere})" if elsewhere else ""
-        return f"{name_ranks(absent)} on host {self._site.host}{waiting}"
-
     def _tick(self) -> None:
         if self.ended_s is not None:
             return
         now = self._world.now()
-        stalled, self._ticked_s = now > self._ticked_s + 8 * limits.TICK_S, now
-        self._world.after(2 * limits.TICK_S, self._tick)
-        for client, attachment in self.clients.items():
-            if attachment.calls:
-                client.beat()
+        attentive = self._vigil.tick(now)
+        self._world.after(self._vigil.tick_s, self._tick)
+        for client in self.callers.waiting:
+            client.beat()
         silent_s = now - self._uplink.heard_s
-        if stalled:
-            self._awake_s = now
-        if silent_s > limits.ROOT_SILENCE_S and now > self._awake_s + limits.WAKING_S:
+        if silent_s > limits.ROOT_SILENCE_S and attentive:
             self._fail(
                 f"host {self._site.host} heard nothing from {self.roster.name(0)} for "
                 f"{limits.ROOT_SILENCE_S:.0f} s: one of them is dead, frozen or cut off",
@@ -378,7 +341,7 @@ class Member:
         elif silent_s > limits.KNOCK_AFTER_S:
             knock(self._site, self.roster.id, self.roster.membership.members[0])
         deaf = self.step.outbox.deaf_peer(limits.DEAF_S) if self.step else None
-        if deaf is not None and now > self._awake_s + limits.WAKING_S:
+        if deaf is not None and attentive:
             self.fault(
                 f"too slow: host {self._site.host} got no data through to {self.roster.name(deaf)} "
                 f"for {limits.DEAF_S:.0f} s; slow or cut links: {self._bad_links() or 'none found'}"

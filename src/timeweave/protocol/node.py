@@ -183,9 +183,8 @@ class Node:
     def _busy_in(self, client: Client) -> str:
         """The group in which a client's process has a call open."""
         for member in self.members.values():
-            for other, attachment in member.clients.items():
-                if other.name == client.name and attachment.calls:
-                    return member.roster.membership.group
+            if any(other.name == client.name for other in member.callers.waiting):
+                return member.roster.membership.group
         return ""
 
     def _versions_in_use(self) -> set[str]:

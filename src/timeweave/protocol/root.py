@@ -16,17 +16,18 @@ import msgspec
 
 from timeweave.protocol import datagrams, limits
 from timeweave.protocol.blame import Blame
-from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, plan_size
+from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, plan_size
 from timeweave.protocol.datagrams import Claim, Orders, Pace, Status
 from timeweave.protocol.gauge import Gauge
 from timeweave.protocol.knocks import knock
 from timeweave.protocol.links import LinkWatch
 from timeweave.protocol.pacing import add_loads, pace, with_headers
 from timeweave.protocol.roll import Roll
+from timeweave.protocol.round import Round
 from timeweave.protocol.sharing import Sharing
 from timeweave.protocol.site import Site
-from timeweave.protocol.slices import Slice
 from timeweave.protocol.versions import Versions
+from timeweave.protocol.vigil import Vigil
 from timeweave.remote.messages import GroupOrders, GroupReport
 
 GATHER_S = 0.02  # reports that come this close together get one answer
@@ -47,23 +48,15 @@ class Root:
         self._watches: dict[str, LinkWatch] = {}
         self._wiring = site.fabric.topology.wiring  # of the latest step
         self._sharing = Sharing(site, roster.id)
-        self._probed_s = self._ticked_s = self._awake_s = self._world.now()
+        self._probed_s = self._world.now()
+        self._vigil = Vigil(self._world.now(), limits.TICK_S)
         self._due: set[Callable[[], None]] = set()
         self._begin_step()
         self._follow()
         self._world.after(limits.TICK_S, self._tick)
 
     def _begin_step(self) -> None:
-        self._calls: dict[int, Status] = {}
-        self._held: set[int] = set()
-        self._first_call_s: float | None = None
-        self._phase_s = self._world.now()  # when the last call came, or the pace was first set
-        self._part: Slice | None = None
-        self._pace: Pace | None = None
-        self._limit_s = limits.STEP_LIMIT_S
-        self._audit = self._whole = False
-        self._call_times_s: list[float] = []
-        self._head_start_s = 0.0
+        self._round = Round(self.roster, self._committed + 1, self._world.now())
 
     @property
     def watch(self) -> LinkWatch:
@@ -112,43 +105,37 @@ class Root:
 
     def fail(self, reason: str, unreachable: tuple[str, ...] = ()) -> None:
         if not self.failure:
-            self.failure, self._unreachable, self._pace = reason, unreachable, None
+            self.failure, self._unreachable, self._round.pace = reason, unreachable, None
             self._world.follow(self.roster.id, GroupReport(self.roster.membership, [], [], "", 0))
             self._broadcast()
             self._release_links()
 
     def _note(self, status: Status, now: float) -> None:
-        if status.waited_s >= 0 and self._first_call_s is None:
-            self._first_call_s = now - status.waited_s
+        step = self._round
+        if status.waited_s >= 0 and step.first_call_s is None:
+            step.first_call_s = now - status.waited_s
         if not status.signature:
             return
-        before = self._calls.get(status.source)
-        self._calls[status.source] = status
-        if status.held:
-            self._held.add(status.source)
-        if not before:
-            self._phase_s = now
-            self._call_times_s.append(now)
+        if not (before := step.note(status, now)):
             self._start()
-        elif self._pace:
+        elif step.pace:
             if status.load != before.load:
                 self._soon(self._repace)
             # Where switches hash, nobody knows which links a frame took.
             if status.late and self._site.fabric.knows_routes:
-                self.watch.blame(status.late, self._pace.late_s)
-                self._soon(self.watch.judge, self._pace.late_s / 8)
-        if self._pace and not self._whole and len(self._held) == self._size:
-            self._whole = True
+                self.watch.blame(status.late, step.pace.late_s)
+                self._soon(self.watch.judge, step.pace.late_s / 8)
+        if step.pace and not step.whole and step.all_held:
+            step.whole = True
             self.watch.end_step()
-            self._finish()
+            self._finish(step.pace.late_s)
 
-    def _finish(self) -> None:
+    def _finish(self, late_s: float) -> None:
         """Every host holds its result. The links are quiet, so suspects are measured first."""
-        assert self._pace
         watch = self.watch
         if watch.has_suspects and watch.probe(everything=False):
             watch.quiet = not self._sharing.contested
-            self._await_probes(self._world.now() + max(PROBE_WAIT_S, self._pace.late_s))
+            self._await_probes(self._world.now() + max(PROBE_WAIT_S, late_s))
         else:
             self._probe(PROBE_GAP_S)  # ahead of the next step's frames
             self._commit()
@@ -162,67 +149,59 @@ class Root:
 
     def _start(self) -> None:
         """Set the pace, if every call is in and a version is ready."""
-        calls = self._calls
-        if len(calls) < self._size or self._pace or self._audit or self._calls_differ():
+        step = self._round
+        if not step.all_called or step.pace or step.audit:
             return
-        if sum(call.balance for call in calls.values()) % 2**64:
-            self._audit = True
+        if reason := step.mismatch():
+            self.fail(reason)
+            return
+        if sum(call.balance for call in step.calls.values()) % 2**64:
+            step.audit = True
             self._broadcast()
             return
-        key, size = calls[0].key, self._mean_size()
-        if self._versions.want(key, plan_size(size, self.roster.size)):
+        if self._versions.want(step.key, plan_size(step.mean_size, self.roster.size)):
             self._follow()
-        if version := self._versions.table.active.get(key):
-            self._part = self._site.slices[version]
-            self._wiring, self._phase_s = self._part.summary.wiring, self._world.now()
-            if all(call.version for call in calls.values()):
-                self._head_start_s = self._phase_s - self._call_times_s[len(calls) // 2]
+        if version := self._versions.table.active.get(step.key):
+            step.part = self._site.slices[version]
+            self._wiring, step.phase_s = step.part.summary.wiring, self._world.now()
+            if all(call.version for call in step.calls.values()):
+                step.head_start_s = step.phase_s - step.call_times_s[self._size // 2]
             self._set_pace()
-            if len(self._held) < self._size:
+            if not step.all_held:
                 self._broadcast()
             if self._sharing.rival_hosts:
                 self._world.after(WARY_S, self._repace)
 
-    def _calls_differ(self) -> bool:
-        if len({call.signature for call in self._calls.values()}) > 1:
-            signatures = sorted((i, call.signature) for i, call in self._calls.items())
-            self.fail(mismatch((self.roster.ranks(i), signature) for i, signature in signatures))
-        return bool(self.failure)
-
-    def _mean_size(self) -> int:
-        if self._calls[0].key != VARYING_KEY:
-            return self._calls[0].size
-        sizes = (call.size * len(self.roster.ranks(i)) for i, call in self._calls.items())
-        return sum(sizes) // self.roster.size
-
-    def _set_pace(self) -> None:
-        assert self._part
-        summary, fabric = self._part.summary, self._site.fabrics[self._wiring]
-        load = add_loads((call.load for call in self._calls.values()), len(fabric.rate))
-        if self._calls[0].key != VARYING_KEY and not summary.from_matrix:
-            load = load + self._part.link_bytes * (self._calls[0].size / max(summary.size, 1))
-        share = self._sharing.share(fabric, wary=self._world.now() < self._phase_s + 0.9 * WARY_S)
+    def _set_pace(self) -> Pace:
+        step = self._round
+        assert step.part
+        summary, fabric = step.part.summary, self._site.fabrics[self._wiring]
+        scale = step.mean_size / max(summary.size, 1)
+        load = add_loads((call.load for call in step.calls.values()), len(fabric.rate))
+        if step.key != VARYING_KEY and not summary.from_matrix:
+            load = load + step.part.link_bytes * scale
+        share = self._sharing.share(fabric, wary=self._world.now() < step.phase_s + 0.9 * WARY_S)
         wire_load = with_headers(summary, load)
-        self._pace = pace(summary, fabric, wire_load, self.watch.factors, share)
-        self._pace.head_start_s = self._head_start_s
+        step.pace = pace(summary, fabric, wire_load, self.watch.factors, share)
+        step.pace.head_start_s = step.head_start_s
         # The limit follows the schedule: were it to follow the pace, a trickle could extend it.
-        scaled_s = summary.finish_s * self._mean_size() / max(summary.size, 1)
         nominal_s = pace(summary, fabric, wire_load, {}, share).duration_s
-        planned_s = min(self._pace.duration_s, max(scaled_s, nominal_s))
-        self._limit_s = max(self._limit_s, limits.STEP_LIMIT_RATIO * planned_s)
+        planned_s = min(step.pace.duration_s, max(summary.finish_s * scale, nominal_s))
+        step.limit_s = max(step.limit_s, limits.STEP_LIMIT_RATIO * planned_s)
         self._sharing.claim(self._wiring, load)
+        return step.pace
 
     def _repace(self) -> None:
-        if before := self._pace:
-            self._set_pace()
-            if abs(self._pace.stretch / before.stretch - 1) > 0.005:
+        if before := self._round.pace:
+            if abs(self._set_pace().stretch / before.stretch - 1) > 0.005:
                 self._broadcast()
             else:
-                self._pace = before
+                self._round.pace = before
 
     def _commit(self) -> None:
-        assert self._part
-        if any(call.version != self._part.summary.version for call in self._calls.values()):
+        step = self._round
+        assert step.part
+        if any(call.version != step.part.summary.version for call in step.calls.values()):
             self.fail("the hosts ran different versions")
             return
         self._committed += 1
@@ -238,7 +217,7 @@ class Root:
         table = self._versions.table
         if table.coming and self._versions.activate(self._roll.ready_revision, replace=False):
             self._start()
-            if not self._pace:
+            if not self._round.pace:
                 self._broadcast()
 
     def _probe(self, gap_s: float) -> None:
@@ -246,10 +225,10 @@ class Root:
             self.watch.factors or self.watch.has_suspects
         ) and self._world.now() >= self._probed_s + gap_s:
             self._probed_s = self._world.now()
-            self.watch.probe(everything=not self._pace or self._whole)
+            self.watch.probe(everything=not self._round.pace or self._round.whole)
 
     def _release_links(self) -> None:
-        if not self._pace:
+        if not self._round.pace:
             self._sharing.release()
 
     def _follow(self) -> None:
@@ -276,10 +255,10 @@ class Root:
             self.roster.id,
             self._serial,
             self._committed,
-            self._pace,
+            self._round.pace,
             self._wiring,
             self.watch.factors,
-            self._audit,
+            self._round.audit,
             self.failure,
             self._unreachable,
             self._world.now(),
@@ -300,24 +279,22 @@ class Root:
     def _tick(self) -> None:
         if self.failure:
             return
-        now = self._world.now()
-        stalled, self._ticked_s = now > self._ticked_s + 4 * limits.TICK_S, now
-        self._world.after(limits.TICK_S, self._tick)
+        now, step = self._world.now(), self._round
+        self._world.after(self._vigil.tick_s, self._tick)
         if self._sharing.tick():
             self._repace()
         # An overdue step may be held up by a false suspicion, or by a rate that is not yet known.
-        if self._pace is None or now > self._phase_s + 2 * self._pace.duration_s + 1:
+        if step.pace is None or now > step.phase_s + 2 * step.pace.duration_s + 1:
             self._probe(2 * PROBE_GAP_S)
-        if stalled:
-            self._awake_s = now
-        if now > self._awake_s + limits.WAKING_S:
+        if self._vigil.tick(now):
             self._check_silence(now)
-            if self._first_call_s is not None and not self.failure:
-                self._check_step(now, now - self._first_call_s)
+            if step.first_call_s is not None and not self.failure:
+                self._check_step(now)
 
     def _check_silence(self, now: float) -> None:
         silent = self._roll.quiet_since(now - limits.MEMBER_SILENCE_S)
-        if silent and (self._first_call_s is not None or self._witnessed < self._committed):
+        needed = self._round.first_call_s is not None or self._witnessed < self._committed
+        if silent and needed:
             names, for_s = self._roll.name(silent), limits.MEMBER_SILENCE_S
             reason = f"{names} gave no sign of life for {for_s:.0f} s: dead, frozen or cut off"
             if self._roll.only_delayed(silent):
@@ -328,36 +305,24 @@ class Root:
         for i in self._roll.to_knock_at(now):
             knock(self._site, self.roster.id, self.roster.membership.members[i])
 
-    def _check_step(self, now: float, waited_s: float) -> None:
-        phase_s, roster = now - self._phase_s, self.roster
-        if len(self._calls) < self._size:
-            timeout_s = self._roll.arrival_timeout_s
-            if phase_s > limits.MISMATCH_WAIT_S and self._calls_differ():
-                return
-            if waited_s > timeout_s - limits.TELLING_S:
-                absent = self._roll.name_absent(self._calls)
-                self.fail(
-                    f"late: {absent} did not call step {self._committed + 1} "
-                    f"within {timeout_s:g} s of the other ranks"
-                )
-        elif self._audit:
-            if phase_s > limits.AUDIT_WAIT_S:
+    def _check_step(self, now: float) -> None:
+        step = self._round
+        if not step.all_called:
+            if reason := step.overdue_calls(self._roll, now):
+                self.fail(reason)
+        elif step.audit:
+            if now - step.phase_s > limits.AUDIT_WAIT_S:
                 self.fail("counts do not match: a rank sends what another does not expect")
-        elif not self._pace:
-            self._check_plan(phase_s)
-        elif phase_s > self._limit_s and not self._whole:
-            waiting = [roster.hosts[i] for i in self._calls if i not in self._held]
-            self.fail(
-                f"too slow: after {phase_s:.0f} s of a step planned for "
-                f"{self._pace.duration_s:.2g} s, {abridge(waiting)} still lacked data; "
-                f"{self._slow_links()}"
-            )
+        elif not step.pace:
+            self._check_plan(now - step.phase_s)
+        elif reason := step.overdue_data(now):
+            self.fail(f"{reason}; {self._slow_links()}")
 
     def _slow_links(self) -> str:
         return f"slow links: {abridge(self.watch.describe()) or 'none found'}"
 
     def _check_plan(self, waited_s: float) -> None:
-        key = self._calls[0].key
+        key = self._round.key
         if error := self._versions.errors.get(key):
             self.fail(f"no schedule: {error}")
         elif waited_s > limits.BORROW_AFTER_S and self._versions.borrow(key):

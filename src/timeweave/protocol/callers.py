@@ -1,0 +1,71 @@
+"""The client processes that hold one host's ranks in a group, and the calls that they queue."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable
+
+from timeweave.errors import InputError
+from timeweave.protocol.calls import RankCall, Roster
+from timeweave.protocol.world import Client
+from timeweave.remote.rendezvous import name_ranks
+
+MAX_QUEUED_CALLS = 1024
+
+
+class Callers:
+    def __init__(self, roster: Roster) -> None:
+        self._roster, self._host = roster, roster.hosts[roster.me]
+        self.ranks: dict[Client, list[int]] = {}
+        self._queues: dict[Client, deque[list[RankCall]]] = {}
+
+    def attach(self, client: Client, launch_ids: tuple[int, ...]) -> None:
+        roster = self._roster
+        own = roster.membership.members[roster.me].ranks
+        free = dict(zip(own, roster.ranks(roster.me), strict=True))
+        taken = {rank for ranks in self.ranks.values() for rank in ranks}
+        if not launch_ids or any(i not in free or free[i] in taken for i in launch_ids):
+            raise InputError(f"ranks {launch_ids} are not free ranks of host {self._host}")
+        self.ranks[client], self._queues[client] = [free[i] for i in launch_ids], deque()
+
+    def queue(self, client: Client, calls: list[RankCall], first_step: int) -> str:
+        """Returns what the client did wrong, if its call is refused."""
+        queue = self._queues[client]
+        if len(calls) != len(self.ranks[client]) or calls[0].step != first_step + len(queue):
+            return f"called step {calls[0].step} out of turn"
+        if len(queue) >= MAX_QUEUED_CALLS:
+            return f"has more than {MAX_QUEUED_CALLS} calls in flight"
+        queue.append(calls)
+        return ""
+
+    @property
+    def waiting(self) -> list[Client]:
+        return [client for client, queue in self._queues.items() if queue]
+
+    def first_calls(self) -> dict[int, RankCall]:
+        """By rank, for those that have called."""
+        return {
+            rank: call
+            for client in self.waiting
+            for rank, call in zip(self.ranks[client], self._queues[client][0], strict=True)
+        }
+
+    def commit(self, step: int) -> None:
+        for client, queue in self._queues.items():
+            queue.popleft()
+            client.committed(step)
+
+    def fail(self, reason: str, certain: bool, unreachable: tuple[str, ...]) -> None:
+        clients, self.ranks, self._queues = self.ranks, {}, {}
+        for client in clients:
+            client.failed(reason, certain, unreachable)
+
+    def name(self, client: Client) -> str:
+        return f"{name_ranks(self.ranks[client])} on host {self._host}"
+
+    def name_absent(self, busy_in: Callable[[Client], str]) -> str:
+        absent = set(self._roster.ranks(self._roster.me)) - self.first_calls().keys()
+        groups = (busy_in(client) for client, queue in self._queues.items() if not queue)
+        elsewhere = next(filter(None, groups), "")
+        waiting = f" (waiting in group {elsewhere})" if elsewhere else ""
+        return f"{name_ranks(absent)} on host {self._host}{waiting}"
