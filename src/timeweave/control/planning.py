@@ -16,7 +16,7 @@ from timeweave.control.catalog import Catalog
 from timeweave.control.cluster import ClusterState
 from timeweave.control.groups import Groups
 from timeweave.control.needs import Need, Priority, Standing
-from timeweave.control.pool import Pool, WorkerDied
+from timeweave.control.pool import Pool
 from timeweave.control.queue import Queue, Solving
 from timeweave.control.records import Basis, Demand, Facts, Plan
 from timeweave.control.slices import Slices
@@ -25,7 +25,6 @@ from timeweave.errors import InputError, TimeweaveError
 log = logging.getLogger(__name__)
 
 TICK_S = 0.1
-WORKER_DEATHS_ALLOWED = 2
 BUDGET_PART = 0.5  # of the time limit, after which the planner is asked to finish
 MIN_FALLBACK_LIMIT_S = 60.0
 ROUGH_RATIO = 1.02  # a hasty plan that is further than this from its bound gets a second look
@@ -141,9 +140,6 @@ class Planning:
         previous = await self._previous(solve)
         problem = await self.problem(solve.demand, solve.basis)
         task = tasks.Solve(problem, solve.fallback, solve.hasty, BUDGET_PART * limit_s, previous)
-        for _ in range(WORKER_DEATHS_ALLOWED):
-            with contextlib.suppress(WorkerDied):
-                return await self._pool.run(task, tasks.Verified, limit_s)
         return await self._pool.run(task, tasks.Verified, limit_s)
 
     async def _previous(self, solve: Solving) -> bytes:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import os
 import socket
@@ -26,6 +27,9 @@ log = logging.getLogger(__name__)
 
 WORKER_COMMAND = (sys.executable, "-P", "-m", "timeweave.control.worker")
 WATCH_EVERY_S = 0.1
+TAKE_UP_LIMIT_S = 15.0  # a fork takes milliseconds, so a nursery that needs this long is stuck
+DEATHS_ALLOWED = 2  # of workers that had taken the task up
+FALSE_STARTS_ALLOWED = 3  # besides one for each idle worker
 MAX_IDLE_BYTES = 1 << 30  # a worker that has grown past this is not kept
 
 T = TypeVar("T")
@@ -35,34 +39,43 @@ class TaskFailed(TimeweaveError):
     """The task raised, or passed a limit."""
 
 
-class WorkerDied(TaskFailed):
+class _WorkerDied(TaskFailed):
     """Perhaps through no fault of its task."""
 
     def __init__(self) -> None:
         super().__init__("the planner process died")
 
 
+class _NotTakenUp(TaskFailed):
+    """The worker or its nursery was dead before the task came, or is stuck."""
+
+    def __init__(self) -> None:
+        super().__init__("no planner process took the task up")
+
+
 @dataclass
 class _Worker:
     nursery: socket.socket
+    name: bytes
     reader: asyncio.StreamReader
     writer: asyncio.StreamWriter
-    pid: int = 0
+    pid: int = 0  # known once it has taken its latest task up
 
-    async def read_number(self) -> int:
-        return tasks.NUMBER.unpack(await self._read(tasks.NUMBER.size))[0]
-
-    async def perform(self, task: tasks.Task, limit_s: float, limit_bytes: int) -> tasks.Reply:
-        exchange = asyncio.create_task(self._exchange(task))
+    async def perform(self, request: bytes, limit_s: float, limit_bytes: int) -> tasks.Reply:
+        self.pid = 0
+        exchange = asyncio.create_task(self._exchange(request))
+        waited_s = worked_s = 0.0
         try:
             # Counting looks, not the clock, spares a solve whose whole machine was paused.
-            for _ in range(round(limit_s / WATCH_EVERY_S) + 1):
-                await asyncio.wait([exchange], timeout=WATCH_EVERY_S)
-                if exchange.done():
-                    return exchange.result()
-                if self.resident_bytes() > limit_bytes:
+            while not (await asyncio.wait([exchange], timeout=WATCH_EVERY_S))[0]:
+                if not self.pid:
+                    if (waited_s := waited_s + WATCH_EVERY_S) > TAKE_UP_LIMIT_S:
+                        raise _NotTakenUp
+                elif self.resident_bytes() > limit_bytes:
                     raise TaskFailed(f"the planner passed its limit of {limit_bytes >> 20} MiB")
-            raise TaskFailed(f"the planner passed its limit of {limit_s:g} s")
+                elif (worked_s := worked_s + WATCH_EVERY_S) > limit_s:
+                    raise TaskFailed(f"the planner passed its limit of {limit_s:g} s")
+            return exchange.result()
         finally:
             exchange.cancel()
 
@@ -70,7 +83,7 @@ class _Worker:
         """The nursery kills it: only a parent knows that a process id has not been reused."""
         self.writer.transport.abort()
         with contextlib.suppress(OSError):
-            self.nursery.send(tasks.NUMBER.pack(self.pid))
+            self.nursery.send(self.name)
 
     def resident_bytes(self) -> int:
         try:
@@ -79,16 +92,17 @@ class _Worker:
             return 0
         return int(pages) * os.sysconf("SC_PAGE_SIZE")
 
-    async def _exchange(self, task: tasks.Task) -> tasks.Reply:
-        data = msgspec.msgpack.encode(task)
-        self.writer.write(tasks.NUMBER.pack(len(data)) + data)
-        return msgspec.msgpack.decode(await self._read(await self.read_number()), type=tasks.Reply)
-
-    async def _read(self, count: int) -> bytes:
+    async def _exchange(self, request: bytes) -> tasks.Reply:
+        self.writer.write(tasks.NUMBER.pack(len(request)) + request)
         try:
-            return await self.reader.readexactly(count)
+            self.pid = await self._read_number()
+            reply = await self.reader.readexactly(await self._read_number())
         except (asyncio.IncompleteReadError, OSError):
-            raise WorkerDied from None
+            raise (_WorkerDied if self.pid else _NotTakenUp) from None
+        return msgspec.msgpack.decode(reply, type=tasks.Reply)
+
+    async def _read_number(self) -> int:
+        return tasks.NUMBER.unpack(await self.reader.readexactly(tasks.NUMBER.size))[0]
 
 
 class Pool:
@@ -102,6 +116,8 @@ class Pool:
         self._idle: list[_Worker] = []
         self._nursery: socket.socket
         self._warm = asyncio.Event()
+        self._unfit = asyncio.Event()  # the nursery has ended, or should be ended
+        self._names = itertools.count()
         self._keeper = asyncio.create_task(self._keep_nursery(command))
 
     @property
@@ -110,16 +126,17 @@ class Pool:
 
     async def run(self, task: tasks.Task, into: type[T], limit_s: float) -> T:
         """Raises InputError if the task is at fault, else TaskFailed."""
-        worker = await self._acquire()
-        try:
-            reply = await worker.perform(task, limit_s, self._limit_bytes)
-        except BaseException:
-            worker.end()
-            raise
-        if len(self._idle) < self.lanes and worker.resident_bytes() < MAX_IDLE_BYTES:
-            self._idle.append(worker)
-        else:
-            worker.end()
+        request, deaths, false_starts = msgspec.msgpack.encode(task), 0, 0
+        while True:
+            try:
+                reply = await self._try(request, limit_s)
+                break
+            except _WorkerDied:
+                if (deaths := deaths + 1) > DEATHS_ALLOWED:
+                    raise
+            except _NotTakenUp:
+                if (false_starts := false_starts + 1) > self.lanes + FALSE_STARTS_ALLOWED:
+                    raise
         if reply.error:
             raise (InputError if reply.bad_input else TaskFailed)(reply.error)
         return msgspec.msgpack.decode(reply.answer, type=into)
@@ -127,26 +144,37 @@ class Pool:
     async def close(self) -> None:
         self._keeper.cancel()
         await asyncio.wait([self._keeper])
-        while self._idle:
-            self._idle.pop().end()
 
-    async def _acquire(self) -> _Worker:
-        while self._idle:
-            worker = self._idle.pop()
-            if not worker.reader.at_eof():
-                return worker
-            worker.end()
-        await self._warm.wait()
-        nursery, (ours, theirs) = self._nursery, socket.socketpair()
-        with theirs, contextlib.suppress(OSError):  # a dead nursery shows as a dead worker
-            socket.send_fds(nursery, [tasks.NUMBER.pack(0)], [theirs.fileno()])
-        worker = _Worker(nursery, *await asyncio.open_unix_connection(sock=ours, limit=1 << 22))
+    async def _try(self, request: bytes, limit_s: float) -> tasks.Reply:
+        new = not self._idle
+        worker = await self._fork() if new else self._idle.pop()
         try:
-            worker.pid = await worker.read_number()
-        except BaseException:
+            reply = await worker.perform(request, limit_s, self._limit_bytes)
+        except BaseException as error:
             worker.end()
+            if new and isinstance(error, _NotTakenUp) and worker.nursery is self._nursery:
+                self._warm.clear()  # before its exit is noticed, which may take a while
+                self._unfit.set()
             raise
-        return worker
+        if len(self._idle) < self.lanes and worker.resident_bytes() < MAX_IDLE_BYTES:
+            self._idle.append(worker)
+        else:
+            worker.end()
+        return reply
+
+    async def _fork(self) -> _Worker:
+        ours, theirs = socket.socketpair()
+        with theirs:
+            reader, writer = await asyncio.open_unix_connection(sock=ours, limit=1 << 22)
+            try:
+                await self._warm.wait()
+            except BaseException:
+                writer.transport.abort()
+                raise
+            name = tasks.NUMBER.pack(next(self._names))
+            with contextlib.suppress(OSError):  # a dead nursery shows as a dead worker
+                socket.send_fds(self._nursery, [name], [theirs.fileno()])
+        return _Worker(self._nursery, name, reader, writer)
 
     async def _keep_nursery(self, command: Sequence[str]) -> None:
         while True:
@@ -166,14 +194,19 @@ class Pool:
                 process = await asyncio.create_subprocess_exec(
                     *command, stdin=theirs.fileno(), stdout=sys.__stderr__, env=environment
                 )
+            unfit = asyncio.Event()
+            exited = asyncio.create_task(process.wait())
+            exited.add_done_callback(lambda _: unfit.set())
             try:
                 ours.setblocking(False)
                 if await asyncio.get_running_loop().sock_recv(ours, 1):
-                    self._nursery = ours
+                    self._nursery, self._unfit = ours, unfit
                     self._warm.set()
-                await process.wait()
+                await unfit.wait()
             finally:
                 self._warm.clear()
+                while self._idle:
+                    self._idle.pop().end()
                 with contextlib.suppress(ProcessLookupError):
                     process.kill()
-                await process.wait()
+                await exited

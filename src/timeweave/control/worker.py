@@ -6,25 +6,17 @@ small and responsive, and outlives any solve.
 
 from __future__ import annotations
 
-import contextlib
-import ctypes
-import gc
 import logging
-import os
-import signal
-import socket
 import sys
-import threading
 import time
 from dataclasses import replace
 from functools import lru_cache
-from pathlib import Path
 
 import msgspec
 import numpy as np
 import zstandard
 
-from timeweave.control import tasks
+from timeweave.control import nursery, tasks
 from timeweave.control.demands import demand_of, workload_of
 from timeweave.control.records import Facts, pack_by_link
 from timeweave.errors import InputError, InvalidSchedule
@@ -44,8 +36,6 @@ from timeweave.protocol.slices import SliceCutter
 from timeweave.verify import Verdict, verify
 
 log = logging.getLogger("timeweave.control.worker")
-
-PR_SET_PDEATHSIG = 1
 
 
 @lru_cache(maxsize=2)
@@ -156,49 +146,9 @@ def _reply_to(request: bytes) -> tasks.Reply:
         return tasks.Reply(error=f"{type(error).__name__}: {error}")
 
 
-def _die_with_parent() -> None:
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-
-
-def _work(channel: socket.socket) -> None:
-    _die_with_parent()
-    with contextlib.suppress(OSError):  # when memory runs out, lose a worker and not an agent
-        Path("/proc/self/oom_score_adj").write_text("1000")
-    channel.sendall(tasks.NUMBER.pack(os.getpid()))
-    requests = channel.makefile("rb")
-    while header := requests.read(tasks.NUMBER.size):
-        reply = msgspec.msgpack.encode(_reply_to(requests.read(*tasks.NUMBER.unpack(header))))
-        channel.sendall(tasks.NUMBER.pack(len(reply)) + reply)
-
-
 def main() -> None:
-    """Be the nursery: fork a worker for each socket that arrives, and kill it when told its id."""
-    _die_with_parent()
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
     set_up_logs(process="planner")
-    api.warm_up()
-    if threading.active_count() > 1:
-        raise RuntimeError("the planner left a thread running, so a fork of it could hang")
-    gc.freeze()  # or a worker's first collection would copy every shared page
-    controller = socket.socket(fileno=0)
-    controller.send(b"!")
-    workers = set()
-    while True:
-        message, channels, _, _ = socket.recv_fds(controller, tasks.NUMBER.size, 1)
-        if not message:
-            return
-        if channels:
-            with socket.socket(fileno=channels[0]) as channel:
-                if (pid := os.fork()) == 0:
-                    try:
-                        _work(channel)
-                    finally:
-                        os._exit(0)
-            workers.add(pid)
-        elif (pid := tasks.NUMBER.unpack(message)[0]) in workers:
-            workers.remove(pid)
-            os.kill(pid, signal.SIGKILL)
-            os.waitpid(pid, 0)
+    nursery.serve(api.warm_up, lambda request: msgspec.msgpack.encode(_reply_to(request)))
 
 
 if __name__ == "__main__":

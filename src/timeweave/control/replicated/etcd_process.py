@@ -4,19 +4,19 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import ctypes
 import logging
 import os
 import re
 import shutil
-import signal
 import subprocess
 import sys
 from collections import deque
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
+from timeweave.control.children import die_with_parent
 from timeweave.control.replicated.credentials import Credentials
 from timeweave.control.replicated.etcd_client import EtcdClient
 from timeweave.control.store import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
@@ -25,7 +25,6 @@ from timeweave.errors import InputError, Unavailable
 log = logging.getLogger(__name__)
 
 _SOCKET = "client:0"  # etcd wants a Unix socket's name to look like host:port
-_PR_SET_PDEATHSIG = 1
 _ROOM_BYTES = 160 << 20  # etcd reserves two log files of 64 MB
 
 
@@ -109,13 +108,6 @@ async def run_etcd(
     """Found a cluster, or join one that lists `members`. The task raises when the process ends."""
     setup.make_room()
     setup.folder.mkdir(0o700)  # all that guards the client socket
-    prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
-
-    def die_with_parent() -> None:
-        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent:
-            os._exit(1)
-
     async with contextlib.AsyncExitStack() as stack:
         stack.callback(shutil.rmtree, setup.folder, ignore_errors=True)
         folder = os.open(setup.folder, os.O_PATH)  # names the socket within 108 bytes at any depth
@@ -127,7 +119,7 @@ async def run_etcd(
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
-            preexec_fn=die_with_parent,
+            preexec_fn=partial(die_with_parent, os.getpid()),
         )
         # Neither can be cancelled, so whoever leaves this block knows that the member is gone.
         stack.callback(process.wait)

@@ -1,0 +1,64 @@
+"""The pool, on a nursery whose workers answer every task with their own and their parent's id."""
+
+import asyncio
+import os
+import signal
+import sys
+
+import pytest
+
+from timeweave.control import pool as pool_module
+from timeweave.control import tasks
+from timeweave.control.pool import Pool
+
+NURSERY = """
+import os, msgspec
+from timeweave.control import nursery
+encode = msgspec.msgpack.encode
+nursery.serve(lambda: None, lambda _: encode({"answer": [os.getpid(), os.getppid()]}))
+"""
+TASK = tasks.Check(b"", b"")
+
+
+def after_a_warm_start(scenario):
+    """Call `scenario(ask, workers, nursery)` when three workers are idle."""
+
+    async def run():
+        pool = Pool(3, 1 << 30, [sys.executable, "-c", NURSERY])
+
+        def ask():
+            return pool.run(TASK, tuple[int, int], 60)
+
+        try:
+            async with asyncio.timeout(120):
+                workers, nurseries = zip(*await asyncio.gather(ask(), ask(), ask()), strict=True)
+                assert len(set(workers)) == 3 and len(set(nurseries)) == 1
+                await scenario(ask, workers, nurseries[0])
+        finally:
+            await pool.close()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("nursery_too", [False, True])
+def test_deaths_that_came_before_a_task_are_not_held_against_it(monkeypatch, nursery_too):
+    monkeypatch.setattr(pool_module, "DEATHS_ALLOWED", 0)
+
+    async def scenario(ask, workers, nursery):
+        for pid in [*workers, *[nursery] * nursery_too]:
+            os.kill(pid, signal.SIGKILL)  # the loop has no turn in which to notice
+        worker, parent = await ask()
+        assert worker not in workers and (parent != nursery) == nursery_too
+
+    after_a_warm_start(scenario)
+
+
+def test_a_stuck_nursery_is_replaced(monkeypatch):
+    async def scenario(ask, workers, nursery):
+        monkeypatch.setattr(pool_module, "TAKE_UP_LIMIT_S", 2.0)
+        os.kill(nursery, signal.SIGSTOP)
+        for pid in workers:
+            os.kill(pid, signal.SIGKILL)
+        assert (await ask())[1] != nursery
+
+    after_a_warm_start(scenario)
