@@ -115,9 +115,12 @@ class Root:
         self._membership = Membership(job, os.urandom(4).hex(), 0, tuple(members))
         self.in_use: list[str] = []
         self.version = self._seen = ""
+        self.serial = 0
 
     def sync(self, wait_s: float = 0.0) -> GroupOrders:
-        report = GroupReport(self._membership, self.keys, self.in_use, self._seen, wait_s)
+        report = GroupReport(
+            self._membership, self.keys, self.in_use, self._seen, wait_s, self.serial
+        )
         orders = self._service.call("POST", "/v1/groups/sync", report, into=GroupOrders)
         self._seen = orders.tag
         return orders

@@ -1,6 +1,7 @@
 """What running groups are given as links, hosts and jobs change."""
 
 import time
+from copy import copy
 from dataclasses import replace
 
 import numpy as np
@@ -162,6 +163,24 @@ def test_a_version_in_use_is_not_collected_even_while_its_root_is_cut_off(servic
     root.in_use = [new]
     root.sync()
     assert service.command("schedule", "collect") == {"collected": [old]}
+
+
+def test_a_report_that_was_overtaken_changes_nothing(service):
+    root = service.root("default", service.hosts, KEY)
+    root.serial, root.in_use = 2, [root.next_version()]
+    root.sync()
+    late = copy(root)
+    late.serial = 1
+    with pytest.raises(Refused, match="later report"):
+        late.leave()
+    assert [listed["in_use"] for listed in service.command("schedule", "list")] == [True]
+
+    late = copy(root)
+    root.serial = 3
+    root.leave()
+    with pytest.raises(Refused, match="later report"):
+        late.sync()
+    assert not service.status().jobs
 
 
 def test_drains_move_groups_and_never_disconnect_them(service):

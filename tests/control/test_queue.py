@@ -58,6 +58,14 @@ def test_a_solve_that_is_bound_to_be_slow_gets_a_fallback_beside_it_at_once():
     assert queue.in_the_way(huge, 0.3) is started[1]
 
 
+def test_repairs_that_fill_every_lane_do_not_keep_a_fallback_out():
+    queue, hurt = Queue(2), [need(job, Priority.REPAIR) for job in "abc"]
+    for each in hurt:
+        each.standing = Standing.BROKEN
+    assert [solve.fallback for solve in queue.start_some(hurt, 0, LONG_AGO)] == [False, False]
+    assert [solve.fallback for solve in queue.start_some(hurt, PATIENCE_S + 1, LONG_AGO)] == [True]
+
+
 def test_work_that_nobody_waits_for_gives_way():
     queue, upgrade, urgent = Queue(2), need("a", Priority.BACKGROUND), need("b")
     (solve,) = queue.start_some([upgrade], 0, LONG_AGO)

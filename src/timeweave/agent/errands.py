@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import threading
 from collections.abc import Coroutine
@@ -42,6 +43,7 @@ class Errands:
         self._tasks: dict[object, asyncio.Task[None]] = {}
         self._reports: dict[str, dict[int, float]] = {}  # unsent, by wiring
         self._refreshing = asyncio.Lock()
+        self._serials = itertools.count(1)
 
     async def join(self) -> Fabric:
         """Wait for a controller, and register."""
@@ -78,7 +80,8 @@ class Errands:
 
     def follow(self, group: int, report: GroupReport) -> None:
         if task := self._tasks.pop(group, None):
-            task.cancel()
+            task.cancel()  # its thread may still deliver the last report, after this one
+        report = msgspec.structs.replace(report, serial=next(self._serials))
         self._run(group, self._follow(group, report) if report.wait_s else self._sign_off(report))
 
     def report_links(self, report: LinkReport) -> None:

@@ -16,6 +16,7 @@ from timeweave.model.limits import MAX_RANKS_PER_HOST
 from timeweave.model.membership import Membership
 from timeweave.model.names import find_host
 from timeweave.remote.admin import DEFAULT_JOB
+from timeweave.remote.connection import Refused
 from timeweave.remote.messages import GroupReport, PlanKey
 
 LIVE_FOR_S = 8.0  # after its root's last request
@@ -31,6 +32,8 @@ class Groups:
         self._catalog, self._cluster = catalog, cluster
         self._seen_s = dict.fromkeys(catalog.groups, time.monotonic())
         self._open: Counter[str] = Counter()
+        # These outlive their groups, since a late report may follow the last one.
+        self._serials = {_reporter(n, g.membership): g.serial for n, g in catalog.groups.items()}
         self.live = dict(catalog.groups)
         self.offered: dict[str, dict[PlanKey, str]] = {}  # the versions in each one's last orders
 
@@ -39,10 +42,15 @@ class Groups:
         """Hold a group alive during a request. Yields its name, and whether it has changed."""
         membership, table = report.membership, self._catalog.groups
         name = digest([membership.job, membership.group, membership.generation])
-        group = Group(membership, tuple(dict.fromkeys(report.keys)), tuple(sorted(report.in_use)))
+        keys, in_use = tuple(dict.fromkeys(report.keys)), tuple(sorted(report.in_use))
+        group = Group(membership, keys, in_use, report.serial)
         changed = self.live.get(name) != group
         if changed:
             self._check(group)
+        self.require_latest(name, report)
+        self._serials[_reporter(name, membership)] = report.serial
+        if len(self._serials) > 2 * MAX_GROUPS:
+            del self._serials[next(iter(self._serials))]
         if not group.keys and not group.in_use:
             changed = name in table
             self._forget(name)
@@ -57,6 +65,11 @@ class Groups:
             self._open -= Counter([name])
             if name in table:
                 self._seen_s[name] = time.monotonic()
+
+    def require_latest(self, name: str, report: GroupReport) -> None:
+        """An overtaken report would withdraw keys that are awaited, or versions that are in use."""
+        if report.serial < self._serials.get(_reporter(name, report.membership), 0):
+            raise Refused("the group has sent a later report", 409)
 
     def notice_silence(self) -> bool:
         """Look at the clock. Returns whether a group has stopped being live."""
@@ -124,6 +137,10 @@ class Groups:
     def _forget(self, name: str) -> None:
         for table in (self._catalog.groups, self._seen_s, self.live, self.offered):
             table.pop(name, None)
+
+
+def _reporter(name: str, membership: Membership) -> tuple[str, int]:
+    return name, membership.members[0].incarnation
 
 
 def _serves(demand: Demand, key: PlanKey) -> bool:

@@ -77,6 +77,7 @@ class Leader:
                 self.planning.poke()
                 await self.planning.next_update()
             while True:
+                self.groups.require_latest(name, report)
                 orders = self.planning.assignments.orders(name, report)
                 if orders.tag != report.seen or time.monotonic() >= deadline_s:
                     return orders

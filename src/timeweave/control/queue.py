@@ -52,7 +52,9 @@ class Queue:
         started = []
         for need in waiting:
             assert need.priority is not None
-            if len(self.solving) >= self._lanes:
+            # Repairs may fill every lane, and must not keep out the fallback that one of them needs.
+            full = len(self.solving) >= self._lanes
+            if full and any(solve.fallback for solve in self.solving):
                 break
             same = [solve for solve in self.solving if solve.demand == need.demand]
             resting = now_s < need.retry_at_s
@@ -67,7 +69,7 @@ class Queue:
                 unsettled = now_s - reshared_s < SETTLE_S and (
                     not need.running or waited_s < MAX_UNSETTLED_S
                 )
-                if resting or _covered(need, same) or not self._has_lane(need.priority):
+                if full or resting or _covered(need, same) or not self._has_lane(need.priority):
                     continue
                 if need.priority >= Priority.IMPROVE and unsettled:
                     continue

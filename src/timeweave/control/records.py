@@ -121,6 +121,7 @@ class Group(msgspec.Struct, frozen=True):
     membership: Membership
     keys: tuple[PlanKey, ...]
     in_use: tuple[str, ...]
+    serial: int = 0  # of the report that this is from
 
 
 class Wiring(msgspec.Struct, frozen=True):

@@ -44,6 +44,7 @@ class GroupReport(msgspec.Struct):
     in_use: list[str]  # versions that must not be collected
     seen: str = ""
     wait_s: float = 10.0
+    serial: int = 0  # grows with each new report of this agent, which may overtake its last
 
 
 class Assignment(msgspec.Struct, frozen=True):
