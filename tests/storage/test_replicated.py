@@ -104,6 +104,14 @@ def test_a_frozen_leader_is_replaced_even_if_its_etcd_runs_on(running):
     assert running.fetch(leader, "job") == b"new"
 
 
+def test_the_controller_that_took_the_lead_keeps_it_only_while_it_is_ready(running):
+    incumbent = (running.wait_ready() + 1) % 3
+    eventually(lambda: running.call(incumbent, "commit", {"leader": b"%d" % incumbent}))
+    eventually(lambda: running.wait_ready() == incumbent)
+    running.processes[incumbent].send_signal(signal.SIGSTOP)
+    assert running.wait_ready(*set(running.all) - {incumbent}) != incumbent
+
+
 def test_a_minority_refuses_instead_of_answering_stale(running):
     alone = running.wait_ready()
     others = set(running.all) - {alone}

@@ -24,7 +24,7 @@ from timeweave.control.blobs import PREFIX as BLOB_PREFIX
 from timeweave.control.blobs import blob_key
 from timeweave.control.records import ClusterSettings, Group, Job, Plan
 from timeweave.control.storage import Storage
-from timeweave.control.store import ABSENT, MAX_COMMIT_BYTES
+from timeweave.control.store import ABSENT, LEADER_KEY, MAX_COMMIT_BYTES
 from timeweave.errors import InputError, Unavailable
 from timeweave.model.schedule_file import version_of
 from timeweave.remote.connection import Refused
@@ -86,10 +86,10 @@ class Catalog:
         self._due = asyncio.Event()
         self._storing: Counter[str] = Counter()
 
-    async def open(self) -> None:
+    async def open(self, index: int = 0) -> None:
         """Depose every earlier leader, then read what they left."""
         token = secrets.token_bytes(16)
-        await self.store.commit({TERM_KEY: token})
+        await self.store.commit({TERM_KEY: token, LEADER_KEY: b"%d" % index})
         entry = await self.store.get(TERM_KEY)
         if entry is None or entry.value != token:
             raise Unavailable("another controller took the lead")

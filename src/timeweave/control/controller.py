@@ -78,7 +78,7 @@ class Controller:
     async def _lead(self) -> None:
         catalog = Catalog(self._storage)
         try:
-            await catalog.open()
+            await catalog.open(self.index)
             leader = Leader(self.index, catalog, self._pool, self.slices, self._solve_limit_s)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(catalog.keep_saving())

@@ -17,6 +17,7 @@ from timeweave.errors import InputError, TimeweaveError
 
 FORMAT_VERSION = 1
 FORMAT_KEY = "format"
+LEADER_KEY = "leader"  # the index of a controller, which is named the leader while it is ready
 MAX_COMMIT_BYTES = 1 << 20  # etcd takes 1.5 MiB a request; anything larger belongs in a blob
 MAX_COMMIT_KEYS = 1024
 ABSENT = 0  # the revision of a key that has no value

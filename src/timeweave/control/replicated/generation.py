@@ -11,7 +11,14 @@ from timeweave.control.replicated.etcd_client import EtcdClient, Pair
 from timeweave.control.replicated.neighbours import Neighbours
 from timeweave.control.replicated.peers import GENERATION_SHIFT, generation_of
 from timeweave.control.sqlite_store import SqliteStore
-from timeweave.control.store import ABSENT, MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Entry, Signal
+from timeweave.control.store import (
+    ABSENT,
+    LEADER_KEY,
+    MAX_COMMIT_BYTES,
+    MAX_COMMIT_KEYS,
+    Entry,
+    Signal,
+)
 from timeweave.errors import Unavailable
 
 ANSWER_WITHIN_S = 4.0  # outlasts one election
@@ -33,6 +40,7 @@ class Generation:
         self.number, self.etcd = number, etcd
         self._mirror, self._neighbours, self._changed = mirror, neighbours, changed
         self._base = number << GENERATION_SHIFT
+        self.incumbent: int | None = None  # the controller that last took the lead
         self._durable = 0
         self._compacted = 0
 
@@ -52,20 +60,18 @@ class Generation:
         """One transaction, so the mirror is at every moment a whole state of some generation."""
         reply = await self.etcd.everything()
         entries = [self._entry(pair) for pair in reply.kvs]
-        await self._mirror.copy(self._base + reply.header.revision, entries, None)
-        self._changed.notify()
+        await self._copy(reply.header.revision, entries, None)
 
     async def follow(self) -> None:
         """Keep the mirror up with etcd. Raises if the disk refuses."""
         while True:
             async for events in self.etcd.watch(self._mirror.latest - self._base + 1):
                 last = {event.kv.name: event for event in events}
-                await self._mirror.copy(
-                    self._base + events[-1].kv.mod_revision,
+                await self._copy(
+                    events[-1].kv.mod_revision,
                     [self._entry(event.kv) for event in last.values() if event.type == "PUT"],
                     [name for name, event in last.items() if event.type == "DELETE"],
                 )
-                self._changed.notify()
             await self.replace_mirror()
 
     async def compact(self) -> None:
@@ -103,6 +109,13 @@ class Generation:
         if len(here) >= self._neighbours.majority:
             self._durable = max(self._durable, here[self._neighbours.majority - 1])
         return self._durable
+
+    async def _copy(self, revision: int, entries: list[Entry], deleted: list[str] | None) -> None:
+        for entry in entries:
+            if entry.key == LEADER_KEY:
+                self.incumbent = int(entry.value)
+        await self._mirror.copy(self._base + revision, entries, deleted)
+        self._changed.notify()
 
     async def _read_revision(self) -> int:
         """A read that was sent to a dead leader is never answered, so ask again."""

@@ -67,7 +67,6 @@ class Member:
         self.neighbours = Neighbours(peers, index, self.changed)
         self.generation: Generation | None = None  # while voting
         self.restored: Generation | None = None  # the last one whose files were fetched
-        self.leader: int | None = None
         self.trouble = ""
         self._etcd_address, self._setup, self._mirror = etcd_address, setup, mirror
         self._promise_file = promise_file
@@ -77,9 +76,17 @@ class Member:
         self._phase = Phase.WAITING
         self._life = secrets.token_hex(8)
         self._quorum = False
+        self._candidates: list[int] = []  # the ready controllers, in order of their claim to lead
         self._running: asyncio.Task[None] | None = None
         self._not_before_s = 0.0
         self._admitting = asyncio.Lock()
+
+    @property
+    def leader(self) -> int | None:
+        """A change of leader loses the solves under way, so a ready one is never replaced."""
+        if self.generation and self.generation.incumbent in self._candidates:
+            return self.generation.incumbent
+        return next(iter(self._candidates), None)
 
     def report(self) -> Report:
         return Report(
@@ -295,10 +302,10 @@ class Member:
         try:
             await _first(generation.follow(), self._probe(generation))
         finally:
-            self.generation, self._quorum, self.leader = None, False, None
+            self.generation, self._quorum, self._candidates = None, False, []
 
     async def _probe(self, generation: Generation) -> None:
-        """Track the quorum, and choose the leader: etcd's, unless that controller is not ready."""
+        """Track the quorum, and who could lead: first the controller of etcd's leader."""
         misses = 0
         while True:
             ready = self.neighbours.ready_by_hearsay()  # before the read, which a dead leader fails
@@ -313,7 +320,7 @@ class Member:
                 if not self.why_not_ready():
                     ready.add(self.index)
                 first = controller_of(member.urls[0]) if member else None
-                self.leader = first if first in ready else min(ready, default=None)
+                self._candidates = sorted(ready, key=lambda index: (index != first, index))
             if self.leader == self.index and not misses:
                 await generation.compact()
             self.changed.notify()
