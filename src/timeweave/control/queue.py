@@ -52,7 +52,7 @@ class Queue:
         started = []
         for need in waiting:
             assert need.priority is not None
-            # Repairs may fill every lane, and must not keep out the fallback that one of them needs.
+            # Repairs may fill every lane, and must not keep out a fallback that one of them needs.
             full = len(self.solving) >= self._lanes
             if full and any(solve.fallback for solve in self.solving):
                 break
