@@ -79,5 +79,9 @@ One alarm was the driver's. It took a step as proof of recovery by one rank's ca
 waiting, while the checker goes by the first call, which came 14 ms before the heal. The driver now
 goes by the first call too.
 
-Not a broken promise, but far from the aim of 5 s: on a torus, a killed host can take up to 24 s to
-be reported when a second host is down.
+Not a broken promise, but far from the aim of 5 s: on a torus, a killed host took up to 24 s to be
+reported. Only a neighbour could see it refuse a connection, and when the root was the one killed, or
+the word had to pass a second dead host, the others waited out the silence. Flooding the news to every
+member was the alternative, but it is all-pairs traffic at the worst moment, and a neighbour outside the
+job does not know the members. Now a knock goes from relay to relay, and whichever is refused answers
+the asker. On a 36-host torus the longest wait after 4 kills fell to 2.7 s.
