@@ -15,8 +15,8 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.topology import Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall import bound_prices, plan_all_to_all
-from timeweave.plan.alltoall.network import take_rows
 from timeweave.plan.options import Options
+from timeweave.plan.ragged import take_rows
 from timeweave.verify.bound import transfer_bound
 
 SIZE = 128 << 20

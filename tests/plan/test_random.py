@@ -24,7 +24,7 @@ def test_awkward_workloads_are_planned(kind, collective):
 @pytest.mark.parametrize("seed", range(100, 190))
 def test_the_grid_planners_and_fallbacks_need_no_rescue(seed):
     workload = random_workload(seed)
-    if api.moves_nothing(workload):
+    if workload.moves_nothing:
         assert api.plan(workload)[1].sends == 0
         return
     for schedule in api.plan_on_grid(workload, Options()), api.plan_quickly(workload):

@@ -39,7 +39,7 @@ def line(count, latency_us):
 @pytest.mark.parametrize("seed", range(400, 440))
 def test_every_shape_is_valid_and_none_beats_the_plan(seed):
     workload = random_workload(seed, block_bytes=2 ** (seed % 12), max_hosts=9)
-    if api.moves_nothing(workload):
+    if workload.moves_nothing:
         assert api.plan(workload)[1].finish_s == 0
         return
     best_s, small = api.plan(workload)[1].finish_s, planner(workload)
@@ -51,7 +51,7 @@ def test_every_shape_is_valid_and_none_beats_the_plan(seed):
 @pytest.mark.parametrize("seed", range(440, 460))
 def test_retiming_keeps_a_schedule_valid(seed):
     workload = random_workload(seed, block_bytes=50_000)
-    if not api.moves_nothing(workload):
+    if not workload.moves_nothing:
         schedule = api.plan_on_grid(workload, Options())
         before, after = verify(schedule), verify(retime(schedule, Options(), 0))
         assert (after.sends, after.bound_s) == (before.sends, before.bound_s)

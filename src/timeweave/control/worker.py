@@ -29,7 +29,6 @@ from timeweave.model.topology_file import decode_topology
 from timeweave.model.workload import Workload
 from timeweave.model.workload_checks import check_workload
 from timeweave.plan import api
-from timeweave.plan.build import moves_nothing
 from timeweave.plan.options import Options
 from timeweave.protocol.pacing import EDGE_BYTES, plannable
 from timeweave.protocol.slices import SliceCutter
@@ -89,7 +88,7 @@ def solve(task: tasks.Solve) -> tasks.Verified:
         previous = decode_schedule(task.previous) if task.previous else None
         options = Options(deadline=deadline, previous=previous)
         contest = api.Contest(workload, options)
-        if task.hasty and not moves_nothing(workload):
+        if task.hasty and not workload.moves_nothing:
             contest.enter(lambda: api.plan_on_grid(workload, options))
         schedule, verdict = contest.best or api.plan(workload, options)
     return tasks.Verified(encode_schedule(schedule), _facts(schedule, verdict))

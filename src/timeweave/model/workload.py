@@ -8,7 +8,7 @@ from typing import Literal
 
 import numpy as np
 
-from timeweave.model.topology import Topology
+from timeweave.model.topology import PS_PER_S, Topology
 
 Collective = Literal["all-to-all", "all-gather", "reduce-scatter"]
 
@@ -36,6 +36,20 @@ class Workload:
     def in_job(self) -> np.ndarray:
         """For each of the topology's hosts, whether it has ranks in the job."""
         return np.isin(np.arange(len(self.topology.hosts)), self.hosts)
+
+    @cached_property
+    def may_relay(self) -> np.ndarray:
+        """For each of the topology's hosts, whether it may pass on what it receives."""
+        return ~np.isin(np.arange(len(self.topology.hosts)), self.no_relay)
+
+    @property
+    def message_cost_ps(self) -> int:
+        return round(self.message_cost_s * PS_PER_S)
+
+    @cached_property
+    def moves_nothing(self) -> bool:
+        """Whether the collective is over without a byte crossing between hosts."""
+        return len(self.hosts) == 1 or not self.demand.any()
 
     @cached_property
     def rate(self) -> np.ndarray:

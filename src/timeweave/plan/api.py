@@ -17,14 +17,13 @@ from timeweave.errors import InputError, InvalidSchedule
 from timeweave.model.limits import MAX_SENDS
 from timeweave.model.schedule import Schedule
 from timeweave.model.workload import Workload
-from timeweave.plan.build import deliveries, empty_schedule, moves_nothing
+from timeweave.plan.build import ROUTES_AT_ONCE, deliveries, empty_schedule
 from timeweave.plan.options import Options
 from timeweave.verify import Verdict, verify
 from timeweave.verify.bound import flight_bound, lower_bound, transfer_bound
 
 NO_OPTIONS = Options()
-ROUTES_AT_ONCE = 16  # on a port; a schedule with more must be faster by CROWDED_PENALTY to win
-CROWDED_PENALTY = 1.05
+CROWDED_PENALTY = 1.05  # how much faster a schedule with more than ROUTES_AT_ONCE must be
 CPU_WEIGHT = 0.03  # of a host's time on messages, so that a near tie goes to fewer sends
 TIGHT = 1.002  # a ratio that is not worth improving
 # List scheduling runs on a workload of up to this many deliveries whose ratio is above this,
@@ -87,7 +86,7 @@ def plan(workload: Workload, options: Options = NO_OPTIONS) -> tuple[Schedule, V
 
     The result depends only on the arguments, unless `options.deadline` cuts the search short.
     """
-    if moves_nothing(workload):
+    if workload.moves_nothing:
         schedule = empty_schedule(workload)
         return schedule, verify(schedule)
     _refuse_too_many_sends(workload, options)
@@ -104,7 +103,7 @@ def plan(workload: Workload, options: Options = NO_OPTIONS) -> tuple[Schedule, V
 
 def plan_fallback(workload: Workload) -> tuple[Schedule, Verdict]:
     """A verified schedule that takes little time to plan, labelled as a fallback."""
-    if moves_nothing(workload):
+    if workload.moves_nothing:
         return plan(workload)
     contest = Contest(workload, NO_OPTIONS)
     contest.enter(lambda: plan_quickly(workload))
@@ -137,7 +136,7 @@ def certificate(workload: Workload, options: Options = NO_OPTIONS) -> np.ndarray
 
 def bound_s(workload: Workload) -> float:
     """Seconds that no schedule for this workload can beat."""
-    return 0.0 if moves_nothing(workload) else lower_bound(workload, certificate(workload))
+    return 0.0 if workload.moves_nothing else lower_bound(workload, certificate(workload))
 
 
 def warm_up() -> None:

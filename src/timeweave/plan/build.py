@@ -1,22 +1,17 @@
-"""Steps that every planner takes to turn its result into a `Schedule`."""
+"""What the planners share in building a `Schedule`."""
 
 from __future__ import annotations
 
-from collections.abc import Sequence
 from dataclasses import replace
-from itertools import chain
 
 import numpy as np
 
 from timeweave.model.schedule import Schedule
 from timeweave.model.workload import Workload
+from timeweave.plan.ragged import offsets_of
 
-
-def pack_routes(routes: Sequence[Sequence[int]]) -> tuple[np.ndarray, np.ndarray]:
-    """`route_offsets` and `route_links` for a list of routes."""
-    offsets = np.zeros(len(routes) + 1, np.int64)
-    np.cumsum(np.fromiter(map(len, routes), np.int64, len(routes)), out=offsets[1:])
-    return offsets, np.fromiter(chain.from_iterable(routes), np.int64, offsets[-1])
+ROUTES_AT_ONCE = 16  # the most that a port should carry
+GOLDEN = (5**0.5 - 1) / 2  # its multiples, modulo 1, stay as far apart as any can
 
 
 def drop_unused_routes(schedule: Schedule) -> Schedule:
@@ -26,7 +21,7 @@ def drop_unused_routes(schedule: Schedule) -> Schedule:
     used[schedule.send_route] = True
     return replace(
         schedule,
-        route_offsets=np.concatenate([[0], np.cumsum(lengths[used])]),
+        route_offsets=offsets_of(lengths[used]),
         route_links=schedule.route_links[np.repeat(used, lengths)],
         send_route=(np.cumsum(used) - 1)[schedule.send_route],
     )
@@ -42,11 +37,6 @@ def split_evenly(stream_bytes: np.ndarray, pieces: np.ndarray | int) -> tuple[np
     position = np.arange(len(stream)) - (np.cumsum(counts) - counts)[stream]
     base, extra = np.divmod(stream_bytes[stream], counts[stream])
     return stream, position * base + np.minimum(position, extra), base + (position < extra)
-
-
-def moves_nothing(workload: Workload) -> bool:
-    """Whether the collective is over without a byte crossing between hosts."""
-    return len(workload.hosts) == 1 or not workload.demand.any()
 
 
 def empty_schedule(workload: Workload) -> Schedule:

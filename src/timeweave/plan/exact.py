@@ -23,8 +23,9 @@ from timeweave.model.routes import Route, RouteTable
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
-from timeweave.plan.build import drop_unused_routes, pack_routes
+from timeweave.plan.build import drop_unused_routes
 from timeweave.plan.options import Options
+from timeweave.plan.ragged import pack_rows
 from timeweave.plan.small.sends import assemble, relay_room, uses_buffer
 from timeweave.plan.small.shapes import cut_chunks
 
@@ -57,7 +58,7 @@ class Program:
 
     def _list_sends(self) -> None:
         workload, topology, chunks = self.workload, self.workload.topology, self.chunks
-        offsets, links = pack_routes(self.routes)
+        offsets, links = pack_rows(self.routes)
         shape = (len(chunks.size), len(self.routes), self.epochs)
         chunk, route, start = np.indices(shape).reshape(3, -1)
         size, root, target = chunks.size[chunk], chunks.root[chunk], chunks.target[chunk]
@@ -148,7 +149,7 @@ class Program:
             self._row(-np.inf, 0, (users, busy), (np.array([self.finish]), -1))
 
     def _add_message_cost(self) -> None:
-        window = np.ceil(self.workload.message_cost_s * PS_PER_S / self.epoch_ps)
+        window = np.ceil(self.workload.message_cost_ps / self.epoch_ps)
         for host in np.unique(self.sender) if window else ():
             for epoch in range(self.epochs):
                 recent = (epoch - window < self.start) & (self.start <= epoch)
@@ -186,7 +187,7 @@ def solve_exactly(
     schedule = assemble(
         workload,
         program.chunks,
-        pack_routes(program.routes),
+        pack_rows(program.routes),
         (program.chunk[chosen], program.route[chosen]),
         (program.start[chosen] * epoch_ps, program.end[chosen] * epoch_ps),
         certificate,

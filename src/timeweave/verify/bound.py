@@ -19,7 +19,7 @@ def lower_bound(workload: Workload, certificate: np.ndarray) -> float:
 
     Only the links and relays that the workload allows count.
     """
-    if len(workload.hosts) == 1 or not workload.demand.any():
+    if workload.moves_nothing:
         return 0.0
     return max(transfer_bound(workload, certificate), flight_bound(workload))
 

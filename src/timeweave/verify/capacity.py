@@ -41,10 +41,6 @@ def check_capacity(
     return int(fullest), int(widest)
 
 
-def message_cost_ps(schedule: Schedule) -> int:
-    return round(schedule.workload.message_cost_s * PS_PER_S)
-
-
 def _check_window(
     schedule: Schedule,
     ends: RouteEnds,
@@ -70,7 +66,7 @@ def _check_window(
         ends.destination,
         workload.rate * (1 + RATE_SLACK) / PS_PER_S,
         topology.relay_buffer,
-        message_cost_ps(schedule),
+        workload.message_cost_ps,
         opens_ps,
         np.zeros(len(ends.source), np.int32),
         load,

@@ -48,8 +48,6 @@ def check_delivery(
     """Returns what each send does to relay buffers, the last arrival, and the relayed sends."""
     workload, chunks = schedule.workload, len(schedule.chunk_bytes)
     summed = workload.collective == "reduce-scatter"
-    may_relay = np.ones(len(workload.in_job), bool)
-    may_relay[list(workload.no_relay)] = False
     effects = np.zeros(len(schedule.send_chunk), np.uint8)
     first, grouped = _group(schedule.send_chunk, chunks)
 
@@ -68,7 +66,7 @@ def check_delivery(
             ends.source if summed else ends.destination,
             ends.latency_ps,
             workload.in_job,
-            may_relay,
+            workload.may_relay,
             their_effects,
             totals,
         )

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.verify.bound import lower_bound
-from timeweave.verify.capacity import RATE_SLACK, check_capacity, message_cost_ps
+from timeweave.verify.capacity import RATE_SLACK, check_capacity
 from timeweave.verify.columns import checked_columns, insist
 from timeweave.verify.delivery import check_delivery
 from timeweave.verify.routes import check_routes
@@ -33,7 +33,7 @@ def verify(schedule: Schedule) -> Verdict:
     """Raise `InvalidSchedule`, naming the first rule that is broken, unless all of them hold."""
     schedule = checked_columns(schedule)
     workload, sends = schedule.workload, len(schedule.send_chunk)
-    if len(workload.hosts) == 1 or not workload.demand.any():
+    if workload.moves_nothing:
         insist(not sends, "there are sends but nothing to move")
         check_tiling(schedule)
         check_routes(schedule)
@@ -42,7 +42,7 @@ def verify(schedule: Schedule) -> Verdict:
     # Results are read in a fixed order, so the same damage always gives the same message.
     with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
         tiling = pool.submit(check_tiling, schedule)
-        windows = pool.submit(cut_into_windows, schedule, message_cost_ps(schedule))
+        windows = pool.submit(cut_into_windows, schedule, workload.message_cost_ps)
         bound = pool.submit(lower_bound, workload, schedule.certificate)
         ends = check_routes(schedule)
         try:

@@ -11,9 +11,9 @@ import numpy as np
 
 from timeweave.plan.alltoall.legs import Legs
 from timeweave.plan.alltoall.moves import Chunks, improve, room_for_splits
-from timeweave.plan.alltoall.network import take_rows
 from timeweave.plan.alltoall.places import Grid, new_workspace
 from timeweave.plan.alltoall.pressure import cells_at
+from timeweave.plan.ragged import take_rows
 
 SWEEPS, SWEEP_SENDS = (2, 10), 270_000  # as many sweeps as fit that much work
 SHARPNESS = 0.7  # for each chunk's worth of bytes above a row's mean

@@ -73,17 +73,13 @@ def _unpriced(workload: Workload, router: Router, relay_nats: float) -> Flow:
 def port_certificate(workload: Workload) -> Certificate:
     """The bound from the busiest host's own ports, which is always positive."""
     topology, rate = workload.topology, workload.rate
-    router = Router(workload, physical_network(workload), _may_relay(workload), ideal=True)
+    router = Router(workload, physical_network(workload), workload.may_relay, ideal=True)
     certificate = Certificate(router, rate)
     for end, seconds in zip((topology.tail, topology.head), port_times(workload), strict=True):
         ports = (end == seconds.argmax()) & (rate > 0)
         if ports.any():
             certificate.consider(ports.astype(float), seconds.max())
     return certificate
-
-
-def _may_relay(workload: Workload) -> np.ndarray:
-    return ~np.isin(np.arange(len(workload.in_job)), workload.no_relay)
 
 
 def _routers(workload: Workload, options: Options) -> Iterator[Router]:
@@ -93,11 +89,11 @@ def _routers(workload: Workload, options: Options) -> Iterator[Router]:
     if direct.unreachable() is None:
         yield direct
     if options.chunks is not None:
-        roomy = _may_relay(workload) & (buffer >= workload.demand.max() / options.chunks)
+        roomy = workload.may_relay & (buffer >= workload.demand.max() / options.chunks)
         if (router := Router(workload, network, roomy)).unreachable() is None:
             yield router
             return
-    router = Router(workload, network, _may_relay(workload) & (buffer > 0))
+    router = Router(workload, network, workload.may_relay & (buffer > 0))
     _require_connected(workload, router)
     yield router
 

@@ -8,18 +8,13 @@ from timeweave.errors import InputError
 from timeweave.model.limits import MAX_SENDS
 from timeweave.plan.alltoall.evenness import even_out
 from timeweave.plan.alltoall.moves import Chunks, improve, place_all, room_for_splits
-from timeweave.plan.alltoall.network import offsets_of
 from timeweave.plan.alltoall.packing import ADVICE, Packing, refuse_beyond_limit
-from timeweave.plan.alltoall.places import (
-    BUFFER_FULL,
-    ROUTES_AT_ONCE,
-    Grid,
-    new_workspace,
-)
+from timeweave.plan.alltoall.places import BUFFER_FULL, Grid, new_workspace
 from timeweave.plan.alltoall.pressure import CACHED_ITEMS, Cells, cells_at
 from timeweave.plan.alltoall.traffic import Traffic
-from timeweave.plan.build import split_evenly
+from timeweave.plan.build import ROUTES_AT_ONCE, split_evenly
 from timeweave.plan.options import Options
+from timeweave.plan.ragged import offsets_of
 
 TOLERANCE, RELAYED_TOLERANCE = 8e-4, 2e-3  # over the static time
 WINDOW, RELAYED_WINDOW = 32, 128  # few chunks suit the first and last epochs of a pipeline

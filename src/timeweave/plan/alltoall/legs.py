@@ -8,7 +8,8 @@ import numpy as np
 
 from timeweave.kernel import kernel
 from timeweave.model.topology import Topology
-from timeweave.plan.alltoall.network import Paths, offsets_of, take_rows
+from timeweave.plan.alltoall.network import Paths
+from timeweave.plan.ragged import offsets_of, take_rows
 
 
 class Legs(NamedTuple):

@@ -11,7 +11,6 @@ from timeweave.plan.alltoall.legs import Legs
 from timeweave.plan.alltoall.places import (
     BUFFER_FULL,
     CROWDED_PORT_COST,
-    ROUTES_AT_ONCE,
     Grid,
     Workspace,
     buffer_room,
@@ -27,6 +26,7 @@ from timeweave.plan.alltoall.pressure import (
     scramble,
     shuffled,
 )
+from timeweave.plan.build import ROUTES_AT_ONCE
 
 
 class Chunks(NamedTuple):

@@ -17,7 +17,7 @@ import numpy as np
 from timeweave.model.routes import RouteTable
 from timeweave.model.topology import Topology
 from timeweave.model.workload import Workload
-from timeweave.plan.build import pack_routes
+from timeweave.plan.ragged import offsets_of, pack_rows, take_rows
 
 
 class Network(NamedTuple):
@@ -91,7 +91,7 @@ def _offered_ways(topology: Topology) -> _Ways:
     ends = list(product(firsts, lasts))
     trunks = [table.paths(first, last) for first, last in ends]
     first, last = np.repeat(np.array(ends, int).reshape(-1, 2), list(map(len, trunks)), axis=0).T
-    offsets, links = pack_routes([path for paths in trunks for path in paths])
+    offsets, links = pack_rows([path for paths in trunks for path in paths])
     return _Ways(
         node_count=hosts + 2 * switches,
         tail=np.concatenate([first, tail[ports] + switches * (tail[ports] >= hosts)]),
@@ -120,20 +120,3 @@ def _usable(ways: _Ways, rate: np.ndarray) -> Network:
         way_links=links,
         crossing_way=np.repeat(np.arange(len(kept)), np.diff(offsets)),
     )
-
-
-def offsets_of(lengths: np.ndarray) -> np.ndarray:
-    """Where each row starts, and the last one ends, when rows of these lengths are joined."""
-    offsets = np.zeros(len(lengths) + 1, np.int64)
-    np.cumsum(lengths, out=offsets[1:])
-    return offsets
-
-
-def take_rows(
-    offsets: np.ndarray, values: np.ndarray, rows: np.ndarray
-) -> tuple[np.ndarray, np.ndarray]:
-    """The offsets and values of some rows of a ragged array."""
-    starts = offsets[rows]
-    lengths = offsets[rows + 1] - starts
-    taken = offsets_of(lengths)
-    return taken, values[np.repeat(starts - taken[:-1], lengths) + np.arange(taken[-1])]

@@ -8,8 +8,8 @@ import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.limits import MAX_SENDS
-from timeweave.plan.alltoall.network import take_rows
 from timeweave.plan.build import split_evenly
+from timeweave.plan.ragged import take_rows
 
 ADVICE = "ask for fewer chunks or epochs, or give the relays larger buffers"
 

@@ -12,7 +12,7 @@ import numpy as np
 from timeweave.kernel import inner, kernel
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.balance import Flow
-from timeweave.plan.alltoall.network import Paths, take_rows
+from timeweave.plan.alltoall.network import Paths
 from timeweave.plan.alltoall.pressure import (
     SPLIT_COST,
     Cells,
@@ -28,6 +28,7 @@ from timeweave.plan.alltoall.resume import resume
 from timeweave.plan.alltoall.spread import spread
 from timeweave.plan.build import split_evenly
 from timeweave.plan.options import Options
+from timeweave.plan.ragged import take_rows
 
 TOLERANCE = 4e-4
 DRAWS = 400_000  # in all, shared among the pairs by their bytes

@@ -14,8 +14,8 @@ import numpy as np
 from timeweave.kernel import inner
 from timeweave.plan.alltoall.legs import Legs
 from timeweave.plan.alltoall.pressure import Cells, bounded_exp, scramble
+from timeweave.plan.build import ROUTES_AT_ONCE
 
-ROUTES_AT_ONCE = 16  # on one port
 BUFFER_FULL = 1 + 1e-12
 # Both are far above any sum of pressures, and the second is the rule that must never be broken.
 CROWDED_PORT_COST = 1e297

@@ -7,7 +7,8 @@ import numpy as np
 from timeweave.model.schedule import Schedule
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.legs import number_rows
-from timeweave.plan.alltoall.network import Paths, offsets_of, take_rows
+from timeweave.plan.alltoall.network import Paths
+from timeweave.plan.ragged import offsets_of, take_rows
 
 
 def resume(

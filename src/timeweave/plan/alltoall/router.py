@@ -10,8 +10,9 @@ import numpy as np
 
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
-from timeweave.plan.alltoall.network import Network, offsets_of
+from timeweave.plan.alltoall.network import Network
 from timeweave.plan.alltoall.search import Costs, route_demand, sample_paths
+from timeweave.plan.ragged import offsets_of
 
 HOP_NATS = 4.0  # what a link costs before any price, so that a detour needs a reason
 RELAY_NATS = 3.0

@@ -15,10 +15,10 @@ from timeweave.kernel import inner
 from timeweave.model.limits import MAX_TIME_PS
 from timeweave.model.topology import PS_PER_S
 from timeweave.plan.alltoall.legs import Legs
-from timeweave.plan.alltoall.network import offsets_of, take_rows
 from timeweave.plan.alltoall.packing import Packing
-from timeweave.plan.alltoall.places import ROUTES_AT_ONCE
 from timeweave.plan.alltoall.traffic import Traffic
+from timeweave.plan.build import ROUTES_AT_ONCE
+from timeweave.plan.ragged import offsets_of, take_rows
 
 RAMP_STEPS = 64  # the most messages by which a send may outlast its epoch
 
@@ -38,15 +38,13 @@ class Sends(NamedTuple):
 class _Links(NamedTuple):
     ps_per_byte: np.ndarray
     use: np.ndarray  # zero between calls
-    ramp_use: (
-        np.ndarray
-    )  # link x step of the next epoch's ramp: the share of its rate that is taken
+    ramp_use: np.ndarray  # link x step of the next epoch's ramp: the share of its rate in use
     ramp_routes: np.ndarray
 
 
 def time_epochs(traffic: Traffic, packing: Packing) -> Sends:
     workload, legs = traffic.workload, traffic.legs
-    message_ps = int(np.ceil(workload.message_cost_s * PS_PER_S))
+    message_ps = workload.message_cost_ps
     latest_s = (traffic.time_s * packing.peak + traffic.relay_latency_s * packing.epochs) * 1.01
     if (latest_s + workload.message_cost_s * len(packing.epoch)) * PS_PER_S > MAX_TIME_PS:
         raise InputError(f"this all-to-all would take {latest_s:.3g} s, too long for a schedule")

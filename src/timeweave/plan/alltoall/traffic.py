@@ -13,8 +13,8 @@ from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.legs import Legs, cut_into_legs
 from timeweave.plan.alltoall.network import Paths
 from timeweave.plan.alltoall.paths import link_bytes
-from timeweave.plan.alltoall.places import ROUTES_AT_ONCE
 from timeweave.plan.alltoall.router import busy_time
+from timeweave.plan.build import ROUTES_AT_ONCE
 
 ROUTES_PER_EPOCH = 12  # on the busiest port, on average; the rest of its limit is for splits
 BUFFER_USE = 0.6  # of the busiest relay, on average, if no chunk waited

@@ -13,7 +13,8 @@ import numpy as np
 
 from timeweave.kernel import kernel
 from timeweave.model.workload import Workload
-from timeweave.plan.gather.network import Network, group_by
+from timeweave.plan.gather.network import Network
+from timeweave.plan.ragged import group_by
 
 SLACK = 1e-7  # a cut that is short by less than this share of its need is not short
 PEELING_ROUNDS = 4
@@ -164,7 +165,7 @@ def bound_cut(workload: Workload) -> np.ndarray:
     """The certificate: for each node, whether it is on the sending side of the tightest cut."""
     network = Network.of(workload)
     network = replace(network, relays=np.ones_like(network.relays))
-    if len(workload.hosts) == 1 or not network.shard.any():
+    if workload.moves_nothing:
         return np.arange(network.node_count) == workload.hosts[0]
     seconds, side = FlowGraph.physical(network).tightest()
     if seconds == np.inf:

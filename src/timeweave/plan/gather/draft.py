@@ -10,8 +10,9 @@ from scipy import sparse
 
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
-from timeweave.plan.build import drop_unused_routes, pack_routes, split_evenly
+from timeweave.plan.build import GOLDEN, drop_unused_routes, split_evenly
 from timeweave.plan.gather.network import Network
+from timeweave.plan.ragged import pack_rows
 
 
 @dataclass(frozen=True, eq=False)
@@ -26,7 +27,7 @@ class Chunks:
     def cut(cls, shard: np.ndarray, pieces: np.ndarray | int) -> Chunks:
         """Every shard advances at the same pace, and neighbours in the order are far apart."""
         origin, offset, size = split_evenly(shard, pieces)
-        phase = origin * 0.6180339887498949 % 1
+        phase = origin * GOLDEN % 1
         order = np.argsort((offset + phase * size) / shard[origin], kind="stable")
         return cls(origin[order], offset[order], size[order])
 
@@ -49,7 +50,7 @@ class Routes:
     @cached_property
     def uses(self) -> sparse.csr_array:
         """Routes by links, with a one where the route takes the link."""
-        offsets, links = pack_routes(self.links)
+        offsets, links = pack_rows(self.links)
         shape = (len(self.links), len(self.network.rate))
         return sparse.csr_array((np.ones(len(links), np.int64), links, offsets), shape)
 
@@ -123,7 +124,7 @@ class Draft:
     def schedule(self, certificate: np.ndarray, epochs: int) -> Schedule:
         network, chunks = self.routes.network, self.chunks
         nobody = np.full(len(chunks.size), -1)
-        offsets, links = pack_routes(self.routes.links)
+        offsets, links = pack_rows(self.routes.links)
         return drop_unused_routes(
             Schedule(
                 workload=network.workload,

@@ -9,7 +9,8 @@ import numpy as np
 
 from timeweave.kernel import inner, kernel
 from timeweave.model.routes import RouteTable
-from timeweave.plan.gather.network import Network, group_by
+from timeweave.plan.gather.network import Network
+from timeweave.plan.ragged import group_by
 
 
 class Fabric(NamedTuple):

@@ -11,7 +11,6 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from timeweave.errors import InputError
-from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
 
 UNLIMITED_BYTES = 2**62
@@ -32,11 +31,10 @@ class Network:
         topology = workload.topology
         backward = workload.collective == "reduce-scatter"
         tail, head = (topology.head, topology.tail) if backward else (topology.tail, topology.head)
-        relays = ~np.isin(np.arange(len(topology.hosts)), workload.no_relay)
         # A member of an all-gather passes chunks on from its output, which costs no buffer.
         keeps_all = workload.in_job & (not backward)
         room = np.where(keeps_all, UNLIMITED_BYTES, topology.relay_buffer)
-        return cls(workload, backward, tail, head, workload.demand, relays, room)
+        return cls(workload, backward, tail, head, workload.demand, workload.may_relay, room)
 
     @property
     def host_count(self) -> int:
@@ -61,7 +59,7 @@ class Network:
     @property
     def spacing_ps(self) -> int:
         """The least time between the starts of one host's sends."""
-        return round(self.workload.message_cost_s * PS_PER_S)
+        return self.workload.message_cost_ps
 
     def only_relays(self, allowed: np.ndarray) -> Network:
         return replace(self, relays=self.relays & allowed)
@@ -70,9 +68,3 @@ class Network:
         names = self.workload.topology.names
         source, target = (receiver, origin) if self.backward else (origin, receiver)
         return InputError(f"no path leads from {names[source]} to {names[target]}{because}")
-
-
-def group_by(keys: np.ndarray, count: int) -> tuple[np.ndarray, np.ndarray]:
-    """`(first, order)`, where `order[first[k] : first[k + 1]]` lists the positions of key k."""
-    order = np.argsort(keys, kind="stable")
-    return np.searchsorted(keys[order], np.arange(count + 1)), order

@@ -15,7 +15,7 @@ from timeweave.errors import InputError
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S, Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
-from timeweave.plan.build import empty_schedule, moves_nothing
+from timeweave.plan.build import empty_schedule
 from timeweave.plan.gather.cuts import FlowGraph, bound_cut
 from timeweave.plan.gather.design import LaneDesigner
 from timeweave.plan.gather.draft import Chunks, Draft
@@ -39,7 +39,7 @@ LONGEST_S = 10**5  # well inside what picoseconds in 64 bits can count
 
 def plan_gather(workload: Workload, options: Options) -> Schedule:
     """A schedule for an all-gather or a reduce-scatter, as near the bound as the search gets."""
-    if moves_nothing(workload):
+    if workload.moves_nothing:
         return empty_schedule(workload)
     certificate = bound_cut(workload)
     draft = _Search(workload, options).best()

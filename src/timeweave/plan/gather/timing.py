@@ -11,8 +11,8 @@ from timeweave.model.topology import PS_PER_S
 from timeweave.plan.gather.draft import Chunks, Draft
 from timeweave.plan.gather.flood import Overlay, Rules, flood
 from timeweave.plan.gather.lanes import HostCuts, Lanes
-from timeweave.plan.gather.network import group_by
 from timeweave.plan.options import Options
+from timeweave.plan.ragged import group_by
 
 NEVER = 2**61
 # Lengths of an epoch to try, over the fluid's. Each row runs at once, if the one before failed.

@@ -15,7 +15,6 @@ from timeweave.model.documents import require
 from timeweave.model.workload import Workload
 from timeweave.model.workload_checks import check_workload
 from timeweave.plan.api import certificate
-from timeweave.plan.build import moves_nothing
 from timeweave.plan.options import Options
 from timeweave.plan.place.anneal import Problem, anneal
 from timeweave.plan.place.bottlenecks import Bottlenecks, label_islands
@@ -154,7 +153,7 @@ class _Search:
 
     def _judge(self, job: Workload, roles: np.ndarray) -> tuple[Placement, np.ndarray]:
         """The planner's bound. It has no deadline, since a hurried bound would flatter."""
-        if moves_nothing(job):
+        if job.moves_nothing:
             return Placement(job, 0.0, roles), np.zeros(0)
         proof = certificate(check_workload(replace(job, varying=False)), Options())
         return Placement(job, lower_bound(job, proof), roles), proof

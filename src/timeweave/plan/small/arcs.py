@@ -17,7 +17,7 @@ from scipy.sparse.csgraph import dijkstra
 from timeweave.model.routes import Route, RouteTable
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
-from timeweave.plan.build import pack_routes
+from timeweave.plan.ragged import pack_rows
 
 OUT, ACROSS, IN = range(3)  # an arc's place in a route; a cable between hosts is just OUT
 
@@ -71,7 +71,7 @@ def build_arcs(workload: Workload) -> Arcs:
         rows = [(row[1], row[0], *row[2:]) for row in rows]
     rows.sort(key=lambda row: row[1])
     tail, head, place, estimate = (np.array([row[k] for row in rows]) for k in range(4))
-    offsets, resources = pack_routes([row[4] for row in rows])
+    offsets, resources = pack_rows([row[4] for row in rows])
     no_time = np.zeros(hosts)
     latency_s = np.concatenate([topology.latency_ps / PS_PER_S, no_time])[resources]
     feeds = np.zeros((hosts, nodes), bool)

@@ -8,7 +8,6 @@ from typing import NamedTuple
 import numpy as np
 
 from timeweave.model.schedule import Schedule
-from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
 from timeweave.plan.small.shapes import Chunks
 
@@ -39,8 +38,7 @@ def uses_buffer(workload: Workload) -> np.ndarray:
 def relay_room(workload: Workload) -> np.ndarray:
     """The largest chunk that each host may pass on."""
     room = np.where(uses_buffer(workload), workload.topology.relay_buffer, 2**62)
-    room[list(workload.no_relay)] = 0
-    return room
+    return room * workload.may_relay
 
 
 def assemble(
@@ -91,7 +89,7 @@ def untimed(schedule: Schedule) -> tuple[Schedule, Sends]:
         route=route,
         sender=links + sender,
         buffer=np.where(holds, links + hosts + far, -1),
-        cost_ps=int(np.ceil(workload.message_cost_s * PS_PER_S)),
+        cost_ps=workload.message_cost_ps,
         route_offsets=offsets,
         route_links=route_links,
         route_rate=np.minimum.reduceat(workload.rate[route_links], offsets[:-1]),

@@ -16,13 +16,13 @@ import numpy as np
 
 from timeweave.kernel import inner, kernel
 from timeweave.model.schedule import Schedule
+from timeweave.plan.build import GOLDEN
 from timeweave.plan.small.bookings import Bookings, empty_bookings, narrowest, take
 from timeweave.plan.small.rounds import time_in_rounds
 from timeweave.plan.small.sends import Sends, untimed
 
 NEVER_PS = 2**62
 MAX_ROUNDS = 12
-GOLDEN = (5**0.5 - 1) / 2
 SLOWEST_SHARE = 1 / 6  # of a route's rate: slower sends would crowd a port with routes
 PATIENT_RETRIES = 12  # before a chunk that does not fit the buffers is delayed as a whole
 
