@@ -42,7 +42,8 @@ class Member:
         self._held = False
         self._orders: Orders | None = None
         self._table_ready = 0
-        self._last_paces: dict[str, tuple[Pace, int]] = {}  # by version, with the call's size
+        # By key, with that call's size and its version's planned time.
+        self._last_paces: dict[str, tuple[Pace, int, float]] = {}
         self._early: list[tuple[Header, bytes]] = []
         self._early_bytes = 0
         self._late: list[list[int]] = []
@@ -193,8 +194,8 @@ class Member:
             return
         self.history[-1].version = version
         self._shed()
-        if announce and self.step.load:
-            self._uplink.send()
+        if announce and (self.step.load or call.counts is not None or summary.from_matrix):
+            self._uplink.send(awaiting=True)
         early, self._early, self._early_bytes = self._early, [], 0
         for header, payload in early:
             self.on_frame(header, memoryview(payload))
@@ -213,17 +214,17 @@ class Member:
             return
         if self._shed():
             self._uplink.send()
-        version = step.summary.version
+        finish_s = step.summary.finish_s or 1.0
         if pace := self._pace:
             if self.history[-1].paced_s is None:
                 self.history[-1].paced_s = self._world.now()
                 self._uplink.relax()
-                self._last_paces[version] = pace, call.size
+                self._last_paces[call.key] = pace, call.size, finish_s
             step.set_pace(pace, checked=True)
             self._check_held()
-        elif version in self._last_paces:
-            pace, size = self._last_paces[version]
-            scale = (call.size + 1) / (size + 1)
+        elif call.key in self._last_paces:
+            pace, size, last_finish_s = self._last_paces[call.key]
+            scale = (call.size + 1) / (size + 1) * last_finish_s / finish_s
             step.set_pace(Pace(pace.stretch * scale, pace.lead_s, pace.late_s, 0), checked=False)
 
     @property

@@ -34,6 +34,7 @@ GATHER_S = 0.02  # reports that come this close together get one answer
 IDLE_S = 0.05  # a job that pauses for less keeps its share of the links
 WARY_S = 0.15  # how long the claims of jobs that start together may take to come
 PROBE_GAP_S, PROBE_WAIT_S = 1.0, 0.25
+LOADS_WAIT_S = 2.0
 
 
 class Root:
@@ -116,7 +117,8 @@ class Root:
             step.first_call_s = now - status.waited_s
         if not status.signature:
             return
-        if not (before := step.note(status, now)):
+        before = step.note(status, now)
+        if not before or (status.version != before.version and not step.pace):
             self._start()
         elif step.pace:
             if status.load != before.load:
@@ -162,10 +164,14 @@ class Root:
         if self._versions.want(step.key, plan_size(step.mean_size, self.roster.size)):
             self._follow()
         if version := self._versions.table.active.get(step.key):
-            step.part = self._site.slices[version]
-            self._wiring, step.phase_s = step.part.summary.wiring, self._world.now()
-            if all(call.version for call in step.calls.values()):
-                step.head_start_s = step.phase_s - step.call_times_s[self._size // 2]
+            now = self._world.now()
+            if not step.part:
+                step.part, step.phase_s = self._site.slices[version], now
+            if step.all_begun:
+                step.head_start_s = now - step.begin_times_s[self._size // 2]
+            elif step.has_exact_loads and now < step.phase_s + LOADS_WAIT_S:
+                return  # a pace for no load would let every frame leave at once
+            self._wiring, step.phase_s = step.part.summary.wiring, now
             self._set_pace()
             if not step.all_held:
                 self._broadcast()
@@ -216,9 +222,13 @@ class Root:
     def _activate(self) -> None:
         table = self._versions.table
         if table.coming and self._versions.activate(self._roll.ready_revision, replace=False):
-            self._start()
-            if not self._round.pace:
-                self._broadcast()
+            self._start_on_new_table()
+
+    def _start_on_new_table(self) -> None:
+        serial = self._serial
+        self._start()
+        if serial == self._serial:
+            self._broadcast()
 
     def _probe(self, gap_s: float) -> None:
         if (
@@ -313,8 +323,10 @@ class Root:
         elif step.audit:
             if now - step.phase_s > limits.AUDIT_WAIT_S:
                 self.fail("counts do not match: a rank sends what another does not expect")
-        elif not step.pace:
+        elif not step.part:
             self._check_plan(now - step.phase_s)
+        elif not step.pace:
+            self._start()
         elif reason := step.overdue_data(now):
             self.fail(f"{reason}; {self._slow_links()}")
 
@@ -326,7 +338,7 @@ class Root:
         if error := self._versions.errors.get(key):
             self.fail(f"no schedule: {error}")
         elif waited_s > limits.BORROW_AFTER_S and self._versions.borrow(key):
-            self._start()
+            self._start_on_new_table()
         elif waited_s > limits.PLAN_WAIT_S:
             behind = self._roll.behind(self._versions.table.revision)
             cause = "the controllers published none"

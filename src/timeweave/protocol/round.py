@@ -15,7 +15,7 @@ class Round:
         self.calls: dict[int, Status] = {}  # by position
         self.held: set[int] = set()
         self.first_call_s: float | None = None
-        self.call_times_s: list[float] = []
+        self.begin_times_s: list[float] = []  # of the hosts that have begun on a version
         self.phase_s = now  # when the last call came, or the pace was first set
         self.part: Slice | None = None
         self.pace: Pace | None = None
@@ -32,12 +32,23 @@ class Round:
             self.held.add(status.source)
         if not before:
             self.phase_s = now
-            self.call_times_s.append(now)
+        if status.version and not (before and before.version):
+            self.begin_times_s.append(now)
         return before
 
     @property
     def all_called(self) -> bool:
         return len(self.calls) == len(self._roster.hosts)
+
+    @property
+    def all_begun(self) -> bool:
+        return len(self.begin_times_s) >= len(self._roster.hosts)
+
+    @property
+    def has_exact_loads(self) -> bool:
+        """Whether the hosts report all of the step's load, which each knows once it has begun."""
+        assert self.part
+        return self.key == VARYING_KEY or self.part.summary.from_matrix
 
     @property
     def all_held(self) -> bool:

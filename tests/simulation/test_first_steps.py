@@ -1,0 +1,54 @@
+"""The first steps of a group, and of a version, keep to the same pace as the later ones."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from tests.simulation.job import Controller, Job, Version
+from tests.simulation.network import Network
+from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.model.workload import Workload
+from timeweave.plan.api import plan
+
+HOSTS, BLOCK_BYTES = 6, 1 << 18
+
+
+def start(steps, shape):
+    """Steps of 1.3 s, on links of a megabyte a second."""
+    names = [f"h{i}" for i in range(HOSTS)]
+    links = tuple(Link(name, "s", 0.008, 5000) for name in names)
+    topology = Topology(tuple(Host(name, 1) for name in names), links, (Switch("s"),))
+    workload = Workload(
+        topology, "all-to-all", tuple(range(HOSTS)), (1,) * HOSTS, size=HOSTS * BLOCK_BYTES
+    )
+    network = Network(topology, 1, Controller(Version(plan(workload)[0], "first")))
+    return Job(network, steps, lambda _: shape)
+
+
+def longest_queue_s(job):
+    network, longest_s = job.network, 0.0
+
+    def watch():
+        nonlocal longest_s
+        longest_s = max(longest_s, max(network._free_s) - network.now)
+        return not job.running
+
+    network.run(100, watch)
+    assert not job.running
+    assert not any(client.failure for client in job.clients)
+    return longest_s
+
+
+def test_calls_with_counts_are_paced_from_the_first():
+    job = start(3, np.full((HOSTS, HOSTS), BLOCK_BYTES))
+    assert longest_queue_s(job) < 0.2
+
+
+def test_a_new_version_starts_without_waiting_for_the_root():
+    job = start(3, BLOCK_BYTES // 4)
+    controller = job.network.controller
+    job.network.run(100, lambda: 1 in job.steps)
+    controller.publish(Version(controller.current.schedule, "second"))
+    longest_queue_s(job)
+    assert [job.steps[n].version for n in (1, 2)] == ["first", "second"]
+    assert job.steps[2].duration_s < job.steps[1].duration_s + 0.005
