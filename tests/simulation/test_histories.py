@@ -2,11 +2,16 @@
 
 from __future__ import annotations
 
-import re
-
+import msgspec
 import pytest
 
-from tests.simulation.history import OUTLASTED, SEEDS_A_WORKLOAD, run_history, run_workload
+from tests.simulation.history import (
+    OUTLASTED,
+    SEEDS_A_WORKLOAD,
+    run_history,
+    run_workload,
+    versions,
+)
 from tests.simulation.job import Violation
 from timeweave.protocol import all_to_all, frames, member, reduce_scatter, root, step
 
@@ -64,14 +69,15 @@ def commit_on_one_hosts_word(patch):
 
 
 def mix_versions(patch):
-    """Hosts switch as soon as they have a slice, and neither frames nor the root notice."""
+    """Every other host misses each change of version, and frames do not name theirs."""
+    first = {}
 
-    def switch(self, *_):
-        for version in set(self.table.coming) & self._site.slices.keys():
-            active = dict.fromkeys(self.table.active, version)
-            self.table = type(self.table)(self.table.revision, active, self.table.coming)
+    def stay(self, *_):
+        if self.roster.me % 2:
+            first[self] = self.table.active | first.get(self, {})
+            self.table = msgspec.structs.replace(self.table, active=first[self])
 
-    before(patch, member.Member, "_begin", switch)
+    before(patch, member.Member, "_begin", stay)
     patch.setattr(step, "xxh3_64_intdigest", lambda _: 0)
 
 
@@ -79,25 +85,36 @@ def skip_checksums(patch):
     patch.setattr(frames, "checksum", lambda parts, seed: 0)
 
 
+def seeds_of(collective):
+    for number in range(WORKLOADS):
+        if collective in (None, versions(number)[0].schedule.workload.collective):
+            yield from range(number * SEEDS_A_WORKLOAD, (number + 1) * SEEDS_A_WORKLOAD)
+
+
+WRONG_BYTES = "success, but a receiver is wrong"
+
+
 @pytest.mark.parametrize(
-    ("plant", "symptom"),
+    ("plant", "collective", "symptom", "side_effect"),
     [
-        (count_repeats, "receiver is wrong|harmless fault"),
-        (sum_repeats, "receiver is wrong"),
-        (succeed_early, "receiver is wrong"),
-        (commit_on_one_hosts_word, "receiver is wrong"),
-        (mix_versions, "different versions"),
-        (skip_checksums, "receiver is wrong"),
+        (count_repeats, "all-to-all", WRONG_BYTES, "still lacked data"),
+        (sum_repeats, "reduce-scatter", WRONG_BYTES, None),
+        (succeed_early, None, WRONG_BYTES, None),
+        (commit_on_one_hosts_word, None, WRONG_BYTES, "the hosts ran different versions"),
+        (mix_versions, "all-to-all", "hosts ran different versions of one step", None),
+        (skip_checksums, None, WRONG_BYTES, None),
     ],
 )
-def test_a_planted_bug_is_caught(plant, symptom, monkeypatch):
+def test_a_planted_bug_is_caught(plant, collective, symptom, side_effect, monkeypatch):
+    """Only the history's own check counts. A `side_effect` is the protocol failing the step."""
     plant(monkeypatch)
-    for seed in range(WORKLOADS * SEEDS_A_WORKLOAD):
+    for seed in seeds_of(collective):
         try:
             run_history(seed)
         except Violation as violation:
-            if re.search(symptom, str(violation)):
+            if str(violation) == symptom:
+                monkeypatch.undo()
+                assert run_history(seed) != OUTLASTED
                 return
-            # The root's own check of versions can trip over this bug before any rank returns.
-            assert plant is commit_on_one_hosts_word and "ran different versions" in str(violation)
+            assert side_effect and side_effect in str(violation)
     pytest.fail("no history showed the bug's symptom")
