@@ -4,9 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
-import random
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -23,13 +21,13 @@ from timeweave.remote.statedir import StateDir
 
 
 def free_addresses(count: int) -> list[str]:
-    """Loopback addresses for controllers, each of which takes three ports."""
-    while True:
-        first = random.SystemRandom().randrange(20_000, 32_000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as held:
-            for port in range(first, first + 3 * count):
-                held.enter_context(socket.create_server(("127.0.0.1", port)))
-            return [f"127.0.0.1:{first + 3 * index}" for index in range(count)]
+    """For controllers, each of which takes three ports.
+
+    They get a loopback address to themselves: on a shared one, another run could take a port
+    while its controller is down.
+    """
+    host = "127." + ".".join(str(1 + byte % 250) for byte in os.urandom(3))
+    return [f"{host}:{17400 + 3 * index}" for index in range(count)]
 
 
 class Service:

@@ -6,16 +6,19 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 
 import numpy as np
 import pytest
 
 import timeweave
 from tests.client.scripted import ScriptedAgent
+from tests.waiting import eventually
 from timeweave import CollectiveError, Group, InputError, OutcomeUnknown
 from timeweave.agent import ipc
 from timeweave.client import channel
 from timeweave.client.environment import identify
+from timeweave.client.memory import locate
 from timeweave.model.membership import Member, Membership
 from timeweave.remote.rendezvous import Answer, Progress
 from timeweave.remote.statedir import StateDir
@@ -77,9 +80,9 @@ def test_shared_buffers_are_not_copied_and_are_unshared_when_dropped(agent):
     agent.send(ipc.Committed(0))
     pending.wait()
     assert out.tolist() == [0, 0] + [7] * 6
+    file = weakref.ref(locate(out).file)
     del out, data, pending
-    time.sleep(0.05)
-    gc.collect()
+    eventually(lambda: (gc.collect(), file())[1] is None)  # the group's thread lets go a bit later
     agent.group.start.barrier()
     agent.send(ipc.Failed("enough"))
     agent.group.close()

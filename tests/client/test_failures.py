@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 
 from tests.client.ranks import Job, everywhere, run_checked, star, succeed
+from tests.waiting import eventually
 from timeweave import CollectiveError, InputError
 from timeweave.control.replicated.etcd_process import find_etcd
 from timeweave.model.faults import Fault
@@ -213,10 +214,7 @@ def test_ctrl_c_returns_at_once_and_leaks_nothing(bed, frozen):
     all_fail(barrier, groups)
     for group in groups:
         group.close()
-    deadline = time.monotonic() + 10
-    while mapped_segments(bed.describe().pids["h2"]) and time.monotonic() < deadline:
-        time.sleep(0.1)
-    assert not mapped_segments(bed.describe().pids["h2"])
+    eventually(lambda: not mapped_segments(bed.describe().pids["h2"]), 10)
 
 
 def test_abort_from_another_thread_ends_a_blocked_call(bed):
@@ -240,17 +238,18 @@ def test_a_killed_rank_is_reported_at_once(bed):
         group.close()
 
 
-SLOW_STEP = """
-import numpy as np, timeweave
+# Its ranks share a pipe, and an unbuffered `print` writes a line's end separately.
+SLOW_STEP = r"""
+import os, numpy as np, timeweave
 with timeweave.connect() as group:
     out, data = np.zeros(3 << 18), np.zeros(3 << 18)
     group.all_to_all(out, data)
-    print("ready", flush=True)
+    os.write(1, b"ready\n")
     try:
         for _ in range(1000):
             group.all_to_all(out, data)
     except timeweave.CollectiveError as error:
-        print(error)
+        os.write(1, f"{error}\n".encode())
 """
 
 

@@ -61,7 +61,7 @@ def test_files_of_format_1_still_open(collective):
     assert verify(schedule).sends == 6
 
 
-@settings(deadline=None, max_examples=40)
+@settings(max_examples=40)
 @given(st.lists(st.integers(-(2**63), 2**63 - 1)), st.sampled_from([1, 3000]))
 def test_any_integers_survive(values, repeats):
     column = np.tile(np.array(values, np.int64), repeats)

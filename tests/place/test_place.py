@@ -3,6 +3,8 @@
 import json
 import random
 from dataclasses import replace
+from functools import partial
+from math import inf
 
 import numpy as np
 import pytest
@@ -16,13 +18,14 @@ from timeweave.model.hostlist import expand
 from timeweave.model.topology import Host, Topology
 from timeweave.model.workload_file import load_run, load_workload
 from timeweave.plan.api import bound_s
+from timeweave.plan.place import search
 from timeweave.plan.place.anneal import Problem, anneal
 from timeweave.plan.place.bottlenecks import Bottlenecks
-from timeweave.plan.place.search import place
 from timeweave.plan.place.starts import first_hosts
 from timeweave.verify.bound import transfer_bound
 
 SMALL = clusters.leaf_spine(racks=4, servers=4, spines=2)
+place = partial(search.place, time_limit_s=inf)  # so that answers do not depend on the machine
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, 4, 5, 312])

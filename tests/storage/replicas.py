@@ -9,10 +9,13 @@ import subprocess
 import sys
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
+from benchmarks.service import free_addresses
+from tests import waiting
 from timeweave.remote.statedir import StateDir, split_address
 
 
@@ -20,29 +23,13 @@ class NoAnswer(Exception):
     pass
 
 
-def own_loopback_address() -> str:
-    """Each test has an address to itself, so parallel tests never compete for ports."""
-    return "127." + ".".join(str(1 + byte % 250) for byte in os.urandom(3))
-
-
-def eventually(condition, timeout_s=60.0):
-    deadline_s = time.monotonic() + timeout_s
-    while True:
-        try:
-            if result := condition():
-                return result
-        except NoAnswer:
-            if time.monotonic() > deadline_s:
-                raise
-        assert time.monotonic() < deadline_s, "timed out"
-        time.sleep(0.05)
+eventually = partial(waiting.eventually, timeout_s=60.0, despite=NoAnswer)
 
 
 class Replicas:
     def __init__(self, folder: Path, count: int):
-        host = own_loopback_address()
         self.folder, self.all = folder, range(count)
-        self.state = StateDir.create(folder / "state", [f"{host}:{7400 + 3 * i}" for i in self.all])
+        self.state = StateDir.create(folder / "state", free_addresses(count))
         self.processes: dict[int, subprocess.Popen] = {}
 
     def data(self, index) -> Path:

@@ -258,7 +258,14 @@ def test_etcd_dies_with_its_controller(running):
     command_line = Path(f"/proc/{etcd_of(running, 0)}/cmdline")
     assert b"etcd" in command_line.read_bytes()
     running.processes[0].kill()
-    eventually(lambda: not command_line.exists() or not command_line.read_bytes(), 5)
+
+    def has_ended():
+        try:
+            return not command_line.read_bytes()
+        except (FileNotFoundError, ProcessLookupError):
+            return True
+
+    eventually(has_ended, timeout_s=5)
 
 
 def test_only_holders_of_the_secret_get_in(running, tmp_path):

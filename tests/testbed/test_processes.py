@@ -6,7 +6,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -14,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from tests.testbed.meter import two_racks
+from tests.waiting import eventually
 from timeweave.errors import InputError
 from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Topology
@@ -25,14 +25,6 @@ from timeweave.testbed.messages import log_file
 pytestmark = pytest.mark.cluster
 
 TIMEWEAVE = [sys.executable, "-m", "timeweave"]
-
-
-def eventually(condition, timeout_s=30):
-    deadline = time.monotonic() + timeout_s
-    while not (result := condition()):
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
-    return result
 
 
 def state(pid):
