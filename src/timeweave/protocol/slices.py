@@ -117,7 +117,7 @@ def _spans(starts: np.ndarray, counts: np.ndarray) -> np.ndarray:
 
 def _group(keys: np.ndarray, count: int) -> list[np.ndarray]:
     """For each key below `count`, the indices that have it, ascending."""
-    order = np.argsort(keys, kind="stable")
+    order = np.argsort(keys.astype(np.min_scalar_type(count)), kind="stable")  # a radix sort
     return np.split(order, np.searchsorted(keys[order], np.arange(1, count)))
 
 
@@ -159,16 +159,19 @@ class Edges:
         self.chunk = chunk[first[order]]
         self.sender, self.receiver = source[first[order]], target[last[order]]
 
-        travel = slice(None, None, 1 if inward else -1)
-        leg_edge = np.argsort(order)[np.concatenate(leg_edges[travel])]
-        by_edge = np.argsort(leg_edge, kind="stable")
-        self.sends = np.concatenate(leg_sends[travel])[by_edge]
-        self.legs = np.bincount(leg_edge, minlength=len(order))
+        place = np.empty_like(order)
+        place[order] = np.arange(len(order))
+        self.legs = np.bincount(np.concatenate(leg_edges), minlength=len(order))[order]
         self.send_start = np.cumsum(self.legs) - self.legs
+        self.sends = np.empty(self.legs.sum(), np.int64)  # each edge's, in the order of travel
+        for depth, (found, sends) in enumerate(zip(leg_edges, leg_sends, strict=True)):
+            edge = place[found]
+            leg = depth if inward else self.legs[edge] - 1 - depth
+            self.sends[self.send_start[edge] + leg] = sends
         route = schedule.send_route[self.sends]
         hops = np.diff(offsets)[route]
         self.links = links[_spans(offsets[route], hops)].astype(np.int32)
-        self.hops = np.bincount(leg_edge[by_edge], hops, len(order)).astype(np.int64)
+        self.hops = np.add.reduceat(hops, self.send_start, dtype=np.int64)
         self.link_start = np.cumsum(self.hops) - self.hops
 
 
