@@ -10,6 +10,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -76,22 +77,28 @@ def mount_own_proc() -> None:
         _call("mount", b"proc", b"/proc", b"proc", ctypes.c_ulong(_NO_SUID_DEV_EXEC), None)
 
 
-def fork(name: str, work: Callable[[], object], keep: Iterable[int] = ()) -> int:
+def fork(
+    name: str, work: Callable[[], object], keep: Iterable[int] = (), own_session: bool = False
+) -> int:
     """Run `work` in a child that leads its own process group and dies with the caller.
 
     It shows as `name` in `top`, and holds no files but the standard three and those in `keep`.
+    Linux shares the processors out among sessions first, unless a control group overrides that,
+    so a child with its `own_session` does not wait behind a thousand siblings.
     """
     sys.stdout.flush()
     # Python forgets a signal that reaches a child before it has run, so hold them back until then.
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGINT, signal.SIGTERM))
     if pid := os.fork():
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-        with suppress(PermissionError, ProcessLookupError):
-            os.setpgid(pid, pid)  # on both sides, so that the group exists whichever runs first
+        with suppress(PermissionError, ProcessLookupError):  # return only once its group exists
+            while own_session and os.getpgid(pid) != pid and not _has_exited(pid):
+                time.sleep(0.001)
+            os.setpgid(pid, pid)
         return pid
     code = 1
     try:
-        os.setpgid(0, 0)
+        os.setsid() if own_session else os.setpgid(0, 0)
         _call("prctl", _SET_NAME, name.encode(), 0, 0, 0)
         _call("prctl", _SET_DEATH_SIGNAL, ctypes.c_ulong(signal.SIGKILL), 0, 0, 0)
         signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -110,6 +117,10 @@ def fork(name: str, work: Callable[[], object], keep: Iterable[int] = ()) -> int
         with suppress(OSError):
             sys.stdout.flush()
         os._exit(code)
+
+
+def _has_exited(child: int) -> bool:
+    return os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
 
 
 def signal_group(leader: int, number: int) -> bool:

@@ -37,7 +37,9 @@ class Node:
     def start(self) -> None:
         if self.program is not None and self.state == "running":
             keep = [self.namespace.fd] if self.namespace else []
-            self.pid, self.crashed = linux.fork("timeweave-agent", self._run, keep), False
+            controller = self.data is not None  # it stands for a machine with its own processors
+            self.pid = linux.fork("timeweave-agent", self._run, keep, own_session=controller)
+            self.crashed = False
 
     def _run(self) -> None:
         assert self.program is not None
