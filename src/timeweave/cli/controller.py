@@ -118,6 +118,8 @@ def controller(
     """Run one controller, until SIGTERM or Ctrl-C."""
     import asyncio
 
+    import uvloop
+
     from timeweave.control.leader import Seed
     from timeweave.control.server import Config, serve
     from timeweave.logs import set_up_logs
@@ -148,4 +150,4 @@ def controller(
         if not serving.cancelled():
             serving.result()
 
-    asyncio.run(run())
+    uvloop.run(run())

@@ -72,17 +72,17 @@ def _heartbeats(request: web.Request) -> Iterator[None]:
     except ValueError:
         raise InputError(f"{PATIENCE_HEADER} must be a number of seconds") from None
 
-    async def beat() -> None:
-        await asyncio.sleep(HEARTBEAT_S)
-        while request.transport and loop.time() < until_s:
+    def beat() -> None:
+        nonlocal timer
+        if request.transport and not request.transport.is_closing() and loop.time() < until_s:
             request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-            await asyncio.sleep(HEARTBEAT_S)
+            timer = loop.call_later(HEARTBEAT_S, beat)
 
-    beating = loop.create_task(beat())
+    timer: asyncio.TimerHandle = loop.call_later(HEARTBEAT_S, beat)
     try:
         yield
     finally:
-        beating.cancel()
+        timer.cancel()
 
 
 class _Api:
