@@ -24,14 +24,14 @@ MIB, GIB = 1 << 20, 1 << 30
 TOKEN_BYTES = 16 << 10
 
 
-def leaf_spine(racks: int = 16, servers: int = 16, spines: int = 4) -> Topology:
+def leaf_spine(racks: int = 16, servers: int = 16, spines: int = 4, ranks: int = 8) -> Topology:
     """Larchmont's design: two planes of leaves, oversubscribed 4:1, and one old rack in four."""
     hosts, links = [], []
     switches = [Switch(f"spine{number}") for number in range(spines)]
     for rack in range(racks):
         port_gbps = 100.0 if rack < racks - racks // 4 else 40.0
         uplink_gbps = servers * port_gbps / (4 * spines)
-        hosts += [Host(f"r{rack}s{slot}", ranks=8) for slot in range(servers)]
+        hosts += [Host(f"r{rack}s{slot}", ranks=ranks) for slot in range(servers)]
         for plane in "ab":
             leaf = Switch(f"leaf{rack}{plane}")
             links += [Link(host.name, leaf.name, port_gbps, 2.0) for host in hosts[-servers:]]

@@ -1,10 +1,12 @@
 """How soon a running job is on a new schedule, with every step checked throughout.
 
     python -m benchmarks.rollout                                # 1,000 agents, three controllers
+    python -m benchmarks.rollout --compute 0 --compute 3        # then with 3 s between steps
     python -m benchmarks.rollout --racks 16 --servers 16 --collective all-to-all
 
-Each round reshapes the job to avoid another uplink. The agents' logs say when each got its slice. A
-version runs only from the next step, and at 1,000 agents a step is a million sends.
+Each round reshapes the job to avoid another uplink. Every version that it causes has a row, so a
+fallback and its upgrade have one each. The agents' logs say when each got its slice. A version runs
+only from the next step, and at 1,000 agents a step is a million sends.
 """
 
 from __future__ import annotations
@@ -12,17 +14,18 @@ from __future__ import annotations
 import json
 import tempfile
 import time
+from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from datetime import datetime
 from pathlib import Path
 
 import click
-import msgspec
 
 from benchmarks.clusters import leaf_spine, whole_cluster
 from timeweave.model.workload import Collective
+from timeweave.remote.admin import JobInfo, VersionInfo
 from timeweave.remote.connection import Controllers
 from timeweave.remote.statedir import StateDir
 from timeweave.testbed import api
@@ -32,16 +35,44 @@ from timeweave.testbed.bench.run import Bench, run, submit
 
 MAX_STEPS = 20_000
 ROUND_S = 120
+HEADINGS = ("round", "compute, s", "fallback", "request to published, s", "agents", "then to held")
 
 
-def held_by_all_s(folder: str, version: str) -> float:
-    """When the last agent logged that it holds its slice, on the monotonic clock."""
-    lines = (
-        line for log in Path(folder).glob("logs/agent-*") for line in log.read_text().split("\n")
-    )
-    held = (json.loads(line) for line in lines if "slice held" in line and version in line)
-    last_s = max(datetime.fromisoformat(entry["time"]).timestamp() for entry in held)
-    return last_s - time.time() + time.monotonic()
+@dataclass
+class Round:
+    compute_s: float
+    asked_at: float
+    answer: Future[JobInfo]
+
+
+def logged(folder: str, process: str, event: str) -> list[dict]:
+    logs = Path(folder).glob(f"logs/{process}-*")
+    lines = (line for log in logs for line in log.read_text().split("\n"))
+    return [json.loads(line) for line in lines if f'"event": "{event}"' in line]
+
+
+def rows(
+    folder: str, rounds: list[Round], versions: list[VersionInfo], ran_at: dict[str, float]
+) -> list[tuple[str, ...]]:
+    held_at = defaultdict(list)
+    for entry in logged(folder, "agent", "slice held"):
+        held_at[entry["version"]].append(datetime.fromisoformat(entry["time"]).timestamp())
+    found = [(*HEADINGS, "to running")]
+    for each in versions:
+        if earlier := [one for one in rounds if one.asked_at < each.published_at]:
+            held = held_at[each.version]
+            ends_at = max(held, default=None), ran_at.get(each.version)
+            found.append(
+                (
+                    str(len(earlier)),
+                    f"{earlier[-1].compute_s:g}",
+                    str(each.fallback),
+                    f"{each.published_at - earlier[-1].asked_at:.2f}",
+                    str(len(held)),
+                    *(f"{at - each.published_at:.2f}" if at else "replaced" for at in ends_at),
+                )
+            )
+    return found
 
 
 @click.command(help=__doc__)
@@ -49,56 +80,58 @@ def held_by_all_s(folder: str, version: str) -> float:
 @click.option("--servers", default=25)
 @click.option("--collective", default="all-gather")
 @click.option("--block", default=64, help="Bytes for each rank, or pair of ranks.")
-@click.option("--rounds", default=3)
+@click.option("--rounds", "count", default=3, help="For each --compute.")
+@click.option("--compute", multiple=True, default=[0.0], help="Idle seconds between steps.")
 @click.option("--shaped", is_flag=True)
 def main(
-    racks: int, servers: int, collective: Collective, block: int, rounds: int, shaped: bool
+    racks: int,
+    servers: int,
+    collective: Collective,
+    block: int,
+    count: int,
+    compute: tuple[float, ...],
+    shaped: bool,
 ) -> None:
-    topology = leaf_spine(racks, servers)
-    single = tuple(msgspec.structs.replace(host, ranks=1) for host in topology.hosts)
-    topology = replace(topology, hosts=single)
-    bench = Bench(whole_cluster(topology, collective, block * len(single)), MAX_STEPS)
+    topology = leaf_spine(racks, servers, ranks=1)
+    bench = Bench(whole_cluster(topology, collective, block * len(topology.hosts)), MAX_STEPS)
     uplinks = [2 * n for n, link in enumerate(topology.links) if link.head.startswith("spine")]
-    rows = [("round", "request to published, s", "then to held by all", "to running", "fallback")]
     settings = {"controllers": 3, "shaped": shaped, "slowdown": 1000 if shaped else 1}
+    to_come = [compute_s for compute_s in compute for _ in range(count)]
+    rounds: list[Round] = []
+    ran_at: dict[str, float] = {}
     with (
         tempfile.TemporaryDirectory() as folder,
         api.up(topology, folder, **settings) as bed,
         closing(Controllers(StateDir(folder), outside=True)) as controllers,
         ThreadPoolExecutor(1) as thread,
     ):
-        requests: list[tuple[Future, float, set[str]]] = []
-        seen: set[str] = set()
-
-        def reshape(link: int) -> tuple[bool, float]:
-            workload = replace(bench.workload, avoid_links=(link,))
-            return submit(controllers, replace(bench, workload=workload)).fallback, time.monotonic()
 
         def after(attempt: Attempt) -> None:
             version = max(each.version for each in attempt.timed.values())
-            click.echo(f"step {attempt.step} on version {version}: {rows[-1]}", err=True)
-            if len(requests) == len(rows):
-                answer, asked_s, before = requests[-1]
-                if time.monotonic() - asked_s > ROUND_S:
-                    raise Stopped(f"no new version ran within {ROUND_S} s")
-                if version and version not in before:
-                    fallback, published_s = answer.result()
-                    held_s = held_by_all_s(folder, version) - published_s
-                    spans_s = published_s - asked_s, held_s, attempt.start_s - published_s
-                    rows.append((str(len(rows)), *(f"{s:.2f}" for s in spans_s), str(fallback)))
-            elif len(rows) > rounds:
-                raise Stopped("done")
-            elif attempt.step >= 0 and not any(t.fallback for t in attempt.timed.values()):
-                answer = thread.submit(reshape, uplinks[-len(rows)])
-                requests.append((answer, time.monotonic(), seen | {version}))
-            seen.add(version)
+            click.echo(f"round {len(rounds)}, step {attempt.step}, version {version}", err=True)
+            if version:
+                ran_at.setdefault(version, attempt.start_s - time.monotonic() + time.time())
+            final = attempt.counts and not any(each.fallback for each in attempt.timed.values())
+            if final and (not rounds or ran_at[version] > rounds[-1].asked_at):
+                if not to_come:
+                    raise Stopped("done")
+                workload = replace(bench.workload, avoid_links=(uplinks.pop(),))
+                answer = thread.submit(submit, controllers, replace(bench, workload=workload))
+                rounds.append(Round(to_come.pop(0), time.time(), answer))
+            elif rounds and time.time() - rounds[-1].asked_at > ROUND_S:
+                raise Stopped(f"no new version ran within {ROUND_S} s")
+            time.sleep(rounds[-1].compute_s if rounds else 0)
 
         submit(controllers, bench)
         result = run(bed, replace(bench, on_attempt=after))
-    if len(rows) > rounds:
+        assert all(each.answer.result().version for each in rounds)
+        versions = controllers.call("GET", "/v1/schedules", into=list[VersionInfo])
+        click.echo(f"{collective} on {len(topology.hosts)} agents")
+        click.echo(table.align(rows(folder, rounds, versions, ran_at)))
+        click.echo(f"changes of leader: {len(logged(folder, 'controller', 'leading')) - 1}")
+    if result.stopped == "done":
         result.problems.remove(result.stopped)
         result.stopped = ""
-    click.echo(f"{collective} on {len(single)} agents\n{table.align(rows)}")
     click.echo("\n".join([table.spread_table([result]), *table.notes([result])]))
 
 

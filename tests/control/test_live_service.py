@@ -4,10 +4,8 @@ import json
 import subprocess
 import sys
 import time
-from dataclasses import replace
 from pathlib import Path
 
-import msgspec
 import pytest
 
 from benchmarks.clusters import leaf_spine, whole_cluster, write
@@ -35,15 +33,8 @@ with timeweave.connect() as group, open(folder / f"versions-{group.rank}", "w", 
 """
 
 
-def one_rank_a_host(racks):
-    topology = leaf_spine(racks, 2, 2)
-    return replace(
-        topology, hosts=tuple(msgspec.structs.replace(h, ranks=1) for h in topology.hosts)
-    )
-
-
 def test_a_running_job_follows_submit_rollback_drain_and_apply(tmp_path: Path):
-    topology, state = one_rank_a_host(2), tmp_path / "state"
+    topology, state = leaf_spine(2, 2, 2, ranks=1), tmp_path / "state"
 
     def words(*arguments):
         return [sys.executable, "-m", "timeweave", *map(str, arguments)]
@@ -64,7 +55,7 @@ def test_a_running_job_follows_submit_rollback_drain_and_apply(tmp_path: Path):
         return ran[-1]
 
     save_topology(topology, tmp_path / "before.json")
-    save_topology(one_rank_a_host(3), tmp_path / "after.json")
+    save_topology(leaf_spine(3, 2, 2, ranks=1), tmp_path / "after.json")
     subprocess.check_call(words("up", tmp_path / "before.json", "--dir", state, "--slowdown", 100))
     try:
         first = submit(32 << 10)
