@@ -24,6 +24,7 @@ from pathlib import Path
 import click
 
 from benchmarks.clusters import leaf_spine, whole_cluster
+from benchmarks.stepping import step_until
 from timeweave.model.workload import Collective
 from timeweave.remote.admin import JobInfo, VersionInfo
 from timeweave.remote.connection import Controllers
@@ -31,9 +32,8 @@ from timeweave.remote.statedir import StateDir
 from timeweave.testbed import api
 from timeweave.testbed.bench import table
 from timeweave.testbed.bench.conductor import Attempt, Stopped
-from timeweave.testbed.bench.run import Bench, run, submit
+from timeweave.testbed.bench.run import Bench, submit
 
-MAX_STEPS = 20_000
 ROUND_S = 120
 HEADINGS = ("round", "compute, s", "fallback", "request to published, s", "agents", "then to held")
 
@@ -93,7 +93,7 @@ def main(
     shaped: bool,
 ) -> None:
     topology = leaf_spine(racks, servers, ranks=1)
-    bench = Bench(whole_cluster(topology, collective, block * len(topology.hosts)), MAX_STEPS)
+    bench = Bench(whole_cluster(topology, collective, block * len(topology.hosts)))
     uplinks = [2 * n for n, link in enumerate(topology.links) if link.head.startswith("spine")]
     settings = {"controllers": 3, "shaped": shaped, "slowdown": 1000 if shaped else 1}
     to_come = [compute_s for compute_s in compute for _ in range(count)]
@@ -106,7 +106,7 @@ def main(
         ThreadPoolExecutor(1) as thread,
     ):
 
-        def after(attempt: Attempt) -> None:
+        def done(attempt: Attempt) -> bool:
             version = max(each.version for each in attempt.timed.values())
             click.echo(f"round {len(rounds)}, step {attempt.step}, version {version}", err=True)
             if version:
@@ -114,24 +114,22 @@ def main(
             final = attempt.counts and not any(each.fallback for each in attempt.timed.values())
             if final and (not rounds or ran_at[version] > rounds[-1].asked_at):
                 if not to_come:
-                    raise Stopped("done")
+                    return True
                 workload = replace(bench.workload, avoid_links=(uplinks.pop(),))
                 answer = thread.submit(submit, controllers, replace(bench, workload=workload))
                 rounds.append(Round(to_come.pop(0), time.time(), answer))
             elif rounds and time.time() - rounds[-1].asked_at > ROUND_S:
                 raise Stopped(f"no new version ran within {ROUND_S} s")
             time.sleep(rounds[-1].compute_s if rounds else 0)
+            return False
 
         submit(controllers, bench)
-        result = run(bed, replace(bench, on_attempt=after))
+        result = step_until(bed, bench, done)
         assert all(each.answer.result().version for each in rounds)
         versions = controllers.call("GET", "/v1/schedules", into=list[VersionInfo])
         click.echo(f"{collective} on {len(topology.hosts)} agents")
         click.echo(table.align(rows(folder, rounds, versions, ran_at)))
         click.echo(f"changes of leader: {len(logged(folder, 'controller', 'leading')) - 1}")
-    if result.stopped == "done":
-        result.problems.remove(result.stopped)
-        result.stopped = ""
     click.echo("\n".join([table.spread_table([result]), *table.notes([result])]))
 
 

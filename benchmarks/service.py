@@ -12,6 +12,8 @@ from pathlib import Path
 
 from timeweave.errors import Unavailable
 from timeweave.model.membership import Member, Membership
+from timeweave.model.schedule import Schedule
+from timeweave.model.schedule_file import decode_schedule
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import save_topology
 from timeweave.remote.admin import JobInfo, JobRequest, Status
@@ -30,13 +32,16 @@ def free_addresses(count: int) -> list[str]:
     return [f"{host}:{17400 + 3 * index}" for index in range(count)]
 
 
-class Service:
-    """A client of controllers that some subclass runs."""
+def new_state(folder: Path, count: int = 1, tls: bool = False) -> StateDir:
+    return StateDir.create(folder / "state", free_addresses(count), tls)
 
-    def __init__(self, folder: Path, topology: Topology, count: int = 1, tls: bool = False) -> None:
-        self.folder, self.topology = folder, topology
-        self.state = StateDir.create(folder / "state", free_addresses(count), tls)
-        self.call = Controllers(self.state).call
+
+class Service:
+    """A client of controllers that somebody else, or a subclass, runs."""
+
+    def __init__(self, state: StateDir, topology: Topology) -> None:
+        self.state, self.topology = state, topology
+        self.call = Controllers(state).call
 
     def wait_until_ready(self, index: int = 0, timeout_s: float = 500) -> None:
         deadline = time.monotonic() + timeout_s
@@ -52,6 +57,9 @@ class Service:
     def status(self) -> Status:
         return self.call("GET", "/v1/status", into=Status)
 
+    def schedule(self, version: str) -> Schedule:
+        return decode_schedule(self.call("GET", f"/v1/schedules/{version}", into=bytes))
+
     def settle(self, timeout_s: float = 120) -> dict[str, JobInfo]:
         """The jobs, once each has the best version that it is going to get."""
         deadline = time.monotonic() + timeout_s
@@ -66,7 +74,8 @@ class LocalService(Service):
     def __init__(
         self, folder: Path, topology: Topology, *flags: str, count: int = 1, tls: bool = False
     ) -> None:
-        super().__init__(folder, topology, count, tls)
+        super().__init__(new_state(folder, count, tls), topology)
+        self.folder = folder
         save_topology(topology, folder / "topology.json")
         self._flags = flags
         self.processes: dict[int, subprocess.Popen[bytes]] = {}

@@ -9,11 +9,10 @@ import pytest
 from click.testing import CliRunner
 
 from benchmarks.clusters import leaf_spine
-from benchmarks.service import Root, Service
+from benchmarks.service import Root, Service, new_state
 from timeweave.cli import main
 from timeweave.control.leader import Seed
 from timeweave.control.server import Config, serve
-from timeweave.model.schedule_file import decode_schedule
 from timeweave.remote.admin import Collect, Drain
 from timeweave.remote.messages import LinkReport
 
@@ -22,7 +21,8 @@ class ScriptedService(Service):
     """One controller on a thread of this process: 4 racks of 4 hosts, and scripted workers."""
 
     def __init__(self, folder):
-        super().__init__(folder, leaf_spine(4, 4, 2))
+        super().__init__(new_state(folder), leaf_spine(4, 4, 2))
+        self.folder = folder
         self.hosts = [host.name for host in self.topology.hosts]
         self.scripts, self.roots = folder / "scripts", []
         self.scripts.mkdir()
@@ -54,9 +54,6 @@ class ScriptedService(Service):
     def root(self, job, hosts, *keys):
         self.roots.append(Root(self, job, hosts, *keys))
         return self.roots[-1]
-
-    def schedule(self, version):
-        return decode_schedule(self.call("GET", f"/v1/schedules/{version}", into=bytes))
 
     def script(self, function, size, *actions):
         path = self.scripts / f"{function}-{size}"

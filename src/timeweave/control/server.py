@@ -72,13 +72,15 @@ def _heartbeats(request: web.Request) -> Iterator[None]:
     except ValueError:
         raise InputError(f"{PATIENCE_HEADER} must be a number of seconds") from None
 
+    timer: asyncio.TimerHandle
+
     def beat() -> None:
         nonlocal timer
         if request.transport and not request.transport.is_closing() and loop.time() < until_s:
             request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
             timer = loop.call_later(HEARTBEAT_S, beat)
 
-    timer: asyncio.TimerHandle = loop.call_later(HEARTBEAT_S, beat)
+    timer = loop.call_later(HEARTBEAT_S, beat)
     try:
         yield
     finally:
