@@ -98,3 +98,12 @@ def test_roots_learn_their_weight_and_their_rivals(service):
     assert (b.sync().weight, b.sync().rivals) == (1, [hosts[0]])
     b.leave()
     assert a.sync().rivals == []
+
+
+def test_the_groups_of_a_job_that_has_rivals_hear_of_each_other(service):
+    key, hosts = PlanKey("all-to-all", SIZE), service.hosts
+    first, second = (service.root("a", hosts[start::4], key) for start in (0, 1))
+    first.sync(), second.sync()
+    assert first.sync().rivals == []
+    service.root("b", hosts[2::4], key).sync()
+    assert first.sync().rivals == hosts[:3]

@@ -98,7 +98,9 @@ class StepData:
 class Job:
     """Runs `steps` collectives. `shape(step)` gives elements a block, or a matrix of bytes."""
 
-    def __init__(self, network: Network, steps: int, shape, dtype="float32", skew_s=0.0) -> None:
+    def __init__(
+        self, network: Network, steps: int, shape, dtype="float32", skew_s=0.0, name="job"
+    ) -> None:
         self.network, self.step_count, self._shape = network, steps, shape
         self.dtype, self.skew_s = np.dtype(dtype), skew_s
         self.workload = workload = network.controller.current.schedule.workload
@@ -111,7 +113,7 @@ class Job:
             Member(host.name, host.incarnation, tuple(range(firsts[i], firsts[i + 1])))
             for i, host in enumerate(hosts)
         )
-        membership = Membership("job", "world", 0, members)
+        membership = Membership(name, "world", 0, members)
         self.clients = [
             Client(self, host, membership, ranks)
             for host, member in zip(hosts, members, strict=True)

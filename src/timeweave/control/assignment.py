@@ -81,6 +81,8 @@ class Assignments:
         rivals = {
             root for other, active in self.active.items() if other != job for root in active.roots
         }
+        if rivals and job in self.active and len(self.active[job].roots) > 1:
+            rivals.update(self.active[job].roots)  # its groups divide one share among themselves
         orders = GroupOrders(
             "",
             assignments,

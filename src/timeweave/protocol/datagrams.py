@@ -122,6 +122,8 @@ class Claim(_Message, tag=6):
     wiring: str
     weight: float
     links: bytes  # int32; empty once it is idle
+    job: str = ""
+    use: bytes = b""  # uint8: how busy it keeps each, beside its busiest; empty if that varies
 
 
 class ProbeOrder(_Message, tag=7):

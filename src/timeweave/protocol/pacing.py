@@ -1,8 +1,7 @@
 """How fast a step's timetable runs.
 
 The timetable is stretched evenly until the busiest link, with this step's bytes, just keeps up at
-the rate that this job has on it: the link's believed rate, times the job's weight over the weights
-of all the jobs that are busy there.
+the rate that this job has on it: the link's believed rate, times the job's share.
 """
 
 from __future__ import annotations
@@ -20,6 +19,7 @@ _LOAD = np.dtype([("link", "<u4"), ("bytes", "<f4")])
 # Frames leave early enough to keep a short queue on the busiest link, which then never idles.
 LEAD_SHARE, LEAD_BYTES, MIN_LEAD_S = 0.03, 320 << 10, 0.004
 LATE_SHARE, MIN_LATE_S, MAX_LATE_S = 0.05, 0.1, 1.0
+CONTESTED_LATE_S = 0.35  # other jobs' queues say nothing of a link, and follow their steps' lengths
 FULL = 0.8  # a link busy for this share of the step may be full at times
 EDGE_BYTES = 128  # the headers of an edge's first frame and packet
 PROBE_ROOM = 0.035
@@ -46,6 +46,19 @@ def with_headers(summary: Summary, load: np.ndarray) -> np.ndarray:
     return load + EDGE_BYTES * np.minimum(np.frombuffer(summary.link_edges, np.float32), load)
 
 
+def _rates(fabric: Fabric, factors: Mapping[int, float]) -> np.ndarray:
+    rate = fabric.topology.rate * fabric.efficiency
+    for link, factor in factors.items():
+        rate[link] *= factor or 1  # nothing is known of a suspect's rate, and no pace suits it
+    return rate
+
+
+def busy_times_s(fabric: Fabric, load: np.ndarray, factors: Mapping[int, float]) -> np.ndarray:
+    """How long each link needs for its load, at the whole of its believed rate."""
+    rate = _rates(fabric, factors)
+    return np.divide(load, rate, out=np.zeros(len(rate)), where=(rate > 0) & (load > 0))
+
+
 def pace(
     summary: Summary,
     fabric: Fabric,
@@ -53,10 +66,7 @@ def pace(
     factors: Mapping[int, float],
     share: np.ndarray | float,
 ) -> Pace:
-    rate = fabric.topology.rate * fabric.efficiency
-    for link, factor in factors.items():
-        rate[link] *= factor or 1  # nothing is known of a suspect's rate, and no pace suits it
-    busy_s = np.divide(load, rate * share, out=np.zeros(len(rate)), where=rate > 0)
+    rate, busy_s = _rates(fabric, factors), busy_times_s(fabric, load, factors) / share
     if not summary.busiest_s or busy_s.max(initial=0) <= 0:
         return Pace(1e-6, MIN_LEAD_S, MAX_LATE_S, float(busy_s.max(initial=0)))
     busiest = int(busy_s.argmax())
@@ -70,5 +80,6 @@ def pace(
         stretch *= 1 + max(ACK_SHARE - ACK_QUEUE_BYTES / float(load[full].max()), 0)
     duration_s = stretch * summary.finish_s
     lead_s = max(min(LEAD_SHARE * duration_s, LEAD_BYTES / float(rate[full].max())), MIN_LEAD_S)
-    late_s = min(max(late_share * duration_s + 2 * lead_s, MIN_LATE_S), MAX_LATE_S)
+    least_late_s = CONTESTED_LATE_S if np.min(share) < 1 else MIN_LATE_S
+    late_s = min(max(late_share * duration_s + 2 * lead_s, least_late_s), MAX_LATE_S)
     return Pace(stretch, lead_s, late_s, duration_s)

@@ -21,10 +21,10 @@ from timeweave.protocol.datagrams import Claim, Orders, Pace, Status
 from timeweave.protocol.gauge import Gauge
 from timeweave.protocol.knocks import knock
 from timeweave.protocol.links import LinkWatch
-from timeweave.protocol.pacing import add_loads, pace, with_headers
+from timeweave.protocol.pacing import add_loads, busy_times_s, pace, with_headers
 from timeweave.protocol.roll import Roll
 from timeweave.protocol.round import Round
-from timeweave.protocol.sharing import Sharing
+from timeweave.protocol.sharing import WARY_S, Sharing
 from timeweave.protocol.site import Site
 from timeweave.protocol.versions import Versions
 from timeweave.protocol.vigil import Vigil
@@ -32,7 +32,6 @@ from timeweave.remote.messages import GroupOrders, GroupReport
 
 GATHER_S = 0.02  # reports that come this close together get one answer
 IDLE_S = 0.05  # a job that pauses for less keeps its share of the links
-WARY_S = 0.15  # how long the claims of jobs that start together may take to come
 PROBE_GAP_S, PROBE_WAIT_S = 1.0, 0.25
 LOADS_WAIT_S = 2.0
 
@@ -48,7 +47,7 @@ class Root:
         self._versions = Versions()
         self._watches: dict[str, LinkWatch] = {}
         self._wiring = site.fabric.topology.wiring  # of the latest step
-        self._sharing = Sharing(site, roster.id)
+        self._sharing = Sharing(site, roster.id, roster.membership.job)
         self._probed_s = self._world.now()
         self._vigil = Vigil(self._world.now(), limits.TICK_S)
         self._due: set[Callable[[], None]] = set()
@@ -186,15 +185,15 @@ class Root:
         load = add_loads((call.load for call in step.calls.values()), len(fabric.rate))
         if step.key != VARYING_KEY and not summary.from_matrix:
             load = load + step.part.link_bytes * scale
-        share = self._sharing.share(fabric, wary=self._world.now() < step.phase_s + 0.9 * WARY_S)
         wire_load = with_headers(summary, load)
+        busy_s = busy_times_s(fabric, wire_load, self.watch.factors)
+        share = self._sharing.claim(self._wiring, busy_s, steady=summary.collective == "all-to-all")
         step.pace = pace(summary, fabric, wire_load, self.watch.factors, share)
         step.pace.head_start_s = step.head_start_s
         # The limit follows the schedule: were it to follow the pace, a trickle could extend it.
         nominal_s = pace(summary, fabric, wire_load, {}, share).duration_s
         planned_s = min(step.pace.duration_s, max(summary.finish_s * scale, nominal_s))
         step.limit_s = max(step.limit_s, limits.STEP_LIMIT_RATIO * planned_s)
-        self._sharing.claim(self._wiring, load)
         return step.pace
 
     def _repace(self) -> None:
