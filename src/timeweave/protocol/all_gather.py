@@ -10,7 +10,7 @@ from timeweave.protocol.flows import Frame
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.slices import Edge, Slice
-from timeweave.protocol.transfer import Transfer, fitted, pieces, spread, window
+from timeweave.protocol.transfer import Transfer, pieces, spread, window
 from timeweave.protocol.world import Parts
 
 
@@ -46,10 +46,7 @@ class AllGather(Transfer):
                 yield
 
     def _pieces(self, edge: Edge) -> list[tuple[int, int]]:
-        ranks = self.roster.ranks(edge.stream)
-        low, high = fitted(edge, len(ranks) * self._block)
-        base = ranks.start * self._block
-        return pieces(base + low, base + high, self.part.summary.frame_bytes)
+        return self.shard_pieces(edge, self._block, self.part.summary.frame_bytes)
 
     def _read(self, frame: Frame) -> Parts:
         if frame.edge.stream == self.roster.me:

@@ -18,7 +18,6 @@ from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.slices import Edge, Slice
 from timeweave.protocol.transfer import (
     Transfer,
-    fitted,
     pieces,
     spread,
     unplanned,
@@ -147,11 +146,8 @@ class ReduceScatter(Transfer):
                 self.outbox.submit(Frame(edge, 0, len(body), 0, read, kind=frames.CREDIT))
 
     def _pieces(self, edge: Edge) -> list[tuple[int, int]]:
-        ranks = self.roster.ranks(edge.stream)
-        low, high = fitted(edge, len(ranks) * self._block)
-        base = ranks.start * self._block
         most = self.part.summary.frame_bytes // self._summation.width
-        return pieces(base + low, base + high, most)
+        return self.shard_pieces(edge, self._block, most)
 
     def _own(self, offset: int, count: int) -> np.ndarray:
         return self._summation.start(data[offset : offset + count] for data in self._data)

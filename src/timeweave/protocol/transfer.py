@@ -89,6 +89,12 @@ class Transfer(ABC):
         """This host's share of each link's bytes; None if the planned ones, scaled, will do."""
         return None
 
+    def shard_pieces(self, edge: Edge, block: int, most: int) -> list[tuple[int, int]]:
+        """An edge's part of its host's shard, in a buffer of `block` units for each rank."""
+        ranks = self.roster.ranks(edge.stream)
+        low, high = fitted(edge, len(ranks) * block)
+        return pieces(ranks.start * block + low, ranks.start * block + high, most)
+
     def timetable(self) -> Iterator[Frame]:
         """The frames in the order that they are due."""
         heap: list[tuple[float, int, Frame]] = []
