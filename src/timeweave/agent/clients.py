@@ -145,9 +145,8 @@ class Connection:
         counts = None
         if buffers.counts:
             counts = np.frombuffer(self._view(buffers.counts), np.int64).copy()
-        return RankCall(
-            call.step, call.collective, call.dtype, call.op, call.label, data, out, counts
-        )
+        what = call.step, call.collective, call.dtype, call.op, call.label
+        return RankCall(*what, data, out, counts, buffers.skips_own_block)
 
     def _view(self, span: ipc.Span) -> memoryview:
         if not span.length:

@@ -27,6 +27,7 @@ class Buffers(msgspec.Struct, array_like=True):
     data: Span
     out: Span
     counts: Span | None = None  # int64 bytes sent to each rank, then bytes expected from each
+    skips_own_block: bool = False  # the client copies what this rank sends itself in an all-to-all
 
 
 class Hello(msgspec.Struct, tag=True):

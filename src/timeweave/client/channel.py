@@ -125,6 +125,8 @@ class Channel:
             self._open.append(call)
             self._unsent.append(call)
             self._send_ready_steps()
+        if operation.own_blocks:
+            operation.own_blocks.start()
         return pending
 
     def abort(self, what_it_did: str) -> None:
@@ -164,7 +166,7 @@ class Channel:
                 operation = call.operation
                 step = operation.steps[call.sent]
                 buffers = [
-                    ipc.Buffers(agent.span(data), agent.span(out))
+                    ipc.Buffers(agent.span(data), agent.span(out), None, step.skips_own_blocks)
                     for data, out in zip(step.data, step.out, strict=True)
                 ]
                 for each, counts in zip(buffers, step.counts or (), strict=False):
@@ -268,6 +270,8 @@ class Channel:
                 for segment in {segment for call in calls for segment in call.operation.lent}:
                     segment.detach()
             for call in calls[len(self.unknown) :]:
+                if call.operation.own_blocks:
+                    call.operation.own_blocks.cancel()
                 poison(call.operation.outs, call.operation.datas)
         finally:
             unsettled = f"{reason}; the result is here, and reform() will say whether it counts"

@@ -3,18 +3,20 @@
 from __future__ import annotations
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
 from timeweave.client import arguments
+from timeweave.client.copying import Copy, Move, copy
 from timeweave.client.memory import Pool, Region, Segment, locate
 from timeweave.errors import InputError
 from timeweave.model.workload import Collective
 
 ONE_STEP_BROADCAST_BYTES = 1 << 14  # up to this much in all, padding costs less than a second step
+OWN_BLOCK_BYTES = 1 << 18  # from this size, the block that a rank sends itself skips the agent
 
 
 @dataclass(slots=True)
@@ -24,6 +26,7 @@ class Step:
     out: list[Region]
     counts: list[Region] | None = None
     op: str = ""
+    skips_own_blocks: bool = False
     then: Callable[[], None] | None = None  # local work once `out` is held
 
 
@@ -50,26 +53,44 @@ class Operation:
         self.scratch: list[Segment] = []
         self.lent: list[Segment] = []  # the caller's own segments, which the agent uses in place
         self._pool = pool
-        self._copies: list[tuple[np.ndarray, Region]] = []
+        self._results: list[Move] = []  # from scratch memory into the caller's arrays
+        self.own_blocks: Copy | None = None  # goes on beside the steps, straight into `outs`
 
     def deliver(self) -> None:
-        """Copy the result from scratch memory into the caller's arrays."""
-        for out, region in self._copies:
-            out[...] = self._typed(region, out)
+        """Complete the result in the caller's arrays."""
+        if self._results:
+            copy(self._results)
+        if self.own_blocks:
+            self.own_blocks.finish()
 
     def all_to_all(self, out_counts: Any, in_counts: Any) -> None:
         counts = None
+        own: list[tuple[slice, slice]]  # each rank's block for itself, in `out` and in `data`
         if out_counts is None and in_counts is None:
             elements = self.datas[0].size
             arguments.check_sizes("data", self.datas, elements, "an even all-to-all")
             arguments.check_sizes("out", self.outs, elements, "an even all-to-all")
             if elements % self.size:
                 raise InputError(f"{elements} elements do not split among {self.size} ranks")
+            block = elements // self.size
+            own = [(slice(rank * block, (rank + 1) * block),) * 2 for rank in self.ranks]
         else:
             sent = arguments.read_counts("in_counts", in_counts, self.datas, self.size)
             expected = arguments.read_counts("out_counts", out_counts, self.outs, self.size)
             counts = self._counts(sent, expected)
-        self.steps.append(Step("all-to-all", self._inputs(), self._outputs(), counts))
+            rows = zip(self.ranks, expected, sent, strict=True)
+            own = [(_block(out, rank), _block(data, rank)) for rank, out, data in rows]
+        if not self._may_skip(own):
+            self.steps.append(Step("all-to-all", self._inputs(), self._outputs(), counts))
+            return
+        moves = [
+            (out.reshape(-1)[target], data.reshape(-1)[source])
+            for out, data, (target, source) in zip(self.outs, self.datas, own, strict=True)
+        ]
+        self.own_blocks = Copy(moves, threads=2)
+        out_holes, data_holes = zip(*own, strict=True)
+        regions = self._inputs(holes=data_holes), self._outputs(holes=out_holes)
+        self.steps.append(Step("all-to-all", *regions, counts, skips_own_blocks=True))
 
     def all_gather(self) -> None:
         shard = self.datas[0].size
@@ -129,11 +150,22 @@ class Operation:
         for out, index in zip(self.outs, receivers, strict=True):
             whole = wholes[index]
             part = Region(whole.segment, whole.file, whole.offset + start, whole.array[start:])
-            self._copies.append((out, part))
+            self._results.append((out, self._typed(part, out)))
 
     def barrier(self) -> None:
         self.label = "barrier"
         self.steps.append(Step("all-gather", self._take(0), self._take(0)))
+
+    def _may_skip(self, own: list[tuple[slice, slice]]) -> bool:
+        """Whether to copy these blocks once, here, where going through the agent takes three."""
+        least = OWN_BLOCK_BYTES * len(own) / self.dtype.itemsize
+        return (
+            sum(out.stop - out.start for out, _ in own) >= least
+            and all(out.stop - out.start == data.stop - data.start for out, data in own)
+            and not self.overwrites_input
+            and all(array.flags.c_contiguous for array in self.outs + self.datas)
+            and not any(map(locate, self.outs))
+        )
 
     def _reduce(self, data: list[Region], out: list[Region], op: str, reproducible: bool) -> None:
         # Integer arithmetic gives the same bits in any order.
@@ -175,31 +207,56 @@ class Operation:
         return found
 
     def _stage(
-        self, arrays: list[np.ndarray], found: list[Region | None], length: int | None
-    ) -> tuple[list[Region], list[tuple[np.ndarray, Region]]]:
-        """A region for each array, and the pairs for which that is scratch memory."""
-        rest = [array for array, region in zip(arrays, found, strict=True) if region is None]
-        scratch = self._take_each([length or array.nbytes for array in rest]) if rest else []
-        spare = iter(scratch)
-        return [region or next(spare) for region in found], list(zip(rest, scratch, strict=True))
+        self,
+        arrays: list[np.ndarray],
+        found: list[Region | None],
+        length: int | None,
+        holes: Sequence[slice],
+    ) -> tuple[list[Region], list[Move]]:
+        """A region for each array, and the moves into those that are scratch memory.
 
-    def _inputs(self, length: int | None = None) -> list[Region]:
+        `holes`, if any, has a range of each array's elements to leave out.
+        """
+        rest = [array for array, region in zip(arrays, found, strict=True) if region is None]
+        spare = iter(self._take_each([length or array.nbytes for array in rest]) if rest else ())
+        regions, moves = [region or next(spare) for region in found], []
+        for index, (array, region) in enumerate(zip(arrays, regions, strict=True)):
+            if region is found[index]:
+                continue
+            if holes:
+                flat, hole = array.reshape(-1), holes[index]
+                twin = self._typed(region, flat)
+                sides = slice(hole.start), slice(hole.stop, None)
+                moves += [(twin[side], flat[side]) for side in sides]
+            else:
+                moves.append((self._typed(region, array), array))
+        return regions, moves
+
+    def _inputs(self, length: int | None = None, holes: Sequence[slice] = ()) -> list[Region]:
         """The inputs in shared memory, padded with zeros to `length` bytes."""
-        regions, staged = self._stage(self.datas, self._in_place(self.datas, length), length)
-        for data, region in staged:
-            self._typed(region, data)[...] = data
-            region.array[data.nbytes :] = 0
+        regions, moves = self._stage(self.datas, self._in_place(self.datas, length), length, holes)
+        if moves:
+            copy(moves)
+        for data, region in zip(self.datas, regions, strict=True):
+            if data.nbytes < len(region.array):
+                region.array[data.nbytes :] = 0
         return regions
 
-    def _outputs(self, length: int | None = None) -> list[Region]:
+    def _outputs(self, length: int | None = None, holes: Sequence[slice] = ()) -> list[Region]:
         found: list[Region | None] = [None] * len(self.outs)
         if not self.overwrites_input:
             found = self._in_place(self.outs, length)
-        regions, self._copies = self._stage(self.outs, found, length)
+        regions, moves = self._stage(self.outs, found, length, holes)
+        self._results = [(out, scratch) for scratch, out in moves]
         return regions
 
     def _typed(self, region: Region, like: np.ndarray) -> np.ndarray:
         return np.ndarray(like.shape, self.dtype, region.array.data)
+
+
+def _block(counts: np.ndarray, rank: int) -> slice:
+    start = int(counts[:rank].sum())
+    return slice(start, start + int(counts[rank]))
 
 
 def read_rank(name: str, value: Any, size: int) -> int:

@@ -88,11 +88,17 @@ class AllToAll(Transfer):
         if self._sent[me] != self._expected[me]:
             return
         inbound, offset = self._inbound(me), 0
-        for segment in self._outbound(me):
-            for start, count in pieces(0, len(segment), self.copier.piece_bytes):
-                self._write(segment[start : start + count], inbound, offset + start)
-                if len(segment) >= LARGE_BYTES:
-                    yield
+        for local, segment in enumerate(self._outbound(me)):
+            ranges = [(0, len(segment))]
+            if self.call.skips_own_block[local]:
+                blocks = inbound[local * len(self.call.own) :][: local + 1]
+                end = min(sum(map(len, blocks)), len(segment))
+                ranges = [(0, end - len(blocks[-1])), (end, len(segment))]
+            for low, high in ranges:
+                for start, count in pieces(low, high, self.copier.piece_bytes):
+                    self._write(segment[start : start + count], inbound, offset + start)
+                    if count >= LARGE_BYTES:
+                        yield
             offset += len(segment)
 
     def exact_load(self) -> dict[int, float] | None:

@@ -32,6 +32,7 @@ class RankCall:
     data: memoryview
     out: memoryview
     counts: np.ndarray | None = None  # bytes sent to each rank, then bytes expected from each
+    skips_own_block: bool = False  # in an all-to-all: its client copies what it sends itself
 
     @cached_property
     def signature(self) -> str:
@@ -98,6 +99,7 @@ class HostCall:
         first = ranks[0]
         self.collective, self.signature = first.collective, first.signature
         self.data, self.out = [call.data for call in ranks], [call.out for call in ranks]
+        self.skips_own_block = [call.skips_own_block for call in ranks]
         self.counts: np.ndarray | None = None  # local rank x (sent, expected) x rank
         self.summation: Summation | None = None
         self.balance = 0
