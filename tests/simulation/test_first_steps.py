@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import numpy as np
 
+from benchmarks import clusters
 from tests.simulation.job import Controller, Job, Version
 from tests.simulation.network import Network
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
+from timeweave.protocol.slices import Slice, SliceCutter
 
 HOSTS, BLOCK_BYTES = 6, 1 << 18
 
@@ -52,3 +54,15 @@ def test_a_new_version_starts_without_waiting_for_the_root():
     longest_queue_s(job)
     assert [job.steps[n].version for n in (1, 2)] == ["first", "second"]
     assert job.steps[2].duration_s < job.steps[1].duration_s + 0.005
+
+
+def test_a_new_version_opens_its_lanes_over_the_length_of_a_step():
+    topology = clusters.leaf_spine(5, 8).slowed(1000)
+    schedule = plan(clusters.whole_cluster(topology, "all-to-all", 1 << 20))[0]
+    part = Slice(SliceCutter(schedule, "coming").cut(0))
+    network = Network(topology, 1, None)
+    host = network.hosts[0]
+    host.node.slice_loaded(part)
+    assert len(host.connections) < len(part.targets) / 4
+    network.run(part.summary.finish_s)
+    assert set(map(network.route, host.connections)) == {edge.path for edge in part.sends}

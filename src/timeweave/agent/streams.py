@@ -154,7 +154,7 @@ class Inbound:
         self._filled = 0
         self._wake_bytes = 1
         self.stripes: list[StripeIn] = []
-        sockets.tune(sock)
+        sock.setblocking(False)
         streams.readers.add(sock, self._read)
         streams.loop.call_later(sockets.GREETING_WAIT_S, self._close_stranger)
 
@@ -250,6 +250,7 @@ class Streams:
         self.stripes_in = 0
         self._outbound: dict[Lane, Outbound] = {}
         self._listener = listener
+        sockets.tune(listener)  # accepted connections inherit its options
 
     def start(self) -> None:
         sockets.accept_forever(self._listener, partial(Inbound, self))

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-from functools import partial
-
 import msgspec
 
 from timeweave.errors import InputError
@@ -14,17 +12,17 @@ from timeweave.protocol.datagrams import Message
 from timeweave.protocol.fabric import ETHERNET_BYTES, Fabric
 from timeweave.protocol.knocks import Doorman
 from timeweave.protocol.member import Member
+from timeweave.protocol.opening import open_lanes
 from timeweave.protocol.probes import Prober
 from timeweave.protocol.root import Root
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Slice
-from timeweave.protocol.world import LANE_BYTES, Client, Lane, World
+from timeweave.protocol.world import Client, Lane, World
 from timeweave.remote.messages import GroupOrders
 
 UDP_IP_BYTES = 28
 SWEEP_S = 5.0
 REPEATS = 5
-CONNECT_BATCH, CONNECT_GAP_S = 16, 0.05
 
 
 class Node:
@@ -64,9 +62,7 @@ class Node:
 
     def slice_loaded(self, part: Slice) -> None:
         """The fabric of the slice's wiring must have been loaded."""
-        fabric = self.site.fabrics[part.summary.wiring]
-        lanes = {fabric.describe(edge.path).way[:LANE_BYTES]: None for edge in part.sends}
-        self._connect(list(lanes))
+        open_lanes(self._world, self.site.fabrics[part.summary.wiring], part)
         self.site.slices[part.summary.version] = part
         for member in self.members.values():
             member.load_slices()
@@ -164,13 +160,6 @@ class Node:
             case datagrams.ProbeResult():
                 for root in self._roots.values():
                     root.watch.on_result(message)
-
-    def _connect(self, lanes: list[Lane]) -> None:
-        """Open a coming version's lanes a few at a time, so that no step pays for them."""
-        for lane in lanes[:CONNECT_BATCH]:
-            self._world.open(lane)
-        if rest := lanes[CONNECT_BATCH:]:
-            self._world.after(CONNECT_GAP_S, partial(self._connect, rest))
 
     def _acknowledge(self, serial: int, repeated: bool = False) -> None:
         if on_ack := self.site.awaiting_ack.get(serial % frames.ATTEMPT):
