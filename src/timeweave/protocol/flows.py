@@ -55,6 +55,7 @@ class Flow:
     acked: int = 0  # the place of the latest frame to be acknowledged
     doubted: int = 0  # the place of the latest frame to be sent before a setback
     setbacks: int = 0  # since `acked`: 1 for each loss, and FAILING for each timeout
+    gathering: bool = False  # its small frames leave together, once this moment's are in
     lossy: bool = False  # it has been known to lose a frame
 
     @property

@@ -29,7 +29,7 @@ ACK_BYTES = _ACK.size
 MAX_LANES = 4096
 MAX_WIRE_BYTES = HEADER_BYTES + MAX_LANES * HOP.size + MAX_FRAME_BYTES
 
-DATA, CREDIT = 0, 1
+DATA, CREDIT, BUNDLE = 0, 1, 2
 # A serial is the sender's number for the frame, plus ATTEMPT for each resend. Its acknowledgement
 # repeats it, plus LOST to ask for the frame again.
 ATTEMPT, LOST = 1 << 56, 1 << 63

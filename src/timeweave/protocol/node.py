@@ -7,6 +7,7 @@ import msgspec
 from timeweave.errors import InputError
 from timeweave.model.membership import Membership
 from timeweave.protocol import datagrams, frames, limits
+from timeweave.protocol.bundles import unbundle
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.datagrams import Message
 from timeweave.protocol.fabric import ETHERNET_BYTES, Fabric
@@ -23,6 +24,12 @@ from timeweave.remote.messages import GroupOrders
 UDP_IP_BYTES = 28
 SWEEP_S = 5.0
 REPEATS = 5
+
+
+def _deliver(member: Member, header: frames.Header, payload: memoryview) -> bool:
+    if header.kind == frames.BUNDLE:
+        return all(member.on_frame(*frame) for frame in unbundle(header, payload))
+    return member.on_frame(header, payload)
 
 
 class Node:
@@ -91,7 +98,7 @@ class Node:
         answer = header.serial
         if not intact and frames.checksum([payload], site.seed) != header.checksum:
             answer += frames.LOST
-        elif not member or not member.on_frame(header, payload):
+        elif not member or not _deliver(member, header, payload):
             return b""  # so its sender sends it again, later
         if lanes and not header.lossy:
             site.post(lanes, datagrams.Receipt((answer,)))

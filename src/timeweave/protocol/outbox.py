@@ -11,7 +11,7 @@ from functools import partial
 from math import inf
 from random import Random
 
-from timeweave.protocol import frames
+from timeweave.protocol import bundles, frames
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.detours import Detours
 from timeweave.protocol.fabric import (
@@ -66,14 +66,18 @@ class Outbox:
         self.log: list[tuple[float, float, int, Path]] = []  # sent, acknowledged, bytes, path
 
     def submit(self, frame: Frame) -> None:
-        if self._closed or (frame.attempts and frame.serial not in self._unacked):
+        if self._closed or self._arrived(frame):
             return
         path = self.path_for(frame)
         flow = self._flow(path, planned=path is frame.edge.path)
         if flow.setbacks >= FAILING:
             flow = self._stand_in(flow, frame.edge.peer)
         (flow.queue.appendleft if frame.attempts else flow.queue.append)(frame)
-        self._drain(flow)
+        if frame.length > bundles.SMALL_BYTES or not (flow.frames or frame.attempts):
+            self._drain(flow)
+        elif not flow.gathering:
+            flow.gathering = True
+            self._world.after(0, partial(self._gathered, flow))
 
     def path_for(self, frame: Frame) -> Path:
         return self.detours.path(frame.edge, frame.offset, frame.length)
@@ -277,12 +281,40 @@ class Outbox:
         if (broke and not flow.back) or (flow.back and setbacks >= FAILING):
             flow.back = self._way_back(flow.path, self.detours.penalties)
 
+    def _arrived(self, frame: Frame) -> bool:
+        """Whether an earlier copy of a waiting frame has been acknowledged."""
+        return bool(frame.attempts) and frame.serial not in self._unacked
+
+    def _gathered(self, flow: Flow) -> None:
+        flow.gathering = False
+        if not self._closed:
+            self._drain(flow)
+
+    def _bundle(self, queue: deque[Frame]) -> None:
+        """Join the first frames of a queue, as many as fit in one."""
+        room = min(self._part.summary.frame_bytes, bundles.MAX_BUNDLE_BYTES)
+        members = []
+        # A bundle is never bundled again, so that a late answer to it always counts.
+        while queue and queue[0].kind != frames.BUNDLE:
+            if (room := room - queue[0].length - bundles.ENTRY_BYTES) < 0:
+                break
+            if not self._arrived(frame := queue.popleft()):
+                members.append(frame)
+        if len(members) > 1:
+            for frame in members:
+                if frame.attempts:
+                    del self._unacked[frame.serial], self._site.awaiting_ack[frame.serial]
+            members = [bundles.bundle(members)]
+        queue.extendleft(members)
+
     def _drain(self, flow: Flow) -> None:
         while flow.queue and flow.credit_bytes > 0 and flow.frames < flow.most_frames:
-            frame = flow.queue[0]
-            if frame.attempts and frame.serial not in self._unacked:
-                flow.queue.popleft()  # an earlier copy arrived while this one waited
-            elif self._gates.admits(frame, flow):
+            if self._arrived(flow.queue[0]):
+                flow.queue.popleft()
+                continue
+            if len(flow.queue) > 1:
+                self._bundle(flow.queue)
+            if self._gates.admits(flow.queue[0], flow):
                 self._transmit(flow.queue.popleft(), flow)
             else:
                 self._starved[flow] = None

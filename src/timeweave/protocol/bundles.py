@@ -1,0 +1,58 @@
+"""Small frames that wait for the same path travel as one.
+
+A frame's headers, acknowledgement and chance of breaking its connection do not shrink with it, so
+a hundred tiny frames cost a hundred times as much as one that holds them all.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from timeweave.protocol import frames
+from timeweave.protocol.flows import Frame
+
+SMALL_BYTES = 2 << 10  # a frame this small waits for others that are due at the same moment
+MAX_BUNDLE_BYTES = 16 << 10
+ENTRY_BYTES = 20  # the most that a frame's place in a bundle adds to it
+NOWHERE = 1 << 63  # added to a bundle's offset, so that nothing can mistake it for data
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(list[tuple[int, int, int, bytes]]).decode
+
+
+def bundle(members: Sequence[Frame]) -> Frame:
+    """A frame that stands for these from now on, whether or not they have been sent before."""
+
+    def acknowledged(_: Frame) -> None:
+        for member in members:
+            if member.on_ack:
+                member.on_ack(member)
+
+    body = _encode([(m.kind, m.edge.chunk, m.offset, b"".join(m.read(m))) for m in members])
+    first = members[0]
+    return Frame(
+        first.edge,
+        NOWHERE + first.offset,
+        len(body),
+        first.due_s,
+        lambda _: [body],
+        kind=frames.BUNDLE,
+        on_ack=acknowledged,
+    )
+
+
+def unbundle(
+    header: frames.Header, payload: memoryview
+) -> Iterator[tuple[frames.Header, memoryview]]:
+    """The frames in a checked bundle, as if each had come alone."""
+    try:
+        entries = _decode(payload)
+    except msgspec.DecodeError as error:
+        raise frames.Corrupt("a bundle cannot be read") from error
+    for kind, chunk, offset, body in entries:
+        yield (
+            header._replace(length=len(body), offset=offset, chunk=chunk, kind=kind),
+            memoryview(body),
+        )

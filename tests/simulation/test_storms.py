@@ -1,0 +1,22 @@
+"""Steps of many tiny frames, while connections keep breaking or frames are damaged."""
+
+from __future__ import annotations
+
+import pytest
+
+from tests.simulation.history import versions
+from tests.simulation.job import Controller, Job
+from tests.simulation.network import Network
+from timeweave.protocol.limits import STEP_LIMIT_S
+
+
+@pytest.mark.parametrize("storm", ["resets", "corruption"])
+@pytest.mark.parametrize("workload", [4, 86])
+def test_a_storm_leaves_a_step_far_from_its_limit(workload, storm):
+    version = versions(workload)[0]
+    network = Network(version.schedule.workload.topology, 1, Controller(version))
+    setattr(network, storm, 0.1)
+    job = Job(network, 3, lambda _: 509)
+    network.run(200, lambda: not job.running)
+    assert [client.failure for client in job.clients if client.failure] == []
+    assert max(step.duration_s for step in job.steps.values()) < STEP_LIMIT_S / 4
