@@ -15,6 +15,8 @@ import msgspec
 from timeweave.protocol.world import LANE_BYTES
 
 Way = bytes  # lanes end to end; empty from a host to itself
+# By cable: bytes lately acknowledged, those of them that were punctual, and bytes overdue.
+Deliveries = dict[int, tuple[int, int, int]]
 MAC_BYTES = 16
 MAX_DATAGRAM_BYTES = 65507
 
@@ -49,6 +51,7 @@ class Status(_Message, tag=0):
     wants_reply: bool = False
     sent_s: float = 0.0
     echo_s: float = -inf  # the `sent_s` of the latest orders that it has had
+    deliveries: Deliveries = {}  # on the cables that are on trial
 
 
 class Table(_Message):
@@ -83,6 +86,7 @@ class Orders(_Message, tag=1):
     echo_s: float = -inf  # the `sent_s` of the status that asked for these
     witnessed: bool = True  # False, to the root's own host, until another has seen the commit
     table: Table | None = None  # left out for a member that has seen it
+    on_trial: list[int] = []  # cables
 
 
 class Counts(_Message, tag=2):

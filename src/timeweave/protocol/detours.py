@@ -71,7 +71,13 @@ class Detours:
         if peer not in self._choices:
             paths = self._fabric.best_routes(self._me, self._node(peer), self.penalties)
             if not paths or penalty(paths[0], self.penalties):
-                found = (self.find(peer, peer + salt) for salt in range(RELAYED_CHOICES))
+                found = [self.find(peer, peer + salt) for salt in range(RELAYED_CHOICES)]
+                ports = self._fabric.table.links_out[self._me]
+                if all(port in self.penalties for port in ports):
+                    # No port is a way out, so each must take its part, even through a relay.
+                    for port in set(ports).difference(path[0] for path in paths):
+                        others = dict.fromkeys(set(ports) - {port}, FORBIDDEN)
+                        found.append(self.find(peer, peer, self.penalties | others))
                 paths = list(dict.fromkeys([*paths, *filter(None, found)]))
             Random(self._me * 65599 + peer).shuffle(paths)  # so that senders break ties differently
             self._choices[peer] = paths

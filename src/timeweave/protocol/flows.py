@@ -11,6 +11,8 @@ from timeweave.protocol.slices import Edge, Path
 from timeweave.protocol.world import Lane, Parts
 
 FEW_FRAMES, FEW_BYTES = 16, 64 << 10  # the most in flight after a break, or on an untried path
+RESEND_S, RETRY_S = 1.5, 0.05  # the waits for a silent flow, and after a break
+FAILING = 3  # setbacks, after which frames try other paths
 
 
 @dataclass(slots=True, eq=False)

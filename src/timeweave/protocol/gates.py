@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from itertools import pairwise
 
 from timeweave.protocol.fabric import Fabric
@@ -20,12 +20,19 @@ class Gates:
         self._through: defaultdict[int, int] = defaultdict(int)  # bytes in flight, by relay
         self._port_room: dict[int, int] = {}
 
-    def narrow(self, ports: Iterable[int], in_flight: Iterable[Frame]) -> None:
-        """Frames that cannot leave a bad port must not fill its queue, where answers wait too."""
-        self._port_room = dict.fromkeys(ports, BAD_PORT_BYTES)
-        for frame in in_flight:
-            if frame.flow and frame.flow.path[0] in self._port_room:
-                self._port_room[frame.flow.path[0]] -= frame.length
+    def narrow(self, ports: Set[int], sent: Iterable[Frame]) -> bool:
+        """Frames that cannot leave a bad port must not fill its queue, where answers wait too.
+
+        True if these are not the ports that were narrow.
+        """
+        if ports == self._port_room.keys():
+            return False
+        room = dict.fromkeys(ports, BAD_PORT_BYTES)
+        for frame in sent:
+            if frame.flow and frame.flow.path[0] in room:
+                room[frame.flow.path[0]] -= frame.length
+        self._port_room = room
+        return True
 
     def widen(self, port: int, length: int) -> None:
         """A punctual frame shows that its port is better than feared."""

@@ -21,6 +21,11 @@ ANSWER_S = 1.0  # a probe's answer is awaited this long,
 SLOWEST = 20  # and for as long as a link this many times slower would take
 
 
+def clogs(fabric: Fabric, rate_bytes_per_s: float) -> bool:
+    """Whether even the shortest train takes too long at this rate."""
+    return MIN_PACKETS * fabric.mtu > MAX_TRAIN_S * rate_bytes_per_s
+
+
 @dataclass(frozen=True)
 class Reading:
     """Shares of a link's nominal rate. Both are 0 if no answer came."""
@@ -41,7 +46,7 @@ class _Probe:
 
 class Gauge:
     def __init__(self, site: Site, roster: Roster, statuses: Mapping[str, Status]) -> None:
-        self._site, self._roster, self._statuses = site, roster, statuses
+        self._site, self.roster, self._statuses = site, roster, statuses
         self._random = Random(roster.id)
         self._probes: dict[int, _Probe] = {}
         self._last_route: dict[int, Route] = {}
@@ -54,16 +59,16 @@ class Gauge:
         beliefs: Mapping[int, float],
         doubted: Collection[int],
         report: Callable[[Reading], None],
+        wait_s: float = ANSWER_S,
     ) -> bool:
         """Send a train long enough to time `expected` of the rate. False if none can be sent."""
         site, index = self._site, fabric.topology.index
         bad = Counter(dict.fromkeys([*beliefs, *doubted], 4))
         crowded = Counter(k for probe in self._probes.values() for k in probe.route)
         crowded.update(self._last_route.get(link, ()))
-        members = {index[host] for host in self._roster.hosts if host in index}
+        members = {index[host] for host in self.roster.hosts if host in index}
         route = route_across(fabric, link, members, bad + crowded, self._random)
-        least_bytes = MIN_PACKETS * fabric.mtu
-        if route is None or least_bytes > MAX_TRAIN_S * fabric.describe(route).rate_bytes_per_s:
+        if route is None or clogs(fabric, fabric.describe(route).rate_bytes_per_s):
             return False
         number = next(site.serials)
         probe = _Probe(link, route, beliefs, report, site.world.now())
@@ -84,7 +89,7 @@ class Gauge:
         back = from_target.way if from_target else site.way(fabric, target, site.host, bad, number)
         lane = fabric.describe(route).way
         site.post(way, ProbeOrder(number, lane, packets, fabric.mtu, back or b""))
-        wait_s = ANSWER_S + SLOWEST * least_bytes / fabric.rate[link]
+        wait_s += SLOWEST * MIN_PACKETS * fabric.mtu / fabric.rate[link]
         site.world.after(wait_s, partial(self._lost, number))
         return True
 

@@ -1,9 +1,9 @@
 """What a group's root believes about the links.
 
-Late frames put a cable on trial. Unless a probe gets across it at once, senders shun it for the
-rest of the step. Either way it stays a suspect until a probe between steps measures it, and only
-that changes a belief; so a late rank or a busy machine causes no replan. Links believed slow are
-probed again and again, which is how recovery is noticed.
+Late frames put a cable on trial. If it is found guilty, senders shun it for the rest of the step.
+Unless a probe has shown its whole rate, it stays a suspect until one between steps measures it, and
+only that changes a belief; so a late rank or a busy machine causes no replan. Links believed slow
+are probed again and again, which is how recovery is noticed.
 """
 
 from __future__ import annotations
@@ -11,11 +11,14 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable
 from functools import partial
 
+import numpy as np
+
 from timeweave.protocol.blame import Blame
-from timeweave.protocol.datagrams import ProbeResult
+from timeweave.protocol.datagrams import Deliveries, ProbeResult
 from timeweave.protocol.fabric import Fabric
-from timeweave.protocol.gauge import Gauge, Reading
+from timeweave.protocol.gauge import ANSWER_S, Gauge, Reading, clogs
 from timeweave.protocol.site import Site
+from timeweave.protocol.trials import Trial
 from timeweave.remote.messages import LinkReport
 
 MAX_PROBES = 16
@@ -23,7 +26,8 @@ HEALTHY = 0.88  # a link that shows this share of its ceiling has all of its rat
 CLEARLY_SLOW = 0.6  # below this, one quiet measurement of a suspect is enough
 SLOW_IN_TRAFFIC = 0.3  # frames on its route can cut a healthy link's measurement to a third
 ACQUITS = 0.4
-CAUTION_GROWTH, CAUTION_DECAY, MAX_CAUTION = 1.4, 0.9, 12  # for each wrong link, and each step
+LEAST_ESTIMATE = 0.1  # one reading among frames may slow a step's pace only so far
+TRIAL_ANSWER_S = 4.0  # a trial's probe waits in the very queue that it is to explain
 HYSTERESIS, FINE_HYSTERESIS = 1.2, 1.06  # the second, downwards, for a suspect
 OWN_BELIEF_S = 10.0  # for this long, a measurement here outranks what the controllers say
 
@@ -38,15 +42,17 @@ class LinkWatch:
         self._drained: list[int] = []
         self._suspects: set[int] = set()
         self._shunned: set[int] = set()  # some of the suspects
-        self._trials: dict[int, set[int]] = {}  # cable -> its links that have yet to pass
+        self._estimates: dict[int, float] = {}  # of some of those, from their trials' probes
+        self._trials: dict[int, Trial] = {}  # by cable
         self._acquitted_s: dict[int, float] = {}  # cable -> until when it is not tried again
         self._samples: dict[int, list[float]] = {}  # the last two of each link under watch
         self._measured_s: dict[int, float] = {}
         self._measuring: set[int] = set()
         self._late_s = 0.0
-        self._caution = 1.0  # lengthens trials where healthy links have been shunned
+        self.planned_bytes_per_s = np.zeros(0)  # on each link; set by the root
         self.quiet = False  # set by the root while no frames are on the links
-        self.factors: dict[int, float] = {}  # what senders act on; 0 for a shunned link
+        self.factors: dict[int, float] = {}  # what senders act on; 0 for an unmeasured culprit
+        self.on_trial: list[int] = []  # the cables that senders are asked about
 
     @property
     def _fabric(self) -> Fabric:
@@ -55,6 +61,11 @@ class LinkWatch:
     @property
     def has_suspects(self) -> bool:
         return bool(self._suspects)
+
+    @property
+    def paced_factors(self) -> dict[int, float]:
+        """The pace leaves out estimates: they come one by one, and lost time is never regained."""
+        return self.factors | dict.fromkeys(self._shunned, 0.0)
 
     def describe(self) -> list[str]:
         bad = sorted(self._shunned | set(self._beliefs))
@@ -73,6 +84,10 @@ class LinkWatch:
         self._late_s = late_s
         self._blame.add(late, self._world.now() + 3 * late_s)
 
+    def hear(self, source: int, deliveries: Deliveries) -> None:
+        for trial in self._trials.values():
+            trial.hear(source, deliveries, self._world.now())
+
     def judge(self) -> None:
         now = self._world.now()
         known = {link >> 1 for link in self._shunned} | set(self._trials)
@@ -81,10 +96,10 @@ class LinkWatch:
             self._try(cable)
 
     def end_step(self) -> None:
-        self._caution = max(self._caution * CAUTION_DECAY, 1)
         self._blame.clear()
         self._trials.clear()
         self._acquitted_s.clear()
+        self.on_trial = []
 
     def probe(self, everything: bool) -> bool:
         """Measure the suspects, and perhaps the links believed slow. True if a probe left."""
@@ -98,46 +113,97 @@ class LinkWatch:
     def on_result(self, result: ProbeResult) -> None:
         self._gauge.on_result(self._fabric, result)
 
-    def _send(self, link: int, expected: float, report: Callable[[Reading], None]) -> bool:
+    def _send(
+        self,
+        link: int,
+        expected: float,
+        report: Callable[[Reading], None],
+        wait_s: float = ANSWER_S,
+    ) -> bool:
         return self._gauge.measure(
-            self._fabric, link, expected, self._beliefs, self._suspects, report
+            self._fabric, link, expected, self._beliefs, self._suspects, report, wait_s
         )
 
     def _try(self, cable: int) -> None:
         links = {link for link in (2 * cable, 2 * cable + 1) if self._fabric.rate[link]}
         self._suspects |= links
-        waiting = self._trials[cable] = set(links)
+        names = {self._fabric.topology.names[host] for host in self._hosts_at(cable)}
+        ends = {i for i, host in enumerate(self._gauge.roster.hosts) if host in names}
+        trial = self._trials[cable] = Trial(cable, links, ends, self._world.now(), self._late_s)
         for link in sorted(links):
             self._samples[link] = []
-            self._send(link, 0.5, partial(self._tried, link, waiting))
-        # A train takes longer over a link that is known to be slow.
-        trial_s = self._caution * self._late_s * (0.75 if links.isdisjoint(self._beliefs) else 2)
-        self._world.after(trial_s, partial(self._shun, cable, waiting))
+            self._test(link, trial, self._beliefs.get(link) or 1)
+        self._publish()
+        self._world.after(0.75 * self._late_s, partial(self._review, cable, trial))
 
-    def _tried(self, link: int, waiting: set[int], reading: Reading) -> None:
-        cable, both = link >> 1, {link, link ^ 1}
+    def _test(self, link: int, trial: Trial, factor: float) -> None:
+        """Probe a link among its frames, unless at this factor the train would clog it."""
+        if not clogs(self._fabric, factor * self._fabric.rate[link]):
+            self._send(link, min(factor, 0.5), partial(self._tried, link, trial), TRIAL_ANSWER_S)
+
+    def _hosts_at(self, cable: int) -> list[int]:
+        table = self._fabric.table
+        return [
+            end for end in (table.tail[2 * cable], table.head[2 * cable]) if end < table.host_count
+        ]
+
+    def _tried(self, link: int, trial: Trial, reading: Reading) -> None:
+        cable, believed = link >> 1, min(reading.ceiling, self._beliefs.get(link, 1))
+        if not reading.measured or link not in self._suspects:
+            return
         # A train that crossed a backlog too late for its trial must show more to count.
-        enough = CLEARLY_SLOW if link in self._shunned else ACQUITS
-        if reading.measured > enough * min(reading.ceiling, self._beliefs.get(link, 1)):
-            waiting.discard(link)
-            if not waiting:
-                self._trials.pop(cable, None)
-                self._acquitted_s[cable] = self._world.now() + 3 * self._late_s
-                self._shunned -= both
-                self._publish()
+        if reading.measured > believed * (CLEARLY_SLOW if link in self._shunned else ACQUITS):
+            trial.passed.add(link)
+            if reading.measured > HEALTHY * reading.ceiling and link not in self._beliefs:
+                trial.sound.add(link)
+            trial.measured.pop(link, None)
+        else:
+            if link not in trial.measured:  # frames may have come between its packets
+                self._test(link, trial, reading.measured)
+            least = trial.measured.get(link, LEAST_ESTIMATE)
+            trial.measured[link] = max(round(reading.measured, 3), least)
+        if trial.passed == trial.links:
+            self._shunned -= trial.links
+            if trial.sound == trial.links:
+                self._suspects -= trial.links
+            self._acquit(cable, trial)
+        elif not self._shunned.isdisjoint(trial.links):
+            self._shun(trial)
 
-    def _shun(self, cable: int, waiting: set[int]) -> None:
-        if self._trials.get(cable) is waiting:
+    def _review(self, cable: int, trial: Trial) -> None:
+        if self._trials.get(cable) is not trial:
+            return
+        planned = sum(self.planned_bytes_per_s[link] for link in trial.links)
+        guilty = trial.guilty(planned, self._world.now())
+        if guilty is False:
+            self._acquit(cable, trial)
+            return
+        if guilty:
             del self._trials[cable]
-            self._shunned |= {2 * cable, 2 * cable + 1} & self._suspects
-            self._publish()
+            self._shun(trial)
             self._world.log("shunned", links=self.describe())
-            # The fault may be the host's, and then its other ports are no way out.
-            table = self._fabric.table
-            for node in (table.tail[2 * cable], table.head[2 * cable]):
-                for port in table.links_out[node] if node < table.host_count else ():
-                    if port not in self._suspects and len(self._suspects) < MAX_PROBES:
-                        self._try(port >> 1)
+        else:
+            self._world.after(self._late_s / 4, partial(self._review, cable, trial))
+        # The fault may be the host's, and then its other ports are no way out.
+        for host in self._hosts_at(cable):
+            for port in self._fabric.table.links_out[host]:
+                tried = port in self._suspects or port >> 1 in self._acquitted_s
+                if not tried and len(self._suspects) < MAX_PROBES:
+                    self._try(port >> 1)
+
+    def _acquit(self, cable: int, trial: Trial) -> None:
+        if self._trials.get(cable) is trial:
+            del self._trials[cable]
+        self._acquitted_s[cable] = self._world.now() + 3 * self._late_s
+        self._publish()
+
+    def _shun(self, trial: Trial) -> None:
+        self._shunned |= trial.links & self._suspects
+        if trial.measured:  # it is slow and not dead, so acknowledgements can cross it
+            self._shunned -= trial.passed
+        for link in trial.links:
+            self._estimates[link] = trial.measured.get(link, 0.0)
+        self._publish()
 
     def _measure(self, link: int) -> None:
         expected = 1 if link in self._suspects else min(2 * self._beliefs.get(link, 1), 1)
@@ -153,8 +219,6 @@ class LinkWatch:
         old, factor = self._beliefs.get(link, 1.0), reading.measured
         if factor > HEALTHY * reading.ceiling:
             factor = 1.0
-            if link in self._shunned:
-                self._caution = min(self._caution * CAUTION_GROWTH, MAX_CAUTION)
         if link not in self._suspects:
             if not old / HYSTERESIS <= factor <= old * HYSTERESIS or factor == 1:
                 self._suspects.add(link)  # see by how much it has changed when the links are quiet
@@ -183,7 +247,9 @@ class LinkWatch:
         self._publish()
 
     def _publish(self) -> None:
-        factors = self._beliefs | dict.fromkeys([*self._drained, *self._shunned], 0.0)
-        if factors != self.factors:
-            self.factors = factors
+        shunned = {link: self._estimates[link] for link in self._shunned}
+        factors = self._beliefs | shunned | dict.fromkeys(self._drained, 0.0)
+        on_trial = sorted(self._trials)
+        if (factors, on_trial) != (self.factors, self.on_trial):
+            self.factors, self.on_trial = factors, on_trial
             self._changed()

@@ -10,7 +10,7 @@ from timeweave.errors import InputError, TimeweaveError
 from timeweave.protocol import limits
 from timeweave.protocol.callers import Callers
 from timeweave.protocol.calls import HostCall, RankCall, Roster, abridge
-from timeweave.protocol.datagrams import Counts, Orders, Pace, Status, Table
+from timeweave.protocol.datagrams import Counts, Deliveries, Orders, Pace, Status, Table
 from timeweave.protocol.frames import Header
 from timeweave.protocol.knocks import knock
 from timeweave.protocol.recent import Record
@@ -47,6 +47,7 @@ class Member:
         self._early: list[tuple[Header, bytes]] = []
         self._early_bytes = 0
         self._late: list[list[int]] = []
+        self._deliveries: Deliveries = {}
         self._late_until_s = float("-inf")  # its allowance of reports is spent up to this time
         self._fault = ""  # found here; the root must hear of it
         self._failure = ""  # what the clients were told
@@ -144,15 +145,15 @@ class Member:
         if problem := call.disagreement(counts.source, counts.counts):
             self.fault(problem)
 
-    def on_late(self, blame: list[list[int]]) -> None:
+    def on_late(self, blame: list[list[int]], deliveries: Deliveries | None = None) -> None:
         now, gap_s = self._world.now(), len(self.roster.hosts) / LATE_REPORTS_PER_S
         if self._late_until_s > now + LATE_BURST * gap_s:
             return
         self._late_until_s = max(self._late_until_s, now) + gap_s
-        self._late = blame[:MAX_BLAME]
+        self._late, self._deliveries = blame[:MAX_BLAME], deliveries or {}
         self._uplink.doubt(blame)
-        self._uplink.send(wants_reply=True)
-        self._late = []
+        self._uplink.send(wants_reply=bool(blame))
+        self._late, self._deliveries = [], {}
 
     def _take_calls(self) -> None:
         """Make the host's call, once each of its ranks has made its own."""
@@ -204,6 +205,7 @@ class Member:
         orders, step = self._orders, self.step
         if not orders or not step or orders.wiring != step.summary.wiring:
             return False
+        step.outbox.on_trial = orders.on_trial
         return step.shed(orders.factors)
 
     def _obey(self) -> None:
@@ -314,7 +316,7 @@ class Member:
             status.absent = self.callers.name_absent(self._busy_in)
         if step := self.step:
             status.version, status.held = step.summary.version, self._held
-            status.load, status.late = step.load, self._late
+            status.load, status.late, status.deliveries = step.load, self._late, self._deliveries
         return status
 
     def _bad_links(self) -> str:

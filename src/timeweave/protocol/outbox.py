@@ -6,37 +6,28 @@ a window, and each relay a share of its buffer, so a slow one holds up only what
 
 from __future__ import annotations
 
-from collections import defaultdict, deque
+from collections import deque
+from collections.abc import Collection
 from functools import partial
 from math import inf
-from random import Random
 
 from timeweave.protocol import bundles, frames
 from timeweave.protocol.calls import Roster
+from timeweave.protocol.datagrams import Deliveries
 from timeweave.protocol.detours import Detours
-from timeweave.protocol.fabric import (
-    ETHERNET_BYTES,
-    TCP_IP_BYTES,
-    Fabric,
-    Penalties,
-    both_ways,
-    cables,
-)
-from timeweave.protocol.flows import FEW_FRAMES, Flow, Frame
+from timeweave.protocol.fabric import ETHERNET_BYTES, TCP_IP_BYTES, Fabric
+from timeweave.protocol.flows import FAILING, RESEND_S, RETRY_S, Flow, Frame
 from timeweave.protocol.gates import Gates
+from timeweave.protocol.lateness import SHEDDING_PATIENCE, Lateness
+from timeweave.protocol.paths import Paths
+from timeweave.protocol.recent import FrameLog
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.world import LANE_BYTES, LARGE_BYTES, Lane
 
-WINDOW_S = 0.3  # of the path's slowest link, on top of its round trip
-MAX_WINDOW_BYTES, WINDOW_FRAMES = 8 << 20, 8  # whichever is more
-RESEND_S, MAX_RESEND_S = 1.5, 6.0
-FAILING = 3  # setbacks, after which frames try other paths
+MAX_RESEND_S = 6.0
 UNLUCKY = 12  # attempts, after which each further loss of a frame is a setback
-RETRY_S = 0.05
 CLOGGED_S = 1.0  # a path whose frames are delayed this long is given fewer
-WARY_S = 10.0  # for this long after, later steps too start its lane slowly
-SHEDDING_PATIENCE = 3
 FAST_BYTES_PER_S = 1e9  # a slower path gains nothing from more threads and connections
 ATTEMPTS = frames.LOST // frames.ATTEMPT  # that acknowledgements can tell apart
 OVERHEAD_BYTES = frames.HEADER_BYTES + ETHERNET_BYTES + TCP_IP_BYTES
@@ -48,30 +39,34 @@ class Outbox:
     ) -> None:
         self._site, self._world, self._fabric, self._part = site, site.world, fabric, part
         self._roster, self._step, self._tag = roster, step, tag
-        self._flows: dict[Path, Flow] = {}
+        self._paths = Paths(site, fabric, part, roster)
+        self.lateness = Lateness(site)
         self._unacked: dict[int, Frame] = {}
         self._starved: dict[Flow, None] = {}  # waiting at a gate, oldest first
         self._gates = Gates(fabric, part, len(roster.hosts))
-        self.detours = Detours(fabric, part, roster, {})
-        self._stand_ins: dict[Flow, Flow] = {}  # for flows that give no answer
-        self._paths_back: dict[Path, deque[Path]] = defaultdict(partial(deque, maxlen=3))
         self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
-        self._cleared_s: dict[int, float] = {}  # cable -> when its last punctual frame left
         self._port_delay_s: dict[int, float] = {}  # of the latest frame; its flows share a queue
         self._closed = False
-        self.late_s = RESEND_S
-        self.stretch = 1.0
+        self._ports = fabric.table.links_out[fabric.topology.index[site.host]]
+        self._bad_ports: set[int] = set()
+        self._purged: set[int] = set()
+        self.on_trial: Collection[int] = ()  # the cables that the root asks about
+        self._answered: tuple[Collection[int], float] = (), -inf  # about which, and when
         self.heavy = False  # whether the step is large enough to pay for waking other threads
         self.resends = 0
-        self.log: list[tuple[float, float, int, Path]] = []  # sent, acknowledged, bytes, path
+        self.log: FrameLog = []
+
+    @property
+    def detours(self) -> Detours:
+        return self._paths.detours
 
     def submit(self, frame: Frame) -> None:
         if self._closed or self._arrived(frame):
             return
         path = self.path_for(frame)
-        flow = self._flow(path, planned=path is frame.edge.path)
+        flow = self._paths.flow(path, planned=path is frame.edge.path)
         if flow.setbacks >= FAILING:
-            flow = self._stand_in(flow, frame.edge.peer)
+            flow = self._paths.stand_in(flow, frame.edge.peer)
         (flow.queue.appendleft if frame.attempts else flow.queue.append)(frame)
         if frame.length > bundles.SMALL_BYTES or not (flow.frames or frame.attempts):
             self._drain(flow)
@@ -84,21 +79,27 @@ class Outbox:
 
     def shed(self, factors: dict[int, float]) -> None:
         """Move frames off bad links, those in flight too."""
-        self.detours = Detours(self._fabric, self._part, self._roster, factors)
-        keep = self.detours.keep
-        ports = self._fabric.table.links_out[self._fabric.topology.index[self._site.host]]
+        self._paths.detours = Detours(self._fabric, self._part, self._roster, factors)
+        keep, ports, was_bad = self.detours.keep, self._ports, self._bad_ports
+        self.lateness.wariness = SHEDDING_PATIENCE if keep else 1
         # A host's only port is narrowed only once measured: a false alarm would stall the host.
-        bad = [port for port in ports if keep.get(port) == 0 and (len(ports) > 1 or factors[port])]
-        self._gates.narrow(bad, self._in_flight())
-        self._feed_starved()
-        for flow in list(self._flows.values()):
+        self._bad_ports = {k for k in ports if keep.get(k) == 0 and (len(ports) > 1 or factors[k])}
+        if self._unacked and self._bad_ports - was_bad - self._purged:
+            # Only once for a port: if suspicion of it comes and goes, it may be the one way out.
+            self._purged |= self._bad_ports
+            self._site.relay.purge()
+        self._guard_ports(self._world.now())
+        for flow in list(self._paths.flows.values()):
             if any(link in keep for link in flow.path):
                 self._resubmit(flow)
         for frame in self._in_flight():
             taken = frame.flow
+            assert taken
+            # Those in a port of this host's that still works are as far along as copies would be.
+            leaving = taken.path[0] in keep and factors[taken.path[0]]
             # Suspicions come and go, and moving a frame at each would flood the links left.
-            stuck = taken and frame.attempts == 1 and any(factors.get(k) == 0 for k in taken.path)
-            if taken and stuck and self.path_for(frame) != taken.path:
+            stuck = frame.attempts == 1 and any(keep.get(link) == 0 for link in taken.path)
+            if stuck and not leaving and self.path_for(frame) != taken.path:
                 self._abandon(frame, taken)
                 self._resend(frame)
 
@@ -141,22 +142,31 @@ class Outbox:
             self._resend(frame, RETRY_S * (flow.setbacks - 1))
         return blame
 
-    def check(self) -> list[list[int]]:
-        """Resend what is overdue. Returns, for each late frame, the cables that may be to blame."""
-        now, blame = self._world.now(), []
-        late_s = self._late_after_s()
-        for frame in self._in_flight():
-            if not (flow := frame.flow):
-                continue
-            delay_s = self._delay_s(frame, flow, now)
+    def check(self) -> tuple[list[list[int]], Deliveries]:
+        """Resend what is overdue. Returns each late frame's suspects, and what the root asked."""
+        now, lateness, blame = self._world.now(), self.lateness, []
+        late_s = lateness.late_after_s()
+        delays = [
+            (frame, frame.flow, lateness.delay_s(frame, frame.flow, now))
+            for frame in self._unacked.values()
+            if frame.flow
+        ]
+        lateness.look(delays, now)
+        self._guard_ports(now)
+        deliveries: Deliveries = {}
+        asked, answered_s = self._answered
+        if set(self.on_trial).difference(asked) or (asked and now > answered_s + lateness.late_s):
+            self._answered = self.on_trial, now
+            deliveries = lateness.deliveries(self.on_trial, self._ports, delays)
+        for frame, flow, delay_s in delays:
             if delay_s > late_s * (1 + frame.reports / 2) and frame.reports < 2:
                 frame.reports += 1
-                cleared = self._cleared_s
-                unclear = [c for c in cables(flow.path) if cleared.get(c, -1e18) < frame.sent_s]
-                if unclear:
-                    blame.append(sorted(unclear))
+                if unclear := lateness.unclear(frame, flow):
+                    blame.append(unclear)
             # TCP repairs losses on one lane, but nothing tells of a frame that a relay lost.
-            patience_s = 2 * late_s / self._wariness if flow.relays else max(RESEND_S, 3 * late_s)
+            patience_s = (
+                2 * late_s / lateness.wariness if flow.relays else max(RESEND_S, 3 * late_s)
+            )
             queued_s = max(flow.slow_s - flow.round_trip_s, self._port_delay_s.get(flow.path[0], 0))
             patience_s = max(patience_s, 1.5 * queued_s)
             patience_s = min(patience_s * (1 + flow.setbacks / FAILING / 2), MAX_RESEND_S)
@@ -174,7 +184,7 @@ class Outbox:
                 if quiet_s > RETRY_S + 2 * max(flow.slow_s, flow.round_trip_s):
                     self._set_back(flow, 1)  # its answer shows what became of those before it
                     self._resend(frame)
-        return blame
+        return blame, deliveries
 
     def deaf_peer(self, for_s: float) -> int | None:
         """A peer that has acknowledged nothing for this long, by any path."""
@@ -188,9 +198,37 @@ class Outbox:
         for serial in self._unacked:
             del self._site.awaiting_ack[serial]
         self._unacked.clear()
-        self._flows.clear()
+        self._paths.flows.clear()
         self._starved.clear()
         self._world.release_buffers(self)
+
+    def _guard_ports(self, now: float) -> None:
+        """Keep frames out of a slow port's queue, from which nothing can take them back."""
+        lateness, relay = self.lateness, self._site.relay
+        doubted = {port for port in self._ports if port >> 1 in self.on_trial}
+        # Relayed frames can go another way and a host's own cannot, so a relay does not wait to
+        # be asked. Several peers do not stall at once.
+        alarmed = (
+            len(lateness.lagging_lanes) > 2
+            and relay.used_s > lateness.lagging_s - 1
+            and (doubted or now < lateness.lagging_s + 4 * lateness.late_s)
+        )
+        if alarmed:
+            relay.pause(lateness.late_s / 2)
+        narrow = self._bad_ports
+        if len(self._ports) > 1 and (alarmed or (doubted and (narrow or lateness.lagging))):
+            narrow = set(self._ports)
+        if self._gates.narrow(narrow, self._unacked.values()):
+            self._feed_starved()
+
+    def _observe(self, frame: Frame, flow: Flow, now: float) -> None:
+        delay_s = self.lateness.delay_s(frame, flow, now)
+        self.lateness.acknowledged(frame, flow, delay_s, now)
+        if delay_s > CLOGGED_S:
+            flow.most_frames = max(min(flow.most_frames - 2, flow.frames), 2)
+            self._site.clogged_s[flow.lane] = now
+        if delay_s < self.lateness.late_s / 2:
+            self._gates.widen(flow.path[0], frame.length)
 
     def _heard(self, flow: Flow, sent_s: float, now: float, repeated: bool) -> None:
         flow.heard_s, flow.setbacks = now, 0
@@ -211,57 +249,6 @@ class Outbox:
     def _in_flight(self) -> list[Frame]:
         return [frame for frame in self._unacked.values() if frame.flow]
 
-    def _flow(self, path: Path, planned: bool = False) -> Flow:
-        if path in self._flows:
-            return self._flows[path]
-        way, round_trip_s, rate, relays = self._fabric.describe(path)
-        most = max(MAX_WINDOW_BYTES, WINDOW_FRAMES * self._part.summary.frame_bytes)
-        window = min(rate * (round_trip_s + WINDOW_S * (1 + len(relays))), most)
-        if relays and planned:
-            window = most  # frames also wait at relays, whose credit is the limit
-        back = self._way_back(path, self.detours.penalties) if relays else b""
-        lane, *onward = (way[at : at + LANE_BYTES] for at in range(0, len(way), LANE_BYTES))
-        flow = Flow(path, lane, onward, back, relays, round_trip_s, rate, window)
-        if self._world.now() < self._site.clogged_s.get(lane, -WARY_S) + WARY_S:
-            flow.most_frames = FEW_FRAMES
-        self._flows[path] = flow
-        return flow
-
-    def _way_back(self, path: Path, penalties: Penalties) -> bytes:
-        """Each call for a path prefers the links that the latest ways back did not take."""
-        tried = self._paths_back[path]
-        penalties = defaultdict(float, {} if tried else penalties)
-        for earlier in tried:
-            for link in earlier:
-                penalties[link] += 1 / len(earlier)
-        back = self._fabric.retrace(path, penalties, self._roster.me + self.resends) or ()
-        tried.append(back)
-        return self._fabric.describe(back).way
-
-    def _stand_in(self, failing: Flow, peer: int) -> Flow:
-        """The path whose links have had the fewest setbacks, which may be the same one."""
-        other = self._stand_ins.get(failing)
-        if other is None or other.setbacks >= FAILING:
-            setbacks = sum(flow.setbacks for flow in self._flows.values())
-            # Suspicions can be wrong, so half of the tries go by these setbacks alone.
-            known = (
-                self.detours.forbidden
-                if Random(setbacks).random() < 0.5
-                else self.detours.penalties
-            )
-            penalties = defaultdict(float, known)
-            for flow in self._flows.values():
-                if flow.setbacks >= FAILING:
-                    # One that has answered in this step is more likely slow than dead.
-                    weight = flow.setbacks / FAILING if flow.heard_s > -inf else flow.setbacks
-                    for link in both_ways([flow.path]):
-                        penalties[link] += weight / len(flow.path)
-            path = self.detours.find(peer, self._roster.me + setbacks, penalties) or failing.path
-            other = self._stand_ins[failing] = self._flow(path)
-            if not other.sent:
-                other.most_frames = FEW_FRAMES
-        return other
-
     def _resubmit(self, flow: Flow) -> None:
         waiting, flow.queue = flow.queue, deque()
         for frame in waiting:
@@ -279,7 +266,7 @@ class Outbox:
         # A break takes the acknowledgements on the connection with it, so ask for datagrams too.
         broke = setbacks < FAILING and self._world.now() > flow.reset_s + RESEND_S
         if (broke and not flow.back) or (flow.back and setbacks >= FAILING):
-            flow.back = self._way_back(flow.path, self.detours.penalties)
+            flow.back = self._paths.way_back(flow.path, self.resends)
 
     def _arrived(self, frame: Frame) -> bool:
         """Whether an earlier copy of a waiting frame has been acknowledged."""
@@ -335,7 +322,7 @@ class Outbox:
         self._gates.charge(flow, frame.length)
         parts, hops = frame.read(frame), b""
         if flow.relays:
-            holds_s = self._gates.holds_s(frame, flow, self.stretch)
+            holds_s = self._gates.holds_s(frame, flow, self.lateness.stretch)
             hops = b"".join(map(frames.HOP.pack, holds_s, flow.onward))
         header = frames.Header(
             frame.length,
@@ -377,10 +364,12 @@ class Outbox:
     def _abandon(self, frame: Frame, flow: Flow) -> None:
         """TCP backs off for minutes on a dead link, so a later use must start a new connection."""
         now = self._world.now()
-        overdue = self._delay_s(frame, flow, now) > self.late_s / 2
+        overdue = self.lateness.delay_s(frame, flow, now) > self.lateness.late_s / 2
         if overdue and not flow.relays and frame.sent_s >= flow.reset_s:
             flow.reset_s = now
-            others = (f for f in self._flows.values() if f.lane == flow.lane and f is not flow)
+            others = (
+                f for f in self._paths.flows.values() if f.lane == flow.lane and f is not flow
+            )
             if all(other.heard_s < now - RESEND_S for other in others):
                 self._world.reset(flow.lane)
 
@@ -390,33 +379,3 @@ class Outbox:
         frame.given_up += ((frame.flow, frame.sent_s),)
         self._land(frame, frame.flow)
         self._world.after(min(delay_s, RESEND_S), partial(self.submit, frame))
-
-    def _late_after_s(self) -> float:
-        """Frames that leave a suspect queue up on its neighbours, which must not be blamed too."""
-        late_s = max(self.late_s, self.late_s / 2 + 2 * self._site.usual_delay_s)
-        return late_s * self._wariness
-
-    @property
-    def _wariness(self) -> int:
-        return SHEDDING_PATIENCE if self.detours.keep else 1
-
-    def _delay_s(self, frame: Frame, flow: Flow, now: float) -> float:
-        """How much longer than planned a frame has been in flight; a little less for each relay."""
-        edge = frame.edge
-        relaying_s = (edge.end_s - edge.legs[0][1]) * self.stretch if flow.path == edge.path else 0
-        # On links too slow for even the smallest frames, each waits for a few others at every link.
-        queuing_s = 3 * len(flow.path) * max(frame.length / flow.rate_bytes_per_s - RETRY_S, 0)
-        planned_s = flow.round_trip_s + relaying_s + queuing_s
-        return (now - frame.sent_s - planned_s) / (1 + len(flow.relays) / 3)
-
-    def _observe(self, frame: Frame, flow: Flow, now: float) -> None:
-        delay_s, usual_s = self._delay_s(frame, flow, now), self._site.usual_delay_s
-        if delay_s > CLOGGED_S:
-            flow.most_frames = max(min(flow.most_frames - 2, flow.frames), 2)
-            self._site.clogged_s[flow.lane] = now
-        self._site.usual_delay_s = usual_s * 1.1 + 1e-3 if delay_s > usual_s else usual_s / 1.1
-        if delay_s < self.late_s / 2:
-            self._gates.widen(flow.path[0], frame.length)
-        if delay_s < self._late_after_s() * 0.75:
-            for link in flow.path:
-                self._cleared_s[link >> 1] = frame.sent_s

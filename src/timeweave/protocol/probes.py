@@ -5,7 +5,7 @@ from __future__ import annotations
 from functools import partial
 from itertools import pairwise
 from random import Random
-from statistics import median
+from statistics import median_low
 
 from timeweave.model.routes import Route
 from timeweave.protocol.datagrams import ProbeOrder, ProbePacket, ProbeResult
@@ -64,6 +64,8 @@ class Prober:
 
     def receive(self, packet: ProbePacket, arrived_s: float, wire_bytes: int) -> None:
         train = self._trains.setdefault(packet.probe, [])
+        if train and packet.remaining >= train[-1][0].remaining:
+            return  # repeated, or held up on the way: its gap says nothing of the rate
         train.append((packet, arrived_s, wire_bytes))
         report = partial(self._report, packet.probe, len(train))
         self._site.world.after(QUIET_S if packet.remaining else 0, report)
@@ -76,7 +78,7 @@ class Prober:
         tail = train[max(len(train) // 4, 3) :]
         if len(tail) > 1:
             first, _, size = tail[0]
-            arrival_gap_s = median(b[1] - a[1] for a, b in pairwise(tail))
+            arrival_gap_s = median_low(b[1] - a[1] for a, b in pairwise(tail))
             departure_gap_s = (tail[-1][0].sent_s - first.sent_s) / (len(tail) - 1)
             rates = (size / max(gap_s, 1e-9) for gap_s in (arrival_gap_s, departure_gap_s))
             self._site.post(first.way_back, ProbeResult(probe, *rates))

@@ -122,6 +122,7 @@ class Root:
         elif step.pace:
             if status.load != before.load:
                 self._soon(self._repace)
+            self.watch.hear(status.source, status.deliveries)
             # Where switches hash, nobody knows which links a frame took.
             if status.late and self._site.fabric.knows_routes:
                 self.watch.blame(status.late, step.pace.late_s)
@@ -186,10 +187,11 @@ class Root:
         if step.key != VARYING_KEY and not summary.from_matrix:
             load = load + step.part.link_bytes * scale
         wire_load = with_headers(summary, load)
-        busy_s = busy_times_s(fabric, wire_load, self.watch.factors)
+        busy_s = busy_times_s(fabric, wire_load, self.watch.paced_factors)
         share = self._sharing.claim(self._wiring, busy_s, steady=summary.collective == "all-to-all")
-        step.pace = pace(summary, fabric, wire_load, self.watch.factors, share)
+        step.pace = pace(summary, fabric, wire_load, self.watch.paced_factors, share)
         step.pace.head_start_s = step.head_start_s
+        self.watch.planned_bytes_per_s = load / (step.pace.duration_s or 1)
         # The limit follows the schedule: were it to follow the pace, a trickle could extend it.
         nominal_s = pace(summary, fabric, wire_load, {}, share).duration_s
         planned_s = min(step.pace.duration_s, max(summary.finish_s * scale, nominal_s))
@@ -272,6 +274,7 @@ class Root:
             self._unreachable,
             self._world.now(),
             echo_s,
+            on_trial=self.watch.on_trial,
         )
         bodies = [datagrams.encode(orders)]
         orders.table = self._versions.table

@@ -12,7 +12,7 @@ from timeweave.protocol.all_gather import AllGather
 from timeweave.protocol.all_to_all import AllToAll
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.copier import LOCAL_BACKLOG_BYTES, Copier
-from timeweave.protocol.datagrams import Pace
+from timeweave.protocol.datagrams import Deliveries, Pace
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.pacing import pack_load
@@ -35,7 +35,7 @@ class Step:
         call: HostCall,
         part: Slice,
         on_progress: Callable[[], None],
-        on_late: Callable[[list[list[int]]], None],
+        on_late: Callable[[list[list[int]], Deliveries], None],
     ) -> None:
         self.part, self.summary = part, part.summary
         self.fabric = site.fabrics[self.summary.wiring]
@@ -55,7 +55,6 @@ class Step:
         self._next = next(self._timetable, None)
         self._exact_load = self._transfer.exact_load()
         self._factors: dict[int, float] = {}
-        self._purged: set[int] = set()
         self.load = pack_load(self._exact_load or {})
 
         self._pace: Pace | None = None
@@ -86,7 +85,7 @@ class Step:
             position_s -= 2 * pace.late_s * (1 / self._pace.stretch - 1 / pace.stretch)
         self._anchor = now, max(position_s, head_start_s)
         self._pace, self._checked = pace, checked
-        self.outbox.late_s, self.outbox.stretch = pace.late_s, pace.stretch
+        self.outbox.lateness.late_s, self.outbox.lateness.stretch = pace.late_s, pace.stretch
         self._alarm += 1
         self._release(self._alarm)
         if first:
@@ -96,11 +95,6 @@ class Step:
         """Move frames off bad links. True if that changed the load."""
         if factors == self._factors:
             return False
-        ports = self.fabric.table.links_out[self.fabric.topology.index[self._site.host]]
-        # Only once for a port: if suspicion of it comes and goes, it may be the one way through.
-        if newly := {port for port in ports if factors.get(port) == 0} - self._purged:
-            self._purged |= newly
-            self._site.relay.purge()
         self._factors = factors
         self.outbox.shed(factors)
         load = defaultdict(float, self._exact_load or {})
@@ -181,8 +175,8 @@ class Step:
     def _watch(self, planned_s: float) -> None:
         if not self._open:
             return
-        now, interval_s = self._world.now(), min(self.outbox.late_s / 5, 0.2)
+        now, interval_s = self._world.now(), min(self.outbox.lateness.late_s / 5, 0.2)
         # After a stall of this process, acknowledgements may be waiting unread.
-        if now - planned_s < interval_s and (blame := self.outbox.check()):
-            self._on_late(blame)
+        if now - planned_s < interval_s and any(news := self.outbox.check()):
+            self._on_late(*news)
         self._world.after(interval_s, partial(self._watch, now + interval_s))
