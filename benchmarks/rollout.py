@@ -5,8 +5,8 @@
     python -m benchmarks.rollout --racks 16 --servers 16 --collective all-to-all
 
 Each round reshapes the job to avoid another uplink. Every version that it causes has a row, so a
-fallback and its upgrade have one each. The agents' logs say when each got its slice. A version runs
-only from the next step, and at 1,000 agents a step is a million sends.
+fallback and its upgrades have one each. The agents' logs say when each got its slice. A version
+runs only from the next step, and at 1,000 agents a step is a million sends.
 """
 
 from __future__ import annotations
@@ -111,8 +111,9 @@ def main(
             click.echo(f"round {len(rounds)}, step {attempt.step}, version {version}", err=True)
             if version:
                 ran_at.setdefault(version, attempt.start_s - time.monotonic() + time.time())
-            final = attempt.counts and not any(each.fallback for each in attempt.timed.values())
-            if final and (not rounds or ran_at[version] > rounds[-1].asked_at):
+            answered = not rounds or rounds[-1].answer.done()
+            job = controllers.call("GET", f"/v1/jobs/{bench.job}", into=JobInfo)
+            if answered and job.version == version and all(plan.current for plan in job.plans):
                 if not to_come:
                     return True
                 workload = replace(bench.workload, avoid_links=(uplinks.pop(),))
