@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections import Counter
+
 from timeweave.protocol import limits
 from timeweave.protocol.calls import Roster, abridge
 from timeweave.protocol.datagrams import Status
@@ -15,11 +17,16 @@ class Roll:
         self._heard_s = [now] * len(roster.hosts)
         self._arrived_s = self._heard_s.copy()  # of the latest status, however old it was
         self.latest: dict[str, Status] = {}  # by host
+        self._ready: Counter[int] = Counter()  # how many members hold each revision of the table
 
     def of(self, position: int) -> Status | None:
         return self.latest.get(self._roster.hosts[position])
 
     def note(self, status: Status, arrived_s: float) -> None:
+        before = self.of(status.source)
+        if not before or before.table_ready != status.table_ready:
+            self._ready[status.table_ready] += 1
+            self._ready -= Counter([before.table_ready] if before else [])
         self.latest[self._roster.hosts[status.source]] = status
         # A status that waited at a paused relay does not show that its host is still there.
         fresh_s = max(status.echo_s, self._formed_s) + limits.STALE_S
@@ -42,7 +49,7 @@ class Roll:
         """The newest revision of the table whose slices all members hold."""
         if len(self.latest) < len(self._roster.hosts):
             return 0
-        return min(status.table_ready for status in self.latest.values())
+        return min(self._ready)
 
     @property
     def arrival_timeout_s(self) -> float:
