@@ -9,7 +9,7 @@ import pytest
 
 from timeweave.control import cluster, groups, planning, slices
 from timeweave.model.topology import Host, Link
-from timeweave.protocol.slices import SliceCutter
+from timeweave.protocol.cutter import SliceCutter
 from timeweave.remote.admin import Collect
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import PlanKey, Registration

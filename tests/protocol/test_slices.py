@@ -8,8 +8,9 @@ from tests.graphs import random_workload
 from timeweave.errors import TimeweaveError
 from timeweave.model.topology import PS_PER_S
 from timeweave.plan.api import plan
+from timeweave.protocol.cutter import SliceCutter
 from timeweave.protocol.fabric import Fabric
-from timeweave.protocol.slices import Slice, SliceCutter
+from timeweave.protocol.slices import Slice
 
 
 @pytest.mark.parametrize("seed", range(30))

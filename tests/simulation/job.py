@@ -11,7 +11,8 @@ from tests.simulation.network import Host, Network
 from timeweave.model.membership import Member, Membership
 from timeweave.model.schedule import Schedule
 from timeweave.protocol.calls import RankCall
-from timeweave.protocol.slices import Slice, SliceCutter
+from timeweave.protocol.cutter import SliceCutter
+from timeweave.protocol.slices import Slice
 from timeweave.protocol.sums import reference_reduce_scatter
 from timeweave.remote.messages import Assignment, GroupOrders
 

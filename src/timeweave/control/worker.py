@@ -30,8 +30,8 @@ from timeweave.model.workload import Workload
 from timeweave.model.workload_checks import check_workload
 from timeweave.plan import api
 from timeweave.plan.options import Options
+from timeweave.protocol.cutter import SliceCutter
 from timeweave.protocol.pacing import EDGE_BYTES, plannable
-from timeweave.protocol.slices import SliceCutter
 from timeweave.verify import Verdict, verify
 
 log = logging.getLogger("timeweave.control.worker")

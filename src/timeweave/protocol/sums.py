@@ -15,7 +15,7 @@ from numpy.typing import DTypeLike
 from timeweave.errors import InputError
 from timeweave.model.fit import fit
 from timeweave.model.schedule import Schedule
-from timeweave.protocol.slices import Edges
+from timeweave.protocol.cutter import Edges
 
 OPS: dict[str, np.ufunc] = {
     "sum": np.add,
