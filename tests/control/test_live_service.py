@@ -33,7 +33,9 @@ with timeweave.connect() as group, open(folder / f"versions-{group.rank}", "w", 
 """
 
 
-def test_a_running_job_follows_submit_rollback_drain_and_apply(tmp_path: Path):
+def test_a_running_job_follows_submit_rollback_drain_and_apply_and_needs_no_controller(
+    tmp_path: Path,
+):
     topology, state = leaf_spine(2, 2, 2, ranks=1), tmp_path / "state"
 
     def words(*arguments):
@@ -47,9 +49,13 @@ def test_a_running_job_follows_submit_rollback_drain_and_apply(tmp_path: Path):
         folder = write(whole_cluster(topology, "all-to-all", size), tmp_path / str(size))
         return command("job", "submit", "train", folder)["version"]
 
+    def versions_run():
+        log = tmp_path / "versions-0"
+        return log.read_text().split() if log.exists() else []
+
     def await_running(wanted):
-        log, deadline = tmp_path / "versions-0", time.monotonic() + 60
-        while not (log.exists() and (ran := log.read_text().split()) and wanted(ran[-1])):
+        deadline = time.monotonic() + 60
+        while not ((ran := versions_run()) and wanted(ran[-1])):
             assert job.poll() is None and time.monotonic() < deadline
             time.sleep(0.05)
         return ran[-1]
@@ -69,6 +75,11 @@ def test_a_running_job_follows_submit_rollback_drain_and_apply(tmp_path: Path):
         drained = await_running(first.__ne__)
         command("topology", "apply", tmp_path / "after.json")
         await_running(drained.__ne__)
+        kill = json.dumps({"kind": "kill-controller", "controller": "leader"})
+        subprocess.check_call(words("fault", kill, "--dir", state))
+        without_controller = len(versions_run()) + 20
+        await_running(lambda _: len(versions_run()) > without_controller)
+        subprocess.check_call(words("fault", "heal", "--dir", state))
         (tmp_path / "stop").touch()
         assert job.wait(60) == 0
         assert len(command("status")["hosts"]) == 6

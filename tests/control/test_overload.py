@@ -5,11 +5,15 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from click.testing import CliRunner
 
+from benchmarks.clusters import whole_cluster, write
+from timeweave.cli import main
 from timeweave.control import jobs, planning
 from timeweave.control.blobs import LocalDisk
 from timeweave.control.pool import Pool
 from timeweave.errors import Unavailable
+from timeweave.protocol.slices import Slice
 from timeweave.remote.admin import JobRequest
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import PlanKey
@@ -53,6 +57,18 @@ def test_a_failed_solve_gives_a_fallback_that_is_upgraded_later(service, fault):
     assert {"raise": "planted", "swell": "600 MiB", "die": "died"}[fault] in job.plans[0].error
     script.unlink()
     assert not service.settle()["a"].fallback
+
+
+def test_a_fallback_is_labelled_by_every_command_and_in_the_slices_that_receipts_come_from(
+    service, tmp_path
+):
+    service.script("plan", SIZE, "raise")
+    folder = write(whole_cluster(service.topology, "all-to-all", SIZE), tmp_path / "workload")
+    for words in (f"job submit a {folder}", "job list", "job show a", "schedule list"):
+        result = CliRunner().invoke(main, [*words.split(), "--dir", service.state.path])
+        assert result.exit_code == 0 and "fallback" in result.output, words
+    path = f"/v1/schedules/{service.status().jobs[0].version}/slices/{service.hosts[0]}"
+    assert Slice(service.call("GET", path, into=bytes)).summary.fallback
 
 
 def test_a_solve_is_ended_at_its_time_limit(service, monkeypatch):
