@@ -1,3 +1,4 @@
+import asyncio
 import http.client
 import json
 import logging
@@ -12,6 +13,8 @@ from prometheus_client.parser import text_string_to_metric_families
 from benchmarks.clusters import leaf_spine, whole_cluster, write
 from timeweave.cli import main
 from timeweave.control import leader, versions
+from timeweave.control.server import Config, serve
+from timeweave.errors import InputError
 from timeweave.logs import JsonFormatter
 from timeweave.model.schedule_file import load_versioned, save_schedule
 from timeweave.model.topology_file import save_topology
@@ -172,6 +175,12 @@ def test_init_is_safe_by_default(tmp_path):
     assert {stat.S_IMODE(file.stat().st_mode) for file in real.path.iterdir()} == {0o600}
     assert "already holds" in init("real").output
     assert "1, 3 or 5" in init("even", "a.test", "b.test").output
+
+
+def test_a_controller_without_tls_stays_on_loopback(tmp_path):
+    state = StateDir.create(tmp_path, ["127.0.0.1:7400"])
+    with pytest.raises(InputError, match="no TLS"):
+        asyncio.run(serve(Config(state, 0, tmp_path / "data", listen="192.0.2.1")))
 
 
 def test_logs_are_json_with_their_fields():

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import ipaddress
 import os
 import resource
 import signal
@@ -12,17 +11,10 @@ import click
 
 from timeweave.cli.options import FOLDER, PATH, state_option
 from timeweave.errors import InputError
-from timeweave.remote.statedir import StateDir, split_address
+from timeweave.remote.statedir import StateDir, is_loopback, split_address
 
 DEFAULT_PORT = 7400
 MAX_DEFAULT_WORKERS = 8
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _with_port(address: str) -> str:
@@ -47,7 +39,7 @@ def init(controllers: tuple[str, ...], state_dir: Path) -> None:
         raise InputError("each controller needs its port and the next two to itself")
     if (state_dir / "secret").exists():
         raise InputError(f"{state_dir} already holds a cluster's secret; choose another folder")
-    tls = not all(_is_loopback(host) for host, _ in ends)
+    tls = not all(is_loopback(host) for host, _ in ends)
     StateDir.create(state_dir, addresses, tls=tls, sockets=False)
     click.echo(f"Wrote {state_dir} for {', '.join(addresses)}, {'with' if tls else 'without'} TLS.")
     click.echo("Copy it to every controller and host. Whoever can read it controls the cluster.")

@@ -152,9 +152,6 @@ class Blobs:
             await self._local.write(name, data)
         return data
 
-    async def delete(self, name: str) -> None:
-        await self._store.commit({blob_key(name): None})
-
     async def repair(self) -> dict[str, str]:
         """Make this disk match the list. Returns why, for each file that it could not restore."""
         async with self._repairing:

@@ -14,10 +14,10 @@ import numpy as np
 
 from timeweave.control.catalog import Catalog
 from timeweave.control.records import ClusterSettings, Demand, Wiring
-from timeweave.errors import InputError, Unavailable
+from timeweave.errors import Unavailable
 from timeweave.model.addresses import AddressPlan
-from timeweave.model.documents import require, unknown
-from timeweave.model.names import find_cables, find_host, named_links
+from timeweave.model.documents import require
+from timeweave.model.names import find_host, named_links
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
 from timeweave.remote.admin import HostInfo, NamedLink
@@ -200,34 +200,8 @@ class ClusterState:
         factors[[self.link_index[k] for k in demand.avoid_links if k in self.link_index]] = 0
         return factors
 
-    def drains_with(self, target: str, undo: bool) -> dict[str, Any]:
-        """The settings after a drain of a host, a switch's links, `A->B`, or entry N of `links`."""
-        topology = self.topology
-        node = topology.index.get(target)
-        if node is not None and node < len(topology.hosts):
-            return {"drained_hosts": _toggled(self.settings.drained_hosts, [target], undo)}
-        if node is not None:
-            entries = (np.flatnonzero(topology.tail == node) // 2).tolist()
-        elif target.isdecimal() and len(target) < 10:
-            require(int(target) < len(topology.links), f"`links` has no entry {target}")
-            entries = [int(target)]
-        else:
-            entries = find_cables(topology, *self._two_nodes(target))
-        links = [self.link_names[2 * entry + back] for entry in entries for back in (0, 1)]
-        return {"drained_links": _toggled(self.settings.drained_links, links, undo)}
-
     def drained_cables(self) -> list[str]:
         return [self.topology.link_name(2 * k) for k in np.flatnonzero(self._drained[::2]).tolist()]
-
-    def _two_nodes(self, text: str) -> tuple[str, str]:
-        index = self.topology.index
-        for joint in ("<->", "->", ":", ",", "-"):
-            parts = text[:1024].split(joint)
-            for cut in range(1, len(parts)):
-                one, other = joint.join(parts[:cut]).strip(), joint.join(parts[cut:]).strip()
-                if one in index and other in index:
-                    return one, other
-        raise InputError(f"{unknown('host or link', text, index)}; a link is written A:B")
 
     def _adopt(self, topology: Topology, text: bytes) -> None:
         self.topology, self.text = topology, text
@@ -243,7 +217,3 @@ class ClusterState:
         self.factors[list(slow)] = list(slow.values())
         self._drained = np.zeros(len(self.link_names), bool)
         self._drained[[self.link_index[link] for link in self.settings.drained_links]] = True
-
-
-def _toggled(present: tuple, items: list, remove: bool) -> tuple:
-    return tuple(sorted(set(present) - set(items) if remove else {*present, *items}))

@@ -168,7 +168,7 @@ class Jobs:
         self._planning.submits[rejection] = (name, demand)
         try:
             while (job := self._catalog.jobs.get(name)) and job.wanted == demand:
-                await self._planning.next_update()
+                await self._planning.updated.wait()
         finally:
             del self._planning.submits[rejection]
         if rejection.done():

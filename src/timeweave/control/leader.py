@@ -7,6 +7,7 @@ import logging
 import time
 from dataclasses import dataclass
 
+from timeweave.control import drains
 from timeweave.control.catalog import Catalog
 from timeweave.control.cluster import ClusterState
 from timeweave.control.groups import Groups
@@ -75,13 +76,13 @@ class Leader:
         with self.groups.attending(report) as (name, changed):
             if changed:
                 self.planning.poke()
-                await self.planning.next_update()
+                await self.planning.updated.wait()
             while True:
                 self.groups.require_latest(name, report)
                 orders = self.planning.assignments.orders(name, report)
                 if orders.tag != report.seen or time.monotonic() >= deadline_s:
                     return orders
-                await self.planning.next_update(deadline_s - time.monotonic())
+                await self.planning.updated.wait(deadline_s - time.monotonic())
 
     async def apply(self, topology: Topology, base: str | None, check_only: bool) -> admin.Applied:
         chosen_base, _ = self.cluster.addresses_for(topology, base)
@@ -99,7 +100,7 @@ class Leader:
         cluster.require_topology()
         self.planning.refresh()
         connected = [n for n in assignments.needs.values() if assignments.reach(n.demand).connected]
-        change = cluster.drains_with(request.target, request.undo)
+        change = drains.changed_settings(cluster.topology, cluster.settings, request)
         before = {field: getattr(cluster.settings, field) for field in change}
         cluster.change(**change)
         for need in connected:

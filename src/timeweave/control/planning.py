@@ -20,6 +20,7 @@ from timeweave.control.pool import Pool
 from timeweave.control.queue import Queue, Solving
 from timeweave.control.records import Basis, Demand, Facts, Plan
 from timeweave.control.slices import Slices
+from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError
 
 log = logging.getLogger(__name__)
@@ -50,7 +51,7 @@ class Planning:
         self._tasks: dict[Solving, asyncio.Task[None]] = {}
         self._stale = True
         self._poked = asyncio.Event()
-        self._updated = asyncio.Event()
+        self.updated = Signal()
 
     def poke(self) -> None:
         """Say that something has changed. Changes that come together cost one update."""
@@ -62,18 +63,12 @@ class Planning:
         if self._stale:
             self._stale = False
             self.assignments.update()
-            self._updated.set()
-            self._updated = asyncio.Event()
+            self.updated.notify()
 
     def catch_up(self) -> None:
         """Refresh, having first looked for agents and groups that have fallen silent."""
         self._stale |= self._cluster.notice_silence() | self._groups.notice_silence()
         self.refresh()
-
-    async def next_update(self, timeout_s: float | None = None) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                await self._updated.wait()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as solves:

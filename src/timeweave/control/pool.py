@@ -13,6 +13,7 @@ import logging
 import os
 import socket
 import sys
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -186,6 +187,7 @@ class Pool:
             await asyncio.sleep(0.5)
 
     async def _run_nursery(self, command: Sequence[str]) -> None:
+        began_s = time.monotonic()
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         # Workers are the parallelism; BLAS threads would spin against them, and forbid a fork.
         environment = os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
@@ -202,6 +204,9 @@ class Pool:
                 if await asyncio.get_running_loop().sock_recv(ours, 1):
                     self._nursery, self._unfit = ours, unfit
                     self._warm.set()
+                    log.info(
+                        "planner ready", extra={"took_s": round(time.monotonic() - began_s, 1)}
+                    )
                 await unfit.wait()
             finally:
                 self._warm.clear()

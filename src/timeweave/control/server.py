@@ -29,7 +29,7 @@ from timeweave.control.pool import WORKER_COMMAND, Pool
 from timeweave.control.storage import open_storage
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.remote.connection import HEARTBEAT_S, LEADER_HEADER, PATIENCE_HEADER, Refused
-from timeweave.remote.statedir import StateDir, split_address
+from timeweave.remote.statedir import StateDir, is_loopback, split_address
 
 log = logging.getLogger(__name__)
 
@@ -162,13 +162,17 @@ class _Api:
 
 
 def _listen_address(config: Config) -> tuple[str, int]:
-    count = len(config.state.controllers)
-    if not 0 <= config.index < count:
-        raise InputError(f"there is no controller {config.index}: this cluster has {count}, from 0")
-    host, port = split_address(config.state.controllers[config.index])
-    if config.listen and (config.listen.count(":") == 1 or "]:" in config.listen):
-        return split_address(config.listen)
-    return (config.listen or host).strip("[]"), port
+    host, port = config.state.address_of(config.index)
+    if not config.listen:
+        return host, port
+    has_port = config.listen.count(":") == 1 or "]:" in config.listen
+    host, port = split_address(config.listen) if has_port else (config.listen.strip("[]"), port)
+    if not config.state.tls and not is_loopback(host):
+        raise InputError(
+            f"this cluster has no TLS, so --listen {config.listen} would send its token in the "
+            "clear: run `timeweave init` with the controllers' real addresses"
+        )
+    return host, port
 
 
 def _unix_socket(config: Config) -> socket.socket:

@@ -14,7 +14,6 @@ from timeweave.control.disk import exclusive, sync_folder
 from timeweave.control.replicated.store import open_replica
 from timeweave.control.sqlite_store import DamagedStore, SqliteStore
 from timeweave.control.store import Store
-from timeweave.errors import InputError
 from timeweave.remote.statedir import StateDir
 
 log = logging.getLogger(__name__)
@@ -35,9 +34,8 @@ async def open_storage(
     One of several controllers also listens, under mutual TLS, on the two ports after its own, at
     `listen` or else its own address.
     """
+    state.address_of(index)  # refuses an index that the cluster lacks
     count = len(state.controllers)
-    if not 0 <= index < count:
-        raise InputError(f"there is no controller {index}: this cluster has {count}, from 0")
     async with AsyncExitStack() as stack:
         stack.enter_context(exclusive(data))
         local = _open_local(data / "store.sqlite", replicated=count > 1)

@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
+from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError
 
 FORMAT_VERSION = 1
@@ -35,28 +36,6 @@ class StoreStatus:
     ready: bool
     leader: int | None  # a controller's index. A hint for sharing out work, never a lock
     detail: str = ""  # why it is not ready, for an operator
-
-
-class Signal:
-    """Wakes whoever is waiting now, to look at some state again."""
-
-    def __init__(self) -> None:
-        self._event = asyncio.Event()
-
-    def notify(self) -> None:
-        self._event.set()
-        self._event = asyncio.Event()
-
-    async def wait(self) -> None:
-        await self._event.wait()
-
-    async def until(self, condition: Callable[[], object], timeout_s: float | None) -> bool:
-        """Whether the condition came to hold in time."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                while not condition():
-                    await self.wait()
-        return bool(condition())
 
 
 class Store(ABC):

@@ -20,7 +20,7 @@ import zstandard
 
 from timeweave.errors import TimeweaveError
 from timeweave.errors import Unavailable as Unavailable
-from timeweave.remote.statedir import StateDir, split_address
+from timeweave.remote.statedir import StateDir
 
 HEARTBEAT_S = 0.5
 SILENCE_S = 2.0
@@ -182,7 +182,7 @@ class Controllers:
         return response, zstandard.decompress(data) if compressed else data
 
     def _connect(self, index: int, timeout_s: float) -> http.client.HTTPConnection:
-        host, port = split_address(self._state.controllers[index])
+        host, port = self._state.address_of(index)
         connection = (
             http.client.HTTPSConnection(host, port, timeout=timeout_s, context=self._tls)
             if self._tls

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hmac
+import ipaddress
 import os
 import secrets
 from collections.abc import Iterator, Sequence
@@ -30,6 +31,13 @@ def split_address(address: str) -> tuple[str, int]:
     if not host or not port.isdecimal() or not 0 < int(port) < 65536:
         raise InputError(f"address {address!r} is not host:port")
     return host.strip("[]"), int(port)
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def _write_private(path: Path, data: bytes) -> None:
@@ -91,6 +99,13 @@ class StateDir:
         for scope in ("api", "metrics"):  # for tools that cannot derive them, such as curl
             _write_private(Path(path, f"{scope}-token"), state.key(scope).hex().encode())
         return state
+
+    def address_of(self, index: int) -> tuple[str, int]:
+        """A controller's host and port."""
+        count = len(self.controllers)
+        if not 0 <= index < count:
+            raise InputError(f"there is no controller {index}: this cluster has {count}, from 0")
+        return split_address(self.controllers[index])
 
     def key(self, purpose: str) -> bytes:
         """32 bytes that reveal neither the secret nor the key for any other purpose."""

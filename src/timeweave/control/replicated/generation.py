@@ -17,8 +17,8 @@ from timeweave.control.store import (
     MAX_COMMIT_BYTES,
     MAX_COMMIT_KEYS,
     Entry,
-    Signal,
 )
+from timeweave.control.waking import Signal
 from timeweave.errors import Unavailable
 
 ANSWER_WITHIN_S = 4.0  # outlasts one election

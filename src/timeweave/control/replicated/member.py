@@ -29,7 +29,7 @@ from timeweave.control.replicated.peers import (
     generation_of,
 )
 from timeweave.control.sqlite_store import SqliteStore
-from timeweave.control.store import Signal
+from timeweave.control.waking import Signal
 from timeweave.errors import Unavailable
 
 log = logging.getLogger(__name__)

@@ -6,7 +6,7 @@ import asyncio
 from collections.abc import Sequence
 
 from timeweave.control.replicated.peers import Peer, Report
-from timeweave.control.store import Signal
+from timeweave.control.waking import Signal
 from timeweave.errors import Unavailable
 
 # Counted in failed calls and not in seconds, so that a pause of our own makes nobody a suspect.

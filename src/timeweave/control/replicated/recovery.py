@@ -69,10 +69,9 @@ async def recover(peers: Sequence[Peer], reports: Sequence[Report], skip: int = 
 
 async def recover_without(state: StateDir, lost: Collection[int], timeout_s: float = 30.0) -> int:
     """The operator's way on when some controllers will not return. Returns the founder's index."""
-    count = len(state.controllers)
-    if unknown := set(lost) - set(range(count)):
-        raise InputError(f"there is no controller {min(unknown)}: this cluster has {count}, from 0")
-    if 2 * len(set(lost)) >= count:
+    for index in lost:
+        state.address_of(index)
+    if 2 * len(set(lost)) >= len(state.controllers):
         raise InputError(
             "a majority of the controllers must be running: start new ones with empty disks at "
             "the lost ones' addresses"

@@ -20,7 +20,7 @@ from timeweave.control.replicated.peer_server import serve_peers
 from timeweave.control.sqlite_store import SqliteStore
 from timeweave.control.store import Entry, Store, StoreStatus
 from timeweave.errors import TimeweaveError
-from timeweave.remote.statedir import StateDir, split_address
+from timeweave.remote.statedir import StateDir
 
 T = TypeVar("T")
 
@@ -71,8 +71,7 @@ async def open_replica(
 ) -> tuple[Store, Blobs]:
     """Start this controller's part, which lasts until `stack` closes."""
     peers.check_addresses(state.controllers)
-    address = state.controllers[index]
-    host, port = split_address(address)
+    host, port = state.address_of(index)
     bind_ip = str(socket.getaddrinfo(listen or host, None)[0][4][0])  # etcd binds no names
     listen_url = f"https://{peers.host_and_port(bind_ip, port + peers.ETCD_PORT_OFFSET)}"
     credentials = Credentials(state, data / "tls")
@@ -81,7 +80,7 @@ async def open_replica(
     session = peers.peer_session(credentials.context(ssl.Purpose.SERVER_AUTH))
     await stack.enter_async_context(session)
     everyone = [peers.Peer(session, *numbered) for numbered in enumerate(state.controllers)]
-    etcd_address = peers.offset_address(address, peers.ETCD_PORT_OFFSET)
+    etcd_address = peers.host_and_port(host, port + peers.ETCD_PORT_OFFSET)
     member = Member(index, everyone, etcd_address, setup, mirror, data / "promised")
     tls = credentials.context(ssl.Purpose.CLIENT_AUTH)
     await stack.enter_async_context(
