@@ -10,7 +10,8 @@ from tests.simulation.network import Network
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
-from timeweave.protocol.slices import Slice, SliceCutter
+from timeweave.protocol.cutter import SliceCutter
+from timeweave.protocol.slices import Slice
 
 HOSTS, BLOCK_BYTES = 6, 1 << 18
 
