@@ -62,5 +62,9 @@ Ratio at 4 chunks a shard, with a window of 64 chunks / with none. All but the f
   leaves some very thin lanes there.
 - **Taking over a slow send** looped for ever once messages had a cost: the new send could be delayed past
   the old one, which then took it back. A takeover must now arrive strictly sooner.
+- **A cap of 8,192 chunks** left only 32 in a buffer when the data was 256 times its size: a reduce-scatter
+  on an uneven 6-cube took 1.47, and on rails 1.18. With up to 128 in a buffer they take 1.03 and 1.02.
+- **On a grid, every lane waited as long as the farthest.** With sites 30 ms apart, 200 epochs took 4.8 times
+  the bound. With each lane's own wait it is 1.64.
 - **With 2 to 4 epochs** no sparse set of lanes is shallow enough, and direct sends took 4.7. Going through one
   host at each switch takes 1.39 with 2 epochs and 1.16 with 4.

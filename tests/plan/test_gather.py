@@ -185,3 +185,25 @@ def test_what_is_impossible_is_named(collective: Collective) -> None:
         judged(job(line(a, b, c), collective, shard=1000, hosts=[0, 2]), chunks=2)
     with pytest.raises(InputError, match=r"relay buffer of 100 bytes.*the limit is"):
         judged(job(line(a, b, c), collective, shard=2**40, hosts=[0, 2]))
+
+
+@either
+def test_one_distant_host_does_not_make_every_lane_wait(collective: Collective) -> None:
+    near = line(*(Host(f"h{i}") for i in range(8)))
+    far = replace(
+        near, hosts=(*near.hosts, Host("far")), links=(*near.links, Link("h0", "far", 100, 5000))
+    )
+    workload = job(far, collective)
+    assert judged(workload, epochs=100).finish_s < 1.15 * judged(workload).finish_s
+
+
+def test_chunks_get_finer_where_buffers_hold_a_small_share_of_the_data() -> None:
+    cube = Topology(
+        tuple(Host(f"h{i}") for i in range(32)),
+        tuple(
+            Link(f"h{i}", f"h{i | 1 << bit}", 50 * (1 + bit % 3), 1)
+            for i, bit in product(range(32), range(5))
+            if not i >> bit & 1
+        ),
+    )
+    assert judged(job(cube, "reduce-scatter", 1024 * MIB)).ratio < 1.04

@@ -13,7 +13,8 @@ from timeweave.plan.gather.network import Network
 MOST_SENDS = 2**25  # a workload that needs more is refused
 USUAL_SENDS = 2**21  # the planner chooses no more, unless one chunk a shard or a buffer forces it
 USUAL_CHUNKS = 2**13
-CHUNKS_IN_A_BUFFER = 32
+CHUNKS_IN_A_BUFFER, MOST_CHUNKS_IN_A_BUFFER = 32, 128
+SMALL_CHUNK_BYTES = 64 << 10  # more than USUAL_CHUNKS are made only of this size or larger
 MESSAGE_SHARE = 0.02  # of a chunk's time, that its message may cost where no search will tell
 
 
@@ -44,7 +45,13 @@ class Sizes:
 
     @property
     def finest(self) -> int:
-        return min(finest_bytes(self.network, self.chunks), self.room)
+        size = finest_bytes(self.network, self.chunks)
+        if self.room < self.total and not self.chunks:  # a buffer of few chunks stalls the flood
+            affordable = -(-self.total * self.network.host_count // USUAL_SENDS)
+            size = min(
+                size, max(self.room // MOST_CHUNKS_IN_A_BUFFER, affordable, SMALL_CHUNK_BYTES)
+            )
+        return min(size, self.room)
 
     @property
     def coarsest(self) -> int:

@@ -81,14 +81,13 @@ class Flooder:
         self, chunks: Chunks, window_bytes: int, epochs: int, gaps: bool, stretch: float
     ) -> Draft | None:
         epoch_ps = int(min(self.fluid_ps * stretch, NEVER) / epochs) + 1
-        latency_ps = int(self.routes.latency_ps.max())
-        wait = 0 if gaps else -(-latency_ps // epoch_ps)
-        overlay = self.overlay._replace(
-            rate=self.overlay.rate * epoch_ps, latency=np.full_like(self.overlay.latency, wait)
-        )
-        rules = Rules(window_bytes, epochs + wait, gridded=True, longest_span=max(epochs // 12, 1))
+        latency_ps = self.routes.latency_ps * (not gaps)
+        wait = np.maximum(-(-latency_ps // epoch_ps), latency_ps.any())  # in epochs, for each lane
+        overlay = self.overlay._replace(rate=self.overlay.rate * epoch_ps, latency=wait)
+        last = epochs + int(wait.min())
+        rules = Rules(window_bytes, last, gridded=True, longest_span=max(epochs // 12, 1))
         draft = self._flood(overlay, chunks, rules)
-        return draft and draft.forwards(0).off_the_grid(epoch_ps, gaps)
+        return draft and draft.forwards(wait[draft.route]).off_the_grid(epoch_ps, gaps)
 
     def _flood(self, overlay: Overlay, chunks: Chunks, rules: Rules) -> Draft | None:
         count = len(chunks.size)
