@@ -118,3 +118,13 @@ def test_bad_flags_are_named_and_write_nothing(tmp_path, flags, message):
     result = run(tmp_path, "-o", tmp_path / "plan", *flags)
     assert result.exit_code != 0 and message in result.stderr
     assert not (tmp_path / "plan").exists()
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_the_search_stops_early_enough_to_verify_and_write(collective, monkeypatch):
+    workload = random_workload(3, "mesh", collective)
+    ample = Options(deadline=time.monotonic() + 1e6)
+    assert api.plan(workload, ample)[1] == api.plan(workload)[1] and not ample.cut_short.is_set()
+    monkeypatch.setattr(api, "CLOSING_S_PER_SEND", 1e6)
+    assert api.plan(workload, ample)[1] == api.plan(workload, Options(deadline=0.0))[1]
+    assert ample.cut_short.is_set()

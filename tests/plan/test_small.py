@@ -6,7 +6,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from benchmarks.clusters import leaf_spine, whole_cluster
+from benchmarks.clusters import leaf_spine, whole_cluster, with_thin_uplinks
 from tests.graphs import COLLECTIVES, random_workload
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.plan import api
@@ -110,3 +110,12 @@ def test_clusters_too_large_to_search_still_get_direct_sends(collective, monkeyp
     workload = whole_cluster(leaf_spine(4, 4, 2), collective, 128)
     direct_s = blind_times_s(workload)["all at once, even spraying"]
     assert api.plan(workload)[1].finish_s <= direct_s * 1.01
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES[1:])
+def test_clusters_too_large_to_search_also_try_recursive_doubling(collective):
+    """Direct sends cross the thin uplinks once for each receiver, and doubling once in all."""
+    workload = whole_cluster(with_thin_uplinks(leaf_spine(2, 8, 2)), collective, 128 * 512)
+    small = planner(workload)
+    direct_s = verify(small.attempt(1, "direct").schedule()).finish_s
+    assert verify(small.in_rounds(direct_s)).finish_s < direct_s / 2

@@ -64,7 +64,7 @@ def _constrained(
     "--time-limit",
     type=click.FloatRange(0),
     metavar="SECONDS",
-    help="Stop improving after this long, and keep the best schedule so far.",
+    help="Aim to be done by then, with the best schedule so far.",
 )
 @click.option(
     "--avoid", nargs=2, multiple=True, metavar="NODE NODE", help="Use no link between these two."
@@ -105,7 +105,7 @@ def plan(
         deadline = None if time_limit is None else began + time_limit
         options = Options(chunks, epochs, deadline, progress, exact=exact)
         schedule, verdict = api.plan(workload, options)
-        limited = options.expired()
+        limited = options.expired() or options.cut_short.is_set()
         progress("writing", 1.0)
         version = save_schedule(schedule, output)
     plan_s = time.monotonic() - began

@@ -30,8 +30,9 @@ TIGHT = 1.002  # a ratio that is not worth improving
 LIST_SCHEDULED = ((1_300, TIGHT), (5_000, 1.025))
 # and up to this many if latency and the cost of messages come to this share of the bound.
 MAX_SMALL_DELIVERIES, SMALL_SHARE = 270_000, 0.05
-MAX_DIRECT_DELIVERIES = 2048**2  # between the two limits, only direct sends are tried
+MAX_DIRECT_DELIVERIES = 2048**2  # between the two limits, only the textbook shapes are tried
 MAX_RETIMED_SENDS = 150_000
+CLOSING_S_PER_SEND = 6e-7  # about what verifying and writing take; it matters only to a deadline
 EXACT_HEADROOM = 1.4  # the exact solver's grid spans this times the best finish so far
 
 
@@ -90,6 +91,7 @@ def plan(workload: Workload, options: Options = NO_OPTIONS) -> tuple[Schedule, V
         schedule = empty_schedule(workload)
         return schedule, verify(schedule)
     _refuse_too_many_sends(workload, options)
+    options = options.leaving(CLOSING_S_PER_SEND * deliveries(workload) * (options.chunks or 1))
     contest = Contest(workload, options)
     contest.enter(lambda: plan_on_grid(workload, options))
     if options.epochs is None and _suits_list_scheduling(workload, contest):
@@ -204,7 +206,7 @@ def _enter_list_scheduling(workload: Workload, contest: Contest) -> None:
         contest.crowded_penalty = 1.0
     planner = partial(SmallPlanner, workload, options, proof, bound, may_crowd=small)
     if deliveries(workload) > MAX_SMALL_DELIVERIES:
-        contest.enter(lambda: planner().send_directly(contest.finish_s))
+        contest.enter(lambda: planner().in_rounds(contest.finish_s))
     elif small or split:
         contest.enter(lambda: planner().search(contest.finish_s, split))
 

@@ -182,6 +182,9 @@ def solve_exactly(
     epoch_ps = max(1, round(horizon_s * PS_PER_S / epochs))
     program = Program(workload, options.chunks or 1, epochs, epoch_ps)
     chosen = program.solve(options.deadline)
+    status = program.solver.getModelStatus()
+    if status == highspy.HighsModelStatus.kTimeLimit:
+        options.cut_short.set()
     if chosen is None:
         return None
     schedule = assemble(
@@ -193,5 +196,5 @@ def solve_exactly(
         certificate,
         "integer program",
     )
-    optimal = program.solver.getModelStatus() == highspy.HighsModelStatus.kOptimal
+    optimal = status == highspy.HighsModelStatus.kOptimal
     return Solution(replace(drop_unused_routes(schedule), epochs=epochs), optimal)

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
+from threading import Event
 
 from timeweave.errors import InputError
 from timeweave.model.schedule import Schedule
@@ -18,10 +19,11 @@ def _ignore_progress(stage: str, fraction: float) -> None:
 class Options:
     chunks: int | None = None  # for each shard, or each pair in an all-to-all; None: planner picks
     epochs: int | None = None
-    deadline: float | None = None  # on `time.monotonic()`: stop improving, finish a valid schedule
+    deadline: float | None = None  # on `time.monotonic()`: when to be done, if any schedule can be
     progress: Callable[[str, float], None] = _ignore_progress  # a stage's name, and 0 to 1
     previous: Schedule | None = None  # one that is running: an all-to-all keeps most of its routes
     exact: bool = False  # also solve the whole integer program, which only a few hosts allow
+    cut_short: Event = field(default_factory=Event)  # set once a stage has stopped for lack of time
 
     def __post_init__(self) -> None:
         for name, value in (("chunks", self.chunks), ("epochs", self.epochs)):
@@ -29,4 +31,13 @@ class Options:
                 raise InputError(f"{name} must be at least 1, not {value}")
 
     def expired(self) -> bool:
-        return self.deadline is not None and time.monotonic() >= self.deadline
+        if late := self.deadline is not None and time.monotonic() >= self.deadline:
+            self.cut_short.set()
+        return late
+
+    def leaving(self, reserve_s: float, share: float = 1.0) -> Options:
+        """For a stage that may use this share of the time, less what must follow in any case."""
+        if self.deadline is None:
+            return self
+        now = time.monotonic()
+        return replace(self, deadline=now + (self.deadline - reserve_s - now) * share)

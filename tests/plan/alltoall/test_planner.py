@@ -20,7 +20,7 @@ from timeweave.errors import InputError
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
-from timeweave.plan.alltoall import plan_all_to_all, quick_all_to_all
+from timeweave.plan.alltoall import balance, plan_all_to_all, quick_all_to_all
 from timeweave.plan.options import Options
 from timeweave.verify import Verdict, verify
 
@@ -167,3 +167,27 @@ def test_under_ecmp_equal_cost_paths_get_equal_bytes() -> None:
     assert planned(uniform(topology))[1].ratio == pytest.approx(1, abs=1e-3)
     hashed = planned(uniform(replace(topology, routing="ecmp")))[1]
     assert hashed.ratio == pytest.approx(125 / 50, abs=1e-3)
+
+
+def test_a_fabric_of_many_switches_gets_the_steps_that_its_flow_needs(monkeypatch) -> None:
+    """The budget is for 200 visits to each port for each target, and far fewer to each trunk."""
+    monkeypatch.setattr(balance, "MOST_ARC_VISITS", 200 * 96 * 4 * 96)
+    workload = uniform(with_wear(leaf_spine(48, 2)))
+    starved = planned(workload)[1]
+    monkeypatch.undo()
+    assert starved == planned(workload)[1]
+
+
+def test_more_epochs_than_the_chunks_can_fill_cost_no_time() -> None:
+    cables = Link("a", "b", 100), Link("a", "b", 30)
+    workload = uniform(Topology((Host("a"), Host("b")), cables))
+    schedule, verdict = planned(workload, chunks=8, epochs=200)
+    assert (schedule.epochs, verdict.chunks) == (200, 16)
+    assert verdict.ratio < 1.005
+
+
+def test_a_plan_with_no_time_for_prices_still_has_a_useful_bound() -> None:
+    workload = uniform(with_wear(torus(12), 5), 144 * MIB)
+    best_s = planned(workload)[1].bound_s
+    assert planned(workload, deadline=0.0)[1].bound_s > best_s / 2
+    assert verify(quick_all_to_all(workload)).bound_s > best_s / 2

@@ -16,6 +16,7 @@ from timeweave.plan.options import Options
 
 RELAY_GAIN = 3e-3  # relays cost epochs and buffers, so they must save more than this
 RELAY_PRICE_NATS = 1.0
+LOOSE = 1.3  # a flow this far above its bound is worth more tries at a bound, even in a hurry
 BUFFER_TURNS = 256  # how often a plan may refill each relay's buffer,
 BUFFER_TURNS_IN_ALL = 60_000  # or all of them together, if that is more
 
@@ -38,6 +39,8 @@ def best_flow(workload: Workload, options: Options) -> tuple[Flow, np.ndarray]:
         if topology.switches or router.hashed_ways > 1 or (router.relays != ideal.relays).any():
             _balance(workload, ideal, certificate, options)
     assert best is not None
+    if options.cut_short.is_set() and certificate.bound_s * LOOSE < best.time_s:
+        _offer_loads(best, certificate)
     return replace(best, time_s=busy_time(best.load, workload.rate).max()), certificate.price
 
 
@@ -53,8 +56,15 @@ def quick_flow(workload: Workload) -> tuple[Flow, np.ndarray]:
     """Short paths in proportion to their rates, and a certificate from the links that they fill."""
     flow = _unpriced(workload, next(_routers(workload, Options())), RELAY_PRICE_NATS)
     certificate = port_certificate(workload)
-    certificate.offer(busy_time(flow.load, workload.rate) > 0.7 * flow.time_s, flow.time_s)
+    _offer_loads(flow, certificate)
     return flow, certificate.price
+
+
+def _offer_loads(flow: Flow, certificate: Certificate) -> None:
+    """Where there was no time to find prices, how busy each link is may stand in for them."""
+    busy_s = busy_time(flow.load, certificate.rate)
+    certificate.offer(busy_s > 0.7 * flow.time_s, flow.time_s)
+    certificate.offer(busy_s, flow.time_s / LOOSE)
 
 
 def fewest_relays_flow(workload: Workload, options: Options) -> Flow:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from dataclasses import replace
 from math import ceil
 from typing import NamedTuple
 
@@ -17,12 +18,15 @@ from timeweave.plan.alltoall.packing import Packing, repeated, subdivided
 from timeweave.plan.alltoall.paths import choose_paths
 from timeweave.plan.alltoall.timing import Sends, time_epochs
 from timeweave.plan.alltoall.traffic import Traffic
+from timeweave.plan.build import deliveries
 from timeweave.plan.options import Options
 
-CLOSE_ENOUGH = 3e-3  # over the static time
+CLOSE_ENOUGH, UNEVEN = 3e-3, 1e-2  # gaps
 VISITS_PER_GAP = 2e10  # x the gap squared: the work after which no other number of epochs is tried
 FINE_GRAIN, FEW_SENDS = 6, 100_000  # finer chunks pack better, where there are few enough
 MOST_EPOCHS = 2048  # in one round; relays that need more get the same round again and again
+# About what the stages take for each pair even in a hurry. A deadline leaves them that long.
+PATHS_S, PACKING_S, TIMING_S = 5e-7, 8e-7, 7e-7
 
 
 class _Timed(NamedTuple):
@@ -32,16 +36,27 @@ class _Timed(NamedTuple):
     finish_s: float
     visits: float
 
+    @property
+    def gap(self) -> float:
+        """What the epochs add to the static time, as a share of it."""
+        return (self.finish_s - self.traffic.last_latency_s) / self.traffic.time_s - 1
+
 
 def plan_all_to_all(workload: Workload, options: Options) -> Schedule:
-    flow, certificate = best_flow(workload, options)
+    """Under a deadline, a stage gets half of the time to spare, and passes on what it leaves."""
+    pairs = deliveries(workload)
+    allowed = options.leaving(pairs * (PATHS_S + PACKING_S + TIMING_S), share=0.5)
+    flow, certificate = best_flow(workload, allowed)
     try:
-        traffic = Traffic(workload, choose_paths(workload, flow, options))
-        timed = _search_epochs(traffic, options)
+        allowed = options.leaving(pairs * (PACKING_S + TIMING_S), share=0.5)
+        traffic = Traffic(workload, choose_paths(workload, flow, allowed))
+        find = _search_epochs if options.epochs is None else _fit_epochs
+        timed = find(traffic, options.leaving(pairs * TIMING_S))
     except InputError:  # too few chunks or epochs for these relays: do with as few as can be
         paths = choose_paths(workload, fewest_relays_flow(workload, options), options, whole=True)
         timed = _expand(Traffic(workload, paths), options.epochs, options)
-    return _schedule(timed, certificate, "priced flow")
+    schedule = _schedule(timed, certificate, "priced flow")
+    return replace(schedule, epochs=options.epochs or schedule.epochs)
 
 
 def quick_all_to_all(workload: Workload) -> Schedule:
@@ -64,13 +79,25 @@ def warm_up() -> None:
     plan_all_to_all(workload, Options(epochs=2, previous=first))
 
 
+def _fit_epochs(traffic: Traffic, options: Options) -> _Timed:
+    """The grid that was asked for. Where its epochs hold too few chunks to come out even, sends
+    span several of them, which is the same as packing fewer."""
+    assert options.epochs is not None
+    best = _expand(traffic, options.epochs, options)
+    if best.gap > UNEVEN and traffic.usual_epochs < options.epochs and not options.expired():
+        coarse = _search_epochs(traffic, replace(options, epochs=None))
+        if coarse.packing.epochs <= options.epochs and coarse.finish_s < best.finish_s:
+            return coarse
+    return best
+
+
 def _search_epochs(traffic: Traffic, options: Options) -> _Timed:
     """More epochs fill the pipe through relays sooner; fewer lose less to latency and messages."""
-    best = _expand(traffic, options.epochs, options)
+    best = _expand(traffic, None, options)
     more = best.finish_s / traffic.time_s - 1 < 2 * (best.packing.peak - 1)
     visits, may_turn = best.visits, True
-    while options.epochs is None and not options.expired():
-        gap = (best.finish_s - traffic.last_latency_s) / traffic.time_s - 1
+    while not options.expired():
+        gap = best.gap
         if gap < CLOSE_ENOUGH or visits > VISITS_PER_GAP * min(gap, 0.03) ** 2:
             break
         # What the pipe loses falls as 1 / epochs.

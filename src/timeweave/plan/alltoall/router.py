@@ -62,8 +62,12 @@ class Router:
         self._link_count = len(workload.rate)
         self._received = self.wanted.sum(axis=1, dtype=float)
         targets = np.flatnonzero(self._received)
-        self.work = len(targets) * len(network.arc_tail)
+        self.work = len(targets) * len(network.arc_tail)  # arcs visited in one routing
         blocks = np.clip(self.work // ARCS_PER_THREAD, 1, min(THREADS, len(targets)))
+        if not relays.any() and not ideal:
+            # A search then meets the ports, but only the trunks that end at its target's switches.
+            ports = np.minimum(network.arc_tail, network.arc_head) < len(relays)
+            self.work = len(targets) * int(ports.sum())
         self._blocks = np.array_split(targets, blocks)
         # At no price, parallel links share traffic in proportion to their rates.
         top = workload.rate.max(initial=1.0)

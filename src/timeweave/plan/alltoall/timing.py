@@ -91,6 +91,11 @@ def _size_epochs(
         if len(members) == 0:
             next_steps = 0
             continue
+        busy_ps = max(1, int(np.ceil(_fullest_link(legs, sends, members, links, -1))))
+        length_ps[epoch] = busy_ps
+        if message_ps == 0:
+            continue
+
         for send in members:
             source = legs.route_source[sends.route[send]]
             sends.start_ps[send] = started[source] * message_ps
@@ -98,11 +103,6 @@ def _size_epochs(
             ramp_ps = max(ramp_ps, started[source] * message_ps)
         for send in members:
             started[legs.route_source[sends.route[send]]] = 0
-
-        busy_ps = max(1, int(np.ceil(_fullest_link(legs, sends, members, links, -1))))
-        length_ps[epoch] = busy_ps
-        if message_ps == 0:
-            continue
         least = max(busy_ps, ramp_ps)
         for send in members:
             if sends.may_linger[send]:

@@ -20,6 +20,7 @@ from timeweave.plan.options import Options
 from timeweave.plan.small.arcs import build_arcs, flight_s, has_route, routes_of
 from timeweave.plan.small.sends import assemble, relay_room
 from timeweave.plan.small.shapes import (
+    SHALLOW,
     TEXTBOOK,
     Chunks,
     Shape,
@@ -154,19 +155,23 @@ class SmallPlanner:
             timer.try_rounds()
         return timer
 
-    def send_directly(self, to_beat_s: float) -> Schedule | None:
-        """Every delivery as one send, all at once: what is affordable on thousands of hosts."""
-        if not self.all_direct:
-            return None
+    def in_rounds(self, to_beat_s: float) -> Schedule | None:
+        """The best shallow shape, a round at a time: what is affordable on thousands of hosts."""
         chunks, flight = cut_chunks(self.workload, 1), self.latency_s
-        needs = list_needs("direct", chunks, np.array(self.workload.hosts), flight)
-        problem = Problem(self.arcs, chunks, needs, flight, self.room, detours=False)
-        trees = grow_trees(problem, HASTES[-1], to_beat_s, 1, self.options.expired)
-        if trees is None or trees.peak_s - self.workload.message_cost_s >= to_beat_s:
-            return None
-        timer = Timer(self._draft(chunks, trees, "direct"))
-        timer.try_rounds()
-        return timer.schedule()
+        order, best = topology_order(self.workload, flight), None
+        for shape in SHALLOW if self.all_direct else ():
+            needs = list_needs(shape, chunks, order, flight)
+            if least_time_s(needs, flight) >= to_beat_s or self.options.expired():
+                continue
+            problem = Problem(self.arcs, chunks, needs, flight, self.room, detours=False)
+            trees = grow_trees(problem, HASTES[-1], to_beat_s, 1, self.options.expired)
+            if trees is None or trees.peak_s - self.workload.message_cost_s >= to_beat_s:
+                continue
+            timer = Timer(self._draft(chunks, trees, shape))
+            timer.try_rounds()
+            if _finish_s(timer) < to_beat_s:
+                best, to_beat_s = timer.schedule(), _finish_s(timer)
+        return best
 
     def _draft(self, chunks: Chunks, trees: Trees, shape: Shape) -> Schedule:
         """The trees as a schedule whose times only say which send waits for which."""

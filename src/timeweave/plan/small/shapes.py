@@ -13,6 +13,7 @@ from timeweave.plan.build import split_evenly
 # topology order: recursive doubling takes its shortest stride first, and halving its longest.
 Shape = Literal["free", "direct", "ring", "doubling", "halving"]
 TEXTBOOK: tuple[Shape, ...] = ("direct", "ring", "doubling", "halving")
+SHALLOW: tuple[Shape, ...] = ("direct", "doubling", "halving")
 ANY = -1
 
 
