@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import numpy as np
+import pytest
 
 from benchmarks import clusters
 from tests.simulation.job import Controller, Job, Version
@@ -67,3 +68,11 @@ def test_a_new_version_opens_its_lanes_over_the_length_of_a_step():
     assert len(host.connections) < len(part.targets) / 4
     network.run(part.summary.finish_s)
     assert set(map(network.route, host.connections)) == {edge.path for edge in part.sends}
+
+
+def test_a_step_takes_an_earlier_ones_pace_only_if_its_load_is_the_same():
+    job = start(4, None)
+    job._shape = lambda step: BLOCK_BYTES // 4 * (100, 60, 100, 100)[step] // 100
+    longest_queue_s(job)
+    assert job.steps[1].duration_s < 0.7 * job.steps[3].duration_s
+    assert job.steps[2].duration_s == pytest.approx(job.steps[3].duration_s, rel=0.02)

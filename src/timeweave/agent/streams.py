@@ -182,7 +182,11 @@ class Inbound:
             if len(self._frame):
                 self._finish()
             else:
-                self._take(self._streams.scratch[: self._receive(self._streams.scratch)])
+                count = self._receive(self._streams.scratch)
+                self._take(self._streams.scratch[:count])
+                if count == READ_BYTES and len(self._frame):
+                    with contextlib.suppress(BlockingIOError):  # its rest has most likely come too
+                        self._finish()
             # Frames trickle in packet by packet; waking once for all of them saves most wake-ups.
             wake_bytes = min(len(self._frame) - self._filled, WAKE_BYTES) or 1
             if wake_bytes != self._wake_bytes and self._socket.fileno() >= 0:

@@ -264,11 +264,11 @@ class Member:
         self._close_step()
         record.committed_s = self._world.now()
         self.callers.commit(self.number)
-        self._site.recent.committed(self.roster, record, step.outbox.log, step.fabric.topology)
         self.number += 1
         self._uplink.relax()
         if 0 < self.roster.me <= WITNESSES:
             self._uplink.send()
+        self._site.recent.committed(self.roster, record, step.outbox.log, step.fabric.topology)
 
     def _close_step(self) -> None:
         if self.step:

@@ -16,12 +16,12 @@ import msgspec
 
 from timeweave.protocol import datagrams, limits
 from timeweave.protocol.blame import Blame
-from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, plan_size
+from timeweave.protocol.calls import Roster, abridge, plan_size
 from timeweave.protocol.datagrams import Claim, Orders, Pace, Status
 from timeweave.protocol.gauge import Gauge
 from timeweave.protocol.knocks import knock
 from timeweave.protocol.links import LinkWatch
-from timeweave.protocol.pacing import add_loads, busy_times_s, pace, with_headers
+from timeweave.protocol.pacer import Pacer
 from timeweave.protocol.roll import Roll
 from timeweave.protocol.round import Round
 from timeweave.protocol.sharing import WARY_S, Sharing
@@ -48,6 +48,7 @@ class Root:
         self._watches: dict[str, LinkWatch] = {}
         self._wiring = site.fabric.topology.wiring  # of the latest step
         self._sharing = Sharing(site, roster.id, roster.membership.job)
+        self._pacer = Pacer(self._sharing)
         self._probed_s = self._world.now()
         self._vigil = Vigil(self._world.now(), limits.TICK_S)
         self._due: set[Callable[[], None]] = set()
@@ -179,24 +180,7 @@ class Root:
                 self._world.after(WARY_S, self._repace)
 
     def _set_pace(self) -> Pace:
-        step = self._round
-        assert step.part
-        summary, fabric = step.part.summary, self._site.fabrics[self._wiring]
-        scale = step.mean_size / max(summary.size, 1)
-        load = add_loads((call.load for call in step.calls.values()), len(fabric.rate))
-        if step.key != VARYING_KEY and not summary.from_matrix:
-            load = load + step.part.link_bytes * scale
-        wire_load = with_headers(summary, load)
-        busy_s = busy_times_s(fabric, wire_load, self.watch.paced_factors)
-        share = self._sharing.claim(self._wiring, busy_s, steady=summary.collective == "all-to-all")
-        step.pace = pace(summary, fabric, wire_load, self.watch.paced_factors, share)
-        step.pace.head_start_s = step.head_start_s
-        self.watch.planned_bytes_per_s = load / (step.pace.duration_s or 1)
-        # The limit follows the schedule: were it to follow the pace, a trickle could extend it.
-        nominal_s = pace(summary, fabric, wire_load, {}, share).duration_s
-        planned_s = min(step.pace.duration_s, max(summary.finish_s * scale, nominal_s))
-        step.limit_s = max(step.limit_s, limits.STEP_LIMIT_RATIO * planned_s)
-        return step.pace
+        return self._pacer.set_pace(self._round, self._site.fabrics[self._wiring], self.watch)
 
     def _repace(self) -> None:
         if before := self._round.pace:
@@ -276,14 +260,15 @@ class Root:
             echo_s,
             on_trial=self.watch.on_trial,
         )
-        bodies = [datagrams.encode(orders)]
-        orders.table = self._versions.table
-        bodies.append(datagrams.encode(orders))
+        table = self._versions.table
+        bodies: dict[bool, bytes] = {}
         for status in members:
+            behind = status.table_seen < table.revision
+            orders.table = table if behind else None
             if status.way_back:
-                self._site.pass_on(
-                    status.way_back, bodies[status.table_seen < orders.table.revision]
-                )
+                if behind not in bodies:
+                    bodies[behind] = datagrams.encode(orders)
+                self._site.pass_on(status.way_back, bodies[behind])
             elif status.source == 0:
                 witnessed = self._witnessed == self._committed or self._size == 1
                 self._site.post(b"", msgspec.structs.replace(orders, witnessed=witnessed))
