@@ -25,7 +25,7 @@ BLOCK_BYTES = 4096
 STEP_S = 0.4  # rates are scaled so that a planned step takes about this long
 HARMLESS = ("none", "loss", "corruption", "resets", "pause", "degrade", "cut", "switch", "relay")
 STORM_S = 10.0
-OUTLASTED, MOST_OUTLASTED = "outlasted by a storm", 0.001  # of all histories
+OUTLASTED = "outlasted by a storm"
 FATAL = ("kill", "restart", "freeze", "isolate", "leave")
 
 
@@ -161,7 +161,9 @@ def run_workload(number: int) -> Counter[str]:
     tally: Counter[str] = Counter()
     for seed in range(number * SEEDS_A_WORKLOAD, (number + 1) * SEEDS_A_WORKLOAD):
         try:
-            tally[run_history(seed)] += 1
+            tally[outcome := run_history(seed)] += 1
+            if outcome == OUTLASTED:
+                print(f"seed {seed}: {outcome}", flush=True)
         except Exception as error:
             print(f"seed {seed}: {error!r}"[:400], flush=True)
             tally["violations"] += 1
