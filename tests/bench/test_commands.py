@@ -55,13 +55,16 @@ def test_a_timeline_of_faults(tmp_path):
     faults = [
         slow | {"at_step": 1, "at_fraction": 0.5, "until_step": 2, "expect": "complete"},
         {"kind": "kill-host", "host": "r1s0", "at_step": 3, "until_step": 5, "expect": "fail"},
+        slow | {"at_step": 10, "until_step": 11, "expect": "complete"},
     ]
     report = bench(tmp_path, steps=12, faults=faults)
     steps = [step for step in report["steps"] if step["step"] >= 0]
     assert (report["failed_steps"], report["repeated_steps"], len(steps)) == (1, 1, 13)
     assert (steps[3]["status"], steps[4]["hosts"], steps[-1]["hosts"]) == ("failed", 3, 4)
-    assert steps[1]["bound_s"] > 1.1 * steps[0]["bound_s"]
-    assert steps[2]["bound_s"] == steps[0]["bound_s"]
+    # Whether the first fault's timer beats the end of step 1 is up to the machine: test_timeline.
+    healthy_s, slowed_s = steps[0]["bound_s"], steps[-2]["bound_s"]
+    assert slowed_s > 1.1 * healthy_s and steps[1]["bound_s"] in (healthy_s, slowed_s)
+    assert steps[2]["bound_s"] == steps[-1]["bound_s"] == healthy_s
 
 
 def test_an_unmet_expectation_fails_the_command(tmp_path):
