@@ -3,10 +3,11 @@
 import itertools
 
 import numpy as np
+import pytest
 
-from timeweave.control.needs import Conditions, Need, Priority, Standing
+from timeweave.control.needs import Conditions, Need, Priority, Standing, worth_a_switch
 from timeweave.control.queue import PATIENCE_S, Queue
-from timeweave.control.records import Demand
+from timeweave.control.records import Demand, Facts, Plan
 
 SIZES = itertools.count(1)
 NOW = Conditions("topology", "wiring", np.ones(2), np.ones(2), np.ones(2, bool))
@@ -80,3 +81,23 @@ def test_replans_wait_for_shares_to_settle_but_not_for_ever():
     assert queue.start_some([running, idle], 1.0, reshared_s=0.9) == []
     assert [solve.job for solve in queue.start_some([running, idle], 5.0, reshared_s=4.9)] == ["a"]
     assert [solve.job for solve in queue.start_some([running, idle], 6.0, reshared_s=4.9)] == ["b"]
+
+
+@pytest.mark.parametrize(
+    ("held_routes", "routes", "finish_s", "switches"),
+    [
+        (5000, 5000, 0.995, False),
+        (5000, 50_000, 0.94, True),
+        (5000, 999_000, 0.94, False),
+        (5000, 999_000, 0.7, True),
+        (999_000, 999_000, 0.94, True),
+    ],
+)
+def test_a_second_look_must_gain_more_if_it_needs_very_many_new_connections(
+    held_routes, routes, finish_s, switches
+):
+    def facts(finish_s, routes):
+        return Facts("wiring", b"", "method", False, finish_s, 0.5, 2 * finish_s, routes)
+
+    held = Plan("v", need("a", hosts=1000).demand, None, facts(1.0, held_routes), "a", 0, 0.0)
+    assert worth_a_switch(held, facts(finish_s, routes)) == switches

@@ -9,9 +9,11 @@ from enum import IntEnum
 
 import numpy as np
 
-from timeweave.control.records import Basis, Demand, Pin, Plan, pack_by_link
+from timeweave.control.records import Basis, Demand, Facts, Pin, Plan, pack_by_link
 
 FACTOR_TOLERANCE = 0.02  # measurements of one link that are this close count as the same state
+WORTH_A_SWITCH, WORTH_MANY_ROUTES = 0.99, 0.8  # the most of the running plan's time
+MANY_ROUTES_A_HOST = 512
 
 
 class Standing(IntEnum):
@@ -28,6 +30,13 @@ class Priority(IntEnum):
     FIRST = 1  # somebody is waiting for an answer
     IMPROVE = 2  # a running group has a fallback, or a plan for another share
     BACKGROUND = 3  # the same for a job that is not running, or a second look at a rough plan
+
+
+def worth_a_switch(held: Plan, found: Facts) -> bool:
+    """Planned times leave out what it costs to open and to serve very many connections."""
+    many = max(MANY_ROUTES_A_HOST * len(held.demand.hosts), 2 * held.facts.routes)
+    worth = WORTH_MANY_ROUTES if found.routes > many else WORTH_A_SWITCH
+    return found.finish_s <= worth * held.facts.finish_s
 
 
 @dataclass(frozen=True, eq=False)

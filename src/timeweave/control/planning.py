@@ -15,7 +15,7 @@ from timeweave.control.assignment import Assignments
 from timeweave.control.catalog import Catalog
 from timeweave.control.cluster import ClusterState
 from timeweave.control.groups import Groups
-from timeweave.control.needs import Need, Priority, Standing
+from timeweave.control.needs import Need, Priority, Standing, worth_a_switch
 from timeweave.control.pool import Pool
 from timeweave.control.queue import Queue, Solving
 from timeweave.control.records import Basis, Demand, Facts, Plan
@@ -29,7 +29,6 @@ TICK_S = 0.1
 BUDGET_PART = 0.5  # of the time limit, after which the planner is asked to finish
 MIN_FALLBACK_LIMIT_S = 60.0
 ROUGH_RATIO = 1.02  # a hasty plan that is further than this from its bound gets a second look
-WORTH_A_SWITCH = 0.99
 FIRST_RETRY_S, LAST_RETRY_S = 2.0, 600.0
 
 
@@ -156,7 +155,7 @@ class Planning:
             held = need.plan
             if held and held.rough and need.standing is Standing.CURRENT:
                 same = need.conditions.basis() == solve.basis and not solve.fallback
-                if same and facts.finish_s > WORTH_A_SWITCH * held.facts.finish_s:
+                if same and not worth_a_switch(held, facts):
                     self._catalog.plans[held.key] = replace(
                         self._catalog.plans[held.key], rough=False
                     )

@@ -75,6 +75,7 @@ class Facts(msgspec.Struct, frozen=True, dict=True):
     finish_s: float
     bound_s: float
     ratio: float
+    routes: int = 0  # that some send takes; each is a connection. 0 if it was not counted
 
     @cached_property
     def used(self) -> np.ndarray:

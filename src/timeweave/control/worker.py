@@ -76,6 +76,7 @@ def _facts(schedule: Schedule, verdict: Verdict) -> Facts:
         float(verdict.finish_s),
         float(verdict.bound_s),
         min(float(verdict.ratio), sys.float_info.max),  # JSON has no infinity
+        int(taken.sum()),
     )
 
 
