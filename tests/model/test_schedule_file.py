@@ -21,7 +21,6 @@ from timeweave.model.schedule_file import (
     INTEGER_COLUMNS,
     decode_schedule,
     encode_schedule,
-    encode_workload,
     load_schedule,
     save_schedule,
     version_of,
@@ -65,18 +64,14 @@ def test_files_of_format_1_still_open(collective):
 @given(st.lists(st.integers(-(2**63), 2**63 - 1)), st.sampled_from([1, 3000]))
 def test_any_integers_survive(values, repeats):
     column = np.tile(np.array(values, np.int64), repeats)
-    data = container.pack(b"12345678", {}, {"x": column})
-    assert np.array_equal(
-        container.unpack(data, b"12345678", "test", dict, {"x": 10**9})[1]["x"], column
-    )
+    data = container.pack({}, {"x": column})
+    assert np.array_equal(container.unpack(data, dict, {"x": 10**9})[1]["x"], column)
 
 
 def test_long_columns_survive_and_sorted_ones_shrink():
     column = np.random.default_rng(0).integers(0, 4, 17 * container.BLOCK_VALUES + 1).cumsum()
-    data = container.pack(b"12345678", {}, {"x": column})
-    assert np.array_equal(
-        container.unpack(data, b"12345678", "test", dict, {"x": 10**9})[1]["x"], column
-    )
+    data = container.pack({}, {"x": column})
+    assert np.array_equal(container.unpack(data, dict, {"x": 10**9})[1]["x"], column)
     assert len(data) < len(column)
 
 
@@ -105,7 +100,7 @@ def test_damage_under_a_right_checksum_gives_only_clear_errors():
 
 def test_other_files_are_named_as_such():
     data = encode_schedule(tight())
-    for other in (b"", b"\x80\x04K\x01.", encode_workload(tight().workload)):
+    for other in (b"", b"\x80\x04K\x01.", b"TWOTHER\n" + encode_schedule(tight())[8:]):
         with pytest.raises(InputError, match="not a Timeweave schedule"):
             decode_schedule(other)
     with pytest.raises(InputError, match="has format 2"):
@@ -113,9 +108,9 @@ def test_other_files_are_named_as_such():
 
 
 def test_claimed_sizes_are_checked_before_anything_is_allocated(tmp_path):
-    data = container.pack(b"12345678", {}, {"x": np.zeros(11, int)})
+    data = container.pack({}, {"x": np.zeros(11, int)})
     with pytest.raises(InputError, match="past the limit of 10"):
-        container.unpack(data, b"12345678", "test", dict, {"x": 10})
+        container.unpack(data, dict, {"x": 10})
     with open(tmp_path / "huge", "wb") as file:
         file.truncate(1 << 34)
     with pytest.raises(InputError, match=r"huge: .*limit of 2 GiB"):
@@ -160,6 +155,6 @@ def test_an_invalid_schedule_is_neither_passed_nor_exported(tmp_path):
 def test_a_few_recurring_times_take_little_room():
     random = np.random.default_rng(0)
     column = random.choice(random.integers(0, 2**40, 100), 100_000)
-    data = container.pack(b"12345678", {}, {"x": column})
-    _, columns = container.unpack(data, b"12345678", "test", dict, {"x": 10**9})
+    data = container.pack({}, {"x": column})
+    _, columns = container.unpack(data, dict, {"x": 10**9})
     assert np.array_equal(columns["x"], column) and len(data) < 3 * len(column)

@@ -9,10 +9,11 @@ import pytest
 
 from benchmarks import clusters
 from tests.verify.builders import random_workload
+from tests.verify.test_mutations import tight
 from timeweave.errors import InputError
 from timeweave.model.faults import parse_fault
 from timeweave.model.matrix_file import load_matrix
-from timeweave.model.schedule_file import encode_workload
+from timeweave.model.schedule_file import encode_schedule
 from timeweave.model.workload_checks import check_workload
 from timeweave.model.workload_file import load_run, load_workload
 
@@ -174,4 +175,6 @@ def test_bad_faults(text, message):
 @pytest.mark.parametrize("name", ["small", "larchmont-experts", "cramped-bridged", "torus-gather"])
 def test_named_workloads_survive_their_folders(tmp_path, name):
     built = clusters.build(name, seed=5)
-    assert encode_workload(load_workload(clusters.write(built, tmp_path))) == encode_workload(built)
+    loaded = load_workload(clusters.write(built, tmp_path))
+    files = [encode_schedule(replace(tight(), workload=each)) for each in (built, loaded)]
+    assert files[0] == files[1]

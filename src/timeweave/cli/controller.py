@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import os
-import resource
 import signal
 from pathlib import Path
 
@@ -11,6 +9,7 @@ import click
 
 from timeweave.cli.options import FOLDER, PATH, state_option
 from timeweave.errors import InputError
+from timeweave.machine import allow_many_files, cores
 from timeweave.remote.statedir import StateDir, is_loopback, split_address
 
 DEFAULT_PORT = 7400
@@ -121,15 +120,14 @@ def controller(
     if address_base and not topology:
         raise InputError("--address-base needs --topology; or give it to `topology apply`")
     set_up_logs(controller=index)
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    allow_many_files()
     config = Config(
         StateDir(state_dir),
         index,
         data,
         listen,
         Seed(load_topology(topology) if topology else None, slowdown, address_base, mtu),
-        workers or min(len(os.sched_getaffinity(0)), MAX_DEFAULT_WORKERS),
+        workers or min(cores(), MAX_DEFAULT_WORKERS),
         solve_limit_s,
         parse_size(solve_memory),
     )

@@ -1,4 +1,4 @@
-"""The binary container of schedules and workloads: a JSON header and named int64 columns.
+"""The binary container of a schedule: a JSON header and named int64 columns.
 
     magic (8 bytes) | format version (u32) | total length (u64) | frames... | xxh3-128 of the rest
 
@@ -10,7 +10,6 @@ whichever of three layouts compresses best.
 
 from __future__ import annotations
 
-import os
 import struct
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -22,12 +21,14 @@ import xxhash
 import zstandard
 
 from timeweave.errors import InputError
+from timeweave.machine import cores
 from timeweave.model.documents import convert, require
 from timeweave.model.limits import MAX_SCHEDULE_BYTES, MAX_TEXT_BYTES
 from timeweave.model.units import format_size
 
 T = TypeVar("T")
 
+MAGIC = b"TWSCHED\n"
 FORMAT_VERSION = 1
 BLOCK_VALUES = 1 << 18
 _SAMPLE_VALUES = 1 << 12
@@ -47,27 +48,25 @@ class _Header(msgspec.Struct):
     fields: dict[str, Any]
 
 
-def pack(magic: bytes, fields: object, columns: Mapping[str, np.ndarray]) -> bytes:
+def pack(fields: object, columns: Mapping[str, np.ndarray]) -> bytes:
     lengths = {name: len(column) for name, column in columns.items()}
     header = _compress(msgspec.json.encode({"columns": lengths, "fields": fields}))
     frames = [header, *_in_parallel(_pack_block, list(_blocks(columns)))]
     parts = [part for frame in frames for part in (_LENGTH.pack(len(frame)), frame)]
     total = _PREFIX.size + sum(map(len, parts)) + _CHECKSUM_BYTES
     _check_length(total)
-    body = b"".join([_PREFIX.pack(magic, FORMAT_VERSION, total), *parts])
+    body = b"".join([_PREFIX.pack(MAGIC, FORMAT_VERSION, total), *parts])
     return body + xxhash.xxh3_128_digest(body)
 
 
-def unpack(
-    data: bytes, magic: bytes, kind: str, into: type[T], most: Mapping[str, int]
-) -> tuple[T, dict[str, np.ndarray]]:
+def unpack(data: bytes, into: type[T], most: Mapping[str, int]) -> tuple[T, dict[str, np.ndarray]]:
     """The header's fields and the columns. `most` names each column and limits its length."""
-    frames = _frames(_checked_body(data, magic, kind))
+    frames = _frames(_checked_body(data))
     try:
         header = msgspec.json.decode(_decompress(frames[0], 2 * MAX_TEXT_BYTES), type=_Header)
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
         raise InputError(f"the header is malformed: {error}") from None
-    require(header.columns.keys() == most.keys(), f"it lacks the columns of a {kind}")
+    require(header.columns.keys() == most.keys(), "it lacks the columns of a schedule")
     for name, count in header.columns.items():
         limit = most[name]
         require(0 <= count <= limit, f"{name} has {count:,} values, past the limit of {limit:,}")
@@ -85,20 +84,20 @@ def _check_length(length: int) -> None:
     require(length <= MAX_SCHEDULE_BYTES, f"the file is larger than the limit of {limit}")
 
 
-def _checked_body(data: bytes, magic: bytes, kind: str) -> memoryview:
-    require(data and magic.startswith(data[: len(magic)]), f"not a Timeweave {kind}")
-    require(len(data) >= _PREFIX.size, f"the {kind} is cut short")
+def _checked_body(data: bytes) -> memoryview:
+    require(data and MAGIC.startswith(data[: len(MAGIC)]), "not a Timeweave schedule")
+    require(len(data) >= _PREFIX.size, "the schedule is cut short")
     _, version, total = _PREFIX.unpack_from(data)
     require(
         version == FORMAT_VERSION,
-        f"the {kind} has format {version}, but this release reads format {FORMAT_VERSION}",
+        f"the schedule has format {version}, but this release reads format {FORMAT_VERSION}",
     )
     _check_length(len(data))
-    require(len(data) >= total, f"the {kind} is cut short: {len(data):,} of {total:,} bytes")
+    require(len(data) >= total, f"the schedule is cut short: {len(data):,} of {total:,} bytes")
     body = memoryview(data)[:-_CHECKSUM_BYTES]
     require(
         len(data) == total and xxhash.xxh3_128_digest(body) == data[-_CHECKSUM_BYTES:],
-        f"the {kind} is corrupt: its checksum does not match",
+        "the schedule is corrupt: its checksum does not match",
     )
     return body[_PREFIX.size :]
 
@@ -124,7 +123,7 @@ def _in_parallel(function: Callable[[Any], T], items: Sequence[Any]) -> list[T]:
     """NumPy and Zstandard release the interpreter's lock, so threads suffice."""
     if len(items) <= 16:
         return list(map(function, items))
-    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
+    with ThreadPoolExecutor(min(8, cores())) as pool:
         return list(pool.map(function, items))
 
 

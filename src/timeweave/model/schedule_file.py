@@ -14,20 +14,16 @@ from timeweave.model.topology_file import decode_topology
 from timeweave.model.workload import Collective, Workload
 from timeweave.model.workload_checks import check_workload
 
-SCHEDULE_MAGIC = b"TWSCHED\n"
-WORKLOAD_MAGIC = b"TWWORKL\n"
 VERSION_DIGITS = 16
 INTEGER_COLUMNS = (
     *("chunk_origin", "chunk_target", "chunk_offset", "chunk_bytes"),
     *("route_offsets", "route_links"),
     *("send_chunk", "send_route", "send_start_ps", "send_end_ps"),
 )
-_WORKLOAD_LIMITS = {"matrix": limits.MAX_MATRIX_RANKS**2}
-_SCHEDULE_LIMITS = (
-    dict.fromkeys(INTEGER_COLUMNS, limits.MAX_SENDS)
-    | {"certificate": 2 * limits.MAX_LINKS}
-    | _WORKLOAD_LIMITS
-)
+_COLUMN_LIMITS = dict.fromkeys(INTEGER_COLUMNS, limits.MAX_SENDS) | {
+    "certificate": 2 * limits.MAX_LINKS,
+    "matrix": limits.MAX_MATRIX_RANKS**2,
+}
 
 
 class _WorkloadFields(msgspec.Struct, forbid_unknown_fields=True):
@@ -54,17 +50,6 @@ def version_of(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()[:VERSION_DIGITS]
 
 
-def encode_workload(workload: Workload) -> bytes:
-    return container.pack(WORKLOAD_MAGIC, _fields_of(workload), _matrix_column(workload))
-
-
-def decode_workload(data: bytes) -> Workload:
-    fields, columns = container.unpack(
-        data, WORKLOAD_MAGIC, "workload", _WorkloadFields, _WORKLOAD_LIMITS
-    )
-    return _workload_from(fields, columns["matrix"])
-
-
 def encode_schedule(schedule: Schedule) -> bytes:
     """Equal schedules give equal bytes, whatever the widths of their arrays."""
     workload = schedule.workload
@@ -73,14 +58,13 @@ def encode_schedule(schedule: Schedule) -> bytes:
     )
     columns = {name: getattr(schedule, name) for name in INTEGER_COLUMNS}
     columns["certificate"] = schedule.certificate.astype(np.float64).view(np.int64)
-    return container.pack(SCHEDULE_MAGIC, fields, columns | _matrix_column(workload))
+    matrix = np.zeros(0, np.int64) if workload.matrix is None else workload.matrix.ravel()
+    return container.pack(fields, columns | {"matrix": matrix})
 
 
 def decode_schedule(data: bytes) -> Schedule:
     """Raises `InputError` unless the file is whole. Only `verify` says if the schedule is right."""
-    fields, columns = container.unpack(
-        data, SCHEDULE_MAGIC, "schedule", _ScheduleFields, _SCHEDULE_LIMITS
-    )
+    fields, columns = container.unpack(data, _ScheduleFields, _COLUMN_LIMITS)
     require(fields.method.isprintable() and len(fields.method) <= 200, "the method is malformed")
     require(0 <= fields.epochs < 2**62, "the number of epochs is out of range")
     workload = _workload_from(fields.workload, columns.pop("matrix"))
@@ -126,10 +110,6 @@ def _fields_of(workload: Workload) -> _WorkloadFields:
         tuple(map(int, workload.no_relay)),
         float(workload.message_cost_s),
     )
-
-
-def _matrix_column(workload: Workload) -> dict[str, np.ndarray]:
-    return {"matrix": np.zeros(0, np.int64) if workload.matrix is None else workload.matrix.ravel()}
 
 
 def _workload_from(fields: _WorkloadFields, matrix: np.ndarray) -> Workload:

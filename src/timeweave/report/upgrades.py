@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +10,7 @@ from statistics import median_low
 
 import numpy as np
 
+from timeweave.machine import cores
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan import api
@@ -107,7 +107,7 @@ def rank_upgrades(workload: Workload, weight: np.ndarray) -> list[Upgrade]:
         action: replace(workload, topology=topology.with_rates(rate))
         for action, rate in distinct.values()
     }
-    with ThreadPoolExecutor(min(4, os.cpu_count() or 1)) as pool:
+    with ThreadPoolExecutor(min(4, cores())) as pool:
         bounds_s = list(pool.map(api.bound_s, after.values()))
     upgrades = []
     for (action, rate), bound_s in zip(distinct.values(), bounds_s, strict=True):

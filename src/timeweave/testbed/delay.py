@@ -17,6 +17,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from math import ceil
 
+from timeweave.machine import cores
 from timeweave.testbed import linux
 from timeweave.testbed.packet_queue import (
     ACCEPT,
@@ -113,7 +114,7 @@ class DelayWorkers:
         """Hand the queues to new workers, as many as this much traffic needs."""
         for pid in self.pids:
             os.kill(pid, signal.SIGTERM)
-        most = max(1, min(len(os.sched_getaffinity(0)) // 2, len(queues)))
+        most = max(1, min(cores() // 2, len(queues)))
         count = max(1, min(ceil(sending_bytes_per_s / BYTES_PER_S_PER_WORKER), most))
         self.pids = [_start(queues[first::count], latency_s) for first in range(count)]
 

@@ -22,6 +22,7 @@ from types import TracebackType
 from typing import IO, Any
 
 from timeweave.errors import InputError
+from timeweave.machine import allow_many_files
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS, Host
 from timeweave.testbed import linux, messages
 from timeweave.testbed.messages import Description, Gone, Placement
@@ -94,7 +95,7 @@ class Launch:
     ) -> None:
         if not command or not shutil.which(command[0], path=environment.get("PATH")):
             raise InputError(f"cannot run {' '.join(command[:1])!r}: no such program")
-        linux.allow_many_files()
+        allow_many_files()
         self._command, self._rejoin, self._environment = list(command), rejoin, environment
         self._stdout, self._stderr = stdout, stderr
         self._channel = messages.connect(folder)

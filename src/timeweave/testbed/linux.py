@@ -5,7 +5,6 @@ from __future__ import annotations
 import ctypes
 import gc
 import os
-import resource
 import shutil
 import signal
 import subprocess
@@ -19,6 +18,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from timeweave.errors import TimeweaveError
+from timeweave.machine import cores
 
 NEW_MOUNTS, NEW_USER, NEW_PIDS, NEW_NETWORK = 0x20000, 0x10000000, 0x20000000, 0x40000000
 _SET_DEATH_SIGNAL, _SET_NAME = 1, 15
@@ -139,11 +139,6 @@ def trim_heap() -> None:
         _libc.malloc_trim(0)
 
 
-def allow_many_files() -> None:
-    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
-
-
 class Namespace:
     """A network namespace that has no name, and so lasts only as long as its users."""
 
@@ -194,7 +189,7 @@ def set_sysctls(values: Mapping[str, object]) -> None:
 def run_batches(name: str, batches: Iterable[tuple[Namespace, Iterable[str]]]) -> None:
     """Feed lines of commands to `ip` or `tc` in each namespace, a process for each core."""
     running: deque[tuple[subprocess.Popen[bytes], list[str]]] = deque()
-    command, cores = [program(name), "-batch", "-"], len(os.sched_getaffinity(0))
+    command = [program(name), "-batch", "-"]
 
     def finish_oldest() -> None:
         process, lines = running.popleft()
@@ -211,7 +206,7 @@ def run_batches(name: str, batches: Iterable[tuple[Namespace, Iterable[str]]]) -
                 file.seek(0)
                 process = subprocess.Popen(command, stdin=file, stderr=subprocess.PIPE)
             running.append((process, lines))
-        if len(running) > cores:
+        if len(running) > cores():
             finish_oldest()
     while running:
         finish_oldest()

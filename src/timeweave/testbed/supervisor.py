@@ -19,6 +19,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from timeweave.errors import InputError, TimeweaveError
+from timeweave.machine import allow_many_files
 from timeweave.testbed import linux, messages, nodes
 from timeweave.testbed.cluster import Cluster
 from timeweave.testbed.messages import Channel, Gone
@@ -116,7 +117,7 @@ def main(folder: Path, environment: dict[str, str]) -> None:
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     for number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(number, lambda *_: sys.exit(1))
-    linux.allow_many_files()
+    allow_many_files()
     cluster = Cluster(folder, creator.read(messages.Settings), environment)
     supervisor = Supervisor(cluster, creator)
     try:

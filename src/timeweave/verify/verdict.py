@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+from timeweave.machine import cores
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.verify.bound import lower_bound
@@ -40,7 +40,7 @@ def verify(schedule: Schedule) -> Verdict:
         return Verdict(chunks=len(schedule.chunk_bytes))
 
     # Results are read in a fixed order, so the same damage always gives the same message.
-    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
+    with ThreadPoolExecutor(min(8, cores())) as pool:
         tiling = pool.submit(check_tiling, schedule)
         windows = pool.submit(cut_into_windows, schedule, workload.message_cost_ps)
         bound = pool.submit(lower_bound, workload, schedule.certificate)

@@ -5,13 +5,13 @@ Every budget counts operations, not seconds, so the result does not depend on th
 
 from __future__ import annotations
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 
 import numpy as np
 
+from timeweave.machine import cores
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
@@ -93,7 +93,7 @@ class SmallPlanner:
         unlikely = [(shape, 1.0) for shape in TEXTBOOK if shape != "direct"]
         counts = self._chunk_counts()[: None if split else 1]
         best_s = np.inf
-        with ThreadPoolExecutor(min(len(likely), os.cpu_count() or 1)) as pool:
+        with ThreadPoolExecutor(min(len(likely), cores())) as pool:
             for index, pieces in enumerate(counts):
                 self.options.progress("small messages", index / len(counts))
                 before_s = best_s
