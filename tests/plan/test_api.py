@@ -18,6 +18,7 @@ from timeweave.plan import api
 from timeweave.plan.options import Options
 from timeweave.verify import verify
 
+PAIR = Topology((Host("a"), Host("b")), (Link("a", "b", 100),))
 SQUARE = Topology(
     tuple(Host(name) for name in "abcd"),
     tuple(Link(a, b, 100, 1) for a, b in ("ab", "bc", "cd", "da")),
@@ -109,6 +110,9 @@ def test_the_time_limit_is_reported_with_the_gap(tmp_path):
         (("--no-relay", "a,c"), "unreachable"),
         (("--chunks", "0"), "--chunks"),
         (("--epochs", "1"), "epochs"),
+        (("--epochs", 10**9), "epochs must be from 1 to"),
+        (("--chunks", 10**30), "chunks must be from 1 to"),
+        (("--time-limit", "nan"), "not a number"),
         (("--message-cost-us", "nan"), "message cost"),
         (("-o", "no/such/folder/plan"), "there is no folder"),
     ],
@@ -128,3 +132,25 @@ def test_the_search_stops_early_enough_to_verify_and_write(collective, monkeypat
     monkeypatch.setattr(api, "CLOSING_S_PER_SEND", 1e6)
     assert api.plan(workload, ample)[1] == api.plan(workload, Options(deadline=0.0))[1]
     assert ample.cut_short.is_set()
+
+
+@pytest.mark.parametrize("name", ["topology.json", "workload.json", "matrix.npy"])
+def test_no_command_writes_over_a_workloads_own_files(tmp_path, name):
+    write(whole_cluster(SQUARE, "all-to-all", matrix=np.ones((4, 4), int)), tmp_path)
+    before = (tmp_path / name).read_bytes()
+    for command, flag in (("plan", "-o"), ("explain", "--html"), ("place", "--hostfile")):
+        result = CliRunner().invoke(main, [command, str(tmp_path), flag, str(tmp_path / name)])
+        assert "is an input" in result.stderr and (tmp_path / name).read_bytes() == before
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_a_collective_too_long_for_the_clock_is_refused(collective):
+    with pytest.raises(InputError, match=r"would (take|run for)"):
+        api.plan(whole_cluster(PAIR, collective, 2**58))
+
+
+def test_routes_that_no_file_could_hold_are_refused_before_planning(monkeypatch):
+    monkeypatch.setattr(api, "MAX_SENDS", 800)
+    with pytest.raises(InputError, match="routes need 864 links"):  # 16 x (3 x 2 + 12 x 4)
+        api.plan(build("small"))

@@ -20,9 +20,8 @@ from timeweave.cli.progress import progress_bar
 def explain(source: Path, html: Path | None, measured: Path | None, as_json: bool) -> None:
     """Say what limits a schedule and what would help most. A workload is planned first."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    if html:
-        for given in filter(None, (source, measured)):
-            refuse_to_overwrite(given, html)
+    for given in (source, measured):
+        refuse_to_overwrite(given, html)
     with progress_bar() as progress:
         from timeweave.model.documents import write_atomically
         from timeweave.model.schedule_file import load_schedule

@@ -24,6 +24,12 @@ unshaped_option = click.option(
 )
 
 
-def refuse_to_overwrite(source: Path, output: Path) -> None:
-    if source.is_file() and output.exists() and output.samefile(source):
-        raise click.UsageError(f"{output} is an input; choose another output")
+def refuse_to_overwrite(source: Path | None, output: Path | None) -> None:
+    """`source` is an input file, or a workload folder."""
+    if source is None or output is None or not output.exists():
+        return
+    from timeweave.model.workload_file import files_of
+
+    for file in files_of(source) if source.is_dir() else [source]:
+        if file.is_file() and output.samefile(file):
+            raise click.UsageError(f"{output} is an input; choose another output")

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from timeweave.cli.options import PATH, json_option
+from timeweave.cli.options import PATH, json_option, refuse_to_overwrite
 
 if TYPE_CHECKING:
     from timeweave.model.topology import Topology
@@ -72,6 +72,8 @@ def place_command(
         require(
             output.is_dir() and not any(output.iterdir()), f"{output} exists; choose a new folder"
         )
+    for given in (source, matrix):
+        refuse_to_overwrite(given, hostfile)
     topology = load_topology(source)
     with naming("--free"):
         spare = range(len(topology.hosts)) if free is None else find_hosts(topology, free)

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from timeweave.cli.options import FILE, PATH, json_option
+from timeweave.cli.options import FILE, PATH, json_option, refuse_to_overwrite
 from timeweave.cli.progress import progress_bar
 
 if TYPE_CHECKING:
@@ -93,6 +93,7 @@ def plan(
         raise click.BadParameter(f"there is no folder {output.parent}", param_hint="--output")
     # Idle BLAS threads spin, and take the cores from the planner's own.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    refuse_to_overwrite(workload_dir, output)
     atexit.register(gc.freeze)  # spares a last collection of all that numba has imported
     with progress_bar() as progress:
         from timeweave.model.schedule_file import save_schedule

@@ -13,7 +13,7 @@ from timeweave.model.faults import Fault
 from timeweave.model.matrix_file import load_matrix
 from timeweave.model.names import find_cables, find_hosts
 from timeweave.model.topology import Topology
-from timeweave.model.topology_file import load_topology
+from timeweave.model.topology_file import FILE_NAMES, load_topology
 from timeweave.model.units import parse_size
 from timeweave.model.workload import Collective, Workload
 from timeweave.model.workload_checks import check_workload
@@ -49,7 +49,6 @@ class Run:
     reshuffle: bool = False
     faults: tuple[Fault, ...] = ()
     weight: float = 1.0  # the job's share of links that it contends for
-    why: str = ""
 
 
 def load_workload(folder: PathLike, topology: Topology | None = None) -> Workload:
@@ -88,7 +87,13 @@ def load_run(folder: PathLike, topology: Topology | None = None) -> Run:
         for number, fault in enumerate(file.faults):
             with naming(f"{path}: faults[{number}]"):
                 faults.append(fault.resolved(topology))
-    return Run(file.steps, file.reshuffle, tuple(faults), file.weight, file.why)
+    return Run(file.steps, file.reshuffle, tuple(faults), file.weight)
+
+
+def files_of(folder: PathLike) -> list[Path]:
+    """Every file that a workload folder's workload may be read from."""
+    matrix = _read(folder)[1].matrix if (Path(folder) / "workload.json").exists() else None
+    return [Path(folder) / name for name in ("workload.json", *FILE_NAMES, matrix) if name]
 
 
 def _read(folder: PathLike) -> tuple[Path, _WorkloadFile]:

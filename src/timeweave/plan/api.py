@@ -14,13 +14,14 @@ from functools import partial
 import numpy as np
 
 from timeweave.errors import InputError, InvalidSchedule
-from timeweave.model.limits import MAX_SENDS
+from timeweave.model.limits import MAX_SENDS, MAX_TIME_PS
 from timeweave.model.schedule import Schedule
+from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
 from timeweave.plan.build import ROUTES_AT_ONCE, deliveries, empty_schedule
 from timeweave.plan.options import Options
 from timeweave.verify import Verdict, verify
-from timeweave.verify.bound import flight_bound, lower_bound, transfer_bound
+from timeweave.verify.bound import distances, flight_bound, lower_bound, transfer_bound
 
 NO_OPTIONS = Options()
 CROWDED_PENALTY = 1.05  # how much faster a schedule with more than ROUTES_AT_ONCE must be
@@ -32,6 +33,7 @@ LIST_SCHEDULED = ((1_300, TIGHT), (5_000, 1.025))
 MAX_SMALL_DELIVERIES, SMALL_SHARE = 270_000, 0.05
 MAX_DIRECT_DELIVERIES = 2048**2  # between the two limits, only the textbook shapes are tried
 MAX_RETIMED_SENDS = 150_000
+LONG_ROUTE_LINKS = 8  # routes are counted only if such long ones would pass the limit
 CLOSING_S_PER_SEND = 6e-7  # about what verifying and writing take; it matters only to a deadline
 EXACT_HEADROOM = 1.4  # the exact solver's grid spans this times the best finish so far
 
@@ -163,6 +165,22 @@ def _refuse_too_many_sends(workload: Workload, options: Options) -> None:
     sends = deliveries(workload) * min(options.chunks or 1, int(workload.demand.max()))
     if sends > MAX_SENDS:
         raise InputError(f"this plan needs {sends:,} sends, and the limit is {MAX_SENDS:,}")
+    if workload.collective == "all-to-all" and deliveries(workload) * LONG_ROUTE_LINKS > MAX_SENDS:
+        links = _direct_route_links(workload)
+        if links > MAX_SENDS:  # found out now, not after many minutes
+            raise InputError(
+                f"this plan's routes need {links:,} links in all, and the limit is {MAX_SENDS:,}"
+            )
+
+
+def _direct_route_links(workload: Workload) -> int:
+    """The links of the shortest route, summed over the pairs that talk and have one."""
+    direct = replace(workload, no_relay=tuple(range(len(workload.in_job))))
+    batches = distances(direct, np.ones(len(workload.rate)), np.array(workload.hosts))
+    return sum(
+        int(hops.sum(where=(workload.demand[sources].T > 0) & (hops < np.inf)))
+        for sources, hops in batches
+    )
 
 
 def _suits_list_scheduling(workload: Workload, contest: Contest) -> bool:
@@ -196,6 +214,8 @@ def _enter_list_scheduling(workload: Workload, contest: Contest) -> None:
     options, gridded = contest.options, contest.best
     proof = gridded[0].certificate if gridded else certificate(workload, options)
     bound = gridded[1].bound_s if gridded else lower_bound(workload, proof)
+    if bound * PS_PER_S > MAX_TIME_PS / 2:
+        return  # the grid's planner has said that it takes too long
     if gridded and gridded[1].sends <= MAX_RETIMED_SENDS:
         contest.enter(lambda: retime(gridded[0], options, bound))
     small = _is_small(workload, bound)

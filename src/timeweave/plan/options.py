@@ -5,10 +5,14 @@ from __future__ import annotations
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from math import isnan
 from threading import Event
 
 from timeweave.errors import InputError
+from timeweave.model.limits import MAX_SENDS
 from timeweave.model.schedule import Schedule
+
+MAX_EPOCHS = 10_000_000
 
 
 def _ignore_progress(stage: str, fraction: float) -> None:
@@ -26,9 +30,11 @@ class Options:
     cut_short: Event = field(default_factory=Event)  # set once a stage has stopped for lack of time
 
     def __post_init__(self) -> None:
-        for name, value in (("chunks", self.chunks), ("epochs", self.epochs)):
-            if value is not None and value < 1:
-                raise InputError(f"{name} must be at least 1, not {value}")
+        for name, most in (("chunks", MAX_SENDS), ("epochs", MAX_EPOCHS)):
+            if (value := getattr(self, name)) is not None and not 1 <= value <= most:
+                raise InputError(f"{name} must be from 1 to {most:,}, not {value:,}")
+        if self.deadline is not None and isnan(self.deadline):
+            raise InputError("the time limit is not a number")
 
     def expired(self) -> bool:
         if late := self.deadline is not None and time.monotonic() >= self.deadline:

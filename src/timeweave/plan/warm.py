@@ -9,13 +9,12 @@ import multiprocessing
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
-from importlib import import_module
 
 import numpy as np
 
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Collective, Workload
-from timeweave.plan import api
+from timeweave.plan import alltoall, api, gather
 from timeweave.plan.place.search import place
 from timeweave.plan.small.planner import SmallPlanner
 from timeweave.plan.small.sends import assemble
@@ -36,9 +35,7 @@ def _samples(*collectives: Collective) -> Iterator[Workload]:
             yield Workload(topology, collective, (0, 1, 2, 3), (1,) * 4, size=4 << 20)
 
 
-def _warm_package(package: str, *collectives: Collective) -> None:
-    if extra := getattr(import_module(f"timeweave.plan.{package}"), "warm_up", None):
-        extra()
+def _plan_samples(*collectives: Collective) -> None:
     for workload in _samples(*collectives):
         api.plan_on_grid(workload, api.NO_OPTIONS)
         api.plan_quickly(workload)
@@ -46,11 +43,13 @@ def _warm_package(package: str, *collectives: Collective) -> None:
 
 
 def _warm_all_to_all() -> None:
-    _warm_package("alltoall", "all-to-all")
+    alltoall.warm_up()
+    _plan_samples("all-to-all")
 
 
 def _warm_gather() -> None:
-    _warm_package("gather", "all-gather", "reduce-scatter")
+    gather.warm_up()
+    _plan_samples("all-gather", "reduce-scatter")
 
 
 def _warm_small() -> None:

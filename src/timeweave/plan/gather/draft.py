@@ -106,15 +106,15 @@ class Draft:
             np.maximum.at(body_ps, load.row, needed_ps)
 
         opening_ps, delay_ps = np.zeros(epochs, np.int64), np.zeros_like(self.start)
-        if network.spacing_ps:
+        if network.message_cost_ps:
             sender = (self.routes.target if network.backward else self.routes.source)[self.route]
             turn = self.start * network.host_count + sender
             order = np.argsort(turn, kind="stable")
             place = np.arange(len(turn)) - np.searchsorted(turn[order], turn[order])
-            delay_ps[order] = place * network.spacing_ps
+            delay_ps[order] = place * network.message_cost_ps
             np.maximum.at(opening_ps, self.start, delay_ps)
         gap_ps = gaps * int(self.routes.latency_ps.max())
-        body_ps[self.start] = np.maximum(body_ps[self.start], network.spacing_ps - gap_ps)
+        body_ps[self.start] = np.maximum(body_ps[self.start], network.message_cost_ps - gap_ps)
         next_ps = np.cumsum(opening_ps + body_ps + gap_ps)
         begin_ps = np.concatenate([[0], next_ps])
         return replace(

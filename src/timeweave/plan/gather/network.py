@@ -57,8 +57,7 @@ class Network:
         return self.workload.rate
 
     @property
-    def spacing_ps(self) -> int:
-        """The least time between the starts of one host's sends."""
+    def message_cost_ps(self) -> int:
         return self.workload.message_cost_ps
 
     def only_relays(self, allowed: np.ndarray) -> Network:

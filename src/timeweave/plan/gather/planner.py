@@ -76,7 +76,7 @@ class _Search:
         sizes.cut(sizes.coarsest)  # refuses at once if the sends are too many
         self.fabric = fabric_of(self.network)
         # Where messages cost something, doubling the chunks must gain more, and less is enough.
-        self.price, self.goal = (0.004, 1.015) if self.network.spacing_ps else (0.0005, 1.004)
+        self.price, self.goal = (0.004, 1.015) if self.network.message_cost_ps else (0.0005, 1.004)
 
     def best(self) -> Draft:
         """Flood lanes of the usual density; if that ends far from the bound, try other means."""
@@ -101,7 +101,9 @@ class _Search:
 
     def settled(self, draft: Draft) -> bool:
         """Whether to look no further. Where latency rules, a search here would gain little."""
-        latency_ps = 8 * int(draft.routes.latency_ps.max()) + self.members * self.network.spacing_ps
+        latency_ps = (
+            8 * int(draft.routes.latency_ps.max()) + self.members * self.network.message_cost_ps
+        )
         near = draft.finish_ps <= POOR * self.ideal_s * PS_PER_S + latency_ps
         return near or self.options.expired() or self.members > MOST_HOSTS_FOR_RIVALS
 
@@ -126,7 +128,9 @@ class _Search:
             designer = LaneDesigner(network, self.fabric)
             lanes = designer.design(self.options, density)
             if lanes.seconds < np.inf:
-                if network.spacing_ps:  # for real agents, on which every full link grows a queue
+                if (
+                    network.message_cost_ps
+                ):  # for real agents, on which every full link grows a queue
                     lanes = lanes.trimmed()
                 yield Flooder(lanes, designer.watched(lanes))
             elif self.options.expired():

@@ -46,7 +46,9 @@ class Flooder:
     def continuous(self, chunks: Chunks, window_bytes: int, by_ps: int = NEVER) -> Draft | None:
         """None if it would not end by that time."""
         network = self.network
-        rules = Rules(window_bytes, by_ps, spacing=network.spacing_ps, backward=network.backward)
+        rules = Rules(
+            window_bytes, by_ps, spacing=network.message_cost_ps, backward=network.backward
+        )
         draft = self._flood(self.overlay, chunks, rules)
         return draft and draft.forwards(self.routes.latency_ps[draft.route])
 
