@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import json
+import math
 import sys
 import threading
 from pathlib import Path
@@ -11,6 +12,7 @@ from click.testing import CliRunner
 from benchmarks.clusters import leaf_spine
 from benchmarks.service import Root, Service, new_state
 from timeweave.cli import main
+from timeweave.control import groups
 from timeweave.control.leader import Seed
 from timeweave.control.server import Config, serve
 from timeweave.remote.admin import Collect, Drain
@@ -109,5 +111,8 @@ def shared_service(tmp_path_factory):
 
 @pytest.fixture
 def service(shared_service):
-    yield shared_service
-    shared_service.reset()
+    with pytest.MonkeyPatch.context() as patch:
+        # A test's roots send no heartbeats, so they must not lapse while it does something slow.
+        patch.setattr(groups, "LIVE_FOR_S", math.inf)
+        yield shared_service
+        shared_service.reset()
