@@ -68,3 +68,20 @@ Ratio at 4 chunks a shard, with a window of 64 chunks / with none. All but the f
   the bound. With each lane's own wait it is 1.64.
 - **With 2 to 4 epochs** no sparse set of lanes is shallow enough, and direct sends took 4.7. Going through one
   host at each switch takes 1.39 with 2 epochs and 1.16 with 4.
+
+## Where switches hash
+
+The planner ignored `"routing": "ecmp"`, so lanes named spines that no sender can choose. Here each of a
+schedule's routes was hashed to a random path (median of 20 draws), on 256 hosts. Each cell has the planned
+ratio, and then the ratio that the fullest link's bytes allow after hashing.
+
+| Cluster | As if routes were static | Trunks at their slowest alternative | And at the least share of that (chosen) |
+|---|---|---|---|
+| healthy | 1.000, 2.25 | 1.000, 2.25 | 1.004, 1.00 |
+| worn | 1.004, 2.83 | 1.004, 1.43 | 1.007, 1.01 |
+| one uplink at 25% | 1.004, 2.74 | 1.000, 2.00 | 1.002, 1.50 |
+| thin uplinks | 1.002, 3.40 | 1.433, 2.84 | 1.433, 2.84 |
+
+I expected the slow links to be the trouble, but the healthy cluster lost as much: lanes widen until
+their links are full, so any two that collide halve each other. Where the trunks are the bottleneck there is
+no room to give. Cutting each send over several flows, as an all-to-all does, would help there; it is not built.
