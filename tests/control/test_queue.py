@@ -59,6 +59,17 @@ def test_a_solve_that_is_bound_to_be_slow_gets_a_fallback_beside_it_at_once():
     assert queue.in_the_way(huge, 0.3) is started[1]
 
 
+def test_a_slow_second_look_does_not_make_the_next_request_fall_back():
+    queue = Queue(8)
+    for priority, took_s in ((Priority.FIRST, 5.0), (Priority.BACKGROUND, 12.0)):
+        (solve,) = queue.start_some([need("huge", priority, hosts=1000)], 0, LONG_AGO)
+        queue.solving.remove(solve)
+        queue.learn(solve, took_s)
+    huge = [need("huge", hosts=1000)]
+    started = queue.start_some(huge, 0, LONG_AGO) + queue.start_some(huge, 0.1, LONG_AGO)
+    assert [solve.fallback for solve in started] == [False]
+
+
 def test_repairs_that_fill_every_lane_do_not_keep_a_fallback_out():
     queue, hurt = Queue(2), [need(job, Priority.REPAIR) for job in "abc"]
     for each in hurt:

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from timeweave.control.needs import Need, Priority, Standing
 from timeweave.control.records import Basis, Demand
@@ -100,7 +100,8 @@ class Queue:
         return None
 
     def learn(self, solve: Solving, took_s: float) -> None:
-        if not solve.fallback:
+        """Estimates are for first answers, so only a solve of the same thoroughness counts."""
+        if not solve.fallback and solve.hasty == replace(solve, priority=Priority.FIRST).hasty:
             self._took_s[_kind(solve.demand)] = took_s
 
     def _in_turn(self, needs: list[Need]) -> list[Need]:
