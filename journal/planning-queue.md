@@ -37,6 +37,23 @@ the way. The price is that the planner may leave no thread running after its war
 Patience was at first counted from the request, so a controller that was still loading the planner gave
 a 16-host job a fallback for no gain. It now runs only while the pool is warm.
 
+A solve had three tries, and one death of the nursery could use them all: its idle workers and its socket
+each looked alive for a moment longer. On a starved core that happened in 9 of 142 kills, and gave a
+needless fallback. A worker now says when it takes a task up, and only later deaths count: 0 of 67.
+
+## A request that got no plan
+
+This was seen once and left no log, so its cause is not known. Reading for it found four ways to wait
+too long, and each is closed and has a test:
+
+- The wait for a fork had no limit, and a worker that outlived its nursery kept that request queued.
+- A root's report could arrive after its next one, and withdraw the keys that the group was waiting for.
+- Repairs could fill every lane, and keep out the fallback that one of them needed.
+- Leaders that changed faster than a solve finished started it again each time.
+
+A fifth is by design: while the planner is being compiled nothing is answered, and on a starved core that
+took over 100 s. Health says so, and the log now says when it ends.
+
 ## Fallbacks
 
 Waiting 8 s and then falling back would leave a burst only 12 s for its fallbacks. The queue instead

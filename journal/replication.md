@@ -45,6 +45,9 @@ operator must say which is gone. No design avoids that if any one disk may be ol
   Recovery asks twice, and goes on only if nobody has started anything in between.
 - **etcd's leader is not enough to choose the controllers' leader.** A frozen controller's etcd runs
   on. The lowest ready controller then stands in, judged by hearsay so that one cut link changes nothing.
+- **Wrong guess: the lead should return to etcd's leader.** Under load each stall then cost two terms,
+  and a term takes its solves with it. The controller that last took the lead now keeps it while it is
+  ready. See [rollout](rollout.md).
 - **Wrong guess: ask every peer for a lost file and take the first answer.** Cancelling the others closed
   their TLS connections, and two repair passes ran at once. In a 25-round fault run on five replicas,
   two were still restoring 1,600 files after 60 s, and the test failed. Fetching eight at a time
