@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 import msgspec
+import uvloop
 from aiohttp import web
 
 from timeweave.control.storage import open_storage
@@ -45,4 +46,4 @@ async def main(state: StateDir, index: int, data: Path) -> None:
 
 if __name__ == "__main__":
     set_up_logs(controller=sys.argv[2])
-    asyncio.run(main(StateDir(sys.argv[1]), int(sys.argv[2]), Path(sys.argv[3])))
+    uvloop.run(main(StateDir(sys.argv[1]), int(sys.argv[2]), Path(sys.argv[3])))
