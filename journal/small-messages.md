@@ -49,3 +49,6 @@ No one method wins, so the planner runs them all, verifies each and keeps the fa
   and seldom won at medium sizes, while a job waited. It now stops when the finish is within one
   latency of the time for the bytes, or when doubling the chunks stops paying. The DGX-2 case above
   lost 2% by this (4.34 to 4.45 us) and its search fell from 0.8 s to 0.2 s.
+- We timed it only on jobs that fill their cluster. A 64 KiB all-gather by 8 hosts of 2,048 took over a
+  minute, and by 64 hosts 25 s: every attempt found distances from every host, and every pass kept books for
+  every link. With only the job's own, they take 5 and 4 s, and give the same schedules.

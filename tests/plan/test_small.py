@@ -119,3 +119,10 @@ def test_clusters_too_large_to_search_also_try_recursive_doubling(collective):
     small = planner(workload)
     direct_s = verify(small.attempt(1, "direct").schedule()).finish_s
     assert verify(small.in_rounds(direct_s)).finish_s < direct_s / 2
+
+
+def test_a_small_job_keeps_books_only_for_the_links_that_it_uses():
+    whole = whole_cluster(leaf_spine(8), "all-to-all", 1024)
+    timer = planner(replace(whole, hosts=(0, 100), ranks=(8, 8))).attempt(1, "direct")
+    assert verify(timer.schedule()).sends == 2
+    assert len(timer.sends.capacity) == 2 * 4 + 2  # two routes, and two senders

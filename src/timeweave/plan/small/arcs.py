@@ -8,6 +8,7 @@ all-to-all or all-gather, against it in a reduce-scatter.
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -95,22 +96,29 @@ def build_arcs(workload: Workload) -> Arcs:
     )
 
 
-def flight_s(arcs: Arcs, chunk_bytes: float) -> np.ndarray:
-    """Hosts x nodes: how soon a chunk of this size gets there on an idle network."""
+def flight_s(arcs: Arcs, chunk_bytes: float, roots: Sequence[int]) -> np.ndarray:
+    """Hosts x nodes: how soon a chunk of this size gets there on an idle network.
+
+    Only the rows of `roots` are filled in, since a job may be a small part of its cluster.
+    """
     hosts, nodes = arcs.feeds.shape
-    length = np.full((nodes, nodes), np.inf)
-    np.minimum.at(length, (arcs.tail, arcs.head), arcs.latency_s + chunk_bytes * arcs.s_per_byte)
-    tail, head = np.nonzero(np.isfinite(length))
-    graph = csr_array((length[tail, head], (tail, head)), (nodes, nodes))
-    return dijkstra(graph, indices=np.arange(hosts))
+    ends = arcs.tail * nodes + arcs.head
+    order = np.argsort(ends, kind="stable")
+    firsts = np.flatnonzero(np.diff(ends[order], prepend=-1))  # of each set of parallel arcs
+    length = np.minimum.reduceat((arcs.latency_s + chunk_bytes * arcs.s_per_byte)[order], firsts)
+    graph = csr_array((length, np.divmod(ends[order[firsts]], nodes)), (nodes, nodes))
+    flight = np.zeros((hosts, nodes))
+    flight[list(roots)] = dijkstra(graph, indices=roots)
+    return flight
 
 
-def has_route(arcs: Arcs) -> np.ndarray:
-    """Hosts x hosts: whether one send joins them."""
+def all_joined(arcs: Arcs, members: Sequence[int]) -> bool:
+    """Whether one send joins any two of these hosts."""
     hosts, nodes = arcs.feeds.shape
     step = csr_array((np.ones(len(arcs.tail)), (arcs.tail, arcs.head)), (nodes, nodes))
-    switched = step[:hosts, hosts:] @ step[hosts:, hosts:] @ step[hosts:, :hosts]
-    return (switched + step[:hosts, :hosts]).toarray() > 0
+    out = step[list(members)]
+    routes = out[:, hosts:] @ step[hosts:, hosts:] @ step[hosts:, :hosts] + out[:, :hosts]
+    return bool((routes[:, list(members)].toarray() + np.eye(len(members))).all())
 
 
 def routes_of(arcs: Arcs, triples: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from functools import partial
+from functools import lru_cache, partial
 
 import numpy as np
 
@@ -17,7 +17,7 @@ from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
 from timeweave.plan.build import deliveries
 from timeweave.plan.options import Options
-from timeweave.plan.small.arcs import build_arcs, flight_s, has_route, routes_of
+from timeweave.plan.small.arcs import all_joined, build_arcs, flight_s, routes_of
 from timeweave.plan.small.sends import assemble, relay_room
 from timeweave.plan.small.shapes import (
     SHALLOW,
@@ -74,12 +74,12 @@ class SmallPlanner:
         self.certificate, self.bound_s = certificate, bound_s
         self.may_crowd = may_crowd  # whether a port may carry any number of routes at once
         self.arcs = build_arcs(workload)
-        self.latency_s = flight_s(self.arcs, 0)
+        self.flight_s = lru_cache(2)(partial(flight_s, self.arcs, roots=workload.hosts))
+        self.latency_s = self.flight_s(0)
         self.port_rate = workload.rate[workload.topology.tail < len(workload.in_job)].sum()
         self.room = relay_room(workload)
         self.deliveries = deliveries(workload)
-        joined = has_route(self.arcs) | np.eye(len(self.room), dtype=bool)
-        self.all_direct = bool(joined[np.ix_(workload.hosts, workload.hosts)].all())
+        self.all_direct = all_joined(self.arcs, workload.hosts)
 
     def search(self, to_beat_s: float = np.inf, split: bool = True) -> Schedule | None:
         """The fastest schedule found, or None if no set of trees could finish by `to_beat_s`.
@@ -120,7 +120,7 @@ class SmallPlanner:
         if self.options.expired():
             return None
         chunks = cut_chunks(workload, pieces)
-        flight = flight_s(self.arcs, chunks.size.min())
+        flight = self.flight_s(chunks.size.min())
         order = topology_order(workload, flight)
         work = self.deliveries * pieces * len(self.arcs.tail)
         detours = not self.all_direct or (shape == "free" and work <= SEARCH_WORK)

@@ -13,7 +13,7 @@ from timeweave.plan.small.shapes import Chunks
 
 
 class Sends(NamedTuple):
-    """Resources are links, then each host's turn to send, then each host's relay buffer."""
+    """Resources are the links, hosts' turns to send and relay buffers that it uses, renumbered."""
 
     chunk: np.ndarray
     size: np.ndarray
@@ -81,18 +81,21 @@ def untimed(schedule: Schedule) -> tuple[Schedule, Sends]:
     found = by_reached[np.minimum(found, len(chunk) - 1)]
     parent = np.where(reached[found] == chunk * hosts + near, found, -1)
     holds = np.isin(np.arange(len(chunk)), parent) & uses_buffer(workload)[far]
+    used = np.zeros(links + 2 * hosts, bool)
+    used[np.concatenate([route_links, links + sender, links + hosts + far[holds]])] = True
+    resource = np.cumsum(used) - 1
     return schedule, Sends(
         chunk=chunk,
         size=schedule.chunk_bytes[chunk].astype(np.int64),
         parent=parent,
         inward=inward,
         route=route,
-        sender=links + sender,
-        buffer=np.where(holds, links + hosts + far, -1),
+        sender=resource[links + sender],
+        buffer=np.where(holds, resource[links + hosts + far], -1),
         cost_ps=workload.message_cost_ps,
         route_offsets=offsets,
-        route_links=route_links,
+        route_links=resource[route_links],
         route_rate=np.minimum.reduceat(workload.rate[route_links], offsets[:-1]),
         route_latency_ps=np.add.reduceat(topology.latency_ps[route_links], offsets[:-1]),
-        capacity=np.concatenate([workload.rate, np.ones(hosts), topology.relay_buffer]),
+        capacity=np.concatenate([workload.rate, np.ones(hosts), topology.relay_buffer])[used],
     )

@@ -183,8 +183,9 @@ class Timer:
         different senders and receivers, and a mix of near and far ones.
         """
         sends, topology = self.sends, self.given.workload.topology
-        first = position[topology.tail[sends.route_links[sends.route_offsets[:-1]]]]
-        last = position[topology.head[sends.route_links[sends.route_offsets[1:] - 1]]]
+        links = self.given.route_links
+        first = position[topology.tail[links[sends.route_offsets[:-1]]]]
+        last = position[topology.head[links[sends.route_offsets[1:] - 1]]]
         if self.given.workload.collective == "all-to-all":
             stride = position[self.given.chunk_target] - position[self.given.chunk_origin]
             stride = stride[sends.chunk]
