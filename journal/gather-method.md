@@ -85,3 +85,9 @@ ratio, and then the ratio that the fullest link's bytes allow after hashing.
 I expected the slow links to be the trouble, but the healthy cluster lost as much: lanes widen until
 their links are full, so any two that collide halve each other. Where the trunks are the bottleneck there is
 no room to give. Cutting each send over several flows, as an all-to-all does, would help there; it is not built.
+
+## The linear program on a large fat tree
+
+On a full fat tree of 1,024 hosts the greedy lanes reach only 1.33, and the program that mends them has 16,000
+routes. The simplex method had not solved it in a minute. An interior point takes 21 s and gives 1.004, so it
+is used above 6,000 routes. Smaller programs keep the simplex method, and their schedules.

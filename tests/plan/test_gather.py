@@ -14,7 +14,7 @@ from timeweave.errors import InputError
 from timeweave.model.schedule_file import encode_schedule
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Collective, Workload
-from timeweave.plan.gather import bound_cut, plan_gather, quick_gather
+from timeweave.plan.gather import bound_cut, design, plan_gather, quick_gather
 from timeweave.plan.options import Options
 from timeweave.report.usage import link_usage
 from timeweave.verify import Verdict, verify
@@ -238,3 +238,23 @@ def test_under_ecmp_trunks_keep_room_for_collisions(collective: Collective) -> N
     verdict, is_trunk = verify(schedule), np.arange(len(workload.rate)) >= 2 * 32
     assert verdict.ratio < 1.02
     assert link_usage(schedule, verdict.finish_s)[is_trunk].max() < 0.2
+
+
+def test_an_interior_point_mends_the_lanes_of_a_full_fat_tree(monkeypatch) -> None:
+    pods, side = range(10), range(5)
+    cables = [
+        cable
+        for pod, i, j in product(pods, side, side)
+        for cable in pairwise(
+            (f"h{pod}.{i}.{j}", f"edge{pod}.{i}", f"pod{pod}.{j}", f"core{j}.{i}")
+        )
+    ]
+    names = list(dict.fromkeys(name for cable in cables for name in cable))
+    hosts = tuple(Host(name) for name in names if name[0] == "h")
+    switches = tuple(Switch(name) for name in names if name[0] != "h")
+    workload = job(
+        Topology(hosts, tuple(Link(*ends, 100, 1) for ends in cables), switches), BOTH[0]
+    )
+    assert verify(quick_gather(workload)).ratio > 1.05  # greedy lanes alone
+    monkeypatch.setattr(design, "MOST_ROUTES_FOR_SIMPLEX", 0)
+    assert judged(workload).ratio < 1.01

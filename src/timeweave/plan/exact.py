@@ -11,7 +11,6 @@ from its `near` host to its `far` one, may `begin` once the chunk is there, and 
 
 from __future__ import annotations
 
-import time
 from dataclasses import dataclass, replace
 from itertools import permutations
 
@@ -79,7 +78,7 @@ class Program:
         self.sender, self.near, self.far = sender[keep], near[keep], far[keep]
         self.begin, self.done = begin[keep], done[keep]
 
-    def solve(self, deadline: float | None) -> np.ndarray | None:
+    def solve(self, limit_s: float) -> np.ndarray | None:
         """The sends that are chosen, or None if none were found."""
         count, solver = len(self.chunk), self.solver
         solver.addVars(count, np.zeros(count), np.ones(count))
@@ -96,8 +95,7 @@ class Program:
             self._row(0, 1, (columns, sizes / self.workload.topology.relay_buffer[host]))
         self._add_links()
         self._add_message_cost()
-        if deadline is not None:
-            solver.setOptionValue("time_limit", max(0.01, deadline - time.monotonic()))
+        solver.setOptionValue("time_limit", limit_s)
         solver.setOptionValue("mip_feasibility_tolerance", 1e-8)  # well inside the verifier's
         solver.run()
         if solver.getInfo().primal_solution_status != highspy.kSolutionStatusFeasible:
@@ -181,7 +179,7 @@ def solve_exactly(
     epochs = options.epochs or DEFAULT_EPOCHS
     epoch_ps = max(1, round(horizon_s * PS_PER_S / epochs))
     program = Program(workload, options.chunks or 1, epochs, epoch_ps)
-    chosen = program.solve(options.deadline)
+    chosen = program.solve(options.left_s())
     status = program.solver.getModelStatus()
     if status == highspy.HighsModelStatus.kTimeLimit:
         options.cut_short.set()

@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from math import isnan
+from math import inf, isnan
 from threading import Event
 
 from timeweave.errors import InputError
@@ -40,6 +40,10 @@ class Options:
         if late := self.deadline is not None and time.monotonic() >= self.deadline:
             self.cut_short.set()
         return late
+
+    def left_s(self) -> float:
+        """A time limit for a solver, which is never quite zero."""
+        return inf if self.deadline is None else max(0.01, self.deadline - time.monotonic())
 
     def leaving(self, reserve_s: float, share: float = 1.0) -> Options:
         """For a stage that may use this share of the time, less what must follow in any case."""

@@ -28,6 +28,7 @@ PASSABLE = 2.0  # and so do these, when it is out of time
 FIRST_OF_ALL = 3.0  # a lead above any that tightness gives
 MOST_FILLS = 4
 MOST_CUTTING_ROUNDS = 12
+MOST_ROUTES_FOR_SIMPLEX = 6_000  # beyond them an interior point is several times faster
 ROUTES_OVER_ALL_ROUNDS = 40_000  # bounds the time in linear programs, whatever the machine's speed
 
 
@@ -151,7 +152,8 @@ class LaneDesigner:
                 break
             cuts = self.cuts[self.cuts.targets @ self.network.in_job]
             need = self._need(cuts)
-            rate, share = _best_rates(pool, cuts.entered_by(routes.source, routes.target), need)
+            enters = cuts.entered_by(routes.source, routes.target)
+            rate, share = _best_rates(pool, enters, need, options.left_s())
             kept = np.flatnonzero(rate > need.min() * 1e-4)
             lanes = Lanes.of(self.network, {routes.links[i]: rate[i] for i in kept}).widened()
             best = lanes if lanes.seconds < best.seconds else best
@@ -161,7 +163,7 @@ class LaneDesigner:
 
 
 def _best_rates(
-    start: Lanes, enters: sparse.csr_array, need: np.ndarray
+    start: Lanes, enters: sparse.csr_array, need: np.ndarray, limit_s: float
 ) -> tuple[np.ndarray, float]:
     """Rates that give every cut the largest share of its need, and that share (at most 1).
 
@@ -178,7 +180,11 @@ def _best_rates(
     limits = np.concatenate([1 - load @ start.rate / unit, supply @ start.rate / unit])
     cost = np.concatenate([np.where(start.rate > 0, 1.0, 4.0), np.ones(count), [-1000.0 * count]])
     upper = np.concatenate([np.full(count, np.inf), start.rate / unit, [1]])
-    result = linprog(cost, rows, limits, bounds=np.stack([np.zeros_like(upper), upper], axis=1))
+    bounds = np.stack([np.zeros_like(upper), upper], axis=1)
+    method = "highs" if count <= MOST_ROUTES_FOR_SIMPLEX else "highs-ipm"
+    result = linprog(
+        cost, rows, limits, bounds=bounds, method=method, options={"time_limit": limit_s}
+    )
     if result.x is None:
         return start.rate, 1.0
     return start.rate + unit * (result.x[:count] - result.x[count:-1]), result.x[-1]
