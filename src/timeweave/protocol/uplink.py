@@ -1,10 +1,15 @@
-"""A member's line to its root: repeats its status until answered, by another path if need be."""
+"""A member's line to its root: repeats its status until answered, by another path if need be.
+
+Each unanswered try doubles the price of every cable and relay on its path. What is really dead lies
+on all of them, so it soon costs more than any way round it, however long.
+"""
 
 from __future__ import annotations
 
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from random import Random
 
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.datagrams import Orders, Status
@@ -17,6 +22,10 @@ HEARTBEAT_S = 0.5
 HEARTBEATS_PER_S = 1000  # the most that a root should have to answer
 FIRST_RETRY_S = 0.1
 RETURN_EVERY = 5  # unanswered tries, after which the last paths that worked get another
+REMEMBERED_TRIES = 64
+KNOWN_BAD = 4.0  # the price of a link that the root calls bad; a doubted one's is about 1 at most
+
+Paths = tuple[Path | None, Path | None]  # out and back
 
 
 class Uplink:
@@ -26,10 +35,11 @@ class Uplink:
         self._echo_s = float("-inf")
         self._heartbeat_s = max(HEARTBEAT_S, len(roster.hosts) / HEARTBEATS_PER_S)
         self._bad: dict[int, float] = {}
-        self._failed: deque[Path] = deque(maxlen=3)
-        self._worked: tuple[Path | None, Path | None] | None = None  # out and back, when last heard
-        self._asked = self._trusting = False
-        self._tries = 0  # since it was last heard
+        self._strikes: Counter[int] = Counter()  # for each link, since the last answer
+        self._tries = 0  # unanswered
+        self._sent: dict[float, Paths] = {}  # the latest questions, by when they left
+        self._worked: Paths | None = None
+        self._asked = False
         self._alarm_s = float("inf")
         self._retry_s = self._heartbeat_s
         self._fabric = site.fabric
@@ -40,21 +50,26 @@ class Uplink:
         self._answered_s = max(self._answered_s, orders.echo_s)
         self._echo_s = max(self._echo_s, orders.sent_s)
         self.heard_s = min(arrived_s, self._answered_s + STALE_S)
-        if orders.echo_s > float("-inf"):  # only an answer shows that the way to the root works
-            self._worked, self._tries, self._asked = self._pair, 0, False
+        if paths := self._sent.get(orders.echo_s):  # only an answer shows that both ways work
+            if self._tries:
+                self._take(paths)
+            self._worked, self._tries, self._asked = paths, 0, False
+            self._strikes.clear()
 
     def avoid(self, wiring: str, factors: dict[int, float]) -> None:
-        if wiring == self._fabric.topology.wiring and factors.keys() != self._bad.keys():
-            self._bad = dict.fromkeys(factors, 1.0)
+        bad = dict.fromkeys(both_ways([factors]), KNOWN_BAD) if factors else {}
+        if wiring == self._fabric.topology.wiring and bad != self._bad:
+            self._bad = bad
             if penalty(self._paths, self._bad):
                 self._choose()
                 self.send()
 
     def doubt(self, blame: list[list[int]]) -> None:
         """Leave cables on which frames are late, so that the report of them gets through."""
-        doubted = tuple(2 * cable for cables in blame for cable in cables)
-        if penalty(self._paths, both_ways([doubted])):
-            self._choose(doubted)
+        doubted = both_ways([[2 * cable for cables in blame for cable in cables]])
+        if penalty(self._paths, doubted):
+            self._strikes.update(doubted)
+            self._choose()
 
     def send(self, awaiting: bool = False, wants_reply: bool = False) -> None:
         """Send the status now. While `awaiting` the root's next word, repeat it sooner."""
@@ -64,6 +79,9 @@ class Uplink:
         status.wants_reply = wants_reply
         status.sent_s, status.echo_s = self._world.now(), self._echo_s
         self._site.post(self._way, status)
+        self._sent[status.sent_s] = self._pair
+        if len(self._sent) > REMEMBERED_TRIES:
+            del self._sent[next(iter(self._sent))]
         if awaiting:
             self._retry_s = (
                 (FIRST_RETRY_S + 2 * self._round_trip_s) * self._heartbeat_s / HEARTBEAT_S
@@ -82,31 +100,43 @@ class Uplink:
     def _repeat(self, due_s: float) -> None:
         if due_s == self._alarm_s:
             self._alarm_s = float("inf")
+            if self._asked:
+                self._strike()
             if self._asked or self._fabric.topology.wiring != self._site.fabric.topology.wiring:
-                self._choose(self._paths)
+                self._choose()
             self._asked = True
             self._retry_s = min(2 * self._retry_s, self._heartbeat_s)
             self.send(wants_reply=True)
 
-    def _choose(self, failed: Path = ()) -> None:
+    def _strike(self) -> None:
+        fabric = self._fabric
+        relays = (relay for path in self._pair for relay in fabric.describe(path or ()).relays)
+        into_relays = {link for relay in relays for link in fabric.table.links_in[relay]}
+        self._strikes.update(both_ways([self._paths]).keys() | into_relays)
+        self._tries += 1
+
+    def _choose(self) -> None:
         site = self._site
         if site.fabric.topology.wiring != self._fabric.topology.wiring:
-            self._bad = {}
-            self._failed.clear()
-            self._worked = None
-        elif failed:
-            self._failed.append(failed)
+            self._bad, self._sent, self._worked = {}, {}, None
+            self._strikes.clear()
         fabric = self._fabric = site.fabric
-        # Suspicions can be wrong, so every other try goes by this line's own evidence alone.
-        self._trusting = not failed or not self._trusting
-        penalties = Counter(dict.fromkeys(self._bad, 4 * self._trusting)) + both_ways(self._failed)
-        ends = site.host, self._roster.hosts[0]
+        if self._worked and self._tries and not self._tries % RETURN_EVERY:
+            self._take(self._worked)  # it may have lost only a datagram or two
+            return
         salt = next(site.serials)
-        out, back = (site.path(fabric, *pair, penalties, salt) for pair in (ends, ends[::-1]))
-        self._tries += bool(failed)
-        if failed and self._worked and not self._tries % RETURN_EVERY:
-            out, back = self._worked  # it may have lost only a datagram or two
-        self._pair = out, back
+        random, most = Random(salt), max(self._strikes.values(), default=0)
+        # The noise keeps two dead links from leading the search round in a circle.
+        prices = {k: 2.0 ** (n - most) * random.uniform(0.25, 1) for k, n in self._strikes.items()}
+        # Suspicions can be wrong, so every other try goes by this line's own evidence alone.
+        if self._tries % 2 or not self._tries:
+            prices |= self._bad
+        out = site.path(fabric, site.host, self._roster.hosts[0], prices, salt)
+        self._take((out, fabric.retrace(out, prices, salt) if out else out))
+
+    def _take(self, paths: Paths) -> None:
+        fabric = self._fabric
+        out, back = self._pair = paths
         self._paths = (out or ()) + (back or ())
         self._way = None if out is None else fabric.describe(out).way
         self._way_back = fabric.describe(back or ()).way

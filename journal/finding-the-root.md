@@ -1,0 +1,26 @@
+# Finding a way to the root
+
+## The problem
+
+A member that gets no answer must find another path to its root within 20 s, and nobody can tell it what
+is dead. The long simulated run showed steps failing after one harmless cut or one dead relay (seeds
+109458 and 115842), with statuses arriving and no answer getting back.
+
+## Options
+
+| Search | Never answered in 19 s | p99, s |
+|---|---|---|
+| Avoid the cables of the last three tries; choose the ways out and back separately (86e0dee) | 20 | 13.7 |
+| **Double the price of every cable and relay on each failed try; come back the same way** | 0 | 4.2 |
+| Ask on several paths at once | not built | |
+
+The figures are from 3,020 idle simulated groups on 151 random graphs, each with up to two dead cables or
+relays, and half with 10% loss: the time until every member had an answer. The worst with the second
+search was 17 s.
+
+Three tries of memory went round in circles where a dead relay had several cables, and separate ways
+doubled the chance that a try crossed the fault. A late answer also vouched for whichever path was being
+tried by then, so an answer now names its question.
+
+Asking on several paths would be faster still, but silence usually means a starved root, and that would
+multiply its load just then.
