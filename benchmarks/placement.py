@@ -2,8 +2,9 @@
 
     python -m benchmarks.placement [--seeds N] [--first-seed N] [CASE...]
 
-Every bound comes from the planner's certificate, checked by the verifier. `exhaustive` compares
-with every possible placement on small clusters. Times are of the whole command.
+Every bound comes from the planner's certificate, checked by the verifier. For even all-to-alls in
+racks there is also a floor that no placement can beat. `exhaustive` compares with every possible
+placement on small clusters. Times are of the whole command.
 """
 
 from __future__ import annotations
@@ -13,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from bisect import bisect_left
 from collections.abc import Callable
 from dataclasses import replace
 from itertools import combinations, permutations
@@ -26,6 +28,7 @@ from timeweave.model.topology import Topology
 from timeweave.model.workload import Collective, Workload
 from timeweave.model.workload_file import load_workload
 from timeweave.plan.api import bound_s
+from timeweave.plan.place.bottlenecks import Bottlenecks
 from timeweave.plan.place.search import place
 
 Case = tuple[Workload, list[int], bool]  # a job, the free hosts, and whether ranks may regroup
@@ -101,6 +104,32 @@ def fastest_racks_first(job: Workload, free: list[int]) -> Workload:
     return replace(job, hosts=tuple(order[: len(job.hosts)]))
 
 
+def floor_s(job: Workload, free: list[int]) -> float:
+    """No placement of an even all-to-all has a lower bound. NaN for other jobs, or without racks.
+
+    Of k hosts, each sends k - 1 blocks through its ports, and a rack with c of them sends c(k - c)
+    through its uplinks. This is the least time in which some choice of the c's adds up to k.
+    """
+    pool, wanted = Bottlenecks(job, np.array(free)), len(job.hosts)
+    racks = pool.inside[len(free) :]
+    if job.collective != "all-to-all" or job.matrix is not None or (racks.sum(axis=0) != 1).any():
+        return np.nan
+    block_s = job.demand[job.hosts[0], job.hosts[1]] / pool.rates.min(axis=1)
+    counts = np.arange(wanted + 1)
+    port_s = block_s[: len(free)] * (wanted - 1)
+    rack_s = np.outer(block_s[len(free) :], counts * (wanted - counts))
+
+    def fits(limit_s: float) -> bool:
+        totals = {0}
+        for rack, times_s in zip(racks, rack_s, strict=True):
+            allowed = counts[(times_s <= limit_s) & (counts <= (port_s[rack] <= limit_s).sum())]
+            totals = {total + count for total in totals for count in allowed.tolist()}
+        return wanted in totals
+
+    limits_s = np.unique(np.append(rack_s, port_s))
+    return float(limits_s[bisect_left(limits_s, True, key=fits)])
+
+
 def run_command(job: Workload, free: list[int], regroup: bool) -> tuple[float, float]:
     """The command's seconds, and the bound of what it wrote, computed afresh."""
     with tempfile.TemporaryDirectory() as scratch:
@@ -120,7 +149,7 @@ def run_command(job: Workload, free: list[int], regroup: bool) -> tuple[float, f
 
 
 def compare(name: str, seeds: range) -> None:
-    over_random, over_rule, seconds = [], [], []
+    figures = []
     for seed in seeds:
         job, free, regroup = CASES[name](seed)
         random = np.random.default_rng([seed, 1])
@@ -129,10 +158,12 @@ def compare(name: str, seeds: range) -> None:
         )
         random_s = np.median([bound_s(replace(job, hosts=tuple(hosts))) for hosts in drawn])
         elapsed_s, placed_s = run_command(job, free, regroup)
-        over_random.append(placed_s / random_s)
-        over_rule.append(placed_s / bound_s(fastest_racks_first(job, free)))
-        seconds.append(elapsed_s)
-    cells = (f"{np.median(row):.2f} ({max(row):.2f})" for row in (over_random, over_rule, seconds))
+        others_s = random_s, bound_s(fastest_racks_first(job, free)), floor_s(job, free)
+        figures.append([*(placed_s / other_s for other_s in others_s), elapsed_s])
+    cells = (
+        "" if np.isnan(column).any() else f"{np.median(column):.3f} ({max(column):.3f})"
+        for column in np.transpose(figures)
+    )
     print(f"| {name} | {' | '.join(cells)} |", flush=True)
 
 
@@ -168,8 +199,8 @@ def compare_with_exhaustive(seeds: range) -> None:
 def main(cases: tuple[str, ...], seeds: int, first_seed: int) -> None:
     chosen = range(first_seed, first_seed + seeds)
     run_command(*small_case(0), regroup=False)  # compiles
-    print("| case: median (worst) | bound over random's | over fastest racks first | seconds |")
-    print("|---|---|---|---|")
+    print("| case: median (worst) | over random | over fastest racks | over the floor | seconds |")
+    print("|---|---|---|---|---|")
     for name in cases or [*CASES, "exhaustive"]:
         compare_with_exhaustive(chosen) if name == "exhaustive" else compare(name, chosen)
 

@@ -28,8 +28,10 @@ left time for fewer certificates. The budget is now 2.5e8.
   units over its uplinks, so spreading over the fast racks is better.
 - Exhaustive search caught a small case at 1.28 times the best: with four hosts every swap is a large
   step, and the temperature was too low to take one. Two chains now start hotter on small jobs.
-- Taking 96 of 128 free hosts does not halve a random placement's bound. Such a job must use nearly
-  every fast host and some slow ones, and twice the moves found nothing better.
+- Taking 96 of 128 free hosts does not halve a random placement's bound: 0.53, and 0.63 at worst. We
+  suspected the search, but no placement does. With even traffic a rack's cut depends only on how
+  many hosts it has, so a subset sum over the racks gives the least bound of all (`floor_s` in
+  `benchmarks/placement.py`). The search is within 0.1% of it for 32, 64 and 96 hosts, on five seeds.
 - On a torus the model stays far below the true bound (0.89 against 1.45 ms) after several
   certificates, each of which the annealer sidesteps. For even traffic the result is no better than
   random hosts. With shuffled groups it still more than halves the bound (48 to 21 ms).

@@ -11,7 +11,14 @@ import pytest
 from click.testing import CliRunner
 
 from benchmarks import clusters
-from benchmarks.placement import exhaustive_bound_s, group_matrix, job_on, small_case
+from benchmarks.placement import (
+    exhaustive_bound_s,
+    floor_s,
+    group_matrix,
+    half_free,
+    job_on,
+    small_case,
+)
 from tests.verify.builders import random_workload
 from timeweave.cli import main
 from timeweave.model.hostlist import expand
@@ -69,6 +76,17 @@ def test_shuffled_groups_end_up_in_one_rack_each(unit, regroup):
     assert np.array_equal(after.workload.matrix, job.matrix[np.ix_(after.roles, after.roles)])
     assert after.workload.matrix[rack[:, None] == rack].sum() > 0.97 * job.matrix.sum()
     assert after.bound_s < before.bound_s / 2
+
+
+@pytest.mark.parametrize("seed", [1, 4])
+def test_the_floor_is_the_best_placement_of_a_small_case(seed):
+    case = small_case(seed)
+    assert floor_s(*case) == pytest.approx(exhaustive_bound_s(*case), rel=0.01)
+
+
+def test_a_job_that_takes_most_of_a_worn_cluster_reaches_the_floor():
+    job, free, _ = half_free(7, 96)
+    assert place(job, free)[1].bound_s == pytest.approx(floor_s(job, free), rel=0.005)
 
 
 def test_hot_experts_leave_the_old_rack():
