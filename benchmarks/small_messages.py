@@ -18,9 +18,9 @@ import click
 from benchmarks import clusters
 from timeweave.model.workload import Collective
 from timeweave.plan import api
+from timeweave.plan.blind import blind_times_s
 from timeweave.plan.small.planner import SmallPlanner
 from timeweave.plan.small.shapes import TEXTBOOK
-from timeweave.report.blind import blind_times_s
 from timeweave.verify import verify
 
 CASES = ((1, 0.0), (64, 0.0), (2048, 0.0), (64, 1.0))  # bytes for each rank, and us for each send

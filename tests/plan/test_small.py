@@ -10,11 +10,11 @@ from benchmarks.clusters import leaf_spine, whole_cluster, with_thin_uplinks
 from tests.graphs import COLLECTIVES, random_workload
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.plan import api
+from timeweave.plan.blind import blind_times_s
 from timeweave.plan.options import Options
 from timeweave.plan.small.bookings import empty_bookings, take
 from timeweave.plan.small.planner import SmallPlanner, retime
 from timeweave.plan.small.shapes import TEXTBOOK
-from timeweave.report.blind import blind_times_s
 from timeweave.verify import verify
 
 pytestmark = pytest.mark.filterwarnings("error::timeweave.plan.api.PlannerBug")

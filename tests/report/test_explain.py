@@ -12,7 +12,7 @@ from tests.graphs import random_workload
 from timeweave.cli import main
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.plan import api
-from timeweave.report.blind import blind_times_s
+from timeweave.plan.blind import blind_times_s
 from timeweave.report.explanation import explain
 from timeweave.report.page import render_page
 from timeweave.report.upgrades import healthy_rates

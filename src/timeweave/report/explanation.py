@@ -10,7 +10,7 @@ import numpy as np
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS
 from timeweave.model.units import format_size, format_time
-from timeweave.report.blind import blind_times_s
+from timeweave.plan.blind import blind_times_s
 from timeweave.report.measured import Measured
 from timeweave.report.upgrades import Upgrade, healthy_rates, rank_upgrades
 from timeweave.report.usage import link_usage
