@@ -6,7 +6,7 @@ from scipy.sparse.csgraph import shortest_path
 
 from benchmarks.clusters import leaf_spine, torus
 from tests.graphs import random_workload
-from timeweave.control.sharing import Tenant, _shortest_paths, claim, divide
+from timeweave.control.sharing import Tenant, _shortest_paths, claim, divide, with_buffer_shares
 from timeweave.remote.messages import PlanKey
 from timeweave.verify import verify
 
@@ -107,3 +107,27 @@ def test_the_groups_of_a_job_that_has_rivals_hear_of_each_other(service):
     assert first.sync().rivals == []
     service.root("b", hosts[2::4], key).sync()
     assert first.sync().rivals == hosts[:3]
+
+
+def test_jobs_that_relay_through_one_host_divide_its_buffer():
+    topology = torus(5)
+    middle, places = 6, {"along": [5, 7], "across": [1, 11]}
+    tenants = {
+        job: Tenant(1, claim(topology, h, topology.rate > 0), 2) for job, h in places.items()
+    }
+    buffers = np.array(
+        [with_buffer_shares(topology, share).relay_buffer for share in divide(tenants).values()]
+    )
+    # The cables along the first dimension have twice the rate.
+    assert buffers[:, middle] / topology.relay_buffer[middle] == pytest.approx([1 / 3, 2 / 3])
+    assert with_buffer_shares(topology, np.ones(len(topology.rate))) is topology
+
+
+def test_jobs_on_the_same_hosts_are_verified_for_their_part_of_the_buffers(service):
+    for job, weight in (("a", 3), ("b", 1)):
+        service.submit(job, size=SIZE, hosts=service.hosts[0::2], weight=weight)
+    jobs = service.settle()
+    buffers = [
+        service.schedule(jobs[job].version).workload.topology.relay_buffer[0] for job in "ab"
+    ]
+    assert buffers / service.topology.relay_buffer[0] == pytest.approx([0.75, 0.25])

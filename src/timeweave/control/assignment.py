@@ -182,8 +182,11 @@ class Assignments:
         return record.weight if record else 1.0
 
     def _conditions(self, reach: Reach, shares: np.ndarray) -> Conditions:
-        file, wiring = self._cluster.file, self._cluster.topology.wiring
-        return Conditions(file, wiring, reach.factors, shares, reach.claim, reach.cut_off)
+        file, topology = self._cluster.file, self._cluster.topology
+        entered = np.where(topology.head < len(topology.hosts), topology.head, -1)
+        return Conditions(
+            file, topology.wiring, reach.factors, shares, reach.claim, reach.cut_off, entered
+        )
 
     def _claim(self, hosts: tuple[str, ...], usable: np.ndarray) -> np.ndarray | None:
         topology = self._cluster.topology

@@ -49,6 +49,7 @@ class Conditions:
     shares: np.ndarray
     claim: np.ndarray
     cut_off: bool = False  # dead links disconnect the job, so `factors` suppose that they work
+    entered: np.ndarray | None = None  # the host that each link leads to; -1 for a switch
 
     def basis(self) -> Basis:
         return Basis(self.topology, pack_by_link(self.factors), pack_by_link(self.shares))
@@ -70,6 +71,8 @@ class Conditions:
         recovered = (self.factors > basis.factors) & (self.shares > 0)
         if not self.same_links(basis, links | recovered):
             return Standing.OTHER_RATES
+        if self.entered is not None:  # a host's buffer is divided as the links into it are
+            links |= np.isin(self.entered, self.entered[plan.facts.used & (self.entered >= 0)])
         same_share = np.array_equal(self.shares[links], basis.shares[links])
         return Standing.CURRENT if same_share else Standing.OTHER_SHARE
 

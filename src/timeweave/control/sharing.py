@@ -9,8 +9,9 @@ are but not on their schedules, which keeps one replan from causing another.
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
+import msgspec
 import numpy as np
 
 from timeweave.model.topology import Topology
@@ -34,6 +35,19 @@ def divide(tenants: Mapping[str, Tenant]) -> dict[str, np.ndarray]:
     largest = min(tenants, key=lambda job: (-tenants[job].hosts, job))
     shares[largest][unclaimed] = 1
     return shares
+
+
+def with_buffer_shares(topology: Topology, shares: np.ndarray) -> Topology:
+    """A job has as much of a host's relay buffer as it has of the rate into that host."""
+    hosts, nodes = topology.hosts, len(topology.names)
+    own, whole = (np.bincount(topology.head, topology.rate * part, nodes) for part in (shares, 1))
+    divided = tuple(
+        msgspec.structs.replace(host, relay_buffer_bytes=int(host.relay_buffer_bytes * a / b))
+        if 0 < a < b
+        else host
+        for host, a, b in zip(hosts, own, whole, strict=False)
+    )
+    return topology if divided == hosts else replace(topology, hosts=divided)
 
 
 def claim(topology: Topology, hosts: Sequence[int], usable: np.ndarray) -> np.ndarray | None:

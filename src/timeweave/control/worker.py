@@ -19,6 +19,7 @@ import zstandard
 from timeweave.control import nursery, tasks
 from timeweave.control.demands import demand_of, workload_of
 from timeweave.control.records import Facts, pack_by_link
+from timeweave.control.sharing import with_buffer_shares
 from timeweave.errors import InputError, InvalidSchedule
 from timeweave.logs import set_up_logs
 from timeweave.model.documents import require
@@ -43,8 +44,9 @@ def _topology(text: bytes, slowdown: float = 1.0) -> Topology:
 
 
 def _workload(problem: tasks.Problem) -> Workload:
-    """The demand on the rates that are really the job's."""
+    """The demand on the rates and relay buffers that are really the job's."""
     topology, basis = _topology(problem.topology, problem.slowdown), problem.basis
+    topology = with_buffer_shares(topology, basis.shares)
     part = plannable(basis.factors) * basis.shares
     closed = part == 0
     if (part[~closed] != 1).any():
