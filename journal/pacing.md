@@ -45,3 +45,38 @@ while a sender is descheduled. Hosts start before the root has checked the calls
   up after 0.15 s: 0.99 for the median job.
 - **Shares that add up to the whole link never drain a queue.** The jobs with the shortest steps stayed
   at 1.3 to 1.9. Filling contested links to 94% brought the worst job to 1.10.
+
+## Many jobs at once
+
+With 50 jobs on 256 hosts the median job ran at 1.07 of the bound for its share, and the worst at 2.33. We
+guessed at the first timed step, or at claims that came late. The steps of every job showed otherwise. Only
+the six with the shortest steps suffered, those with no host in an old rack, and their logs were full of
+shunned links that were healthy. A frame is late after 5% of its own step, but waits in queues that longer
+steps have made. Each false alarm moved frames, which made more queues. The first one came when a job
+forgot a rival that had idled for 5 s, and started at the pace of a job alone.
+
+Three changes went in together (562ffe4):
+
+- A frame on contested links is late only after 0.35 s. In simulation a cut uplink then costs its step 2.08 s
+  and not 2.01 s.
+- A job expects the rivals that started with it lately, counted in its own starts and not in seconds.
+- Claims say how hard each link is used, and jobs take up what others leave. Jobs with a host in an old
+  rack use well under half of their shares of the fast uplinks.
+
+Simulated, 13 jobs on 64 hosts; the worst job's ratio, and the links shunned:
+
+| | before | after |
+|---|---|---|
+| first two joint steps | 1.65 and 1.09; 9 | 1.07 and 1.08; 0 |
+| two more, after 10 s idle | 1.10 and 1.88; 16 | 1.08 and 1.08; 0 |
+| one job's fourth step alone, over its bound alone | 1.26 | 1.07 |
+| all start again, unforeseen | 1.71; 12 | 1.08; 0 |
+
+With real bytes the worst of the 50 fell to 1.09 over 34 steps, and the six ran at 0.59 to 0.77.
+
+Making a job pay back what it sent too early was not built: the link has the same work either way, so it
+only changes where the job waits.
+
+A job of 6 hosts alone takes 338 ms against a bound of 282, which counts no latency. Four flights of 10 ms
+follow its last frame: the data, the report to the root, the commit, and the word that another host has
+seen it. A ratio of 1.15 leaves 42 ms. The last flight is what keeps `reform()` exact, so it stays.

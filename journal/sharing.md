@@ -18,8 +18,8 @@ Only the last option was built; the others failed on paper.
 | The jobs that have it as a port or on a shortest path (chosen) | A light user of a link gets as much as a heavy one, and a job gives up detours over others' links |
 
 The chosen shares depend only on where the jobs are, their weights and which links work. So they settle in
-one round, and the same state always gives the same shares and finds its old versions. What a light user
-leaves is not recovered by planning; what an idle job leaves is taken up by the roots' pace.
+one round, and the same state always gives the same shares and finds its old versions. What a light or idle
+job leaves is not recovered by planning, but by the roots' [pace](pacing.md#many-jobs-at-once).
 
 Links that nobody claims, such as an idle relay's, go to the largest job. Giving them to all would let two
 jobs collide there. Giving them to none would make a large job lose its relays when a small one starts in
@@ -28,6 +28,9 @@ another rack.
 I first meant to claim the shortest paths between a job's switches. A job inside one rack with two leaves
 would then claim every uplink, to join leaves that its traffic never needs joined. Paths are therefore
 searched from host to host, all sources at once as bitsets.
+
+A relay's buffer is divided as the rate into it is. The least share of its links would be simpler, but two
+jobs that enter by different links would then each have all of it.
 
 ## Who is affected
 
