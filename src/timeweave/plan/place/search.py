@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -11,6 +10,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from timeweave.machine import cores
 from timeweave.model.documents import require
 from timeweave.model.workload import Workload
 from timeweave.model.workload_checks import check_workload
@@ -174,5 +174,5 @@ def _solve(problem: Problem, current: np.ndarray, attempt: int) -> np.ndarray:
         rough = anneal(problem, first, power, heat, moves, seed)
         return anneal(problem, rough, *POLISH, moves // 4, seed)
 
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+    with ThreadPoolExecutor(cores()) as threads:
         return min([*threads.map(run, range(len(CHAINS))), first], key=problem.modelled_bound_s)

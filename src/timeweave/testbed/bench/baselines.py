@@ -4,44 +4,47 @@ from __future__ import annotations
 
 import ctypes.util
 import importlib.util
-import math
 import shlex
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
-import msgspec
-
-from timeweave.model.addresses import AddressPlan
-from timeweave.model.routes import Route, RouteTable
 from timeweave.model.workload import Workload
-from timeweave.testbed.bench.messages import Endpoints
-from timeweave.testbed.bench.sockets import Wiring
-from timeweave.testbed.messages import Description
 from timeweave.testbed.wires import PLAIN_INTERFACE
 
-BASELINES = {
-    "ecmp": "everything at once; switches hash",
-    "pairwise": "one partner a round; switches hash",
-    "weighted": "everything at once; switches hash, weighted by capacity",
-    "spray": "everything at once, split evenly over the shortest routes",
-    "adaptive": "spray that moves bytes to the routes that finished first",
-    "gloo": "PyTorch's Gloo",
-    "mpi": "Open MPI, the fastest of its algorithms",
-}
-MAX_CONNECTIONS = 300_000  # in all; above that, each pair sprays over a different few routes
+WINDOWED = ("ecmp", "weighted", "spray", "adaptive")
+ON_SOCKETS = (*WINDOWED, "pairwise")
+BASELINES = (*ON_SOCKETS, "gloo", "mpi")
+WINDOWS = (4, 8)  # in round trips
 
 # Open MPI's numbers for the algorithms that suit large messages; 0 lets it choose.
 MPI_ALGORITHMS = {
-    "all-to-all": {"default": 0, "linear": 1, "pairwise": 2},
+    "all-to-all": {"default": 0, "linear": 1, "pairwise": 2, "windowed": 4},
     "all-gather": {"default": 0, "ring": 4, "neighbour": 5},
     "reduce-scatter": {"default": 0, "halving": 2, "ring": 3},
+}
+# Its windowed all-to-all holds nothing back unless sends wait for their receivers.
+MPI_WINDOW = {
+    "coll_tuned_alltoall_algorithm_max_requests": 8,
+    "btl_tcp_eager_limit": 1024,
+    "btl_tcp_rndv_eager_limit": 1024,
 }
 MPI_COLLECTIVES = {
     "all-to-all": ("alltoall", "alltoallv"),
     "all-gather": ("allgather",),
     "reduce-scatter": ("reduce_scatter",),
 }
+
+
+def variants(name: str, workload: Workload) -> list[str]:
+    """The settings of a baseline, of which the fastest stands for it. Empty if it has none."""
+    if name in WINDOWED:
+        return [f"{name}-{round_trips}" for round_trips in WINDOWS]
+    if name != "mpi":
+        return []
+    uneven = workload.matrix is not None or len(set(workload.ranks)) > 1
+    algorithms = MPI_ALGORITHMS[workload.collective]
+    return [f"mpi-{each}" for each in algorithms if not (uneven and each == "windowed")]
 
 
 def why_not(name: str, workload: Workload, shaped: bool) -> str:
@@ -60,44 +63,6 @@ def why_not(name: str, workload: Workload, shaped: bool) -> str:
     return ""
 
 
-def write_wiring(name: str, workload: Workload, bed: Description, folder: Path) -> None:
-    """Tell each host of a socket baseline which connections to open."""
-    hosts, topology = workload.hosts, workload.topology
-    plain = [bed.addresses[topology.names[host]] for host in hosts]
-    sprays = name in ("spray", "adaptive") and bed.address_base
-    plan = AddressPlan(topology, bed.address_base or "") if sprays else None
-    most = max(2, MAX_CONNECTIONS // len(hosts) ** 2)
-
-    def connections(source: int, target: int) -> list[Endpoints]:
-        if source == target:
-            return []
-        if plan and (routes := _shortest_routes(plan.table, hosts[source], hosts[target])):
-            return [plan.endpoints(route) for route in _spread(routes, most, source + target)]
-        return [(plain[source], plain[target])]
-
-    everyone = range(len(hosts))
-    outgoing = [[connections(source, target) for target in everyone] for source in everyone]
-    for index in everyone:
-        listen = "0.0.0.0" if bed.settings.shaped else plain[index]
-        wiring = Wiring(listen, outgoing[index], sum(len(row[index]) for row in outgoing))
-        (folder / f"{index}.json").write_bytes(msgspec.json.encode(wiring))
-
-
-def _shortest_routes(table: RouteTable, source: int, target: int) -> list[Route]:
-    routes = list(table.routes(source, target))
-    fewest = min(map(len, routes), default=0)
-    return [route for route in routes if len(route) == fewest]
-
-
-def _spread(routes: list[Route], most: int, turn: int) -> list[Route]:
-    """Up to `most` routes, far apart in the list. Over all turns, each is taken equally often."""
-    count = len(routes)
-    if count <= most:
-        return routes
-    stride = next(s for s in range(count // most, 2 * count) if math.gcd(s, count) == 1)
-    return [routes[(turn + stride * step) % count] for step in range(most)]
-
-
 def mpirun_command(
     algorithm: str, workload: Workload, pids: Sequence[int], shaped: bool, folder: Path
 ) -> list[str]:
@@ -112,6 +77,9 @@ def mpirun_command(
     }
     for collective in MPI_COLLECTIVES[workload.collective]:
         settings[f"coll_tuned_{collective}_algorithm"] = number
+    if algorithm == "windowed":
+        settings |= MPI_WINDOW
+        del settings["coll_tuned_alltoallv_algorithm"]  # which has no such algorithm
     placement = ["--oversubscribe"]
     if shaped:
         # It stands in for ssh. A host's name ends in the pid to follow, and each has its own

@@ -12,8 +12,6 @@ from timeweave.testbed.bench.payload import Traffic
 MAX_MESSAGE_BYTES = 1 << 17
 SPEC_FILE = "spec.json"
 
-Endpoints = tuple[str, str]  # the address to bind, and the one to connect to
-
 
 class Spec(msgspec.Struct, frozen=True):
     sender: str

@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import gc
 import os
-import resource
 import socket
 import sys
 import time
@@ -16,6 +15,7 @@ from typing import TypeVar
 import msgspec
 
 from timeweave.errors import CollectiveError, OutcomeUnknown
+from timeweave.machine import allow_many_files
 from timeweave.testbed.bench import messages
 from timeweave.testbed.bench.messages import Checked, Spec, Timed
 from timeweave.testbed.bench.senders import GlooSender, MpiSender, Sender, TimeweaveSender
@@ -70,8 +70,7 @@ def _make_sender(spec: Spec, host: str, folder: Path) -> Sender:
 
 
 def main(folder: Path) -> None:
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    allow_many_files()
     spec = msgspec.json.decode((folder / messages.SPEC_FILE).read_bytes(), type=Spec)
     under_mpirun = os.environ.get("OMPI_COMM_WORLD_RANK")
     host = spec.hosts[int(under_mpirun)] if under_mpirun else os.environ["TIMEWEAVE_HOST"]

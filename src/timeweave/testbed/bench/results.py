@@ -66,6 +66,7 @@ class Result(msgspec.Struct):
     ratio: Summary | None
     steps: list[StepResult]
     agent_peak_bytes: int | None = None  # the largest agent's, less the ranks' buffers
+    variant: str = ""  # the sender's name, with the setting that it ran with
 
 
 def step_result(attempt: Attempt, bound_s: float | None) -> StepResult:
@@ -167,7 +168,7 @@ class Bounds:
 
     def __init__(self, workload: Workload, traffic: Traffic) -> None:
         self.traffic = traffic
-        self._workload = workload
+        self.workload = workload
         self._known: dict[object, float | None] = {}
 
     def of(self, hosts: tuple[str, ...], rate: np.ndarray, step: int) -> float | None:
@@ -186,7 +187,7 @@ class Bounds:
         return self._known[key]
 
     def _as_run(self, hosts: tuple[str, ...], rate: np.ndarray, step: int) -> Workload:
-        workload = self._workload
+        workload = self.workload
         topology, size, matrix = workload.topology, workload.size, workload.matrix
         kept = np.isin(workload.hosts, [topology.index[host] for host in hosts])
         ranks = np.flatnonzero(np.repeat(kept, workload.ranks))

@@ -17,6 +17,7 @@ import numpy as np
 
 from timeweave.control.demands import demand_of
 from timeweave.errors import Unavailable
+from timeweave.machine import cores
 from timeweave.model.documents import require
 from timeweave.model.faults import Fault
 from timeweave.model.units import format_size
@@ -26,6 +27,7 @@ from timeweave.remote.connection import Controllers
 from timeweave.remote.statedir import StateDir
 from timeweave.testbed.api import Launch, Testbed
 from timeweave.testbed.bench import baselines, results
+from timeweave.testbed.bench.adaptive import LEARNING_STEPS
 from timeweave.testbed.bench.conductor import SETUP_S, Attempt, Conductor, Stopped
 from timeweave.testbed.bench.crew import Crew
 from timeweave.testbed.bench.messages import SPEC_FILE, Spec
@@ -33,6 +35,7 @@ from timeweave.testbed.bench.payload import Traffic
 from timeweave.testbed.bench.results import Bounds, Result
 from timeweave.testbed.bench.table import reporter
 from timeweave.testbed.bench.timeline import Timeline
+from timeweave.testbed.bench.wiring import write_wiring
 
 RANK_PROGRAM = [sys.executable, "-P", "-m", "timeweave.testbed.bench.rank"]
 RANK_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
@@ -133,10 +136,15 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
     """Blocks until the steps are done and checked, and leaves the testbed as it found it."""
     if sender != "timeweave":
         bench = replace(bench, faults=[f for f in bench.faults if f.kind in RATE_FAULTS])
-    if sender == "mpi":
-        algorithms = baselines.MPI_ALGORITHMS[bench.workload.collective]
-        tried = [run(bed, bench, f"mpi-{algorithm}") for algorithm in algorithms]
-        return min(tried, key=lambda r: (r.wrong_bytes == 0, r.time_s.p50 if r.time_s else np.inf))
+    if variants := baselines.variants(sender, bench.workload):
+        tried = [run(bed, bench, variant) for variant in variants]
+        # One that got a byte wrong comes first, so that a faster one cannot hide it.
+        best = min(tried, key=lambda r: (r.wrong_bytes == 0, r.time_s.p50 if r.time_s else np.inf))
+        best.sender = best.variant if sender == "mpi" else sender
+        return best
+    family = sender.partition("-")[0]
+    if family == "adaptive":
+        bench = replace(bench, warm_up_steps=max(bench.warm_up_steps, LEARNING_STEPS))
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="timeweave-")))
         traffic = Traffic.of(bench.workload, bench.reshuffle, folder)
@@ -149,12 +157,14 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
             bench.hosts,
             bench.plain_arrays,
             bench.reproducible,
-            arrival_timeout_s=max(30.0, len(bench.hosts) / len(os.sched_getaffinity(0))),
+            arrival_timeout_s=max(30.0, len(bench.hosts) / cores()),
         )
         (folder / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
         first_bound_s = bounds.of(bench.hosts, bed.rates(), 0) if settings.shaped else None
         crew = stack.enter_context(closing(Crew(folder)))
         log = stack.enter_context((folder / "ranks.log").open("ab"))
+        if family in baselines.ON_SOCKETS:
+            write_wiring(sender, bounds.workload, bed.describe(), first_bound_s, folder)
         launch = _start_ranks(stack, bed, bench, sender, folder, log)
         timeline = Timeline(bed, bench.faults)
         stack.callback(timeline.finish)
@@ -170,21 +180,29 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
         except Stopped as error:
             last_words = Path(log.name).read_text(errors="replace").strip().splitlines()[-1:]
             stopped = ": ".join([str(error), *last_words])
-        if sender.startswith("mpi"):  # its ranks are not the launch's own, so let them finish
+        if family == "mpi":  # its ranks are not the launch's own, so let them finish
             crew.close()
             with suppress(TimeoutError):
                 launch.wait(10)
 
-    attempts = [attempt for attempt in conductor.attempts if attempt.timed]
-    problems = results.judge(conductor.attempts, timeline.injections)
+    return _result(
+        sender, conductor.attempts, timeline, bounds if settings.shaped else None, stopped
+    )
+
+
+def _result(
+    sender: str, attempts: list[Attempt], timeline: Timeline, bounds: Bounds | None, stopped: str
+) -> Result:
+    problems = results.judge(attempts, timeline.injections)
     may_fail = any(e.fault.expect in ("fail", "complete-or-fail") for e in timeline.injections)
     if stopped and not may_fail:
         problems.append(stopped)
-    bounds_s = _bounds_s(bounds, attempts, timeline) if settings.shaped else [None] * len(attempts)
-    steps = map(results.step_result, attempts, bounds_s)
-    result = results.summarise(sender, list(steps), problems, stopped)
-    peaks = (each.agent_peak_bytes for attempt in attempts for each in attempt.checked.values())
-    result.agent_peak_bytes = max(peaks, default=0) or None
+    timed = [attempt for attempt in attempts if attempt.timed]
+    bounds_s = _bounds_s(bounds, timed, timeline) if bounds else [None] * len(timed)
+    steps = list(map(results.step_result, timed, bounds_s))
+    result = results.summarise(sender, steps, problems, stopped)
+    peaks = (each.agent_peak_bytes for attempt in timed for each in attempt.checked.values())
+    result.agent_peak_bytes, result.variant = max(peaks, default=0) or None, sender
     return result
 
 
@@ -212,9 +230,7 @@ def _start_ranks(
         mpirun = baselines.mpirun_command(algorithm, bench.workload, pids, shaped, folder)
         # Its ranks spin while they wait, and must not starve the processes that delay packets.
         return launch(["nice", "-n", "19", *mpirun, *command], bench.hosts[:1])
-    if family not in ("timeweave", "gloo"):
-        baselines.write_wiring(sender, bench.workload, description, folder)
-    if sender == "weighted":
+    if family == "weighted":
         bed.weigh_ecmp(True)
         stack.callback(bed.weigh_ecmp, description.settings.weighted_ecmp)
     return launch(command)

@@ -1,9 +1,12 @@
-"""All-to-all baselines on plain TCP sockets, with no timetable.
+"""All-to-all baselines on plain TCP sockets, with no planned routes.
 
-- `ecmp` and `weighted` send everything at once, on one connection a pair; the switches hash.
-- `pairwise` sends to host i + k and receives from host i - k, for one k after another.
-- `spray` splits each pair's bytes evenly over its routes.
-- `adaptive` starts as `spray`, and after each step moves bytes to the routes that finished first.
+Blocks are cut into pieces, which receivers acknowledge. So that queues stay short, a host visits
+its peers in a scattered order, limits its rate, and keeps only a window of bytes in flight.
+
+- `ecmp` and `weighted` have one connection a pair; the switches hash.
+- `spray` deals a pair's pieces to its routes in turn.
+- `adaptive` does the same, but passes over links that were slow in earlier steps.
+- `pairwise` has none of that: it sends to host i + k once it has heard from host i - (k - 1).
 """
 
 from __future__ import annotations
@@ -12,7 +15,7 @@ import select
 import socket
 import struct
 import time
-from collections.abc import Sequence
+from collections import defaultdict, deque
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -21,160 +24,207 @@ import msgspec
 import numpy as np
 
 from timeweave.errors import TimeweaveError
-from timeweave.testbed.bench.messages import Endpoints, Spec
+from timeweave.model.routes import Route
+from timeweave.testbed.bench.adaptive import Trust
+from timeweave.testbed.bench.messages import Spec
 from timeweave.testbed.bench.senders import Baseline, Outcome
+from timeweave.testbed.bench.wiring import Connection, Wiring
 
-HEADER = struct.Struct("<QQ")  # the offset and the length of a connection's share of its block
+HEADER = struct.Struct("<QQ")  # the offset and the length of a piece in its block
 GREETING = struct.Struct("<I")
 SETUP_S = 300
 STALL_S = 120
-LEAST_SHARE = 0.02  # a route keeps some bytes, so that its recovery is noticed
-
-
-class Wiring(msgspec.Struct):
-    """One host's connections; the conductor writes a file for each."""
-
-    listen: str
-    outgoing: list[list[Endpoints]]  # for each host
-    incoming: int
+DIALLERS = 16
 
 
 @dataclass(eq=False)
-class Flow:
-    """One direction of one connection, and what is left of its part in this step."""
+class Outbound:
+    socket: socket.socket
+    links: Route
+    unwritten: deque[memoryview] = field(default_factory=deque)
+    in_flight: deque[tuple[int, float]] = field(default_factory=deque)  # bytes, and since when
+    blocked: bool = False
 
+
+@dataclass(eq=False)
+class Inbound:
     socket: socket.socket
     peer: int
-    sends: bool
-    share: float = 1.0
-    header: bytearray = field(default_factory=lambda: bytearray(HEADER.size))
-    left: list[memoryview] = field(default_factory=list)
-    has_header: bool = False
-    acknowledged_s: float = 0.0
+    header: memoryview = field(default_factory=lambda: memoryview(bytearray(HEADER.size)))
+    header_bytes: int = 0
+    unread: memoryview | None = None  # of the piece whose header has come
 
 
 class SocketSender(Baseline):
     def __init__(self, spec: Spec, host: str, folder: Path) -> None:
         super().__init__(spec, host)
-        self._kind = spec.sender
-        wiring = msgspec.json.decode((folder / f"{self.index}.json").read_bytes(), type=Wiring)
+        self._kind = spec.sender.partition("-")[0]
+        self._wiring = msgspec.json.decode(
+            (folder / f"{self.index}.json").read_bytes(), type=Wiring
+        )
+        self._peers = [(self.index + shift) % self.size for shift in self._wiring.shifts]
+        self._to: dict[int, list[Outbound]] = defaultdict(list)
+        self._ends: dict[int, Outbound | Inbound] = {}  # by descriptor
+        self._epoll = select.epoll()
+        self._connect(folder)
+        self._trust = Trust(self.index) if self._kind == "adaptive" else None
+        self._delays_s: list[tuple[Route, float]] = []  # of this step's pieces
+        self._blocks: list[np.ndarray] = []
+        self._missing: list[int] = []  # bytes, by peer
+        self._missing_bytes = self._in_flight_bytes = 0
+
+    def _connect(self, folder: Path) -> None:
+        wiring = self._wiring
         with (
             socket.create_server((wiring.listen, 0), backlog=4096) as listener,
-            ThreadPoolExecutor(9) as threads,
+            ThreadPoolExecutor(1 + DIALLERS) as threads,
         ):
             listener.settimeout(SETUP_S)
             (folder / f"{self.index}.port").symlink_to(str(listener.getsockname()[1]))
             accepted = threads.submit(lambda: [_accept(listener) for _ in range(wiring.incoming)])
-            order = [(self.index + shift) % self.size for shift in range(1, self.size)]
             dialled = [
-                threads.submit(self._dial, folder, peer, ends, 1 / len(wiring.outgoing[peer]))
-                for peer in order
-                for ends in wiring.outgoing[peer]
+                (peer, threads.submit(self._dial, folder, peer, connection))
+                for peer in self._peers
+                for connection in wiring.outgoing[peer]
             ]
-            self._flows = [each.result() for each in dialled] + accepted.result()
-        self._to: dict[int, list[Flow]] = {peer: [] for peer in order}
-        self._from: dict[int, list[Flow]] = {peer: [] for peer in order}
-        for flow in self._flows:
-            flow.socket.setblocking(False)
-            flow.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            (self._to if flow.sends else self._from)[flow.peer].append(flow)
-        self._epoll = select.epoll()
-        self._blocks: list[np.ndarray] = []
-        self._data_done_s = 0.0
+            for peer, outbound in dialled:
+                self._to[peer].append(outbound.result())
+                self._watch(outbound.result())
+            for inbound in accepted.result():
+                self._watch(inbound)
 
-    def _dial(self, folder: Path, peer: int, ends: Endpoints, share: float) -> Flow:
+    def _watch(self, end: Outbound | Inbound) -> None:
+        end.socket.setblocking(False)
+        end.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._ends[end.socket.fileno()] = end
+        self._epoll.register(end.socket, select.EPOLLIN)
+
+    def _dial(self, folder: Path, peer: int, connection: Connection) -> Outbound:
         port_link, deadline = folder / f"{peer}.port", time.monotonic() + SETUP_S
         while not port_link.is_symlink() and time.monotonic() < deadline:
             time.sleep(0.1)
-        target = ends[1], int(port_link.readlink().name)
-        connection = socket.create_connection(target, SETUP_S, (ends[0], 0))
-        connection.sendall(GREETING.pack(self.index))
-        return Flow(connection, peer, sends=True, share=share)
+        target = connection.target, int(port_link.readlink().name)
+        dialled = socket.create_connection(target, SETUP_S, (connection.source, 0))
+        dialled.sendall(GREETING.pack(self.index))
+        return Outbound(dialled, connection.links)
 
     def run(self) -> Outcome:
-        payload, start_s = self.payload, time.monotonic()
+        payload, me = self.payload, self.index
         blocks = np.split(payload.datas[0], np.cumsum(payload.sent[0])[:-1])
         self._blocks = np.split(payload.outs[0], np.cumsum(payload.expected[0])[:-1])
-        self._blocks[self.index][:] = blocks[self.index]
-        for peer, flows in self._to.items():
-            start, taken, block = 0, 0.0, blocks[peer].data
-            for flow in flows:
-                taken += flow.share
-                end = len(block) if flow is flows[-1] else min(int(taken * len(block)), len(block))
-                flow.left = [memoryview(HEADER.pack(start, end - start)), block[start:end]]
-                start = end
-        self._data_done_s = time.monotonic()
+        self._blocks[me][:] = blocks[me]
+        self._missing = payload.expected[0].tolist()
+        self._missing_bytes = sum(self._missing) - self._missing[me]
         if self._kind == "pairwise":
-            for peer, flows in self._to.items():
-                self._drive(flows + self._from[(2 * self.index - peer) % self.size])
+            self._send_in_rounds(blocks)
         else:
-            self._drive(self._flows)
-        if self._kind == "adaptive":
-            self._learn(start_s)
-        return Outcome(self._data_done_s)
+            self._send_in_a_window(blocks)
+        while self._missing_bytes:
+            self._serve()
+        done_s = time.monotonic()  # its peers' times cover whatever is still on the way to them
+        while self._in_flight_bytes:
+            self._serve()
+        if self._trust:
+            self._trust.learn(self._delays_s)
+        self._delays_s.clear()
+        return Outcome(done_s)
 
-    def _drive(self, flows: Sequence[Flow]) -> None:
-        waiting = {}
-        for flow in flows:
-            if not flow.sends:
-                flow.left, flow.has_header = [memoryview(flow.header)], False
-            if events := self._advance(flow) if flow.sends else select.EPOLLIN:
-                waiting[flow.socket.fileno()] = flow, events
-                self._epoll.register(flow.socket, events)
-        while waiting:
-            if not (ready := self._epoll.poll(STALL_S)):
-                raise TimeweaveError(f"nothing moved for {STALL_S} s")
-            for descriptor, _ in ready:
-                flow, before = waiting[descriptor]
-                if not (events := self._advance(flow)):
-                    self._epoll.unregister(descriptor)
-                    del waiting[descriptor]
-                elif events != before:
-                    self._epoll.modify(descriptor, events)
-                    waiting[descriptor] = flow, events
+    def _send_in_rounds(self, blocks: list[np.ndarray]) -> None:
+        for peer in self._peers:
+            if len(blocks[peer]):
+                self._send(self._to[peer][0], 0, blocks[peer].data)
+            while self._missing[(2 * self.index - peer) % self.size]:
+                self._serve()
 
-    def _advance(self, flow: Flow) -> int:
-        """Move what can be moved. Returns the event to wait for, or 0 when the flow is done."""
+    def _send_in_a_window(self, blocks: list[np.ndarray]) -> None:
+        """Each block's pieces are spread evenly over the whole order, however long it is."""
+        wiring, pieces = self._wiring, []
+        for place, peer in enumerate(self._peers):
+            size = len(blocks[peer])
+            count = -(-size // wiring.piece_bytes)
+            for k in range(count):
+                due = (k + place / self.size) / count
+                pieces.append((due, peer, k, size * k // count, size * (k + 1) // count))
+        start_s = time.monotonic()
+        for due, peer, turn, start, end in sorted(pieces):
+            while (wait_s := start_s + due * wiring.sending_s - time.monotonic()) > 0:
+                self._serve(wait_s)
+            while self._in_flight_bytes >= wiring.window_bytes:
+                self._serve()
+            self._send(self._choose(peer, turn), start, blocks[peer].data[start:end])
+
+    def _choose(self, peer: int, turn: int) -> Outbound:
+        choices = self._to[peer]
+        if self._trust:
+            return choices[self._trust.choose([end.links for end in choices], turn)]
+        return choices[turn % len(choices)]
+
+    def _send(self, end: Outbound, offset: int, piece: memoryview) -> None:
+        end.unwritten += memoryview(HEADER.pack(offset, len(piece))), piece
+        end.in_flight.append((len(piece), time.monotonic()))
+        self._in_flight_bytes += len(piece)
+        self._write(end)
+
+    def _serve(self, for_s: float = 0) -> None:
+        """Wait for sockets, for so long or else until one is ready, and move what they allow."""
+        if not (ready := self._epoll.poll(for_s or STALL_S)) and not for_s:
+            raise TimeweaveError(f"nothing moved for {STALL_S} s")
+        for descriptor, events in ready:
+            end = self._ends[descriptor]
+            try:
+                if isinstance(end, Inbound):
+                    self._read(end)
+                elif events & select.EPOLLOUT:
+                    self._write(end)
+                else:
+                    self._take_acknowledgements(end)
+            except BlockingIOError:
+                continue
+
+    def _write(self, end: Outbound) -> None:
         try:
-            if flow.sends and not flow.left:
-                flow.socket.recv(1)
-                flow.acknowledged_s = time.monotonic()
-                return 0
-            while flow.left:
-                if flow.sends:
-                    moved = flow.socket.sendmsg(flow.left)
-                elif not (moved := flow.socket.recv_into(flow.left[0])):
-                    raise TimeweaveError(f"host number {flow.peer} closed its connection")
-                while flow.left and moved >= len(flow.left[0]):
-                    moved -= len(flow.left.pop(0))
-                if flow.left:
-                    flow.left[0] = flow.left[0][moved:]
-                    break
-                if not flow.sends and not flow.has_header:
-                    offset, length = HEADER.unpack(flow.header)
-                    flow.left = [self._blocks[flow.peer].data[offset : offset + length]][:length]
-                    flow.has_header = True
+            while end.unwritten:
+                written = end.socket.sendmsg(list(end.unwritten)[:64])
+                while end.unwritten and written >= len(end.unwritten[0]):
+                    written -= len(end.unwritten.popleft())
+                if written:
+                    end.unwritten[0] = end.unwritten[0][written:]
         except BlockingIOError:
-            return select.EPOLLOUT if flow.sends and flow.left else select.EPOLLIN
-        if flow.left:
-            return select.EPOLLOUT if flow.sends else select.EPOLLIN
-        self._data_done_s = time.monotonic()  # waiting for acknowledgements is not counted
-        if self._kind != "adaptive":
-            return 0
-        if flow.sends:
-            return select.EPOLLIN
-        flow.socket.send(b"\0")
-        return 0
+            pass
+        if end.blocked != bool(end.unwritten):
+            end.blocked = not end.blocked
+            self._epoll.modify(end.socket, select.EPOLLIN | select.EPOLLOUT * end.blocked)
 
-    def _learn(self, start_s: float) -> None:
-        for flows in self._to.values():
-            weights = [flow.share / (flow.acknowledged_s - start_s) ** 0.5 for flow in flows]
-            weights = [max(weight, LEAST_SHARE * max(weights)) for weight in weights]
-            for flow, weight in zip(flows, weights, strict=True):
-                flow.share = weight / sum(weights)
+    def _take_acknowledgements(self, end: Outbound) -> None:
+        if not (acknowledgements := end.socket.recv(4096)):
+            raise TimeweaveError("a host closed its connection")
+        for _ in acknowledgements:
+            size, sent_s = end.in_flight.popleft()
+            self._in_flight_bytes -= size
+            self._delays_s.append((end.links, time.monotonic() - sent_s))
+
+    def _read(self, end: Inbound) -> None:
+        """To the end of a piece, or until the socket has no more and raises BlockingIOError."""
+        while True:
+            into = end.unread or end.header[end.header_bytes :]
+            if not (count := end.socket.recv_into(into)):
+                raise TimeweaveError(f"host number {end.peer} closed its connection")
+            if end.unread:
+                end.unread = end.unread[count:]
+                self._missing[end.peer] -= count
+                self._missing_bytes -= count
+                if not end.unread:
+                    end.socket.send(b"\0")
+                    return
+            elif count < len(into):
+                end.header_bytes += count
+            else:
+                offset, length = HEADER.unpack(end.header)
+                end.unread = self._blocks[end.peer].data[offset : offset + length]
+                end.header_bytes = 0
 
 
-def _accept(listener: socket.socket) -> Flow:
+def _accept(listener: socket.socket) -> Inbound:
     connection, _ = listener.accept()
     (peer,) = GREETING.unpack(connection.recv(GREETING.size, socket.MSG_WAITALL))
-    return Flow(connection, peer, sends=False)
+    return Inbound(connection, peer)

@@ -59,8 +59,17 @@ def _attempt(sender: TimeweaveSender, step: int, tries: int) -> StepResult:
     rows = _pool(group, [own_s, checked.checked_bytes, checked.wrong_bytes])
     _, checked_bytes, wrong_bytes = map(int, rows.sum(axis=0))
     return StepResult(
-        *(step, "ok", float(rows[:, 0].max()), None, None, len(sender.joined.hosts), 0.0),
-        *(checked_bytes, wrong_bytes, timed.version, timed.fallback),
+        step,
+        "ok",
+        time_s=float(rows[:, 0].max()),
+        bound_s=None,
+        ratio=None,
+        hosts=len(sender.joined.hosts),
+        start_spread_s=0.0,
+        checked_bytes=checked_bytes,
+        wrong_bytes=wrong_bytes,
+        version=timed.version,
+        fallback=timed.fallback,
         warm_up=step < 0,
     )
 
