@@ -94,7 +94,12 @@ def main(
     topology = leaf_spine(racks, servers)
     benches, modes = scattered(topology, jobs, parse_size(size), steps), modes or MODES
     headings = "median job's p50", "its p99", "worst job's p99", "mean p50 ms", "worst p99 ms"
-    rows = [("mode", *headings, "failed", "wrong")]
+    rows: list[tuple[str, ...]] = [("mode", *headings, "failed", "wrong")]
+
+    def note(mode: str, results: list[Result], bounds: np.ndarray) -> None:
+        rows.append(row(mode, results, bounds))
+        click.echo(" ".join(rows[-1]), err=True)
+
     with tempfile.TemporaryDirectory() as folder, api.up(topology, folder, slowdown=1000) as bed:
         with ExitStack() as stack:
             for bench in benches:
@@ -102,15 +107,15 @@ def main(
             results = run_at_once(bed, benches, "timeweave") if "shared" in modes else []
             for_share, alone = bounds_s(bed, benches).T
             if results:
-                rows.append(row("shared", results, for_share))
+                note("shared", results, for_share)
             if "alone" in modes:
-                rows.append(row("alone", [run(bed, benches[0])], alone[:1]))
+                note("alone", [run(bed, benches[0])], alone[:1])
         if "gloo" in modes:
-            rows.append(row("gloo", run_at_once(bed, benches, "gloo"), for_share))
+            note("gloo", run_at_once(bed, benches, "gloo"), for_share)
         if "independent" in modes:
             # Groups of one job are each planned for all of that job's share, here every link.
             unaware = [replace(bench, job="everyone") for bench in benches]
-            rows.append(row("independent", run_at_once(bed, unaware, "timeweave"), for_share))
+            note("independent", run_at_once(bed, unaware, "timeweave"), for_share)
     click.echo(f"{jobs} jobs on {len(topology.hosts)} hosts\n{align(rows)}")
 
 
