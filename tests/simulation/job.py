@@ -210,14 +210,17 @@ class Client:
         self.host.after(self.job.network.random.random() * self.job.skew_s, self._call)
 
     def _call(self) -> None:
+        self.call(self.number)
+
+    def call(self, number: int) -> None:
         job = self.job
         if self not in job.running:
             return
-        step = job.step(self.number)
+        step = job.step(number)
         step.called_s[self.ranks[0]] = job.network.now
         calls = [
             RankCall(
-                self.number,
+                number,
                 job.workload.collective,
                 step.data[rank].dtype.name,
                 step.op,

@@ -42,12 +42,17 @@ class Callers:
     def waiting(self) -> list[Client]:
         return [client for client, queue in self._queues.items() if queue]
 
-    def first_calls(self) -> dict[int, RankCall]:
-        """By rank, for those that have called."""
+    def complete_call(self, place: int) -> list[RankCall]:
+        """The calls at this place in the queues, in rank order. Empty until all have been made."""
+        calls, own = self._calls_at(place), self._roster.ranks(self._roster.me)
+        return [calls[rank] for rank in own] if len(calls) == len(own) else []
+
+    def _calls_at(self, place: int) -> dict[int, RankCall]:
         return {
             rank: call
-            for client in self.waiting
-            for rank, call in zip(self.ranks[client], self._queues[client][0], strict=True)
+            for client, queue in self._queues.items()
+            if len(queue) > place
+            for rank, call in zip(self.ranks[client], queue[place], strict=True)
         }
 
     def commit(self, step: int) -> None:
@@ -64,7 +69,7 @@ class Callers:
         return f"{name_ranks(self.ranks[client])} on host {self._host}"
 
     def name_absent(self, busy_in: Callable[[Client], str]) -> str:
-        absent = set(self._roster.ranks(self._roster.me)) - self.first_calls().keys()
+        absent = set(self._roster.ranks(self._roster.me)) - self._calls_at(0).keys()
         groups = (busy_in(client) for client, queue in self._queues.items() if not queue)
         elsewhere = next(filter(None, groups), "")
         waiting = f" (waiting in group {elsewhere})" if elsewhere else ""

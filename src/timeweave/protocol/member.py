@@ -15,7 +15,8 @@ from timeweave.protocol.frames import Header
 from timeweave.protocol.knocks import knock
 from timeweave.protocol.recent import Record
 from timeweave.protocol.site import Site
-from timeweave.protocol.step import EARLY_BYTES, Step
+from timeweave.protocol.starter import Starter
+from timeweave.protocol.step import EARLY_BYTES, MIN_TICK_S, Step
 from timeweave.protocol.uplink import Uplink
 from timeweave.protocol.vigil import Vigil
 from timeweave.protocol.world import Client
@@ -42,8 +43,8 @@ class Member:
         self._held = False
         self._orders: Orders | None = None
         self._table_ready = 0
-        # By key, with that call's size and its version's planned time.
-        self._last_paces: dict[str, tuple[Pace, int, float]] = {}
+        self._starter = Starter(site, roster, self._check_held, self.on_late)
+        self._doubted_step = -1  # the latest in which a link was on trial, or slow
         self._early: list[tuple[Header, bytes]] = []
         self._early_bytes = 0
         self._late: list[list[int]] = []
@@ -71,6 +72,7 @@ class Member:
             self.leave(client, problem)
         else:
             self._take_calls()
+            self._run_ahead()
 
     def leave(self, client: Client, reason: str) -> None:
         if client in self.callers.ranks:
@@ -110,6 +112,9 @@ class Member:
         if orders.table and orders.table.revision > self.table.revision:
             self.table = orders.table
             self.load_slices()
+        if orders.factors or orders.on_trial:
+            self._doubted_step = self.number
+            self._starter.drop_ahead()
         self._uplink.avoid(orders.wiring, orders.factors)
         self._take_calls()
         self._begin()
@@ -159,13 +164,12 @@ class Member:
         """Make the host's call, once each of its ranks has made its own."""
         if self._call or self.ended_s is not None:
             return
-        ranks = self.callers.first_calls()
-        if ranks and self._first_call_s is None:
+        if self.callers.waiting and self._first_call_s is None:
             self._first_call_s = self._world.now()
-        own = self.roster.ranks(self.roster.me)
-        if len(ranks) == len(own):
+        if calls := self.callers.complete_call(0):
+            ahead = self._starter.ahead
             try:
-                self._call = HostCall(self.roster, [ranks[rank] for rank in own])
+                self._call = ahead.call if ahead else HostCall(self.roster, calls)
             except InputError as error:
                 self.fault(str(error))
                 return
@@ -178,24 +182,14 @@ class Member:
         call = self._call
         if self.step or not call or not (version := self.table.active.get(call.key)):
             return
-        part = self._site.slices[version]
-        ranks = [len(member.ranks) for member in self.roster.membership.members]
-        summary = part.summary
-        if (summary.collective, summary.hosts, summary.ranks) != (
-            call.collective,
-            self.roster.hosts,
-            ranks,
-        ):
-            self.fault(f"version {version} is for another collective or other hosts")
-            return
         try:
-            self.step = Step(self._site, self.number, call, part, self._check_held, self.on_late)
+            self.step = self._starter.begin(self.number, call, version)
         except TimeweaveError as error:
             self.fault(f"host {self._site.host}: {error}")
             return
         self.history[-1].version = version
         self._shed()
-        if announce and (self.step.load or call.counts is not None or summary.from_matrix):
+        if announce and self.step.reports_load:
             self._uplink.send(awaiting=True)
         early, self._early, self._early_bytes = self._early, [], 0
         for header, payload in early:
@@ -216,18 +210,28 @@ class Member:
             return
         if self._shed():
             self._uplink.send()
-        finish_s = step.summary.finish_s or 1.0
         if pace := self._pace:
             if self.history[-1].paced_s is None:
                 self.history[-1].paced_s = self._world.now()
                 self._uplink.relax()
-                self._last_paces[call.key] = pace, call.size, finish_s
+                self._starter.remember(step, pace)
             step.set_pace(pace, checked=True)
             self._check_held()
-        elif call.key in self._last_paces:
-            pace, size, last_finish_s = self._last_paces[call.key]
-            scale = (call.size + 1) / (size + 1) * last_finish_s / finish_s
-            step.set_pace(Pace(pace.stretch * scale, pace.lead_s, pace.late_s, 0), checked=False)
+        else:
+            self._starter.start_unchecked(step)
+
+    def _run_ahead(self) -> None:
+        """Not while links are in doubt: the root measures them between steps."""
+        may = self._held and not self._fault and self.number > self._doubted_step
+        if may and self.step and (calls := self.callers.complete_call(1)):
+            if (rest_s := self.step.planned_rest_s) < MIN_TICK_S:
+                self._starter.run_ahead(self.step, self.number + 1, calls, self.table)
+            elif rest_s < limits.STEP_LIMIT_S:
+                self._world.after(rest_s, self._run_ahead)
+
+    @property
+    def open_steps(self) -> list[Step]:
+        return [step for step in (self.step, self._starter.ahead) if step]
 
     @property
     def _pace(self) -> Pace | None:
@@ -257,6 +261,7 @@ class Member:
                     return
             self._held = True
             self._uplink.send(awaiting=True)
+            self._run_ahead()
 
     def _commit(self) -> None:
         step, record = self.step, self.history[-1]
@@ -288,6 +293,7 @@ class Member:
             self._site.recent.counters.failures += 1
         certain = certain or not self._held
         self._close_step()
+        self._starter.drop_ahead()
         self._early.clear()
         self.callers.fail(reason, certain, unreachable)
 

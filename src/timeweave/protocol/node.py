@@ -118,8 +118,9 @@ class Node:
     def lane_failed(self, lane: Lane, refused_by: str | None = None) -> None:
         """A connection broke; `refused_by` is its host, if nothing listens there."""
         for member in self.members.values():
-            if member.step and (blame := member.step.outbox.lane_failed(lane)):
-                member.on_late(blame)
+            for step in member.open_steps:
+                if blame := step.outbox.lane_failed(lane):
+                    member.on_late(blame)
         self._report_lost(self.site.relay.lane_failed(lane))
         if refused_by:
             self._doorman.refused(refused_by)

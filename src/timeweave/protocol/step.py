@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
+from math import inf
 
 from xxhash import xxh3_64_intdigest
 
@@ -27,6 +28,10 @@ MIN_TICK_S = 0.002
 HEAVY_BYTES = 8 << 20  # of one host's buffers, from which a step uses more than one thread
 
 
+def is_heavy(call: HostCall) -> bool:
+    return call.size * len(call.data) >= HEAVY_BYTES
+
+
 class Step:
     def __init__(
         self,
@@ -37,13 +42,13 @@ class Step:
         on_progress: Callable[[], None],
         on_late: Callable[[list[list[int]], Deliveries], None],
     ) -> None:
-        self.part, self.summary = part, part.summary
+        self.call, self.part, self.summary = call, part, part.summary
         self.fabric = site.fabrics[self.summary.wiring]
         self._world, self._on_progress, self._on_late = site.world, on_progress, on_late
         self._tag = xxh3_64_intdigest(f"{self.summary.version} {call.signature}".encode()) >> 32
         self._hosts = len(call.roster.hosts)
         self.outbox = Outbox(site, self.fabric, part, call.roster, number, self._tag)
-        heavy = self.outbox.heavy = call.size * len(call.data) >= HEAVY_BYTES
+        heavy = self.outbox.heavy = is_heavy(call)
         copier = self._copier = Copier(site.world, self.outbox, heavy, self._work)
         self._transfer: Transfer
         if call.collective == "reduce-scatter":
@@ -72,6 +77,17 @@ class Step:
     @property
     def whole(self) -> bool:
         return self._local_done and not self._transfer.missing and not self._copier.backlog_bytes
+
+    @property
+    def reports_load(self) -> bool:
+        return bool(self.load) or self._exact_load is not None
+
+    @property
+    def planned_rest_s(self) -> float:
+        """How long the whole timetable has yet to run. Infinite while it waits for the root."""
+        if not self._pace or (self._next and not self._checked):
+            return inf
+        return (self.summary.finish_s - self._position_s(self._world.now())) * self._pace.stretch
 
     def set_pace(self, pace: Pace, checked: bool) -> None:
         """Go on at this pace; only a little way unless the root has `checked` the calls."""
@@ -120,7 +136,7 @@ class Step:
         self.outbox.close()
         # Frames refer back to the transfer; cutting that frees the buffers without a collection.
         vars(self._transfer).clear()
-        del self._copier, self._local_work, self._timetable, self._next
+        del self.call, self._copier, self._local_work, self._timetable, self._next
 
     def _position_s(self, now: float) -> float:
         if self._pace is None:
