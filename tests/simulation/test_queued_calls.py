@@ -41,6 +41,13 @@ def test_the_links_work_while_a_step_commits(monkeypatch):
     assert overlapped_s < period_s(4096) - 2 * FLIGHT_S
 
 
+def test_a_step_that_keeps_to_a_timetable_waits_for_the_commit():
+    job = start(4, 1 << 16)
+    members = [client.member for client in job.clients]
+    job.network.run(100, lambda: not job.running or any(m.open_steps[1:] for m in members))
+    assert not job.running
+
+
 def test_a_step_that_ran_ahead_begins_again_on_a_new_version():
     job = start(3, 4096)
     network, controller = job.network, job.network.controller

@@ -16,7 +16,7 @@ from timeweave.protocol.knocks import knock
 from timeweave.protocol.recent import Record
 from timeweave.protocol.site import Site
 from timeweave.protocol.starter import Starter
-from timeweave.protocol.step import EARLY_BYTES, MIN_TICK_S, Step
+from timeweave.protocol.step import EARLY_BYTES, Step
 from timeweave.protocol.uplink import Uplink
 from timeweave.protocol.vigil import Vigil
 from timeweave.protocol.world import Client
@@ -224,10 +224,7 @@ class Member:
         """Not while links are in doubt: the root measures them between steps."""
         may = self._held and not self._fault and self.number > self._doubted_step
         if may and self.step and (calls := self.callers.complete_call(1)):
-            if (rest_s := self.step.planned_rest_s) < MIN_TICK_S:
-                self._starter.run_ahead(self.step, self.number + 1, calls, self.table)
-            elif rest_s < limits.STEP_LIMIT_S:
-                self._world.after(rest_s, self._run_ahead)
+            self._starter.run_ahead(self.step, self.number + 1, calls, self.table)
 
     @property
     def open_steps(self) -> list[Step]:

@@ -1,8 +1,8 @@
 """Starts a member's steps without waiting for the root, at the pace of the last of their kind.
 
-A queued call starts even sooner: once this host holds the step before, and has sent its own part of
-it. The links then work while that step commits. Such a step only sends. Frames for it wait with the
-member until it is its turn, so it can be dropped and begun again if the version changes meanwhile.
+A brief call that is queued starts even sooner, once this host holds the step before, so the links
+work while that step commits. Such a step only sends. Frames for it wait with the member until it is
+its turn, so it can be dropped and begun again if the version changes meanwhile.
 """
 
 from __future__ import annotations
@@ -13,6 +13,7 @@ from contextlib import suppress
 from timeweave.errors import TimeweaveError
 from timeweave.protocol.calls import HostCall, RankCall, Roster
 from timeweave.protocol.datagrams import Deliveries, Pace, Table
+from timeweave.protocol.pacing import LEAD_BYTES, MIN_LEAD_S
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Slice
 from timeweave.protocol.step import Step, is_heavy
@@ -48,22 +49,17 @@ class Starter:
         self._last_paces[step.call.key] = pace, step.call.size, step.summary.finish_s or 1.0
 
     def start_unchecked(self, step: Step) -> None:
-        if last := self._last_paces.get(step.call.key):
-            pace, size, finish_s = last
-            scale = (step.call.size + 1) / (size + 1) * finish_s / (step.summary.finish_s or 1.0)
-            step.set_pace(Pace(pace.stretch * scale, pace.lead_s, pace.late_s, 0), checked=False)
+        if pace := self._likely_pace(step.call, step.part):
+            step.set_pace(pace, checked=False)
 
     def run_ahead(self, held: Step, number: int, calls: list[RankCall], table: Table) -> None:
-        """Start step `number`, if that is likely to pay. Its faults can wait for its turn."""
-        if self.ahead or table.coming or _leans_on_buffers(held.part):
+        """Start step `number` if both are brief. Its faults can wait for its turn."""
+        if self.ahead or table.coming or not self._is_brief(held.call, held.part):
             return
         with suppress(TimeweaveError):
             call = HostCall(self._roster, calls)
             version = table.active.get(call.key)
-            # Keeping a heavy step's frames for later would cost more than the wait that it saves.
-            if not version or call.key not in self._last_paces or is_heavy(call):
-                return
-            if not _leans_on_buffers(self._site.slices[version]):
+            if version and self._is_brief(call, self._site.slices[version]):
                 self.ahead = self.begin(number, call, version)
                 self.start_unchecked(self.ahead)
 
@@ -72,7 +68,24 @@ class Starter:
             self.ahead = None
             ahead.close()
 
+    def _likely_pace(self, call: HostCall, part: Slice) -> Pace | None:
+        if call.key not in self._last_paces:
+            return None
+        pace, size, finish_s = self._last_paces[call.key]
+        scale = (call.size + 1) / (size + 1) * finish_s / (part.summary.finish_s or 1.0)
+        return Pace(pace.stretch * scale, pace.lead_s, pace.late_s, 0)
 
-def _leans_on_buffers(part: Slice) -> bool:
-    """Whether it needs credit at relays, which each step takes to be all its own."""
-    return bool(part.relay_credit) or any(edge.gated for edge in (*part.sends, *part.receives))
+    def _is_brief(self, call: HostCall, part: Slice) -> bool:
+        """Whether a step fits in the links' queues, and so needs no timetable to keep to.
+
+        Longer ones need the commit to line their hosts up again. Those that use relays' credit
+        cannot overlap either, as each takes it to be all its own.
+        """
+        pace = self._likely_pace(call, part)
+        if not pace or is_heavy(call) or part.relay_credit:
+            return False
+        fits = (
+            pace.stretch * part.summary.busiest_s <= MIN_LEAD_S
+            or pace.stretch * float(part.link_bytes.max()) <= LEAD_BYTES
+        )
+        return fits and not any(edge.gated for edge in (*part.sends, *part.receives))

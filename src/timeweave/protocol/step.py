@@ -5,7 +5,6 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
-from math import inf
 
 from xxhash import xxh3_64_intdigest
 
@@ -81,13 +80,6 @@ class Step:
     @property
     def reports_load(self) -> bool:
         return bool(self.load) or self._exact_load is not None
-
-    @property
-    def planned_rest_s(self) -> float:
-        """How long the whole timetable has yet to run. Infinite while it waits for the root."""
-        if not self._pace or (self._next and not self._checked):
-            return inf
-        return (self.summary.finish_s - self._position_s(self._world.now())) * self._pace.stretch
 
     def set_pace(self, pace: Pace, checked: bool) -> None:
         """Go on at this pace; only a little way unless the root has `checked` the calls."""
