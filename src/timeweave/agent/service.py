@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import gc
 import logging
-import resource
 import secrets
 import signal
 import socket
@@ -23,6 +22,7 @@ from timeweave.agent.packets import Packets
 from timeweave.agent.sockets import accept_forever
 from timeweave.agent.streams import Streams
 from timeweave.errors import TimeweaveError
+from timeweave.machine import allow_many_files
 from timeweave.protocol import frames
 from timeweave.protocol.node import Node
 from timeweave.protocol.world import Lane, Parts
@@ -130,7 +130,6 @@ async def _serve(state: StateDir, host: str, listen: str, advertise: str, port: 
 
 def serve(state: StateDir, host: str, listen: str, advertise: str, port: int) -> None:
     """Run until SIGTERM or SIGINT."""
-    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    allow_many_files()
     with contextlib.suppress(asyncio.CancelledError):
         uvloop.run(_serve(state, host, listen, advertise, port))

@@ -13,9 +13,11 @@ from queue import SimpleQueue
 
 import numpy as np
 
+from timeweave.machine import cores
+
 Move = tuple[np.ndarray, np.ndarray]  # target and source, of one shape
 
-THREADS = min(len(os.sched_getaffinity(0)), 4)  # of one copy, with the thread that waits for it
+THREADS = min(cores(), 4)  # of one copy, with the thread that waits for it
 SHARE_BYTES = 1 << 19  # less is copied in the time that it takes to wake a thread
 
 
