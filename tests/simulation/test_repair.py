@@ -54,6 +54,13 @@ class Scene:
         for link in links:
             self.network.factor[link] = factor
 
+    def stall(self, host, for_s):
+        self.network.hosts[host].pause()
+        self.network.at(self.network.now + for_s, self.network.hosts[host].resume)
+
+    def events(self, kind):
+        return [fields for _, _, event, fields in self.network.log if event == kind]
+
     def ratios(self, factors):
         self.run_to(-1)
         assert [client.failure for client in self.job.clients if client.failure] == []
@@ -97,12 +104,36 @@ def test_a_slow_port_is_told_from_its_uplinks():
 def test_a_pause_and_a_late_rank_cause_no_replan():
     scene = Scene(5, block=1 << 17)
     scene.run_to(1, 0.3)
-    host = scene.network.hosts[5]
-    host.pause()
-    scene.network.at(scene.network.now + 3, host.resume)
+    scene.stall(5, 3)
     scene.job.skew_s = 4
     scene.ratios({})
     assert scene.controller.reports == []
+
+
+def bridged(steps):
+    """Four hosts of the old rack relay half of its traffic over spare cables."""
+    racks = clusters.leaf_spine(4, 8, 2)
+    return Scene(steps, clusters.with_bridges(racks, 8), block=1 << 16)
+
+
+@pytest.mark.parametrize("host", ["r0s3", "r3s3", "r3s6"])
+def test_a_host_that_stalls_has_no_link_shunned(host):
+    scene = bridged(1)
+    scene.run_to(0, 0.3)
+    scene.stall(scene.network.topology.index[host], 0.3)
+    scene.ratios({})
+    assert scene.events("shunned") == []
+
+
+@pytest.mark.parametrize("host", ["r0s3", "r3s3"])
+def test_a_slow_relay_sends_its_own_frames_first_and_by_every_port(host):
+    scene = bridged(2)
+    scene.network.queue_bytes = 9 << 20  # as on a host's port
+    topology = scene.network.topology
+    ports = np.flatnonzero(topology.tail == topology.index[host]).tolist()
+    scene.run_to(1, 0.3)
+    scene.set_rate(ports, 0.1)
+    assert scene.ratios(dict.fromkeys(ports, 0.1))[1] < 1.6
 
 
 def test_a_member_leaves_a_dead_way_to_the_root_although_it_still_hears_the_root():

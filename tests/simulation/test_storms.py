@@ -1,10 +1,10 @@
-"""Steps of many tiny frames, while connections keep breaking or frames are damaged."""
+"""Hard conditions for resending: connections that keep breaking, damaged frames, and cuts."""
 
 from __future__ import annotations
 
 import pytest
 
-from tests.simulation.history import versions
+from tests.simulation.history import run_history, versions
 from tests.simulation.job import Controller, Job
 from tests.simulation.network import Network
 from timeweave.protocol.limits import STEP_LIMIT_S
@@ -20,3 +20,8 @@ def test_a_storm_leaves_a_step_far_from_its_limit(workload, storm):
     network.run(200, lambda: not job.running)
     assert [client.failure for client in job.clients if client.failure] == []
     assert max(step.duration_s for step in job.steps.values()) < STEP_LIMIT_S / 4
+
+
+@pytest.mark.parametrize("seed", [110399, 204377])
+def test_a_way_round_a_cut_is_found_despite_long_round_trips_or_a_tiny_relay(seed):
+    assert run_history(seed) == "completed"

@@ -6,7 +6,8 @@ a hundred tiny frames cost a hundred times as much as one that holds them all.
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
@@ -22,9 +23,23 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[tuple[int, int, int, bytes]]).decode
 
 
-def bundle(members: Sequence[Frame]) -> Frame:
-    """A frame that stands for these from now on, whether or not they have been sent before."""
+def join_first(queue: deque[Frame], room: int, arrived: Callable[[Frame], bool]) -> list[Frame]:
+    """Join as many of a queue's first frames as fit in one. Returns those that had been sent."""
+    room, members = min(room, MAX_BUNDLE_BYTES), []
+    # A bundle is never bundled again, so that a late answer to it always counts.
+    while queue and queue[0].kind != frames.BUNDLE:
+        if (room := room - queue[0].length - ENTRY_BYTES) < 0:
+            break
+        if not arrived(frame := queue.popleft()):
+            members.append(frame)
+    if len(members) < 2:
+        queue.extendleft(members)
+        return []
+    queue.appendleft(_bundle(members))
+    return [frame for frame in members if frame.attempts]
 
+
+def _bundle(members: Sequence[Frame]) -> Frame:
     def acknowledged(_: Frame) -> None:
         for member in members:
             if member.on_ack:

@@ -16,7 +16,8 @@ from timeweave.protocol.world import LANE_BYTES
 
 Way = bytes  # lanes end to end; empty from a host to itself
 # By cable: bytes lately acknowledged, those of them that were punctual, and bytes overdue.
-Deliveries = dict[int, tuple[int, int, int]]
+# None for a port of a host that has just stalled.
+Deliveries = dict[int, tuple[int, int, int] | None]
 MAC_BYTES = 16
 MAX_DATAGRAM_BYTES = 65507
 

@@ -69,16 +69,21 @@ class Detours:
 
     def _paths_to(self, peer: int) -> list[Path]:
         if peer not in self._choices:
-            paths = self._fabric.best_routes(self._me, self._node(peer), self.penalties)
-            if not paths or penalty(paths[0], self.penalties):
+            table, penalties, target = self._fabric.table, self.penalties, self._node(peer)
+            paths = self._fabric.best_routes(self._me, target, penalties)
+            ports = table.links_out[self._me]
+            leaving, entering = (
+                min((penalties.get(link, 0) for link in links), default=0)
+                for links in (ports, table.links_in[target])
+            )
+            found = []
+            if not paths or penalty(paths[0], penalties) > leaving + entering:
                 found = [self.find(peer, peer + salt) for salt in range(RELAYED_CHOICES)]
-                ports = self._fabric.table.links_out[self._me]
-                if all(port in self.penalties for port in ports):
-                    # No port is a way out, so each must take its part, even through a relay.
-                    for port in set(ports).difference(path[0] for path in paths):
-                        others = dict.fromkeys(set(ports) - {port}, FORBIDDEN)
-                        found.append(self.find(peer, peer, self.penalties | others))
-                paths = list(dict.fromkeys([*paths, *filter(None, found)]))
+            if leaving:  # no port is a way out, so each must take its part, even through a relay
+                for port in set(ports).difference(path[0] for path in paths):
+                    others = dict.fromkeys(set(ports) - {port}, FORBIDDEN)
+                    found.append(self.find(peer, peer, penalties | others))
+            paths = list(dict.fromkeys([*paths, *filter(None, found)]))
             Random(self._me * 65599 + peer).shuffle(paths)  # so that senders break ties differently
             self._choices[peer] = paths
         return self._choices[peer]

@@ -14,6 +14,7 @@ from timeweave.protocol.world import Lane
 
 SHEDDING_PATIENCE = 3
 MIN_LAG_S = 0.05
+LAG_DRIFT = 0.05  # how fast a delay may become the usual one; a slow port's grows far faster
 
 Delay = tuple[Frame, Flow, float]  # a frame in flight, its flow, and how overdue it is
 
@@ -29,9 +30,15 @@ class Lateness:
         self.lagging: set[int] = set()  # ports
         self.lagging_s = -inf  # since when any has
         self.lagging_lanes: set[Lane] = set()  # those that have shown it since
-        self._lag_s = inf  # the delay that a port lags by; it stays fixed while any does
+        self._lag_s = inf  # the delay from which a port lags
         self._looked_s = self._stalled_s = -inf
+        self._stall_s = 0.0  # how long the latest lasted
         self._acknowledged: deque[tuple[float, float, int, Flow]] = deque()  # in the last `late_s`
+
+    @property
+    def stalled(self) -> bool:
+        """Whether this host has lately been kept from running, and has since sent in a burst."""
+        return self._looked_s < self._stalled_s + self._stall_s + 2 * self.late_s
 
     def late_after_s(self) -> float:
         """Frames that leave a suspect queue up on its neighbours, which must not be blamed too."""
@@ -70,17 +77,20 @@ class Lateness:
         further on therefore makes no port lag.
         """
         if now - self._looked_s > self.late_s * 0.6 and self._looked_s > -inf:
-            self._stalled_s = now
+            self._stalled_s, self._stall_s = now, min(now - self._looked_s, RESEND_S)
+        usual_s = max(self.late_s / 3, MIN_LAG_S) + self._site.usual_delay_s
+        self._lag_s = min(usual_s, self._lag_s + LAG_DRIFT * (now - self._looked_s))
         self._looked_s = now
         while self._acknowledged and self._acknowledged[0][0] < now - self.late_s:
             self._acknowledged.popleft()
         overdue: dict[int, list[Lane]] = defaultdict(list)
         self.lagging &= {flow.path[0] for _, flow, _ in delays}
         if not self.lagging:
-            self._lag_s = max(self.late_s / 3, MIN_LAG_S) + self._site.usual_delay_s
             self.lagging_s, self.lagging_lanes = now, set()
+        lag_s = self._lag_s + self._stall_s * self.stalled
         for frame, flow, delay_s in delays:
-            if delay_s > self._lag_s and frame.sent_s > self._proven_s.get(flow.path[0], -inf):
+            unproven = frame.sent_s > self._proven_s.get(flow.path[0], -inf)
+            if delay_s > lag_s and unproven and not flow.relays:  # a relay may be holding it
                 overdue[flow.path[0]].append(flow.lane)
         for port, lanes in overdue.items():
             if len(lanes) > 1:
@@ -92,11 +102,9 @@ class Lateness:
     ) -> Deliveries:
         """What crossed the `asked` cables in the last `late_s`, and what is overdue on them.
 
-        A host that has just stalled would show its own fault. It tells only of punctual frames,
-        and nothing of its own ports.
+        A host that has just stalled would show its own fault. It tells only of punctual frames.
         """
-        now, own = self._looked_s, cables(ports)
-        stalled = now < self._stalled_s + 2 * self.late_s
+        now, own, stalled = self._looked_s, cables(ports), self.stalled
         found = {cable: [0, 0, 0] for cable in own.intersection(asked)}
 
         def count(flow: Flow, column: int, length: int) -> None:
@@ -112,7 +120,6 @@ class Lateness:
             if delay_s > self.late_s / 2 and not stalled:
                 count(flow, 2, frame.length)
         return {
-            cable: (delivered, punctual, overdue)
+            cable: None if stalled and cable in own else (delivered, punctual, overdue)
             for cable, (delivered, punctual, overdue) in found.items()
-            if not (stalled and cable in own)
         }

@@ -1,7 +1,7 @@
 """What a group's root believes about the links.
 
 Late frames put a cable on trial. If it is found guilty, senders shun it for the rest of the step.
-Unless a probe has shown its whole rate, it stays a suspect until one between steps measures it, and
+Unless a probe has confirmed its rate, it stays a suspect until one between steps measures it, and
 only that changes a belief; so a late rank or a busy machine causes no replan. Links believed slow
 are probed again and again, which is how recovery is noticed.
 """
@@ -18,18 +18,23 @@ from timeweave.protocol.datagrams import Deliveries, ProbeResult
 from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.gauge import ANSWER_S, Gauge, Reading, clogs
 from timeweave.protocol.site import Site
-from timeweave.protocol.trials import Trial
+from timeweave.protocol.trials import SLOW_IN_TRAFFIC, Trial
 from timeweave.remote.messages import LinkReport
 
 MAX_PROBES = 16
 HEALTHY = 0.88  # a link that shows this share of its ceiling has all of its rate
 CLEARLY_SLOW = 0.6  # below this, one quiet measurement of a suspect is enough
-SLOW_IN_TRAFFIC = 0.3  # frames on its route can cut a healthy link's measurement to a third
 ACQUITS = 0.4
 LEAST_ESTIMATE = 0.1  # one reading among frames may slow a step's pace only so far
 TRIAL_ANSWER_S = 4.0  # a trial's probe waits in the very queue that it is to explain
 HYSTERESIS, FINE_HYSTERESIS = 1.2, 1.06  # the second, downwards, for a suspect
 OWN_BELIEF_S = 10.0  # for this long, a measurement here outranks what the controllers say
+
+
+def _confirms(reading: Reading, belief: float) -> bool:
+    if belief == 1:
+        return reading.measured > HEALTHY * reading.ceiling
+    return belief / FINE_HYSTERESIS <= reading.measured <= belief * HYSTERESIS
 
 
 class LinkWatch:
@@ -154,7 +159,7 @@ class LinkWatch:
         # A train that crossed a backlog too late for its trial must show more to count.
         if reading.measured > believed * (CLEARLY_SLOW if link in self._shunned else ACQUITS):
             trial.passed.add(link)
-            if reading.measured > HEALTHY * reading.ceiling and link not in self._beliefs:
+            if _confirms(reading, self._beliefs.get(link, 1)):
                 trial.sound.add(link)
             trial.measured.pop(link, None)
         else:
@@ -207,6 +212,8 @@ class LinkWatch:
 
     def _measure(self, link: int) -> None:
         expected = 1 if link in self._suspects else min(2 * self._beliefs.get(link, 1), 1)
+        if link in self._shunned and self._estimates[link]:
+            expected = min(2 * self._estimates[link], 1)  # a longer train would hold up the commit
         if self._send(link, expected, partial(self._read, link)):
             self._measuring.add(link)
         else:

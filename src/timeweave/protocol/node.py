@@ -112,7 +112,7 @@ class Node:
         """Take a whole number of acknowledgements."""
         for serial in frames.unpack_acks(data, self.site.seed):
             if serial >= frames.LOST and serial % frames.ATTEMPT not in self.site.awaiting_ack:
-                self._report_lost(self.site.relay.damaged(serial - frames.LOST))
+                self.site.report_lost(self.site.relay.damaged(serial - frames.LOST))
             self._acknowledge(serial)
 
     def lane_failed(self, lane: Lane, refused_by: str | None = None) -> None:
@@ -121,7 +121,7 @@ class Node:
             for step in member.open_steps:
                 if blame := step.outbox.lane_failed(lane):
                     member.on_late(blame)
-        self._report_lost(self.site.relay.lane_failed(lane))
+        self.site.report_lost(self.site.relay.lane_failed(lane))
         if refused_by:
             self._doorman.refused(refused_by)
             for member in self.members.values():
@@ -172,10 +172,6 @@ class Node:
     def _acknowledge(self, serial: int, repeated: bool = False) -> None:
         if on_ack := self.site.awaiting_ack.get(serial % frames.ATTEMPT):
             on_ack(serial, repeated)
-
-    def _report_lost(self, lost: list[tuple[datagrams.Way, int]]) -> None:
-        for way, serial in lost:
-            self.site.post(way, datagrams.Receipt((serial | frames.LOST,)))
 
     def _busy_in(self, client: Client) -> str:
         """The group in which a client's process has a call open."""

@@ -19,13 +19,14 @@ from timeweave.protocol.fabric import ETHERNET_BYTES, TCP_IP_BYTES, Fabric
 from timeweave.protocol.flows import FAILING, RESEND_S, RETRY_S, Flow, Frame
 from timeweave.protocol.gates import Gates
 from timeweave.protocol.lateness import SHEDDING_PATIENCE, Lateness
+from timeweave.protocol.losses import Loss, loss
 from timeweave.protocol.paths import Paths
+from timeweave.protocol.ports import PortGuard
 from timeweave.protocol.recent import FrameLog
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.world import LANE_BYTES, LARGE_BYTES, Lane
 
-MAX_RESEND_S = 6.0
 UNLUCKY = 12  # attempts, after which each further loss of a frame is a setback
 CLOGGED_S = 1.0  # a path whose frames are delayed this long is given fewer
 FAST_BYTES_PER_S = 1e9  # a slower path gains nothing from more threads and connections
@@ -47,9 +48,7 @@ class Outbox:
         self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
         self._port_delay_s: dict[int, float] = {}  # of the latest frame; its flows share a queue
         self._closed = False
-        self._ports = fabric.table.links_out[fabric.topology.index[site.host]]
-        self._bad_ports: set[int] = set()
-        self._purged: set[int] = set()
+        self._guard = PortGuard(site, fabric, self.lateness)
         self.on_trial: Collection[int] = ()  # the cables that the root asks about
         self._answered: tuple[Collection[int], float] = (), -inf  # about which, and when
         self.heavy = False  # whether the step is large enough to pay for waking other threads
@@ -80,15 +79,10 @@ class Outbox:
     def shed(self, factors: dict[int, float]) -> None:
         """Move frames off bad links, those in flight too."""
         self._paths.detours = Detours(self._fabric, self._part, self._roster, factors)
-        keep, ports, was_bad = self.detours.keep, self._ports, self._bad_ports
+        keep = self.detours.keep
         self.lateness.wariness = SHEDDING_PATIENCE if keep else 1
-        # A host's only port is narrowed only once measured: a false alarm would stall the host.
-        self._bad_ports = {k for k in ports if keep.get(k) == 0 and (len(ports) > 1 or factors[k])}
-        if self._unacked and self._bad_ports - was_bad - self._purged:
-            # Only once for a port: if suspicion of it comes and goes, it may be the one way out.
-            self._purged |= self._bad_ports
-            self._site.relay.purge()
-        self._guard_ports(self._world.now())
+        self._guard.shed(keep, factors, begun=bool(self.log or self._unacked))
+        self._guard_ports()
         for flow in list(self._paths.flows.values()):
             if any(link in keep for link in flow.path):
                 self._resubmit(flow)
@@ -134,8 +128,10 @@ class Outbox:
         """Send again what was on a broken connection. Returns blame for a relay that refuses."""
         blame = []
         lost = [(f, f.flow) for f in self._in_flight() if f.flow and f.flow.lane == lane]
-        for flow in dict.fromkeys(flow for _, flow in lost):
-            self._set_back(flow, 1)
+        for flow, oldest in {flow: frame for frame, flow in reversed(lost)}.items():
+            # A connection that was silent until it timed out says more than one that was reset.
+            silent_s = self._world.now() - max(oldest.sent_s, flow.heard_s) - flow.round_trip_s
+            self._set_back(flow, FAILING if silent_s > RESEND_S else 1)
             if flow.setbacks >= FAILING and flow.relays:
                 blame.append([self._fabric.legs(flow.path)[0][-1] >> 1])
         for frame, flow in lost:
@@ -152,38 +148,20 @@ class Outbox:
             if frame.flow
         ]
         lateness.look(delays, now)
-        self._guard_ports(now)
+        self._guard_ports()
         deliveries: Deliveries = {}
         asked, answered_s = self._answered
         if set(self.on_trial).difference(asked) or (asked and now > answered_s + lateness.late_s):
             self._answered = self.on_trial, now
-            deliveries = lateness.deliveries(self.on_trial, self._ports, delays)
+            deliveries = lateness.deliveries(self.on_trial, self._guard.ports, delays)
         for frame, flow, delay_s in delays:
             if delay_s > late_s * (1 + frame.reports / 2) and frame.reports < 2:
                 frame.reports += 1
                 if unclear := lateness.unclear(frame, flow):
                     blame.append(unclear)
-            # TCP repairs losses on one lane, but nothing tells of a frame that a relay lost.
-            patience_s = (
-                2 * late_s / lateness.wariness if flow.relays else max(RESEND_S, 3 * late_s)
-            )
-            queued_s = max(flow.slow_s - flow.round_trip_s, self._port_delay_s.get(flow.path[0], 0))
-            patience_s = max(patience_s, 1.5 * queued_s)
-            patience_s = min(patience_s * (1 + flow.setbacks / FAILING / 2), MAX_RESEND_S)
-            if (delay_s > late_s or flow.lossy) and flow.acked > frame.place:
-                flow.lossy = True
-                self._resend(frame)  # overtaken on an ordered path, so it was dropped
-            elif min(delay_s, now - flow.heard_s) > patience_s:
-                # Frames that left together time out one by one, but are one piece of evidence.
-                if frame.place > flow.doubted or flow.setbacks < FAILING:
-                    self._set_back(flow, FAILING)
-                self._abandon(frame, flow)
-                self._resend(frame)
-            elif flow.lossy and frame.place > flow.doubted:
-                quiet_s = (now - max(frame.sent_s, flow.heard_s)) / (1 + flow.setbacks**2)
-                if quiet_s > RETRY_S + 2 * max(flow.slow_s, flow.round_trip_s):
-                    self._set_back(flow, 1)  # its answer shows what became of those before it
-                    self._resend(frame)
+            port_delay_s = self._port_delay_s.get(flow.path[0], 0)
+            if lost := loss((frame, flow, delay_s), lateness, port_delay_s, self.on_trial, now):
+                self._make_good(frame, flow, lost)
         return blame, deliveries
 
     def deaf_peer(self, for_s: float) -> int | None:
@@ -202,23 +180,20 @@ class Outbox:
         self._starved.clear()
         self._world.release_buffers(self)
 
-    def _guard_ports(self, now: float) -> None:
-        """Keep frames out of a slow port's queue, from which nothing can take them back."""
-        lateness, relay = self.lateness, self._site.relay
-        doubted = {port for port in self._ports if port >> 1 in self.on_trial}
-        # Relayed frames can go another way and a host's own cannot, so a relay does not wait to
-        # be asked. Several peers do not stall at once.
-        alarmed = (
-            len(lateness.lagging_lanes) > 2
-            and relay.used_s > lateness.lagging_s - 1
-            and (doubted or now < lateness.lagging_s + 4 * lateness.late_s)
-        )
-        if alarmed:
-            relay.pause(lateness.late_s / 2)
-        narrow = self._bad_ports
-        if len(self._ports) > 1 and (alarmed or (doubted and (narrow or lateness.lagging))):
-            narrow = set(self._ports)
-        if self._gates.narrow(narrow, self._unacked.values()):
+    def _make_good(self, frame: Frame, flow: Flow, lost: Loss) -> None:
+        if lost is Loss.OVERTAKEN:
+            flow.lossy = True
+        elif lost is Loss.UNANSWERED:
+            self._set_back(flow, 1)
+        else:
+            # Frames that left together time out one by one, but are one piece of evidence.
+            if frame.place > flow.doubted or flow.setbacks < FAILING:
+                self._set_back(flow, FAILING)
+            self._abandon(frame, flow)
+        self._resend(frame)
+
+    def _guard_ports(self) -> None:
+        if self._gates.narrow(self._guard.look(self.on_trial), self._unacked.values()):
             self._feed_starved()
 
     def _observe(self, frame: Frame, flow: Flow, now: float) -> None:
@@ -277,30 +252,15 @@ class Outbox:
         if not self._closed:
             self._drain(flow)
 
-    def _bundle(self, queue: deque[Frame]) -> None:
-        """Join the first frames of a queue, as many as fit in one."""
-        room = min(self._part.summary.frame_bytes, bundles.MAX_BUNDLE_BYTES)
-        members = []
-        # A bundle is never bundled again, so that a late answer to it always counts.
-        while queue and queue[0].kind != frames.BUNDLE:
-            if (room := room - queue[0].length - bundles.ENTRY_BYTES) < 0:
-                break
-            if not self._arrived(frame := queue.popleft()):
-                members.append(frame)
-        if len(members) > 1:
-            for frame in members:
-                if frame.attempts:
-                    del self._unacked[frame.serial], self._site.awaiting_ack[frame.serial]
-            members = [bundles.bundle(members)]
-        queue.extendleft(members)
-
     def _drain(self, flow: Flow) -> None:
         while flow.queue and flow.credit_bytes > 0 and flow.frames < flow.most_frames:
             if self._arrived(flow.queue[0]):
                 flow.queue.popleft()
                 continue
             if len(flow.queue) > 1:
-                self._bundle(flow.queue)
+                room = self._part.summary.frame_bytes
+                for frame in bundles.join_first(flow.queue, room, self._arrived):
+                    del self._unacked[frame.serial], self._site.awaiting_ack[frame.serial]
             if self._gates.admits(flow.queue[0], flow):
                 self._transmit(flow.queue.popleft(), flow)
             else:

@@ -82,16 +82,17 @@ class Relay:
         """Keep frames here, where they can still be dropped, and not in a port's queue."""
         self._paused_s = max(self._paused_s, self._world.now() + for_s)
 
-    def purge(self) -> None:
-        """Drop all that waits here: its senders have sent it another way."""
-        dropped = [*self._early.values(), *self._waiting]
+    def purge(self) -> list[tuple[bytes, int]]:
+        """Drop the waiting frames that their senders can still move; the rest have no other way."""
+        waiting, dropped = [*self._early.values(), *self._waiting], []
         self._early, self._waiting = {}, []
-        self.held_bytes -= sum(passing.header.length for passing in dropped)
-        lanes = sorted(self._recent)
-        self._recent.clear()
-
-        for lane in lanes:
-            self._world.reset(lane)
+        for passing in waiting:
+            if passing.header.serial < frames.ATTEMPT:
+                self.held_bytes -= passing.header.length
+                dropped.append(_to_sender(passing.header, passing.way))
+            else:
+                self._write(passing)
+        return dropped
 
     def _make_room(self, wanted: Lane) -> None:
         """Frames that wait for the timetable, or behind a dead link, must not block the rest."""
@@ -113,14 +114,18 @@ class Relay:
             self._send(passing)
 
     def _send(self, passing: Passing) -> None:
-        lane, now = passing.lane, self._world.now()
-        if now < self._paused_s or self._waiting:
-            if not self._waiting:
-                self._world.after(self._paused_s - now, self._resume)
+        paused_s = self._paused_s - self._world.now()
+        if paused_s > 0 and not self._waiting:
+            self._world.after(paused_s, self._resume)
+        if paused_s > 0 or self._waiting:
             self._waiting.append(passing)
-            return
+        else:
+            self._write(passing)
+
+    def _write(self, passing: Passing) -> None:
+        lane, size = passing.lane, passing.header.length
         self._recent[lane].append((passing.header, passing.way))
-        backlog, size = self._backlogs.setdefault(lane, Backlog(now)), passing.header.length
+        backlog = self._backlogs.setdefault(lane, Backlog(self._world.now()))
         backlog.size += size
         self._world.send(lane, [passing.frame], partial(self._free, lane, backlog, size))
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from itertools import count
 
-from timeweave.protocol import datagrams
+from timeweave.protocol import datagrams, frames
 from timeweave.protocol.datagrams import Message, Way
 from timeweave.protocol.fabric import Fabric, Penalties
 from timeweave.protocol.recent import Recent
@@ -50,6 +50,11 @@ class Site:
             self.pass_on(way, datagrams.encode(message))
         elif way is not None:
             self.world.after(0, lambda: self._deliver(message, self.world.now()))
+
+    def report_lost(self, lost: list[tuple[Way, int]]) -> None:
+        """Ask the senders of relayed frames for them again."""
+        for way, serial in lost:
+            self.post(way, datagrams.Receipt((serial | frames.LOST,)))
 
     def pass_on(self, way: Way, body: bytes) -> None:
         self.world.datagram(way[:LANE_BYTES], datagrams.seal(way[LANE_BYTES:], body, self.key))
