@@ -54,7 +54,11 @@ class Replicas:
             self.processes.pop(index).wait()
 
     def close(self):
+        """Keeps the logs but not the disks, on each of which etcd has reserved 128 MiB."""
         self.kill(*self.processes)
+        for index in self.all:
+            for disk in (self.data(index), self.folder / f"old{index}"):
+                shutil.rmtree(disk, ignore_errors=True)
 
     def back_up(self, index):
         """Copy a running replica's disk, as a snapshot of its volume would."""
