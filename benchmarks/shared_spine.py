@@ -11,6 +11,7 @@ from __future__ import annotations
 
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
@@ -31,6 +32,7 @@ from timeweave.testbed.bench.run import Bench, run, submitted
 from timeweave.testbed.bench.table import align
 
 MODES = ("shared", "alone", "independent", "gloo")
+SETTLE_S = 120
 
 
 def scattered(topology: Topology, jobs: int, size: int, steps: int) -> list[Bench]:
@@ -61,8 +63,15 @@ def run_at_once(bed: api.Testbed, benches: list[Bench], sender: str) -> list[Res
 
 
 def bounds_s(bed: api.Testbed, benches: list[Bench]) -> np.ndarray:
-    """[job, (for its share, alone)], less packet headers."""
+    """[job, (for its share, alone)], less packet headers, once each is planned for its share."""
     with closing(Controllers(StateDir(bed.folder), outside=True)) as controllers:
+        deadline = time.monotonic() + SETTLE_S
+        for bench in benches:
+            path = f"/v1/jobs/{bench.job}"
+            while not controllers.call("GET", path, into=JobInfo).plans[0].current:
+                if time.monotonic() > deadline:
+                    raise click.ClickException(f"{bench.job} has no schedule for its share")
+                time.sleep(0.1)
         paths = (f"/v1/jobs/{bench.job}/bounds" for bench in benches)
         plans = [controllers.call("GET", path, into=JobInfo).plans[0] for path in paths]
     return np.array([(plan.bound_s, plan.bound_alone_s) for plan in plans]) / bed.efficiency
@@ -104,10 +113,9 @@ def main(
         with ExitStack() as stack:
             for bench in benches:
                 stack.enter_context(submitted(bed, bench))
-            results = run_at_once(bed, benches, "timeweave") if "shared" in modes else []
             for_share, alone = bounds_s(bed, benches).T
-            if results:
-                note("shared", results, for_share)
+            if "shared" in modes:
+                note("shared", run_at_once(bed, benches, "timeweave"), for_share)
             if "alone" in modes:
                 note("alone", [run(bed, benches[0])], alone[:1])
         if "gloo" in modes:
