@@ -162,6 +162,15 @@ def test_a_trickle_cannot_keep_a_step_alive(measured, queue_bytes, cause):
     assert max(client.failed_s for client in job.clients) < 33
 
 
+@pytest.mark.parametrize("at_s", [0.1, 0.3, 0.5])
+@pytest.mark.parametrize("factor", [0.002, 0.0005])
+def test_a_link_too_slow_even_for_heartbeats_is_named_to_all(factor, at_s):
+    job = start(star(), "all-to-all", 1 << 16)
+    job.network.at(at_s, lambda: job.network.factor.__setitem__(slice(6, 8), [factor] * 2))
+    errors = finish(job)
+    assert all("too slow" in error and "h3->s" in error for error in errors), errors
+
+
 def test_a_slow_healthy_step_is_not_killed_and_sends_nothing_twice():
     job = start(star().slowed(100), "all-to-all", 1 << 16)
     assert not any(finish(job))

@@ -340,7 +340,8 @@ class Member:
         if silent_s > limits.ROOT_SILENCE_S and attentive:
             self._fail(
                 f"host {self._site.host} heard nothing from {self.roster.name(0)} for "
-                f"{limits.ROOT_SILENCE_S:.0f} s: one of them is dead, frozen or cut off",
+                f"{limits.ROOT_SILENCE_S:.0f} s: one of them is dead, frozen or cut off, "
+                f"or the way is too slow ({abridge(self._uplink.describe()) or 'there is none'})",
                 False,
                 (self.roster.hosts[0],),
             )

@@ -298,6 +298,8 @@ class Root:
                 reason = (
                     f"too slow: {names} took over {for_s:.0f} s to answer; {self._slow_links()}"
                 )
+            elif self.watch.describe():  # from behind a long enough queue, nothing arrives in time
+                reason += f", or too slow to be heard; {self._slow_links()}"
             self.fail(reason, tuple(self.roster.hosts[i] for i in silent))
         for i in self._roll.to_knock_at(now):
             knock(self._site, self.roster.id, self.roster.membership.members[i])

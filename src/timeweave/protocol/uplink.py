@@ -88,6 +88,10 @@ class Uplink:
             )
         self._set_alarm()
 
+    def describe(self) -> list[str]:
+        """The links by which the status now goes."""
+        return [self._fabric.topology.link_name(link) for link in self._pair[0] or ()]
+
     def relax(self) -> None:
         self._retry_s = self._heartbeat_s
 
