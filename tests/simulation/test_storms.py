@@ -22,6 +22,6 @@ def test_a_storm_leaves_a_step_far_from_its_limit(workload, storm):
     assert max(step.duration_s for step in job.steps.values()) < STEP_LIMIT_S / 4
 
 
-@pytest.mark.parametrize("seed", [110399, 204377])
-def test_a_way_round_a_cut_is_found_despite_long_round_trips_or_a_tiny_relay(seed):
+@pytest.mark.parametrize("seed", [110399, 130939, 204377])
+def test_a_way_round_a_cut_is_found_despite_long_trips_a_storm_or_a_tiny_relay(seed):
     assert run_history(seed) == "completed"

@@ -7,7 +7,7 @@ a hundred tiny frames cost a hundred times as much as one that holds them all.
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 
 import msgspec
 
@@ -26,20 +26,18 @@ _decode = msgspec.msgpack.Decoder(list[tuple[int, int, int, bytes]]).decode
 def join_first(queue: deque[Frame], room: int, arrived: Callable[[Frame], bool]) -> list[Frame]:
     """Join as many of a queue's first frames as fit in one. Returns those that had been sent."""
     room, members = min(room, MAX_BUNDLE_BYTES), []
-    # A bundle is never bundled again, so that a late answer to it always counts.
-    while queue and queue[0].kind != frames.BUNDLE:
-        if (room := room - queue[0].length - ENTRY_BYTES) < 0:
-            break
+    while queue and (room := room - queue[0].length - ENTRY_BYTES) >= 0:
         if not arrived(frame := queue.popleft()):
             members.append(frame)
     if len(members) < 2:
         queue.extendleft(members)
         return []
-    queue.appendleft(_bundle(members))
+    # Late answers to these no longer count. That cannot go on for ever, as each join leaves fewer.
+    queue.appendleft(_bundle(tuple(one for frame in members for one in frame.members or (frame,))))
     return [frame for frame in members if frame.attempts]
 
 
-def _bundle(members: Sequence[Frame]) -> Frame:
+def _bundle(members: tuple[Frame, ...]) -> Frame:
     def acknowledged(_: Frame) -> None:
         for member in members:
             if member.on_ack:
@@ -55,6 +53,7 @@ def _bundle(members: Sequence[Frame]) -> Frame:
         lambda _: [body],
         kind=frames.BUNDLE,
         on_ack=acknowledged,
+        members=members,
     )
 
 

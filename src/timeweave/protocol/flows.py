@@ -25,6 +25,7 @@ class Frame:
     waits: int = 1  # for its time, and perhaps its data and credit
     kind: int = frames.DATA
     on_ack: Callable[[Frame], None] | None = None
+    members: tuple[Frame, ...] = ()  # of a bundle
     serial: int = -1
     flow: Flow | None = None  # set while it is in flight
     sent_s: float = 0.0
