@@ -12,15 +12,21 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from timeweave.protocol import frames
-from timeweave.protocol.flows import Frame
+from timeweave.protocol.flows import Flow, Frame
 
-SMALL_BYTES = 2 << 10  # a frame this small waits for others that are due at the same moment
+SMALL_BYTES = 2 << 10  # a frame this small may wait for others
+STREAM_FRAMES, MAX_GATHER_S = 4, 0.05
 MAX_BUNDLE_BYTES = 16 << 10
 ENTRY_BYTES = 20  # the most that a frame's place in a bundle adds to it
 NOWHERE = 1 << 63  # added to a bundle's offset, so that nothing can mistake it for data
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[tuple[int, int, int, bytes]]).decode
+
+
+def gather_s(flow: Flow) -> float:
+    """How long a small frame waits for others: not at all, unless a stream of them is under way."""
+    return min(flow.round_trip_s / 8, MAX_GATHER_S) if flow.frames >= STREAM_FRAMES else 0
 
 
 def join_first(queue: deque[Frame], room: int, arrived: Callable[[Frame], bool]) -> list[Frame]:

@@ -58,7 +58,7 @@ class Flow:
     acked: int = 0  # the place of the latest frame to be acknowledged
     doubted: int = 0  # the place of the latest frame to be sent before a setback
     setbacks: int = 0  # since `acked`: 1 for each loss, and FAILING for each timeout
-    gathering: bool = False  # its small frames leave together, once this moment's are in
+    gathering: bool = False  # its small frames are waiting to leave together
     lossy: bool = False  # it has been known to lose a frame
 
     @property

@@ -71,7 +71,7 @@ class Outbox:
             self._drain(flow)
         elif not flow.gathering:
             flow.gathering = True
-            self._world.after(0, partial(self._gathered, flow))
+            self._world.after(bundles.gather_s(flow), partial(self._gathered, flow))
 
     def path_for(self, frame: Frame) -> Path:
         return self.detours.path(frame.edge, frame.offset, frame.length)
