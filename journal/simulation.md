@@ -22,6 +22,22 @@ trips of 0.2 to 0.7 s, where every loss cost the connection or a timeout.
 Repeating receipts on every path was tried, and made seed 1028 worse: on its slow link the receipts
 outweighed the data. So the sender asks for repeats only on a path that has lost something.
 
+## Tiny frames
+
+A connection that breaks at one frame in ten carries ten frames a round trip, whatever their size. The
+histories that reached a step's limit all had hundreds of frames of under 100 bytes, so no timer could
+save them. Small frames that wait for one path now travel as one.
+
+| longest step, s | seed 446 | seed 1028 | seed 130939 |
+|---|---|---|---|
+| one frame at a time (86e0dee) | 24.8 | 28.1 | not run |
+| bundles | 8.3 | 9.9 | over 30 |
+| bundles join each other when resent | 4.6 | 13.5 | 21.4 |
+| a stream of small frames waits an eighth of a round trip | 2.6 | 8.3 | 21.4 |
+
+Datagrams for such frames would avoid the connection, but need a second way to repair losses, and would
+not shrink the headers that filled the slow link of seed 1028.
+
 ## Other bugs
 
 - A paused relay released old heartbeats on waking, which delayed a failure to 33.5 s (seed 3935).
@@ -31,6 +47,9 @@ outweighed the data. So the sender asks for repeats only on a path that has lost
   step alive for minutes. The limit now follows the schedule.
 - A relay dropped its queues at each new suspicion of its only live port, so a frame that needed
   longer than the gap between suspicions never arrived (seed 37419). It drops them once a step.
+- A frame behind a dead lane filled a relay's tiny buffer for good (seed 204377). A full relay now gives
+  up such a lane.
+- A connection that timed out counted as one reset, so a sender tried it three times (seed 110399).
 - Where one frame took seconds to cross a healthy link, it was taken for lost, for ever.
 
 ## Two changes to the test itself
