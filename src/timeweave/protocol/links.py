@@ -24,7 +24,6 @@ from timeweave.remote.messages import LinkReport
 MAX_PROBES = 16
 HEALTHY = 0.88  # a link that shows this share of its ceiling has all of its rate
 CLEARLY_SLOW = 0.6  # below this, one quiet measurement of a suspect is enough
-ACQUITS = 0.4
 LEAST_ESTIMATE = 0.1  # one reading among frames may slow a step's pace only so far
 TRIAL_ANSWER_S = 4.0  # a trial's probe waits in the very queue that it is to explain
 HYSTERESIS, FINE_HYSTERESIS = 1.2, 1.06  # the second, downwards, for a suspect
@@ -33,7 +32,7 @@ OWN_BELIEF_S = 10.0  # for this long, a measurement here outranks what the contr
 
 def _confirms(reading: Reading, belief: float) -> bool:
     if belief == 1:
-        return reading.measured > HEALTHY * reading.ceiling
+        return reading.measured > HEALTHY  # a lower ceiling could hide a link at half its rate
     return belief / FINE_HYSTERESIS <= reading.measured <= belief * HYSTERESIS
 
 
@@ -156,8 +155,7 @@ class LinkWatch:
         cable, believed = link >> 1, min(reading.ceiling, self._beliefs.get(link, 1))
         if not reading.measured or link not in self._suspects:
             return
-        # A train that crossed a backlog too late for its trial must show more to count.
-        if reading.measured > believed * (CLEARLY_SLOW if link in self._shunned else ACQUITS):
+        if reading.measured > CLEARLY_SLOW * believed:
             trial.passed.add(link)
             if _confirms(reading, self._beliefs.get(link, 1)):
                 trial.sound.add(link)
