@@ -28,7 +28,7 @@ An all-to-all on 4,096 hosts took 188 s and reached 1.033. I expected the packin
 the flow: its budget counted every arc for every target, and the arcs between switches grow with the square
 of the switches. But with no relays a search meets only those that end at its target's own switches.
 The flow was stopped after 18 steps of the 139 that it needs.
-Counting the ports instead gave 1.0018, in 87 s.
+Counting the ports instead gave 1.0018, in 87 and 103 s in two runs.
 
 ## Textbook shapes on large clusters
 
