@@ -48,5 +48,30 @@ once" would be the natural blind sender for the demo. On `examples/small` at 256
 uplinks explains only 2.5 s. The likely cause is that a slowdown stretches a full queue to seconds
 and leaves TCP's timers alone. The demo shows pairwise rounds, and the manual says why.
 
+That first version of the socket senders was unfair. They wrote whole blocks on every connection at once,
+so they measured overflowing queues: at 256 hosts `adaptive` never finished a step. What we tried, on 64
+healthy hosts at 256 KiB a rank and a busy machine, as ratios to the bound:
+
+| | `ecmp` | `spray` |
+|---|---|---|
+| no effective limit | 2.6 to 2.8 | |
+| a window of 4 round trips | 2.0 | 1.5 to 1.8 |
+| and no faster than the bound allows | 1.26 | 1.11 |
+
+A window alone fails because the fast hosts' windows all come to rest in the old rack's queues, where they
+hold up that rack's acknowledgements. Pacing at the bound is in turn too fast for blind routes over a
+degraded uplink, so each sender is told what its own routes need. Spraying then takes 3.76 there, about its
+fluid time, and not 7 to 8. At 256 healthy hosts it went from 1.28 to 1.14 once all hosts shared one
+shuffled order of shifts, and to 1.03 with a window of 8 round trips. So where links are even, a tuned
+spray is as fast as a schedule.
+
+Two adaptive rules failed on the degraded cluster. Passing over routes with a high running delay gave 4 to
+12: a host samples a far link twice a step, and forgave it before the next. Halving the use of every slow
+link gave about 2, since all of an old rack's links look slow from afar. Cutting in proportion to the delay
+gives 1.2 to 1.3.
+
+Open MPI's `linear_sync` holds nothing back while sends are eager. With a 1 KiB eager limit and 8 sends in
+flight it takes 1.24 at 256 healthy hosts, and with 4 in flight 1.38.
+
 Open MPI is called through `ctypes`, so nothing has to be built. `mpirun` hung at first: it tried to
 resolve the made-up host names from inside a namespace that has no resolver.

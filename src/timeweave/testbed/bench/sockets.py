@@ -145,9 +145,10 @@ class SocketSender(Baseline):
             for k in range(count):
                 due = (k + place / self.size) / count
                 pieces.append((due, peer, k, size * k // count, size * (k + 1) // count))
-        start_s = time.monotonic()
+        start_s, sending_s = time.monotonic(), max(wiring.sending_s, wiring.first_sending_s)
+        wiring.first_sending_s /= 2
         for due, peer, turn, start, end in sorted(pieces):
-            while (wait_s := start_s + due * wiring.sending_s - time.monotonic()) > 0:
+            while (wait_s := start_s + due * sending_s - time.monotonic()) > 0:
                 self._serve(wait_s)
             while self._in_flight_bytes >= wiring.window_bytes:
                 self._serve()

@@ -19,6 +19,7 @@ from timeweave.testbed.messages import Description
 MAX_CONNECTIONS = 140_000  # in all; above that, each pair sprays over a different few routes
 MIN_PIECE_BYTES, PIECES_A_WINDOW = 32 << 10, 8
 SENDING_SHARE = 0.97  # of the time that its routes need, so that the fullest link never idles
+LEARNING_SHARE = 0.8
 SPLITS = {
     "ecmp": "hashed ECMP",
     "weighted": "ECMP weighted by capacity",
@@ -44,6 +45,7 @@ class Wiring(msgspec.Struct):
     window_bytes: int
     piece_bytes: int
     sending_s: float  # a step's pieces leave no faster than evenly over this time
+    first_sending_s: float  # the same at first; it halves with each step
 
 
 def write_wiring(
@@ -75,7 +77,10 @@ def write_wiring(
     outgoing = [[connections(source, target) for target in everyone] for source in everyone]
     sent = workload.demand.sum(axis=1)[list(hosts)]
     windows, sending_s = [UNLIMITED_BYTES] * len(hosts), 0.0
+    first_sending_s = 0.0
     if round_trips and bound_s:
+        if family == "adaptive":  # it starts as `spray`, so a slow link must queue but not drown
+            first_sending_s = LEARNING_SHARE * _fluid_s("spray", workload, bound_s)
         sending_s = SENDING_SHARE * _fluid_s(family, workload, bound_s) / Testbed.efficiency
         flight_s = float(round_trips) * max(_round_trip_s(workload), MIN_ROUND_TRIP_S)
         windows = [math.ceil(max(own, sent.mean()) * flight_s / sending_s) for own in sent]
@@ -88,6 +93,7 @@ def write_wiring(
             window,
             max(MIN_PIECE_BYTES, window // PIECES_A_WINDOW),
             sending_s,
+            first_sending_s,
         )
         (folder / f"{index}.json").write_bytes(msgspec.json.encode(wiring))
 
