@@ -58,11 +58,44 @@ of fast peers most lanes still run on the loop.
 Running the simulated histories with every frame and copy done late (`test_background.py`) found a real
 bug: a large frame left out the lanes for its acknowledgement, which it has only after a setback.
 
+## Plain arrays
+
+The client copied the whole input and the whole output on one thread, at 7 to 9 GB/s, so 1 GiB a host took
+391 ms against 155 with shared buffers. Four threads copy 22 GB/s and eight 32.
+
+Large copies are now divided among up to eight threads (88fa2b2 had four). The block that a rank sends itself
+goes straight from input to output beside the step, where it took three copies. With four threads 1 GiB took
+183 and 213 ms in two runs. The thread that waits does any share that no helper has begun, so a busy pool
+or Ctrl-C cannot leave a result incomplete.
+
+Letting the agent read and write the caller's own memory would save the other two copies, but an agent that
+wakes after its client has given up could then still write there. Copying while frames move needs progress
+messages both ways, for at most the 57 ms that the copies took of those 183. Neither was built.
+
 ## Small steps: not solved
 
-At 1 MiB a step takes about 3 ms and Gloo's 1.4. They are level near 4 MiB. The agent's profile is flat:
-about 0.9 ms for a step of any size, of which no function has a tenth, and as much again for 512 KiB each
-way. The client adds 0.3 ms. Gloo has no second process to wake, no checksum and no commit.
+At 1 MiB a step takes 2.3 to 3.0 ms and Gloo's 1.3 to 1.5; at 4 MiB, 4.0 to 5.4 against 3.0 to 3.6. They are
+about level at 16 MiB. A timeline of a 1 MiB step, in which every function runs with cold caches:
+
+| Part | ms |
+|---|---|
+| The client checks, copies in and calls; the agent wakes | 0.4 to 0.6 |
+| The agent sets up the step | 0.3 |
+| It hashes and writes, then reads, hashes and copies | 0.9 |
+| The root sets the pace | 0.4 |
+| Commit, witness, and waking the client's two threads | 0.7 |
+
+Reusing the last equal step's pace, with two smaller savings, took 2.65 ms to 2.33 (b268ab4). Gloo has no
+second process to wake, no checksum and no commit. These were tried at 4 MiB, each taking turns with the
+unchanged code, ten steps at a time. Two runs of the same code differ by up to 0.3 ms.
+
+| Change | ms, without and with |
+|---|---|
+| Stripes from 2 MiB | 5.04, 5.00 |
+| Copying threads from 2 MiB, with shared buffers | 4.98, 6.74 |
+| Reno in place of BBR | 5.04, 4.93 |
+| The agent polls while a step is open, and the client while it commits | 5.04, 4.80 |
+| Every thread pinned to a core | 4.30, 5.29 |
 
 **Polling instead of sleeping** (4a94fef, removed in 7a5f31c). An agent that never slept took a
 back-to-back 1 MiB step from 2.4 and 3.0 ms to 1.4 and 2.2. Polling for 4 ms of each short step gave 3.1 and

@@ -9,6 +9,7 @@ import contextlib
 import os
 import threading
 from functools import cache
+from math import isqrt
 from queue import SimpleQueue
 
 import numpy as np
@@ -17,8 +18,8 @@ from timeweave.machine import cores
 
 Move = tuple[np.ndarray, np.ndarray]  # target and source, of one shape
 
-THREADS = min(cores(), 4)  # of one copy, with the thread that waits for it
-SHARE_BYTES = 1 << 19  # less is copied in the time that it takes to wake a thread
+THREADS = min(cores(), 8)  # of one copy, with the thread that waits for it
+SHARE_BYTES = 1 << 19  # n threads need n * n times this: each costs a wake-up, and saves less
 
 
 class _Share:
@@ -83,7 +84,7 @@ os.register_at_fork(after_in_child=_helpers.cache_clear)
 
 def _divide(moves: list[Move], most: int) -> list[list[Move]]:
     """At least one share, all of about the same size."""
-    count = min(sum(target.nbytes for target, _ in moves) // SHARE_BYTES, most)
+    count = min(isqrt(sum(target.nbytes for target, _ in moves) // SHARE_BYTES), most)
     if count < 2:
         return [moves]
     shares: list[list[Move]] = [[] for _ in range(count)]
