@@ -82,7 +82,8 @@ acknowledgements are slow.
 ## What is still weak
 
 - A slow relay that is also short of processor notices late, and what it has queued by then must drain.
-  On an overloaded machine that step took up to 4 times the bound.
+  On an overloaded machine that step took up to 5.3 times the bound, and probes that were stuck in
+  the same queues had its links believed dead for a while.
 - One train cannot fill a link that is faster than a port, so an uplink that slows but stays faster
   than the ports is never believed slow.
 - Among other jobs the links are never quiet, so only a link below 30% is believed.
