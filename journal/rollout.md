@@ -13,7 +13,7 @@ I expected the work on slices. Timestamps in the agents said otherwise: the last
 version within 3 s, and spent 6 ms decoding its slice. The rest was waiting for a controller. With the
 agents idle, the same fetch took 2.9 s.
 
-The controllers' logs showed seven changes of leader in a minute. A heartbeat cost the leader 0.25 ms, or
+The controllers' logs showed eight changes of leader in a minute. A heartbeat cost the leader 0.25 ms, or
 8% of a core for 1,000 agents, and among 600 runnable processes it got about 5%. So it fell behind, and
 its peers took it for frozen. When it recovered it took the lead back, since its etcd still led. Each
 change dropped the solves under way, and sent every agent to a controller that had cut nothing.
