@@ -27,10 +27,14 @@ def main() -> None:
 @click.option("--hosts", type=click.IntRange(8), default=driver.Settings.hosts)
 @click.option("--faults", type=click.IntRange(1), default=driver.Settings.faults, help="At least.")
 @click.option("--seed", type=click.IntRange(0), default=driver.Settings.seed)
+@click.option(
+    "--skip", type=click.IntRange(0), default=0, help="Episodes; the first 16 are in order."
+)
 @click.option("--jobs", type=click.IntRange(1), default=1, help="Deal the hosts to this many.")
 @click.option("--torch", is_flag=True, help="Add a job on the PyTorch backend.")
 @click.option("--torus", is_flag=True, help="No switches, so that hosts relay.")
 @click.option("--slowdown", type=click.FloatRange(1), default=driver.Settings.slowdown)
+@click.option("--relay-buffer-bytes", type=int, default=driver.Settings.relay_buffer_bytes)
 def run(folder: Path, **settings) -> None:
     """Write a record to FOLDER, and check it."""
     driver.run(driver.Settings(**settings), folder)

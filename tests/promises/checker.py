@@ -28,8 +28,14 @@ def summary(histories: Sequence[History]) -> str:
     """How much was checked, so that a run in which little happened cannot pass for evidence."""
     faults = Counter(_label(outage) for history in histories for outage in history.outages)
     calls = Counter(call.outcome for history in histories for call in history.calls if call.ended)
+    raised = [call for history in histories for call in history.calls if call.raised]
+    hit = Counter(call.called.kind for call in raised if not call.after_error)
+    hit["(in place)"] = sum(call.called.in_place for call in raised)
+    hit["(queued)"] = sum(call.queued for call in raised)
+    queued = [q for history in histories for q in history.all(record.Queued) if q.accepted]
     generations = [g for history in histories for g in history.generations.values()]
     steps = [step.returns[0] for g in generations for step in g.steps.values() if step.returns]
+    versions = {version for step in steps for version in step.versions}
     acknowledged = [a for history in histories for a in history.all(record.Asked) if a.version]
     reports: dict[str, float] = {}
     for history in histories:
@@ -44,8 +50,10 @@ def summary(histories: Sequence[History]) -> str:
         [
             f"{faults.total()} faults: {listed(faults)}",
             f"{len(steps)} steps in {len(generations)} generations, "
-            f"on {len({step.version for step in steps})} versions; calls: {listed(calls)}",
-            f"{len(acknowledged)} submits and rollbacks acknowledged",
+            f"on {len(versions)} versions; calls: {listed(calls)}",
+            f"calls that raised: {listed(hit)}",
+            f"{len(acknowledged)} submits and rollbacks acknowledged, and {len(queued)} queued; "
+            f"{sum(step.fallback for step in steps)} steps ran a fallback",
             f"longest wait with a needed host down: {listed(reports, '{:.1f} s')}",
             f"going on after a failure: median {go_on_s[len(go_on_s) // 2]:.1f} s, "
             f"worst {go_on_s[-1]:.1f} s",

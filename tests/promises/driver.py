@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -16,7 +17,7 @@ from benchmarks.clusters import leaf_spine, torus
 from tests.promises import record
 from tests.promises.episodes import Blow, Episodes
 from tests.promises.publisher import Publisher
-from tests.promises.rank import KINDS
+from tests.promises.workload import OPENING
 from timeweave.errors import InputError
 from timeweave.model.topology import Host, Topology
 from timeweave.testbed import api
@@ -32,10 +33,12 @@ class Settings:
     hosts: int = 16
     faults: int = 50
     seed: int = 1
+    skip: int = 0  # episodes; every seed's first ones are of the same kinds
     jobs: int = 1
     torch: bool = False
     torus: bool = False
     slowdown: float = 2000.0
+    relay_buffer_bytes: int = 256 << 20
 
 
 def wiring(settings: Settings) -> Topology:
@@ -45,7 +48,11 @@ def wiring(settings: Settings) -> Topology:
     if side < 2 or len(whole.hosts) != settings.hosts:
         raise InputError(f"{settings.hosts} hosts cannot be wired in equal racks or a square")
     hosts = (
-        msgspec.structs.replace(host, ranks=2 if settings.hosts <= 32 and number % 3 == 1 else 1)
+        msgspec.structs.replace(
+            host,
+            ranks=2 if settings.hosts <= 32 and number % 3 == 1 else 1,
+            relay_buffer_bytes=settings.relay_buffer_bytes,
+        )
         for number, host in enumerate(whole.hosts)
     )
     return replace(whole, hosts=tuple(hosts))
@@ -60,7 +67,7 @@ class Job:
     launch: api.Launch | None = None
     broken: bool = False
     sizes: dict[int, int] = field(default_factory=dict)  # the ranks in each generation
-    calls: dict[int, record.Called] = field(default_factory=dict)  # each process's latest
+    calls: dict[int, deque] = field(default_factory=lambda: defaultdict(deque))  # in flight, by pid
     starts: dict[tuple[int, int], float] = field(default_factory=dict)  # each step's first call
     commits: set[tuple[int, int]] = field(default_factory=set)
 
@@ -101,13 +108,14 @@ class Driver:
         try:
             for job in self._jobs:
                 self._launch(job)
-            settled = self._settle(len(KINDS))
+            settled = self._settle(len(OPENING))
             self._publisher.start()
-            episodes, injected = iter(Episodes(self._bed.topology, self._settings.seed)), 0
+            drawn = Episodes(self._bed.topology, self._settings.seed)
+            episodes, injected = itertools.islice(drawn, self._settings.skip, None), 0
             while settled and injected < self._settings.faults:
                 blows = next(episodes)
                 if sum(blow.fault.controller is not None for blow in blows) > 1:
-                    self._settle(len(KINDS))  # with no controller, a first call could get no plan
+                    self._settle(len(OPENING))  # with no controller, a first call could get no plan
                 self._episode(blows)
                 injected += len(blows)
                 settled = self._settle(1)
@@ -115,11 +123,13 @@ class Driver:
             for job in self._jobs:
                 self._stop(job)
             self._log.close()
+        self._follow()
         self._publisher.finish()
 
     def _launch(self, job: Job) -> None:
         job.launches += 1
         job.broken, job.starts, job.commits = False, {}, set()
+        job.calls.clear()
         self._write(record.Launched(job.group, job.ranks))
         arguments = [str(self._folder), job.group, str(self._settings.seed), job.backend]
         job.launch = self._bed.launch(
@@ -222,16 +232,17 @@ class Driver:
             match event:
                 case record.Joined():
                     job.sizes[event.generation] = len(event.members)
+                    job.calls[event.pid].clear()
                 case record.Called():
-                    job.calls[event.pid] = event
+                    job.calls[event.pid].append(event)
                     step = event.generation, event.index
                     job.starts[step] = min(event.at, job.starts.get(step, event.at))
                 case record.Ended(outcome="returned"):
-                    call = job.calls[event.pid]
+                    call = job.calls[event.pid].popleft()
                     job.commits.add((call.generation, call.index))
-                    if event.version not in self._versions:
-                        self._versions.add(event.version)
-                        self._publisher.versions_seen.put(event.version)
+                    for version in set(event.versions) - self._versions:
+                        self._versions.add(version)
+                        self._publisher.versions_seen.put(version)
                 case record.Ended() | record.Crashed():
                     job.broken = job.backend == "torch"
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
@@ -40,7 +40,9 @@ class Outage:
 class Call:
     called: record.Called
     ended: record.Ended | None = None
-    reformed: record.Joined | None = None  # what the reform() after it said
+    reformed: record.Joined | None = None  # what reform() said, if this is the call it speaks of
+    queued: bool = False  # an earlier call of its rank was still in flight
+    after_error: bool = False  # an earlier call of its rank raised, with no reform between
 
     @property
     def outcome(self) -> str | None:
@@ -61,6 +63,10 @@ class Call:
 @dataclass
 class Step:
     calls: dict[int, Call] = field(default_factory=dict)  # by launch id
+
+    @property
+    def kind(self) -> str:
+        return next(iter(self.calls.values())).called.kind
 
     @property
     def start(self) -> float:
@@ -138,22 +144,30 @@ class History:
         return max([start, *(min(o.end, end) for o in pauses if o.overlaps(start, end))])
 
     def _add_process(self, events: list[record.RankEvent]) -> None:
-        call = None
+        in_flight: deque[Call] = deque()
+        subject = None  # of the next reform: the first call that raised, or else the last
         for before, event, after in zip([None, *events], events, [*events[1:], None], strict=False):
-            if isinstance(event, record.Called | record.Joining):
+            if isinstance(event, record.Joining):
                 self.waits.append((event, after.at if after else self._death_of(event)))
-            if isinstance(event, record.Called):
-                call = Call(event)
+            elif isinstance(event, record.Called):
+                call = Call(event, queued=bool(in_flight))
+                in_flight.append(call)
                 self.calls.append(call)
                 self._generation(event).steps[event.index].calls[event.rank] = call
             elif isinstance(event, record.Ended):
-                call.ended = event
+                call = in_flight.popleft()
+                call.ended, call.after_error = event, bool(subject and subject.raised)
+                subject = subject if call.after_error else call
+                self.waits.append((call.called, event.at))
             elif isinstance(event, record.Joined):
                 generation = self._generation(event)
                 generation.joins.append(event)
                 generation.asked_at = min(generation.asked_at, (before or event).at)
-                if call:
-                    call.reformed, call = event, None
+                if subject:
+                    subject.reformed, subject = event, None
+        last = events[-1]
+        end = last.at if isinstance(last, record.Crashed) else self._death_of(last)
+        self.waits += [(call.called, end) for call in in_flight]
 
     def _generation(self, event: record.Called | record.Joined) -> Generation:
         key = event.group, event.generation

@@ -5,20 +5,23 @@ from __future__ import annotations
 import queue
 import random
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
 from tests.promises import record
-from tests.promises.rank import BLOCK_BYTES
+from tests.promises.workload import BLOCK_BYTES, BRIEF_BLOCK_BYTES
 from timeweave.errors import InvalidSchedule, TimeweaveError, Unavailable
 from timeweave.model.schedule_file import decode_schedule, version_of
 from timeweave.model.topology import Host
-from timeweave.remote.admin import JobInfo, JobRequest, Rollback
+from timeweave.remote.admin import JobInfo, JobRequest, Rollback, VersionInfo
 from timeweave.remote.connection import Controllers
 from timeweave.remote.statedir import StateDir
 from timeweave.verify import verify
 
 TIMEOUT_S = 20.0
+BURST = 6  # requests at once, which is three times the workers
+COLLECTIVES = ("all-to-all", "all-gather", "reduce-scatter")
 
 
 class Publisher(threading.Thread):
@@ -31,6 +34,7 @@ class Publisher(threading.Thread):
         self._write = record.Writer(folder, "publisher")
         self._jobs, self._random = jobs, random.Random(seed)
         self._acknowledged: dict[str, list[record.Asked]] = {job: [] for job in jobs}
+        self._queued: set[str] = set()
         self._stopping = threading.Event()
 
     def run(self) -> None:
@@ -42,7 +46,11 @@ class Publisher(threading.Thread):
             if self._acknowledged[job]:
                 self._fetch(self._random.choice(self._acknowledged[job]).version)
             for _ in range(min(3, self.versions_seen.qsize())):
-                self._fetch(self.versions_seen.get())
+                version = self.versions_seen.get()
+                if self._fetch(version).state == "unavailable":
+                    self.versions_seen.put(version)
+            if self._random.random() < 0.1:
+                self._burst(job)
 
     def finish(self) -> None:
         self._stopping.set()
@@ -51,6 +59,42 @@ class Publisher(threading.Thread):
             self._read(job)
             for version in {answer.version for answer in answers}:
                 self._fetch(version, final=True)
+        while not self.versions_seen.empty():
+            self._fetch(self.versions_seen.get(), final=True)
+        deadline = time.time() + TIMEOUT_S
+        for job in self._queued:
+            self._write(record.Answered(job, self._answer(job, deadline)))
+        listed = self._call("GET", "/v1/schedules", into=list[VersionInfo])
+        self._write(record.Labelled({info.version: info.fallback for info in listed}))
+
+    def _request(self, hosts: list[Host], **more) -> JobRequest:
+        names, ranks = zip(*((host.name, host.ranks) for host in hosts), strict=True)
+        block = self._random.choice([BLOCK_BYTES, BLOCK_BYTES, BRIEF_BLOCK_BYTES])
+        size = sum(ranks) * self._random.randrange(block, 3 * block // 2, 8)
+        return JobRequest(self._random.choice(COLLECTIVES), names, ranks, size, **more)
+
+    def _burst(self, beside: str) -> None:
+        """Idle jobs with next to no share crowd the planners, and nobody waits for their plans."""
+        for number in range(BURST):
+            hosts = self._random.sample(self._jobs[beside], min(4, len(self._jobs[beside])))
+            job, request = f"idle{number}", self._request(hosts, weight=0.001, wait=False)
+            try:
+                self._call("PUT", f"/v1/jobs/{job}", request, into=JobInfo)
+            except TimeweaveError:
+                self._write(record.Queued(job, request.size, False))
+                return
+            self._queued.add(job)
+            self._write(record.Queued(job, request.size, True))
+
+    def _answer(self, job: str, deadline: float) -> int | None:
+        while True:
+            with suppress(TimeweaveError):
+                info = self._call("GET", f"/v1/jobs/{job}", into=JobInfo)
+                if info.version and not info.pending:
+                    return self._fetch(info.version, final=True).size
+            if time.time() > deadline:
+                return None
+            time.sleep(0.2)
 
     def _call(self, method: str, path: str, body: object = None, *, into: type):
         return self._controllers.call(method, path, body, into=into, timeout_s=TIMEOUT_S)
@@ -61,10 +105,8 @@ class Publisher(threading.Thread):
             size = earlier.size
             request = "POST", "/v1/schedules/rollback", Rollback(earlier.version, job)
         else:
-            names, ranks = zip(*((host.name, host.ranks) for host in self._jobs[job]), strict=True)
-            size = sum(ranks) * self._random.randrange(BLOCK_BYTES, 3 * BLOCK_BYTES // 2, 8)
-            collective = self._random.choice(["all-to-all", "all-gather", "reduce-scatter"])
-            request = "PUT", f"/v1/jobs/{job}", JobRequest(collective, names, ranks, size)
+            body = self._request(self._jobs[job])
+            size, request = body.size, ("PUT", f"/v1/jobs/{job}", body)
         try:
             asked = record.Asked(job, size, self._call(*request, into=JobInfo).version)
             self._acknowledged[job].append(asked)

@@ -5,25 +5,33 @@ Run as `python -m tests.promises.rank RECORD GROUP SEED numpy|torch` under `time
 
 from __future__ import annotations
 
-import itertools
 import os
 import sys
 import time
 import traceback
+import zlib
+from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
-from typing import get_args
 
 import numpy as np
 import xxhash
 
 import timeweave
-from tests.promises import record
+from tests.promises import record, workload
+from tests.promises.workload import Order
 
-BLOCK_BYTES = 8 * 2039
-KINDS = get_args(record.Kind)
 STEPS_BEFORE_ADMITTING = 3
-# Odd, so that a change to any one element changes a fingerprint.
-WEIGHTS = np.random.default_rng(0).integers(1 << 64, size=BLOCK_BYTES // 8, dtype=np.uint64) | 1
+
+
+@cache
+def _weights(length: int) -> np.ndarray:
+    """Odd, so that a change to any one element changes a fingerprint."""
+    return np.random.default_rng(0).integers(1 << 64, size=length, dtype=np.uint64) | 1
+
+
+def _hash(buffer: np.ndarray) -> int:
+    return xxhash.xxh3_64_intdigest(np.ascontiguousarray(buffer))
 
 
 def digests(buffer: np.ndarray, counts: np.ndarray) -> list[int]:
@@ -32,37 +40,37 @@ def digests(buffer: np.ndarray, counts: np.ndarray) -> list[int]:
     Modulo 2**64 the fingerprint of a sum is the sum of the fingerprints, so the checker can count
     a reduction's contributions without seeing them.
     """
-    blocks = np.split(buffer, np.cumsum(counts)[:-1])
+    blocks = np.split(buffer, np.cumsum(counts))[:-1]
     if buffer.dtype == np.uint8:
-        return [xxhash.xxh3_64_intdigest(block) for block in blocks]
-    return [int(block.view(np.uint64) @ WEIGHTS) for block in blocks]
+        return [_hash(block) for block in blocks]
+    return [int(block.view(np.uint64) @ _weights(len(block))) for block in blocks]
 
 
-def counts_of(kind: str, rank: int, size: int, key: list[int]) -> tuple[np.ndarray, np.ndarray]:
-    """The elements in each block of the output and of the input."""
-    if kind == "varying":
-        shared = np.random.default_rng(key)
-        popularity = shared.uniform(0.3, 1.7, size) * (shared.random(size) > 0.1)
-        matrix = (2 * BLOCK_BYTES * popularity * shared.random((size, size))).astype(int)
-        matrix[shared.random(size) < 0.1] = 0
-        return matrix[:, rank], matrix[rank]
-    block = BLOCK_BYTES // 8 if kind == "reduce-scatter" else BLOCK_BYTES
-    return (
-        np.full(1 if kind == "reduce-scatter" else size, block),
-        np.full(1 if kind == "all-gather" else size, block),
-    )
+@dataclass
+class Flight:
+    """A call, from before it starts until the next batch."""
+
+    out: np.ndarray
+    data: np.ndarray
+    out_counts: np.ndarray
+    original: np.ndarray
+    pending: timeweave.Pending | None = None
+    error: timeweave.CollectiveError | None = None
+
+    def got(self) -> list[int]:
+        return digests(self.out, self.out_counts)
 
 
 class Rank:
-    def __init__(self, folder: Path, name: str, seed: int) -> None:
-        self._name, self._seed = name, seed
+    def __init__(self, folder: Path, name: str, seed: int, torch: bool) -> None:
+        self._name, self._seed, self._torch = name, seed, torch
         self._id = int(os.environ["TIMEWEAVE_RANKS"])
         self._full_size = int(os.environ["TIMEWEAVE_SIZE"])
         self._write = record.Writer(folder, f"{name}-{self._id}-{os.getpid()}")
         self._random = np.random.default_rng([seed, self._id, os.getpid()])
-        room = 4 * BLOCK_BYTES * self._full_size
-        self._shared = [timeweave.Group.empty(room, np.uint8) for _ in range(2)]
-        self._buffers: list[np.ndarray] = []
+        room = 8 * workload.BLOCK_BYTES * self._full_size + 4 * workload.HEAVY_BYTES
+        self._shared = self._unused = timeweave.Group.empty(room, np.uint8)
+        self._flights: list[Flight] = []
 
     def note(self, event: type[record.RankEvent], *fields: object, **more: object) -> None:
         who = {"group": self._name, "rank": self._id, "host": os.environ["TIMEWEAVE_HOST"]}
@@ -73,7 +81,9 @@ class Rank:
         self.note(record.Joined, group.generation, list(group.members), list(group.hosts))
         while True:
             self.step_on(group)
-            before = self._hashes()
+            raised = next((flight for flight in self._flights if flight.error), None)
+            in_place = raised if raised and raised.out is raised.data else None
+            before = self._hashes(in_place)
             outcome = self._until_admitted(group.reform)
             self.note(
                 record.Joined,
@@ -83,14 +93,17 @@ class Rank:
                 outcome.committed_step,
                 outcome.counted,
                 outcome.rejoined,
-                buffers_changed=self._hashes() != before,
+                buffers_changed=self._hashes(in_place) != before,
+                in_place=in_place and in_place.got(),
             )
 
     def step_on(self, group: timeweave.Group) -> None:
         """Until a call fails, or it is time to admit the ranks that are missing."""
         whole = group.size == self._full_size
-        for index in itertools.count() if whole else range(STEPS_BEFORE_ADMITTING):
-            if not self._step(group, index):
+        key = [self._seed, zlib.crc32(self._name.encode()), group.generation]
+        for batch in workload.batches(key):
+            orders = [order for order in batch if whole or order.index < STEPS_BEFORE_ADMITTING]
+            if not orders or not self._run_batch(group, orders):
                 return
             time.sleep(self._random.uniform(0, 0.05))
 
@@ -103,58 +116,94 @@ class Rank:
                 self.note(record.Refused, str(error))
                 time.sleep(0.2)
 
-    def _hashes(self) -> list[int]:
-        return [xxhash.xxh3_64_intdigest(buffer) for buffer in self._buffers]
+    def _hashes(self, except_for: Flight | None) -> list[int]:
+        flights = (flight for flight in self._flights if flight is not except_for)
+        return [_hash(buffer) for flight in flights for buffer in (flight.out, flight.data)]
 
-    def _fresh(self, which: int, elements: int, dtype: type) -> np.ndarray:
-        """Random contents, in an ordinary array or in one that the agent uses in place."""
-        size = elements * np.dtype(dtype).itemsize
-        in_place = self._random.random() < 0.5
-        buffer = self._shared[which][:size] if in_place else np.empty(size, np.uint8)
-        buffer[:] = np.frombuffer(self._random.bytes(size), np.uint8)
-        return buffer.view(dtype)
+    def _fresh(self, elements: int, dtype: type) -> np.ndarray:
+        """Random contents, in an array that the agent uses in place, a plain or a strided one."""
+        size, draw = elements * np.dtype(dtype).itemsize, self._random.random()
+        if draw < 0.45 and size <= len(self._unused):
+            buffer, self._unused = self._unused[:size].view(dtype), self._unused[size + -size % 8 :]
+        elif draw < 0.9 or self._torch:
+            buffer = np.empty(elements, dtype)
+        else:
+            buffer = np.empty(2 * elements, dtype)[::2]
+        buffer[:] = np.frombuffer(self._random.bytes(size), dtype)
+        return buffer
 
-    def _step(self, group: timeweave.Group, index: int) -> bool:
-        kind = KINDS[(group.generation + index) % len(KINDS)]
-        key = [self._seed, group.generation, index]
-        out_counts, in_counts = counts_of(kind, group.rank, group.size, key)
-        dtype = np.int64 if kind == "reduce-scatter" else np.uint8
-        out, data = self._fresh(0, out_counts.sum(), dtype), self._fresh(1, in_counts.sum(), dtype)
-        self._buffers = [out, data]
-        original = data.copy()
-        self.note(record.Called, group.generation, index, kind, digests(data, in_counts))
+    def _run_batch(self, group: timeweave.Group, orders: list[Order]) -> bool:
+        self._flights, self._unused = [], self._shared
+        for order in orders:
+            self._flights.append(self._start(group, order))
+            if self._flights[-1].error:
+                break
+        for flight in self._flights:
+            self._finish(group, flight)
+        return not any(flight.error for flight in self._flights)
+
+    def _is_in_place(self, group: timeweave.Group, order: Order) -> bool:
+        if order.kind == "broadcast":
+            return group.rank == order.root(group.size)
+        if self._torch:
+            return order.kind == "all-reduce"
+        return order.kind in ("all-reduce", "all-to-all") and self._random.random() < 0.25
+
+    def _start(self, group: timeweave.Group, order: Order) -> Flight:
+        out_counts, in_counts = order.counts(group.rank, group.size)
+        data = self._fresh(in_counts.sum(), order.dtype)
+        out = (
+            data if self._is_in_place(group, order) else self._fresh(out_counts.sum(), order.dtype)
+        )
+        flight = Flight(out, data, out_counts, data.copy())
+        sent = digests(data, in_counts)
+        self.note(record.Called, group.generation, order.index, order.kind, sent, out is data)
         try:
-            if kind == "varying":
-                receipt = group.all_to_all(out, data, out_counts=out_counts, in_counts=in_counts)
-            else:
-                receipt = getattr(group, kind.replace("-", "_"))(out, data)
+            match order.kind:
+                case "varying":
+                    counts = {"out_counts": out_counts, "in_counts": in_counts}
+                    flight.pending = group.start.all_to_all(out, data, **counts)
+                case "broadcast":
+                    flight.pending = group.start.broadcast(out, order.root(group.size))
+                case "barrier":
+                    flight.pending = group.start.barrier()
+                case kind:
+                    flight.pending = getattr(group.start, kind.replace("-", "_"))(out, data)
         except timeweave.CollectiveError as error:
-            outcome = "unknown" if isinstance(error, timeweave.OutcomeUnknown) else "failed"
-            details = {"error": str(error), "retry_accepted": _accepts_a_call(group)}
+            flight.error = error
+        return flight
+
+    def _finish(self, group: timeweave.Group, flight: Flight) -> None:
+        try:
+            receipt = flight.pending and flight.pending.wait()
+        except timeweave.CollectiveError as error:
+            flight.error = error
+        if flight.error:
+            outcome = "unknown" if isinstance(flight.error, timeweave.OutcomeUnknown) else "failed"
+            details = {"error": str(flight.error), "retry_accepted": _accepts_a_call(group)}
         else:
             outcome = "returned"
-            details = {name: getattr(receipt, name) for name in ("version", "fallback", "step")}
+            details = {name: getattr(receipt, name) for name in ("versions", "fallback", "step")}
         self.note(
             record.Ended,
             outcome,
-            digests(out, out_counts),
-            input_changed=not np.array_equal(data, original),
-            all_bits_set=bool((out.view(np.uint8) == 0xFF).all()),
+            flight.got(),
+            input_changed=not np.array_equal(flight.data, flight.original),
+            all_bits_set=bool((~flight.out == 0).all()),
             **details,
         )
-        return outcome == "returned"
 
 
 def _accepts_a_call(group: timeweave.Group) -> bool:
     try:
-        group.barrier()
+        group.start.barrier().wait()
     except timeweave.CollectiveError:
         return False
     return True
 
 
 def main(folder: str, name: str, seed: str, backend: str) -> None:
-    rank = Rank(Path(folder), name, int(seed))
+    rank = Rank(Path(folder), name, int(seed), backend == "torch")
     try:
         if backend == "torch":
             from tests.promises.torch_group import TorchGroup

@@ -9,7 +9,9 @@ from typing import Any, Literal
 
 import msgspec
 
-Kind = Literal["all-to-all", "varying", "all-gather", "reduce-scatter"]
+Kind = Literal[
+    "all-to-all", "varying", "all-gather", "reduce-scatter", "all-reduce", "broadcast", "barrier"
+]
 
 
 class Event(msgspec.Struct, tag=True, kw_only=True):
@@ -38,7 +40,10 @@ class Joined(RankEvent):
     committed_step: int | None = None  # None after connect(), like the next two
     counted: bool | None = None
     rejoined: bool | None = None
-    buffers_changed: bool = False  # since the failed call ended
+    buffers_changed: bool = False  # since the last calls ended; the one below aside
+    in_place: list[int] | None = (
+        None  # the buffer of the first call that raised, if it has only one
+    )
 
 
 class Called(RankEvent):
@@ -46,14 +51,17 @@ class Called(RankEvent):
     index: int  # the rank's own count of its calls in this generation
     kind: Kind
     sent: list[int]  # a digest of each block of the input
+    in_place: bool = False  # its input is its output
 
 
 class Ended(RankEvent):
+    """The end of the process's oldest call in flight."""
+
     outcome: Literal["returned", "unknown", "failed"]
     got: list[int]  # a digest of each block of the output
     input_changed: bool = False
     all_bits_set: bool = False
-    version: str = ""
+    versions: tuple[str, ...] = ()  # one for each of its steps
     fallback: bool = False
     step: int | None = None
     error: str = ""
@@ -117,9 +125,31 @@ class Fetched(Event):
     final: bool = False  # after the last fault
 
 
+class Labelled(Event):
+    """Whether each version is a fallback, by the controllers' list at the end."""
+
+    fallbacks: dict[str, bool]
+
+
+class Queued(Event):
+    """A submit that does not wait, recorded when it ends."""
+
+    job: str
+    size: int
+    accepted: bool
+
+
+class Answered(Event):
+    """The size of the schedule that such a job has at the end; None if it has none."""
+
+    job: str
+    size: int | None
+
+
 AnyEvent = (
     Joining | Refused | Joined | Called | Ended | Crashed
     | Launched | Stopped | Injected | Undone | Settled | Asked | Read | Fetched
+    | Labelled | Queued | Answered
 )  # fmt: skip
 
 

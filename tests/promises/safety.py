@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from tests.promises import record
 from tests.promises.history import Call, Generation, History, Step
 
+STEPS = {"all-reduce": {2}, "broadcast": {1, 2}}  # in a call; any other has one
+
 
 def _steps(history: History) -> Iterator[tuple[Generation, Step]]:
     for generation in history.generations.values():
@@ -19,19 +21,39 @@ def _expected(call: Call, step: Step, members: list[int]) -> list[int] | None:
     """The digests of a right output, or None if some member never made the call."""
     if step.calls.keys() != set(members):
         return None
-    place = 0 if call.called.kind == "all-gather" else members.index(call.called.rank)
-    blocks = [step.calls[member].called.sent[place] for member in members]
-    return [sum(blocks) % (1 << 64)] if call.called.kind == "reduce-scatter" else blocks
+    kind, sent = call.called.kind, [step.calls[member].called.sent for member in members]
+    if kind in ("all-to-all", "varying", "reduce-scatter"):
+        blocks = [digests[members.index(call.called.rank)] for digests in sent]
+    else:
+        blocks = [digest for digests in sent for digest in digests]
+    return [sum(blocks) % (1 << 64)] if kind in ("reduce-scatter", "all-reduce") else blocks
 
 
 def exact(history: History) -> Iterator[str]:
-    """An output that is returned, or left with OutcomeUnknown, has each contribution once."""
+    """An output that is returned, or left with OutcomeUnknown, has each contribution once.
+
+    One that is also the input is due only when reform() says that the call counts.
+    """
     for generation, step in _steps(history):
         for call in step.calls.values():
-            if call.outcome not in ("returned", "unknown"):
+            if call.raised and call.called.in_place:
+                if not (call.reformed and call.reformed.counted):
+                    continue
+                got = call.reformed.in_place
+            elif call.outcome in ("returned", "unknown"):
+                got = call.ended.got
+            else:
                 continue
-            if call.ended.got != _expected(call, step, generation.members):
+            if got != _expected(call, step, generation.members):
                 yield f"{call}: {call.outcome}, with a wrong output"
+
+
+def waits_for_all(history: History) -> Iterator[str]:
+    """No call returns before every rank has made it, which is all that a barrier promises."""
+    for generation, step in _steps(history):
+        last_call_at = max(call.called.at for call in step.calls.values())
+        if any(ended.at < last_call_at for ended in step.returns):
+            yield f"{generation}: step {step.returns[0].step} returned before the last rank called"
 
 
 def complete_everywhere(history: History) -> Iterator[str]:
@@ -43,17 +65,21 @@ def complete_everywhere(history: History) -> Iterator[str]:
 
 def same_version(history: History) -> Iterator[str]:
     for generation, step in _steps(history):
-        receipts = {(ended.version, ended.fallback, ended.step) for ended in step.returns}
-        if len(receipts) > 1 or any(not version for version, _, _ in receipts):
+        receipts = {(ended.versions, ended.fallback, ended.step) for ended in step.returns}
+        if len(receipts) > 1 or any(not versions or "" in versions for versions, _, _ in receipts):
             yield f"{generation}: one step has the receipts {sorted(receipts)}"
 
 
 def buffers(history: History) -> Iterator[str]:
     for call in history.calls:
-        if call.ended and call.ended.input_changed:
+        in_place = call.called.in_place
+        if (call.raised if in_place else call.ended) and call.ended.input_changed:
             yield f"{call}: its input was changed"
-        if call.outcome == "failed" and not call.ended.all_bits_set:
+        if call.outcome == "failed" and not in_place and not call.ended.all_bits_set:
             yield f"{call}: failed, but its output could pass for a result"
+        void = call.raised and call.reformed and not call.reformed.counted
+        if in_place and void and call.reformed.in_place != call.called.sent:
+            yield f"{call}: does not count, but its input was changed"
         if call.reformed and call.reformed.buffers_changed:
             yield f"{call}: its buffers were written after it had ended"
 
@@ -62,6 +88,8 @@ def broken_until_reform(history: History) -> Iterator[str]:
     for call in history.calls:
         if call.raised and call.ended.retry_accepted:
             yield f"{call}: raised, and the next call worked with no reform"
+        if call.after_error and call.outcome == "returned":
+            yield f"{call}: returned, though an earlier call had raised"
 
 
 def reform_agrees(history: History) -> Iterator[str]:
@@ -87,21 +115,30 @@ def reform_settles(history: History) -> Iterator[str]:
                 yield f"{call}: `rejoined` is wrong in generation {call.reformed.generation}"
             if counts and not call.reformed.counted:
                 yield f"{call}: was told that a step which counts does not"
+    yield from _misnumbered(history)
 
-    last: dict[str, int | None] = {}  # the number of each group's last step that counts
+
+def _misnumbered(history: History) -> Iterator[str]:
+    last: dict[str, set[int]] = {}  # the numbers that each group's last committed step may have
     for key in sorted(history.generations):
         generation = history.generations[key]
-        before = last.get(generation.group)
+        before = last.get(generation.group, set())
         for told in {join.committed_step for join in generation.joins} - {None}:
-            if before is not None and told != before:
+            if before and told not in before:
                 yield f"{generation}: was told that step {told} committed last, not {before}"
-            before = told
+            before = {told}
         for _, step in sorted(generation.steps.items()):
-            if step.counts:
-                due = None if before is None else before + 1
-                before = step.returns[0].step if step.returns else due
-                if due is not None and before != due:
+            lengths = STEPS.get(step.kind, {1})
+            if step.returns:
+                due = {number + len(step.returns[0].versions) for number in before}
+                before = {step.returns[0].step}
+                if (due and not before <= due) or len(step.returns[0].versions) not in lengths:
                     yield f"{generation}: step {before} came where {due} was due"
+            elif step.counts:
+                before = {number + length for number in before for length in lengths}
+            elif not any(call.after_error for call in step.calls.values()):
+                # The first half of a call may commit, though the call does not count.
+                before = {number + done for number in before for done in range(max(lengths))}
         last[generation.group] = before
 
 
@@ -133,10 +170,40 @@ def schedules_verified(history: History) -> Iterator[str]:
     for fetched in history.all(record.Fetched):
         if fetched.state in ("damaged", "invalid"):
             yield f"{fetched.version} was handed out, and is {fetched.state}"
+    fetches = history.all(record.Fetched)
+    verified = {fetched.version for fetched in fetches if fetched.state == "verified"}
+    ran = {version for ended in history.all(record.Ended) for version in ended.versions}
+    for version in ran - verified:
+        yield f"{version} ran, and could not be fetched and verified"
+
+
+def fallbacks_labelled(history: History) -> Iterator[str]:
+    """A receipt says that it ran a fallback if and only if the controllers do."""
+    receipts = {(ended.versions, ended.fallback) for ended in history.all(record.Ended)}
+    for labelled in history.all(record.Labelled):
+        for versions, fallback in receipts:
+            labels = [labelled.fallbacks.get(version) for version in versions]
+            if None not in labels and fallback != any(labels):
+                yield f"{versions} are labelled {labels}, and a receipt says {fallback}"
+
+
+def requests_survive(history: History) -> Iterator[str]:
+    """A job ends with a schedule for its last accepted request, or for one that got no answer."""
+    accepted, unanswered = {}, defaultdict(set)
+    for queued in history.all(record.Queued):
+        if queued.accepted:
+            accepted[queued.job] = queued.size
+        else:
+            unanswered[queued.job].add(queued.size)
+    answers = {answered.job: answered.size for answered in history.all(record.Answered)}
+    for job, size in accepted.items():
+        if answers.get(job) not in {size, *unanswered[job]}:
+            yield f"{job} was accepted with size {size}, and ended with {answers.get(job)}"
 
 
 CHECKS = (
     exact,
+    waits_for_all,
     complete_everywhere,
     same_version,
     buffers,
@@ -145,4 +212,6 @@ CHECKS = (
     reform_settles,
     schedules_survive,
     schedules_verified,
+    fallbacks_labelled,
+    requests_survive,
 )

@@ -11,7 +11,10 @@ DEAD = "host h2 is dead"
 
 
 def right_record() -> dict[str, record.Event]:
-    """Three ranks step twice; h2 dies as a third step commits; two go on; h2 returns."""
+    """Three ranks step twice; h2 dies as a third step commits; two go on; h2 returns.
+
+    Then all three have two calls in flight, the first of which is an all-reduce in place.
+    """
     events: dict[str, record.Event] = {}
 
     def who(rank_id, at):
@@ -28,14 +31,22 @@ def right_record() -> dict[str, record.Event]:
             )
 
     def step(name, at, generation, index, number, kind, members):
-        blocks = {r: [100 * at + 10 * r + to + 2**63 for to in members] for r in members}
+        blocks = {r: [int(100 * at) + 10 * r + to + 2**63 for to in members] for r in members}
         for r in members:
-            column = [blocks[sender][0 if kind == "all-gather" else r] for sender in members]
-            got = [sum(column) % 2**64] if kind == "reduce-scatter" else column
-            sent = blocks[r][:1] if kind == "all-gather" else blocks[r]
-            events[f"{name} call {r}"] = record.Called(generation, index, kind, sent, **who(r, at))
+            one_block, halves = kind in ("all-gather", "all-reduce"), kind == "all-reduce"
+            column = [blocks[sender][0 if one_block else r] for sender in members]
+            got = [sum(column) % 2**64] if "reduce" in kind else column
+            sent = blocks[r][:1] if one_block else blocks[r]
+            events[f"{name} call {r}"] = record.Called(
+                generation, index, kind, sent, halves, **who(r, at)
+            )
             events[f"{name} end {r}"] = record.Ended(
-                "returned", got, version="v", step=number, **who(r, at + 1)
+                "returned",
+                got,
+                halves,
+                versions=("v",) * (1 + halves),
+                step=number,
+                **who(r, at + 1),
             )
 
     join("connect", 0, 0, ALL)
@@ -53,6 +64,8 @@ def right_record() -> dict[str, record.Event]:
     step("pair", 10, 1, 0, 3, "all-to-all", SURVIVORS)
     join("grow", 22, 2, ALL, 3, True, False)
     step("whole", 24, 2, 0, 4, "all-to-all", ALL)
+    step("both", 25.1, 2, 1, 6, "all-reduce", ALL)
+    step("behind", 25.2, 2, 2, 7, "all-gather", ALL)
     return events | {
         "launch": record.Launched("g", 3, at=-1),
         "kill": record.Injected(1, {"kind": "kill-host", "host": "h2"}, ["h2"], at=6.9),
@@ -66,6 +79,11 @@ def right_record() -> dict[str, record.Event]:
         "read again": record.Read("job", 32, at=5),
         "fetch": record.Fetched("v64", "verified", 64, final=True, at=28),
         "fetch more": record.Fetched("v96", "verified", 96, final=True, at=28),
+        "fetch run": record.Fetched("v", "verified", 8, at=9),
+        "labels": record.Labelled({"v": False}, at=28),
+        "queue": record.Queued("idle", 8, True, at=1),
+        "queue again": record.Queued("idle", 16, True, at=2),
+        "answer": record.Answered("idle", 16, at=28),
     }
 
 
@@ -98,7 +116,38 @@ def summed(*senders):
     return lambda events: [sum(events[f"sum call {r}"].sent[0] for r in senders) % 2**64]
 
 
+def together(*doctors):
+    def doctor(events):
+        for each in doctors:
+            each(events)
+
+    return doctor
+
+
+# The two calls that raise have one buffer each, which holds its input until the reform.
+IN_PLACE = together(
+    change("last call 1", in_place=True),
+    change("shrink 1", in_place=lambda events: events["last end 1"].got),
+    change("last end 1", got=lambda events: events["last call 1"].sent),
+    change("doomed call", in_place=True),
+    change("doomed end", all_bits_set=False),
+    change("shrink 0", in_place=[5]),
+)
+
 DOCTORED = [
+    ("exact", change("both end 0", got=lambda events: events["both call 0"].sent)),
+    ("exact", change("behind end 2", got=lambda events: events["last end 0"].got)),
+    ("exact", together(IN_PLACE, change("shrink 1", in_place=[1]))),
+    ("buffers", together(IN_PLACE, change("shrink 0", in_place=[6]))),
+    ("buffers", together(IN_PLACE, change("doomed end", input_changed=True))),
+    ("waits_for_all", together(change("swap end 0", at=2.1), change("swap call 1", at=2.2))),
+    ("broken_until_reform", change("both end 1", outcome="unknown")),
+    ("reform_settles", change("both end 0", step=5)),
+    ("reform_settles", change("whole end 0", versions=("v", "v"), step=5)),
+    ("schedules_verified", change("fetch run", state="missing")),
+    ("fallbacks_labelled", change("labels", fallbacks={"v": True})),
+    ("requests_survive", change("answer", size=8)),
+    ("requests_survive", change("answer", size=None)),
     ("exact", change("swap end 1", got=lambda events: events["swap end 1"].got[::-1])),
     ("exact", change("whole end 1", got=lambda events: events["swap end 1"].got)),
     ("exact", change("sum end 0", got=summed(0, 1))),
@@ -106,7 +155,7 @@ DOCTORED = [
     ("exact", change("last end 1", got=[1, 2, 3])),
     ("exact", drop("last call 2")),
     ("complete_everywhere", change("last end 1", outcome="failed", all_bits_set=True)),
-    ("same_version", change("sum end 2", version="w")),
+    ("same_version", change("sum end 2", versions=("w",))),
     ("same_version", change("sum end 2", fallback=True)),
     ("buffers", change("sum end 2", input_changed=True)),
     ("buffers", change("doomed end", all_bits_set=False)),
@@ -134,14 +183,17 @@ DOCTORED = [
     ("no_hang", delay(9, 61)),
     ("survivors_go_on", delay(9, 7)),
     ("survivors_go_on", delay(11, 7)),
-    ("everyone_rejoins", drop("whole")),
+    ("everyone_rejoins", drop("whole", "both", "behind")),
     ("everyone_rejoins", change("settle", controllers_ready=False)),
     ("nothing_crashes", change("settle", crashed=["h1"])),
 ]
 
 
-def test_a_right_record_passes():
-    assert checker.violations(History(right_record().values())) == {}
+@pytest.mark.parametrize("variant", [together(), IN_PLACE])
+def test_a_right_record_passes(variant):
+    events = right_record()
+    variant(events)
+    assert checker.violations(History(events.values())) == {}
 
 
 @pytest.mark.parametrize(("promise", "doctor"), DOCTORED)
@@ -157,7 +209,7 @@ def test_every_check_has_a_doctored_record():
 
 
 def test_fingerprints_add_up_as_the_blocks_do():
-    counts = np.array([len(rank.WEIGHTS)])
+    counts = np.array([2039])
     blocks = np.random.default_rng(1).integers(-(2**63), 2**63, (5, counts[0]))
     (whole,) = rank.digests(blocks.sum(axis=0), counts)
     assert whole == sum(rank.digests(block, counts)[0] for block in blocks) % 2**64

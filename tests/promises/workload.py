@@ -1,0 +1,99 @@
+"""Which calls a generation makes. Every rank draws the same ones from the same key."""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import get_args
+
+import numpy as np
+
+from tests.promises import record
+
+BLOCK_BYTES = 8 * 2039
+BRIEF_BLOCK_BYTES = 8 * 61  # its frames are small enough to share packets, and its steps to overlap
+HEAVY_BYTES = 1_200_007  # enough to be copied on several threads
+KINDS = get_args(record.Kind)
+OPENING = KINDS[:4]  # after these, no call is of a new kind, so none needs a controller
+MOST_IN_FLIGHT = 8
+
+
+@dataclass(frozen=True)
+class Order:
+    index: int
+    kind: record.Kind
+    block_bytes: int
+    seed: int
+    heavy: bool = False
+
+    @property
+    def dtype(self) -> type:
+        return np.int64 if self.kind in ("reduce-scatter", "all-reduce") else np.uint8
+
+    def root(self, size: int) -> int:
+        return self.seed % size
+
+    def counts(self, rank: int, size: int) -> tuple[np.ndarray, np.ndarray]:
+        """The elements in each block of the output and of the input."""
+        block = self.block_bytes // np.dtype(self.dtype).itemsize
+        match self.kind:
+            case "varying":
+                matrix = self._matrix(size)
+                return matrix[:, rank], matrix[rank]
+            case "all-to-all":
+                counts = [block] * size, [block] * size
+            case "all-gather":
+                counts = [block] * size, [block]
+            case "reduce-scatter":
+                counts = [block], [block] * size
+            case "all-reduce":  # of a length that the ranks do not divide
+                counts = [block * size - 1], [block * size - 1]
+            case "broadcast":
+                counts = [block * size - 1], [block * size - 1] * (rank == self.root(size))
+            case "barrier":
+                counts = [], []
+        return np.array(counts[0], int), np.array(counts[1], int)
+
+    def _matrix(self, size: int) -> np.ndarray:
+        shared = np.random.default_rng(self.seed)
+        popularity = shared.uniform(0.3, 1.7, size) * (shared.random(size) > 0.1)
+        matrix = (2 * self.block_bytes * popularity * shared.random((size, size))).astype(int)
+        matrix[shared.random(size) < 0.1] = 0
+        if self.heavy:  # one pair, and the blocks that some ranks keep
+            keepers = shared.choice(size, min(size, 4), replace=False)
+            matrix[keepers, keepers] = matrix[tuple(shared.integers(size, size=2))] = HEAVY_BYTES
+        return matrix
+
+
+def batches(key: list[int]) -> Iterator[list[Order]]:
+    """The calls of a batch are in flight together.
+
+    Most faults land early in a generation, so one in three has only brief calls from the start.
+    """
+    shared, indexes = np.random.default_rng(key), itertools.count()
+
+    def order(kind: record.Kind, block_bytes: int, heavy: bool = False) -> Order:
+        return Order(next(indexes), kind, block_bytes, int(shared.integers(1 << 62)), heavy)
+
+    def several(most: int, block_bytes: int) -> list[Order]:
+        drawn = shared.integers(len(KINDS), size=shared.integers(2, most + 1))
+        return [order(KINDS[number], block_bytes) for number in drawn]
+
+    opening = [OPENING[number] for number in shared.permutation(len(OPENING))]
+    if shared.random() < 1 / 3:
+        yield [order(kind, BRIEF_BLOCK_BYTES) for kind in opening]
+        while True:
+            yield several(MOST_IN_FLIGHT, BRIEF_BLOCK_BYTES)
+    for kind in opening:
+        yield [order(kind, BLOCK_BYTES)]
+    while True:
+        draw = shared.random()
+        if draw < 0.3:
+            yield several(MOST_IN_FLIGHT, BRIEF_BLOCK_BYTES)
+        elif draw < 0.4:
+            yield several(3, BLOCK_BYTES)
+        elif draw < 0.5:
+            yield [order("varying", BLOCK_BYTES, heavy=True)]
+        else:
+            yield [order(KINDS[shared.integers(len(KINDS))], BLOCK_BYTES)]
