@@ -20,12 +20,15 @@ The checks are functions in `tests/promises/safety.py` and `liveness.py`.
 |---|---|
 | A result is byte-exact, with changing counts too | `exact`: each block's hash at the receiver equals that at the sender, on fresh random data |
 | Each contribution is counted once | `exact`: a linear fingerprint of the sum equals the sum of the contributions' fingerprints |
+| So are all-reduce, broadcast and calls in flight, which run in order | `exact`, with up to 8 calls in flight |
+| A barrier returns only once every rank has called it | `waits_for_all`, for every kind of call |
+| A buffer that is both input and output keeps the input until the call counts | `buffers` and `exact`, before and after `reform()` |
 | A retry never pairs with another rank's next step | `exact`: calls are matched by each rank's own count, not by the system's step number |
 | `OutcomeUnknown` leaves an exact output | `exact` |
 | Success anywhere means that every receiver has its result | `complete_everywhere`; a step that only `reform()` counts is held to it too |
 | All ranks of a step run one version, with one fallback label | `same_version`, while a publisher reshapes and rolls back the running jobs |
-| Inputs are untouched; a failed output has every bit set; a woken agent writes nothing | `buffers`, on ordinary and on shared arrays |
-| An error breaks the group until `reform()` | `broken_until_reform`: every error is followed by a barrier, which must raise |
+| Inputs are untouched; a failed output has every bit set; a woken agent writes nothing | `buffers`, on ordinary, strided and shared arrays, some of over 1 MiB |
+| An error breaks the group until `reform()` | `broken_until_reform`: every error is followed by a barrier, which must raise, and no call behind it may return |
 | One next generation, with agreed members and last step | `reform_agrees` |
 | A step counts for all or for none; `counted` and `rejoined` are right | `reform_settles`, which also demands step numbers with no gap or repeat |
 | Failure within 30 s of a needed host dying, freezing or being cut off | `reported_in_time`; a rank's own pause is not counted |
@@ -36,7 +39,10 @@ The checks are functions in `tests/promises/safety.py` and `liveness.py`.
 | Restarted and woken hosts join again; a controller returns with any disk | `everyone_rejoins`, `nothing_crashes` |
 | An acknowledged schedule survives, and every answer is current | `schedules_survive`: read back whole during and after the faults, and no job goes back |
 | No schedule is unverified | `schedules_verified`: acknowledged ones, and versions named in receipts, are fetched and verified |
-| The same on PyTorch, and with jobs that share links | `--torch`, `--jobs` |
+| A fallback is labelled in every receipt | `fallbacks_labelled`: receipts agree with the controllers' list |
+| An accepted request survives a controller's death | `requests_survive`: bursts of submits that do not wait all end with their schedules |
+| A call of a new size needs no controller | `harmless_faults_complete`: only a generation's first four calls may need one |
+| The same on PyTorch, and with jobs that share links or small relay buffers | `--torch`, `--jobs`, `--torus --relay-buffer-bytes` |
 
 These promises need inputs or faults that this driver does not make, so other tests carry them:
 
@@ -58,6 +64,16 @@ failure has an excuse and the timing promises can hardly be broken. Here up to f
 then all are undone, and every rank must step again before the next. A fault excuses a failure only
 if the whole group has not finished a step since. Many faults are held until the survivors have gone
 on, so that healing never does the system's work for it.
+
+**Brief generations.** Steps overlap and frames share packets only when calls are small and queued.
+Most faults land in a generation's first second, so small calls mixed in later would seldom meet one.
+One generation in three therefore makes only those. The others mix them with larger calls.
+
+Small clusters plan too quickly for the bursts to force a fallback, so these runs show only that no
+receipt is wrongly labelled as one. `tests/control` has the other direction.
+
+Every seed's first 16 episodes are of the same kinds, and about 20 faults reach only the first 7.
+`--skip` lets a short run start further on.
 
 A seed fixes the faults, their order and their gaps, but not the machine's timing.
 

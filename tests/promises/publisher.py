@@ -45,10 +45,11 @@ class Publisher(threading.Thread):
             self._change(job)
             if self._acknowledged[job]:
                 self._fetch(self._random.choice(self._acknowledged[job]).version)
-            for _ in range(min(3, self.versions_seen.qsize())):
+            for _ in range(self.versions_seen.qsize()):  # soon, as unused ones are collected
                 version = self.versions_seen.get()
                 if self._fetch(version).state == "unavailable":
                     self.versions_seen.put(version)
+                    break
             if self._random.random() < 0.1:
                 self._burst(job)
 
