@@ -68,7 +68,8 @@ spray is as fast as a schedule.
 Two adaptive rules failed on the degraded cluster. Passing over routes with a high running delay gave 4 to
 12: a host samples a far link twice a step, and forgave it before the next. Halving the use of every slow
 link gave about 2, since all of an old rack's links look slow from afar. Cutting in proportion to the delay
-gives 1.2 to 1.3.
+gives 1.2 to 1.3, and 1.15 if it also starts at a spray's pace. At 256 hosts, where a pair has only two
+routes and one piece, it finishes but stays at 2.5 to 3.0; we did not find out why.
 
 Open MPI's `linear_sync` holds nothing back while sends are eager. With a 1 KiB eager limit and 8 sends in
 flight it takes 1.24 at 256 healthy hosts, and with 4 in flight 1.38.
