@@ -65,8 +65,9 @@ The client copied the whole input and the whole output on one thread, at 7 to 9 
 
 Large copies are now divided among up to eight threads (88fa2b2 had four). The block that a rank sends itself
 goes straight from input to output beside the step, where it took three copies. With four threads 1 GiB took
-183 and 213 ms in two runs. The thread that waits does any share that no helper has begun, so a busy pool
-or Ctrl-C cannot leave a result incomplete.
+183 and 213 ms in two runs. With eight it took 239, in a run where shared buffers too took 188 and not 154;
+taking turns on a busy machine, eight took 296 and four 436. The thread that waits does any share that no
+helper has begun, so a busy pool or Ctrl-C cannot leave a result incomplete.
 
 Letting the agent read and write the caller's own memory would save the other two copies, but an agent that
 wakes after its client has given up could then still write there. Copying while frames move needs progress
@@ -74,8 +75,8 @@ messages both ways, for at most the 57 ms that the copies took of those 183. Nei
 
 ## Small steps: not solved
 
-At 1 MiB a step takes 2.3 to 3.0 ms and Gloo's 1.3 to 1.5; at 4 MiB, 4.0 to 5.4 against 3.0 to 3.6. They are
-about level at 16 MiB. A timeline of a 1 MiB step, in which every function runs with cold caches:
+At 1 MiB a step takes 1.8 to 3.0 ms and Gloo's 0.8 to 1.5; at 4 MiB, 3.8 to 5.4 against 2.3 to 3.6. At 16 MiB
+plain arrays are 5 to 20% behind. A timeline of a 1 MiB step, in which every function runs with cold caches:
 
 | Part | ms |
 |---|---|
