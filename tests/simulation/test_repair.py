@@ -154,3 +154,18 @@ def test_a_member_leaves_a_dead_way_to_the_root_although_it_still_hears_the_root
     chatter()
     network.run(network.now + 5)
     assert root._roll.quiet_since(network.hosts[0].now() - 2) == []
+
+
+def test_a_probe_behind_a_slow_hosts_queue_does_not_make_its_link_dead():
+    scene = Scene(4, block=1 << 17)
+    network = scene.network
+    network.queue_bytes = np.inf
+    ports = np.flatnonzero(network.topology.tail == 5).tolist()
+    scene.run_to(1, 0.3)
+    scene.set_rate(ports, 0.1)
+    (root,) = network.hosts[0].node._roots.values()
+    network.run(1e4, lambda: root.watch.quiet or not scene.job.running)
+    network.carry((ports[0],), int(2.8 * 0.1 * network.fabric.rate[ports[0]]), lambda: None)
+    scene.ratios({})
+    assert scene.controller.reports
+    assert all(0 not in factors.values() for _, factors in scene.controller.reports)

@@ -212,7 +212,13 @@ class LinkWatch:
         expected = 1 if link in self._suspects else min(2 * self._beliefs.get(link, 1), 1)
         if link in self._shunned and self._estimates[link]:
             expected = min(2 * self._estimates[link], 1)  # a longer train would hold up the commit
-        if self._send(link, expected, partial(self._read, link)):
+        # A slow host's queues can hold a train for seconds, which must not pass for a dead link.
+        ports = (
+            k for host in self._hosts_at(link >> 1) for k in self._fabric.table.links_out[host]
+        )
+        queued = link in self._shunned and any(self.factors.get(k) for k in (link, *ports))
+        wait_s = TRIAL_ANSWER_S if queued else ANSWER_S
+        if self._send(link, expected, partial(self._read, link), wait_s):
             self._measuring.add(link)
         else:
             self._settle(link)
