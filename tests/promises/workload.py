@@ -85,8 +85,9 @@ def batches(key: list[int]) -> Iterator[list[Order]]:
         yield [order(kind, BRIEF_BLOCK_BYTES) for kind in opening]
         while True:
             yield several(MOST_IN_FLIGHT, BRIEF_BLOCK_BYTES)
-    for kind in opening:
-        yield [order(kind, BLOCK_BYTES)]
+    for kind in opening:  # the first is light, as it times the going on
+        heavy = kind == "varying" and kind != opening[0] and shared.random() < 0.7
+        yield [order(kind, BLOCK_BYTES, heavy)]
     while True:
         draw = shared.random()
         if draw < 0.3:
