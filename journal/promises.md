@@ -69,8 +69,8 @@ on, so that healing never does the system's work for it.
 Most faults land in a generation's first second, so small calls mixed in later would seldom meet one.
 One generation in three therefore makes only those. The others mix them with larger calls.
 
-Small clusters plan too quickly for the bursts to force a fallback, so these runs show only that no
-receipt is wrongly labelled as one. `tests/control` has the other direction.
+Small clusters plan so quickly that the bursts seldom force a fallback (one step in 5,600), so
+overload itself is left to `tests/control`.
 
 Every seed's first 16 episodes are of the same kinds, and about 20 faults reach only the first 7.
 `--skip` lets a short run start further on.
