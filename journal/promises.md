@@ -27,7 +27,7 @@ The checks are functions in `tests/promises/safety.py` and `liveness.py`.
 | `OutcomeUnknown` leaves an exact output | `exact` |
 | Success anywhere means that every receiver has its result | `complete_everywhere`; a step that only `reform()` counts is held to it too |
 | All ranks of a step run one version, with one fallback label | `same_version`, while a publisher reshapes and rolls back the running jobs |
-| Inputs are untouched; a failed output has every bit set; a woken agent writes nothing | `buffers`, on ordinary, strided and shared arrays, some of over 1 MiB |
+| Inputs are untouched; a failed output has every bit set; a woken agent writes nothing | `buffers`, on ordinary, strided and shared arrays, some of over 2 MiB |
 | An error breaks the group until `reform()` | `broken_until_reform`: every error is followed by a barrier, which must raise, and no call behind it may return |
 | One next generation, with agreed members and last step | `reform_agrees` |
 | A step counts for all or for none; `counted` and `rejoined` are right | `reform_settles`, which also demands step numbers with no gap or repeat |

@@ -13,7 +13,7 @@ from tests.promises import record
 
 BLOCK_BYTES = 8 * 2039
 BRIEF_BLOCK_BYTES = 8 * 61  # its frames are small enough to share packets, and its steps to overlap
-HEAVY_BYTES = 1_200_007  # enough to be copied on several threads
+HEAVY_BYTES = 2_400_007  # enough to be copied on several threads
 KINDS = get_args(record.Kind)
 OPENING = KINDS[:4]  # after these, no call is of a new kind, so none needs a controller
 MOST_IN_FLIGHT = 8
@@ -62,7 +62,8 @@ class Order:
         matrix[shared.random(size) < 0.1] = 0
         if self.heavy:  # one pair, and the blocks that some ranks keep
             keepers = shared.choice(size, min(size, 4), replace=False)
-            matrix[keepers, keepers] = matrix[tuple(shared.integers(size, size=2))] = HEAVY_BYTES
+            matrix[tuple(shared.integers(size, size=2))] = HEAVY_BYTES // 2
+            matrix[keepers, keepers] = HEAVY_BYTES
         return matrix
 
 
