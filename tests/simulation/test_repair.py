@@ -156,7 +156,8 @@ def test_a_member_leaves_a_dead_way_to_the_root_although_it_still_hears_the_root
     assert root._roll.quiet_since(network.hosts[0].now() - 2) == []
 
 
-def test_a_probe_behind_a_slow_hosts_queue_does_not_make_its_link_dead():
+@pytest.mark.parametrize("queue_s", [2.8, 11])  # the second outlasts any wait for an answer
+def test_a_probe_behind_a_slow_hosts_queue_does_not_make_its_link_dead(queue_s):
     scene = Scene(4, block=1 << 17)
     network = scene.network
     network.queue_bytes = np.inf
@@ -165,7 +166,7 @@ def test_a_probe_behind_a_slow_hosts_queue_does_not_make_its_link_dead():
     scene.set_rate(ports, 0.1)
     (root,) = network.hosts[0].node._roots.values()
     network.run(1e4, lambda: root.watch.quiet or not scene.job.running)
-    network.carry((ports[0],), int(2.8 * 0.1 * network.fabric.rate[ports[0]]), lambda: None)
+    network.carry((ports[0],), int(queue_s * 0.1 * network.fabric.rate[ports[0]]), lambda: None)
     scene.ratios({})
     assert scene.controller.reports
     assert all(0 not in factors.values() for _, factors in scene.controller.reports)

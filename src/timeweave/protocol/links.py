@@ -212,24 +212,27 @@ class LinkWatch:
         expected = 1 if link in self._suspects else min(2 * self._beliefs.get(link, 1), 1)
         if link in self._shunned and self._estimates[link]:
             expected = min(2 * self._estimates[link], 1)  # a longer train would hold up the commit
-        # A slow host's queues can hold a train for seconds, which must not pass for a dead link.
+        # A slow host's queues can hold up a train, or drop it, which must not pass for a dead link.
         ports = (
             k for host in self._hosts_at(link >> 1) for k in self._fabric.table.links_out[host]
         )
-        queued = link in self._shunned and any(self.factors.get(k) for k in (link, *ports))
-        wait_s = TRIAL_ANSWER_S if queued else ANSWER_S
-        if self._send(link, expected, partial(self._read, link), wait_s):
+        slow = [self.factors[k] for k in (link, *ports) if self.factors.get(k)]
+        if_lost = min(slow, default=0.0) if link in self._shunned else 0.0
+        wait_s = TRIAL_ANSWER_S if if_lost else ANSWER_S
+        if self._send(link, expected, partial(self._read, link, if_lost), wait_s):
             self._measuring.add(link)
         else:
             self._settle(link)
 
-    def _read(self, link: int, reading: Reading) -> None:
+    def _read(self, link: int, if_lost: float, reading: Reading) -> None:
         """A belief moves only as far as the last two measurements agree, but for a recovery."""
         self._measuring.discard(link)
         self._measured_s[link] = self._world.now()
         old, factor = self._beliefs.get(link, 1.0), reading.measured
         if factor > HEALTHY * reading.ceiling:
             factor = 1.0
+        elif not factor:
+            factor = if_lost
         if link not in self._suspects:
             if not old / HYSTERESIS <= factor <= old * HYSTERESIS or factor == 1:
                 self._suspects.add(link)  # see by how much it has changed when the links are quiet
