@@ -11,6 +11,8 @@ from timeweave.protocol.lateness import Delay, Lateness
 
 MAX_RESEND_S = 6.0
 
+PortQueue = tuple[float, float]  # the delay of the latest frame, and when that was heard
+
 
 class Loss(Enum):
     OVERTAKEN = auto()  # on an ordered path, so it was dropped
@@ -19,13 +21,15 @@ class Loss(Enum):
 
 
 def loss(
-    delay: Delay, lateness: Lateness, port_delay_s: float, on_trial: Collection[int], now: float
+    delay: Delay, lateness: Lateness, port_queue: PortQueue, on_trial: Collection[int], now: float
 ) -> Loss | None:
     frame, flow, delay_s = delay
     late_s = lateness.late_after_s()
     if (delay_s > late_s or flow.lossy) and flow.acked > frame.place:
         return Loss.OVERTAKEN
-    queued_s = 1.5 * max(flow.slow_s - flow.round_trip_s, port_delay_s)
+    # A queue seen before this frame left has had time to drain. It may have been a host's pause.
+    seen = (flow.slow_s - flow.round_trip_s, flow.heard_s), port_queue
+    queued_s = 1.5 * max(long_s - max(frame.sent_s - at_s, 0) for long_s, at_s in seen)
     silent_s = min(delay_s, now - flow.heard_s)
     # TCP repairs losses on one lane, but nothing repairs a relayed frame's receipt.
     hasty_s = max(2 * late_s / lateness.wariness, queued_s)

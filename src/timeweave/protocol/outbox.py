@@ -19,7 +19,7 @@ from timeweave.protocol.fabric import ETHERNET_BYTES, TCP_IP_BYTES, Fabric
 from timeweave.protocol.flows import FAILING, RESEND_S, RETRY_S, Flow, Frame
 from timeweave.protocol.gates import Gates
 from timeweave.protocol.lateness import SHEDDING_PATIENCE, Lateness
-from timeweave.protocol.losses import Loss, loss
+from timeweave.protocol.losses import Loss, PortQueue, loss
 from timeweave.protocol.paths import Paths
 from timeweave.protocol.ports import PortGuard
 from timeweave.protocol.recent import FrameLog
@@ -46,7 +46,7 @@ class Outbox:
         self._starved: dict[Flow, None] = {}  # waiting at a gate, oldest first
         self._gates = Gates(fabric, part, len(roster.hosts))
         self._owed_s: dict[int, float] = {}  # peer -> since when it has owed an acknowledgement
-        self._port_delay_s: dict[int, float] = {}  # of the latest frame; its flows share a queue
+        self._port_queues: dict[int, PortQueue] = {}  # a port's flows share one
         self._closed = False
         self._guard = PortGuard(site, fabric, self.lateness)
         self.on_trial: Collection[int] = ()  # the cables that the root asks about
@@ -159,8 +159,8 @@ class Outbox:
                 frame.reports += 1
                 if unclear := lateness.unclear(frame, flow):
                     blame.append(unclear)
-            port_delay_s = self._port_delay_s.get(flow.path[0], 0)
-            if lost := loss((frame, flow, delay_s), lateness, port_delay_s, self.on_trial, now):
+            port_queue = self._port_queues.get(flow.path[0], (0, now))
+            if lost := loss((frame, flow, delay_s), lateness, port_queue, self.on_trial, now):
                 self._make_good(frame, flow, lost)
         return blame, deliveries
 
@@ -210,7 +210,7 @@ class Outbox:
         flow.lossy |= repeated
         if not repeated:
             flow.slow_s = max(now - sent_s, 0.8 * flow.slow_s)
-            self._port_delay_s[flow.path[0]] = now - sent_s - flow.round_trip_s
+            self._port_queues[flow.path[0]] = now - sent_s - flow.round_trip_s, now
 
     def _on_lost(self, frame: Frame) -> None:
         """Its receiver got it damaged, or a relay's connection broke under it."""

@@ -50,7 +50,8 @@ class Uplink:
         self._answered_s = max(self._answered_s, orders.echo_s)
         self._echo_s = max(self._echo_s, orders.sent_s)
         self.heard_s = min(arrived_s, self._answered_s + STALE_S)
-        if paths := self._sent.get(orders.echo_s):  # only an answer shows that both ways work
+        # Only an answer shows that both ways work, and one that was overtaken came a worse way.
+        if orders.echo_s == self._answered_s and (paths := self._sent.get(orders.echo_s)):
             if self._tries:
                 self._take(paths)
             self._worked, self._tries, self._asked = paths, 0, False
@@ -83,9 +84,8 @@ class Uplink:
         if len(self._sent) > REMEMBERED_TRIES:
             del self._sent[next(iter(self._sent))]
         if awaiting:
-            self._retry_s = (
-                (FIRST_RETRY_S + 2 * self._round_trip_s) * self._heartbeat_s / HEARTBEAT_S
-            )
+            soon_s = min(FIRST_RETRY_S + 2 * self._round_trip_s, HEARTBEAT_S)
+            self._retry_s = soon_s * self._heartbeat_s / HEARTBEAT_S
         self._set_alarm()
 
     def describe(self) -> list[str]:
