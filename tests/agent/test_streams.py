@@ -236,3 +236,28 @@ async def test_released_copies_write_no_more_and_spare_other_steps():
     then = [bytes(target) for target in targets[:8]]
     await until(lambda: done)
     assert done == ["other"] and targets[8] == source and targets[:8] == then
+
+
+def packets_heard(sock):
+    """`tcpi_segs_in`, which counts keep-alives too."""
+    return struct.unpack_from("I", sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 144), 140)[
+        0
+    ]
+
+
+@on_loop
+async def test_a_prod_uses_an_idle_connection_so_that_a_rebooted_host_can_reset_it():
+    sender, far = End(), End(listening=False)
+    connection = await sender.open(far)
+    await until(lambda: not connection._blocked)
+    far.listener.setblocking(True)
+    with far.listener.accept()[0] as sock:
+        sock.recv(sockets.GREETING_BYTES, socket.MSG_WAITALL)
+        before = packets_heard(sock)
+        await until(lambda: connection.prod() or packets_heard(sock) > before)
+        assert not closed(sock) and not sender.failures
+
+        idle = functools.partial(
+            connection._socket.getsockopt, socket.IPPROTO_TCP, socket.TCP_KEEPIDLE
+        )
+        await until(lambda: idle() == sockets.IDLE_PROBE_S)

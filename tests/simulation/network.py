@@ -223,6 +223,8 @@ class Host:
         if lane not in self.connections:
             self.connections[lane] = Connection(self, lane)
 
+    prod = open  # a host that dies here breaks its connections
+
     def send(self, lane: bytes, parts, done=None) -> None:
         self.open(lane)
         self.connections[lane].forward.write(b"".join(parts), done)

@@ -62,6 +62,9 @@ class RealWorld:
     def open(self, lane: Lane) -> None:
         self._streams.open(lane)
 
+    def prod(self, lane: Lane) -> None:
+        self._streams.open(lane).prod()
+
     def log(self, event: str, **fields: object) -> None:
         log.info(event, extra=fields)
 

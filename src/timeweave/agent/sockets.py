@@ -21,7 +21,7 @@ NAME_BYTES = 8 + LANE_BYTES  # a connection's name: its sender's incarnation, an
 GREETING_BYTES = NAME_BYTES + 1 + 16
 GREETING_WAIT_S = 30.0
 STUCK_MS = 10_000  # a connection that moves nothing for this long is dropped
-IDLE_PROBE_S = 300
+IDLE_PROBE_S, PROD_S = 300, 1
 ACCEPT_BATCH, ACCEPT_PAUSE_S = 256, 0.25
 
 
@@ -42,9 +42,15 @@ def tune(sock: socket.socket) -> None:
     sock.setblocking(False)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STUCK_MS)
-    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, IDLE_PROBE_S)
+    probe_when_idle(sock, IDLE_PROBE_S)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
+def probe_when_idle(sock: socket.socket, idle_s: int) -> None:
+    """Linux counts from the last packet heard, so a long-idle connection is probed at once."""
+    if sock.fileno() >= 0:
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, idle_s)
 
 
 def dial(lane: Lane) -> socket.socket:

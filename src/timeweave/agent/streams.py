@@ -81,6 +81,14 @@ class Outbound:
             self._stripes.append(stripe)
             streams.stripes_out.add(stripe)
 
+    def prod(self) -> None:
+        """A host that loses power closes nothing, and resets a connection only when it is used."""
+        if self._socket:
+            sockets.probe_when_idle(self._socket, sockets.PROD_S)
+            self._loop.call_later(
+                2 * sockets.PROD_S, sockets.probe_when_idle, self._socket, sockets.IDLE_PROBE_S
+            )
+
     def copy_queue(self) -> None:
         self._queue = deque((bytes(part), done) for part, done in self._queue)
 

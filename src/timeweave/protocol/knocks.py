@@ -39,7 +39,7 @@ class Doorman:
         if way := site.way(site.fabric, site.host, host, {}, next(site.serials)):
             site.post(way, msgspec.structs.replace(message, ahead=message.ahead[1:]))
             self._dialled_s[host][message.group, message.asker] = site.world.now()
-            site.world.open(way[:LANE_BYTES])
+            site.world.prod(way[:LANE_BYTES])
 
     def refused(self, host: str) -> None:
         self.sweep()

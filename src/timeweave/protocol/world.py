@@ -32,6 +32,9 @@ class World(Protocol):
     def open(self, lane: Lane) -> None:
         """Connect a lane, if it is not connected. A failure comes as `Node.lane_failed`."""
 
+    def prod(self, lane: Lane) -> None:
+        """Open a lane, and if it was open, find out whether its far end still knows it."""
+
     def reset(self, lane: Lane) -> None:
         """Drop a lane's connection and what is queued on it; `Node.lane_failed` follows."""
 
