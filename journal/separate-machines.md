@@ -10,16 +10,22 @@ figure here varies from run to run. Each is from one run.
 
 ## What held
 
-No byte was wrong and nothing hung. In one run of 75 steps on 32 hosts:
+No byte was wrong and nothing hung. In one run of 75 steps on 32 hosts (709129a):
 
 | Fault | Outcome |
 |---|---|
-| A host loses power | Reported in 0.4 s. It was readmitted later |
-| A host pauses for 8 s; the leading controller is killed | No failed step |
-| A port falls to 20%, unannounced | Measured as 0.200. Steps settled at 1.2 times the new bound |
-| A site is cut off; the root pauses for 35 s | Reported in 20.0 to 23.4 s. The rest went on, and all came back |
+| A host loses power | Reported in 0.5 s. It was readmitted later |
+| A host pauses for 8 s | No failed step |
+| The leading controller loses power, and returns with an empty disk | No failed step. It was ready again, as a follower |
+| A port falls to 20%, unannounced | Measured as 0.21 and 0.20. The next step took 1.19 times the new bound, and later ones 1.01 to 1.03 |
+| A site and its controller are cut off; the root pauses for 35 s | Reported in 20.2 to 23.4 s. The rest went on, and all came back |
+| The root loses power | 10 hosts heard within 0.8 s, and 21 only when its agent restarted, after 13.6 s |
 
-That run came before the speed fixes below, and has not been repeated since.
+The last was a bug that one machine could not show. A killed process's connections are reset by its
+kernel, but a machine without power closes nothing. Hosts with nothing left to send to the root knocked,
+found a connection already open, and so were never refused. A knock now makes the kernel send a keep-alive
+(658c48e), and three more losses of a root each reached every host within 1.8 s. We did not dial a second
+connection, since those would fill a paused agent's backlog. A machine that stays dark still takes 20 to 26 s.
 
 ## What was slow: our own alarms
 
@@ -46,7 +52,28 @@ Leaving blame off would be simpler, but the lowered cap would then never be foun
 frame late only if its delay grows quickly. It would tell 85% of a rate from 25%, and would delay every
 real repair.
 
+## What is still slow: lost packets on full ports
+
+Since links are judged by what they deliver, 43 healthy steps shunned none. Yet an all-to-all takes either
+1.02 times the bound or 1.1 to 1.25. Frame logs show the last frame leaving at the same moment in both. In
+the slow steps a few frames on the full ports take 0.3 to 0.9 s, where the rest take 0.1 s, and TCP counts
+resends and timeouts. We infer that the cap's queue overflows, and that a flow of a few frames a second
+is slow to repair the loss. A late frame then opens a trial, whose probes join the same queue.
+
+| 32 hosts on ed00cdf, 10 to 20 steps each | Median | Worst |
+|---|---|---|
+| Unchanged, three runs | 1.08 to 1.16 | 1.25 |
+| Cubic; Reno | 1.12; 1.18 | 1.23; 1.21 |
+| A lead of 96 KiB, not 320 | 1.11 | 1.22 |
+| A trial's probes wait for its first review | 1.13 | 1.20 |
+| Both | 1.10 | 1.24 |
+| No trials at all | 1.05 | 1.12 |
+
+Only the last is outside the spread between runs, and it would find no slow link. We kept none.
+
 ## Full size
+
+### First, on 207 machines
 
 We could get 207 machines, not 256. Each sent and received 1 GiB a step, for 1,656 ranks.
 
@@ -62,6 +89,23 @@ times a second, while the root read 64 datagrams between passes over 200 connect
 47,000, and we infer that those it read were too old to count. It now empties that socket first, and
 late reports have an allowance that shrinks as the group grows.
 
+### Then on 256
+
+All 2,048 ranks, 1 GiB a machine, on the source of 658c48e. Of 1.9 TB checked no byte was wrong, no link was
+shunned, and the largest agent took 81 MB.
+
+| Ports (Mb/s) | Bound | Result |
+|---|---|---|
+| 400 and 200 | 43.1 s | 1.28, 1.31 and 1.18 |
+| 200 and 100 | 86.2 s | 1.08 and 1.10 |
+
+At the higher rates the one core was the limit again. The median machine had 3% of it idle and 29% stolen,
+and its agent used 10%. On the last host to finish, the tunnel used 30%. At half the rates a third of the
+core was idle, and the last hosts were mostly those with full ports, as on 32.
+
+The very first attempt failed: many tunnels to one new machine carried nothing for a while. The error
+named that host, and the repeat succeeded on all 256.
+
 ## Other faults found
 
 - `--mtu` was dropped when controllers started with no topology, which is the documented order.
@@ -73,9 +117,13 @@ late reports have an allowance that shrinks as the group grows.
 
 ## Left open
 
+- Lost packets on full ports, above. Untried: probing only when deliveries leave a trial undecided for
+  longer, and fewer, fatter flows at a time.
 - Caps between sites. Ours gave each busy sender an equal share, which no link in a topology describes.
-  Plans that relay round a thin site link ran at 1.18 to 1.25 with blame off, and at 1.2 to 5.1 with it on,
-  before the fixes. We did not run them again.
+  All-to-alls that relay round a thin site link ran at a median of 1.28 and at worst 2.29 (10 steps); they
+  were 1.2 to 5.1. The thin link read as 0.4 to 1.0 of its rate, and two healthy ports briefly as 0.2.
+  All-gather's median was 1.10, and reduce-scatter's 1.09.
 - One train cannot measure a link wider than the ports on its route, so such a link is seen to be slow only
   once it is slower than they are.
-- Healthy ports are still shunned now and then: 12 times in 23 steps, though with no replan.
+- The full size has five timed steps, so no percentile, and no faults were injected there. It has not run on
+  machines with cores to spare.
