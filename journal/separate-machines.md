@@ -91,7 +91,7 @@ late reports have an allowance that shrinks as the group grows.
 
 ### Then on 256
 
-All 2,048 ranks, 1 GiB a machine, on the source of 658c48e. Of 1.9 TB checked no byte was wrong, no link was
+All 2,048 ranks, 1 GiB a machine, on 14f6373 with the keep-alive. Of 1.9 TB checked no byte was wrong, no link was
 shunned, and the largest agent took 81 MB.
 
 | Ports (Mb/s) | Bound | Result |
