@@ -27,14 +27,17 @@ def loss(
     late_s = lateness.late_after_s()
     if (delay_s > late_s or flow.lossy) and flow.acked > frame.place:
         return Loss.OVERTAKEN
-    # A queue seen before this frame left has had time to drain. It may have been a host's pause.
+    # Relayed frames do get lost, and an old delay may have been a host's pause, so it wears off.
     seen = (flow.slow_s - flow.round_trip_s, flow.heard_s), port_queue
-    queued_s = 1.5 * max(long_s - max(frame.sent_s - at_s, 0) for long_s, at_s in seen)
+    queued_s = 1.5 * max(
+        long_s - max(frame.sent_s - at_s, 0) if flow.relays else long_s for long_s, at_s in seen
+    )
     silent_s = min(delay_s, now - flow.heard_s)
     # TCP repairs losses on one lane, but nothing repairs a relayed frame's receipt.
     hasty_s = max(2 * late_s / lateness.wariness, queued_s)
     patience_s = hasty_s if flow.relays and flow.lossy else max(RESEND_S, 3 * late_s, queued_s)
-    if silent_s > min(patience_s * (1 + flow.setbacks / FAILING / 2), MAX_RESEND_S):
+    longest_s = max(MAX_RESEND_S, 2 * flow.slow_s)  # copies would only lengthen such a queue
+    if silent_s > min(patience_s * (1 + flow.setbacks / FAILING / 2), longest_s):
         return Loss.SILENT
     if frame.place <= flow.doubted:
         return None
