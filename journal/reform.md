@@ -55,23 +55,30 @@ each other are split at once, and the second blame is left for links that fail o
 
 ## Which step counts
 
-A step commits only when every rank holds it. So it counts if any arrival saw the commit, or if all
-arrivals hold it and none was told that it failed: an absent rank may have seen it commit and acted
-on it. This needs "I do not hold it" to be final. A client that gives up therefore shuts its socket
+A step commits only when every rank holds it. The first rule counted it if any arrival saw the commit,
+or if all arrivals hold it and none was told that it failed: an absent rank may have seen it commit and
+acted on it. This needs "I do not hold it" to be final. A client that gives up therefore shuts its socket
 first and reads what is left afterwards, and an agent whose `Held` cannot be sent tells nobody.
 
 The independent check found the hole in that rule, once in 400 faults: the root was cut off after it
 had sent everything but before it held its own result. All survivors held theirs, so the step
-counted, and one receiver never had it. Three ways out:
+counted, and one receiver never had it.
 
 | option | cost | what is left |
 |---|---|---|
-| return only once a majority has seen the commit | a round trip a step: about 30 ms, or 1%, at 256 hosts (estimated, not built) | nothing |
-| the root's ranks return only once one other host has seen it; with only the root absent, count only a commit that was seen | none at 256 hosts, where a neighbour answers before the far racks hear | the root and another host lost in the same step |
 | state it as the guarantee | none | the case as found |
+| the root's ranks return only once one other host has seen the commit (built; last in 658c48e) | none at 256 hosts | the root and another host lost in the same step |
+| count only a commit that a survivor saw | none | a lost rank returns from a step that the others repeat |
+| a few witnesses that also gather every `Held` | none in time, but each needs the root's search for paths | the root and the witnesses lost together |
+| **return only once most hosts have seen the commit** | a round trip a step | only a minority that asks to go on |
 
-We took the second. In what is left, every rank that stays holds the exact result with every
-contribution in it, and no call returned wrongly; only a host that was left out may lack it.
+We first took the second, and guessed that what it left was a window of a few milliseconds. That was
+wrong. A fault that starves one host holds the step open with everybody else done, for as long as it
+lasts. A wider check met it twice in 504 faults: two hosts cut off together, one of them the root; and a
+relay killed half a second before the root. Promises come before speed, so we took the last.
+
+Half of the hosts or half of the ranks may go on, so those that have not seen the commit must be fewer
+than half by both counts. The client is told before its agent answers, as it may outlive that agent.
 
 Linux reports `ECONNRESET` ahead of queued messages when the peer died with unread ones. Treating
 that as the end would lose a `Held`, so the client reads on.

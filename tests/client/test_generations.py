@@ -166,6 +166,23 @@ def test_no_survivors_verdict_contradicts_what_any_rank_was_told():
         assert not counts or all(each.held == 1 and not each.failed for each in survivors)
 
 
+@pytest.mark.parametrize("survivors", [(1, 2, 3), (2, 3), (0, 3)])
+def test_half_of_a_group_counts_only_a_commit_that_one_of_them_saw(survivors):
+    """All of them may hold a step that a lost host never got."""
+
+    def settled(first):
+        reports = [first] + [Progress(4, 5)] * 3
+        arrivals = [join(host, 0, progress=reports[i]) for i, host in enumerate(survivors)]
+        return formed(launched(), arrivals, quiet_s=LONG_S).membership.committed_step
+
+    assert (settled(Progress(4, 5)), settled(Progress(5, 5))) == (4, 5)
+
+
+def test_a_minority_counts_a_step_that_the_rest_may_have_returned_from():
+    arrivals = [join(3, 0, progress=Progress(4, 5), min_size=2)]
+    assert formed(launched(), arrivals, quiet_s=LONG_S).membership.committed_step == 5
+
+
 def test_a_stored_record_of_the_first_format_opens():
     stored = {
         "format": 1,

@@ -50,7 +50,7 @@ def test_a_damaged_acknowledgement_costs_only_itself():
 
 
 def test_a_datagram_opens_only_undamaged_and_with_its_key():
-    way, status = b"w" * LANE_BYTES, datagrams.Status(2**64 - 1, 1, 2, 3, 4, 5, 30.0, late=[[1]])
+    way, status = b"w" * LANE_BYTES, datagrams.Status(2**64 - 1, 1, 2, 3, 2, 4, 5, 30.0, late=[[1]])
     sealed = datagrams.seal(way, datagrams.encode(status), KEY)
     ahead, body = datagrams.unseal(sealed, KEY)
     assert (ahead, datagrams.decode(body)) == (way, status)

@@ -88,7 +88,9 @@ class StepData:
     op: str
     called_s: dict[int, float] = field(default_factory=dict)  # by first rank of each client
     committed_s: dict[int, float] = field(default_factory=dict)
+    witnesses: set = field(default_factory=set)  # clients that would tell a reform of the commit
     version: str = ""
+    decided: bool = False
     failed_for_certain: bool = False
 
     @property
@@ -158,10 +160,17 @@ class Job:
 
     def committed(self, step: StepData) -> None:
         require(not step.failed_for_certain, "a step both committed and failed for certain")
-        if not step.committed_s:
+        if not step.decided:
+            step.decided = True
             for out, expected in zip(step.out, self.expected(step), strict=True):
                 require(out.tobytes() == expected.tobytes(), "success, but a receiver is wrong")
             step.data = step.out = []
+
+    def require_witnesses(self, step: StepData) -> None:
+        unaware = [client for client in self.clients if client not in step.witnesses]
+        few_hosts = 2 * len({client.host for client in unaware}) < len(self.workload.hosts)
+        few_ranks = 2 * sum(len(client.ranks) for client in unaware) < self.size
+        require(few_hosts and few_ranks, "a call returned, and a reform could miss its commit")
 
 
 class Client:
@@ -184,10 +193,18 @@ class Client:
         step.version, self._holds = version, True
         return self in self.job.running
 
-    def committed(self, number: int) -> None:
+    def decided(self, number: int) -> bool:
         require(number == self.number and self._holds, "a step committed out of turn")
         step = self.job.steps[number]
         self.job.committed(step)
+        if self in self.job.running:
+            step.witnesses.add(self)
+        return self in self.job.running
+
+    def committed(self, number: int) -> None:
+        self.decided(number)
+        step = self.job.steps[number]
+        self.job.require_witnesses(step)
         step.committed_s[self.ranks[0]] = self.job.network.now
         self.number, self._holds = number + 1, False
         if self.number < self.job.step_count:
@@ -200,7 +217,7 @@ class Client:
             self.job.running.remove(self)
             self.failure, self.failed_s = reason, self.job.network.now
             if (certain or not self._holds) and (step := self.job.steps.get(self.number)):
-                require(not step.committed_s, "a step both committed and failed for certain")
+                require(not step.decided, "a step both committed and failed for certain")
                 step.failed_for_certain = True
 
     def beat(self) -> None:

@@ -13,7 +13,7 @@ from tests.simulation.history import (
     versions,
 )
 from tests.simulation.job import Violation
-from timeweave.protocol import all_to_all, frames, member, reduce_scatter, root, step
+from timeweave.protocol import all_to_all, frames, member, reduce_scatter, root, step, witnesses
 
 WORKLOADS = 30
 ONCE_BROKEN = [558, 953, 1028, 1554, 2408, 2490, 3935, 4500, 5144, 12423, 37419]
@@ -69,6 +69,14 @@ def commit_on_one_hosts_word(patch):
     before(patch, root.Root, "_note", trust)
 
 
+def return_on_one_witness(patch):
+    patch.setattr(
+        witnesses.Witnesses,
+        "enough",
+        property(lambda self: len(self._unaware) < len(self._roster.hosts)),
+    )
+
+
 def mix_versions(patch):
     """Every other host misses each change of version, and frames do not name theirs."""
     first = {}
@@ -103,6 +111,7 @@ WRONG_BYTES = "success, but a receiver is wrong"
         (succeed_early, None, WRONG_BYTES, None),
         (commit_on_one_hosts_word, None, WRONG_BYTES, "the hosts ran different versions"),
         (mix_versions, "all-to-all", "hosts ran different versions of one step", None),
+        (return_on_one_witness, None, "a call returned, and a reform could miss its commit", None),
         (skip_checksums, None, WRONG_BYTES, None),
     ],
 )

@@ -7,6 +7,7 @@ from tests.simulation.spine import Spine
 from timeweave.protocol.sharing import WARY_STARTS
 
 TOPOLOGY = leaf_spine(4, 4, 2)
+WITNESSING_S = 0.02  # a round trip between racks, in which the links carry nothing
 ACROSS = [range(first, 16, 4) for first in range(4)]  # one host in each rack
 # Two jobs keep to the fast racks, so their steps are much shorter than the others'.
 MIXED = [(0, 4, 8), (1, 5, 9), (2, 6, 12), (3, 10, 13), (7, 14), (11, 15)]
@@ -36,7 +37,7 @@ def test_a_job_has_the_links_to_itself_while_the_others_idle():
 
 def test_links_are_divided_by_weight():
     spine = Spine(TOPOLOGY, ACROSS[:2], weights=[3.0, 1.0])
-    heavy_s, light_s = spine.step()
+    heavy_s, light_s = spine.step() - WITNESSING_S
     assert heavy_s == pytest.approx(spine.alone_s[0] * 4 / 3, rel=0.15)
     assert light_s == pytest.approx(spine.alone_s[1] * 2, rel=0.15)  # it speeds up afterwards
 

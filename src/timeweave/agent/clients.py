@@ -48,6 +48,9 @@ class Connection:
     def held(self, step: int, version: str, fallback: bool) -> bool:
         return self._send(ipc.Held(step, version, fallback))
 
+    def decided(self, step: int) -> bool:
+        return self._send(ipc.Decided(step))
+
     def committed(self, step: int) -> None:
         self._send(ipc.Committed(step))
 

@@ -85,6 +85,12 @@ class Held(msgspec.Struct, tag=True):
     fallback: bool
 
 
+class Decided(msgspec.Struct, tag=True):
+    """The step has committed, and a reform must hear of that. Its call may not return yet."""
+
+    step: int
+
+
 class Committed(msgspec.Struct, tag=True):
     step: int
 
@@ -102,4 +108,4 @@ class Beat(msgspec.Struct, tag=True):
 
 
 ToAgent = Hello | Attach | Share | Unshare | Call | Abort
-ToClient = Welcome | Held | Committed | Failed | Beat
+ToClient = Welcome | Held | Decided | Committed | Failed | Beat

@@ -209,6 +209,8 @@ class Channel:
             idle_s = idle_s + 1 if message is None else 0
             if isinstance(message, ipc.Held):
                 self._on_held(message)
+            elif isinstance(message, ipc.Decided):
+                self._committed = message.step
             elif isinstance(message, ipc.Committed):
                 self._on_committed(message.step)
             elif isinstance(message, ipc.Failed):

@@ -37,16 +37,21 @@ class Record(msgspec.Struct, frozen=True):
     format: Literal[1] = 1
 
 
-def last_counted_step(reports: Sequence[Progress], only_root_absent: bool = False) -> int:
-    """A step counts if anyone saw it commit, or if all hold it and none knows that it failed.
+def last_counted_step(reports: Sequence[Progress], minority: bool = True) -> int:
+    """A step counts if anyone saw it commit.
 
-    A step commits only once every rank holds it, so a commit that only an absent rank saw is
-    covered by the second case. The root's own ranks see a commit only after another host has, so
-    if no other is absent there is no such commit, and the root may not have held the step.
+    No call returns until so many have seen its commit that any half of the group includes one. A
+    `minority` may include none, so it also counts a step that all hold and none knows has failed.
     """
     seen = max(report.committed for report in reports)
     held = min(report.committed if report.failed else report.held for report in reports)
-    return seen if only_root_absent else max(seen, held)
+    return max(seen, held) if minority else seen
+
+
+def _share(hosts: Sequence[Sequence[int]], present: set[int]) -> float:
+    """Of the members' ranks or of their hosts, whichever is more."""
+    counts = [len(present.intersection(ranks)) for ranks in hosts]
+    return max(sum(counts) / sum(map(len, hosts)), sum(map(bool, counts)) / len(hosts))
 
 
 def cut_off(joins: Sequence[Join]) -> set[str]:
@@ -105,10 +110,7 @@ def decide(
     hosts = [member.ranks for member in record.membership.members]
     missing = {rank for ranks in hosts for rank in ranks} - present
     if missing:
-        share = max(
-            1 - len(missing) / sum(map(len, hosts)),
-            sum(not missing.issuperset(ranks) for ranks in hosts) / len(hosts),
-        )
+        share = _share(hosts, present)
         absent = f"{name_ranks(missing)} did not come"
         if share < 0.5 and not all(0 < join.min_size <= len(present) for join in members):
             return f"{absent}, and fewer than half may not go on without reform(min_size=...)"
@@ -118,9 +120,8 @@ def decide(
             return absent
 
     returning = {rank for join in members for rank in join.ranks}
-    absent_hosts = [i for i, ranks in enumerate(hosts) if not returning.issuperset(ranks)]
-    only_root_absent = absent_hosts == [0] and len(hosts) > 1
-    step = last_counted_step([join.progress for join in members], only_root_absent)
+    minority = _share(hosts, returning) < 0.5
+    step = last_counted_step([join.progress for join in members], minority)
     blame = Counter(host for join in members for host in set(join.unreachable) for _ in join.ranks)
     voters = sum(len(join.ranks) for join in members)
     suspects = frozenset(host for host, votes in blame.items() if 2 * votes > voters)

@@ -32,7 +32,8 @@ class Status(_Message, tag=0):
     group: int
     source: int
     serial: int
-    step: int  # the first that it does not know to be committed
+    step: int  # the first from which its ranks have not returned
+    seen: int  # the last step that its ranks know to be committed
     table_seen: int
     table_ready: int  # it holds the slice of every version in this revision of the table
     arrival_timeout_s: float
@@ -85,7 +86,7 @@ class Orders(_Message, tag=1):
     unreachable: tuple[str, ...]  # the hosts whose silence caused the failure
     sent_s: float = 0.0
     echo_s: float = -inf  # the `sent_s` of the status that asked for these
-    witnessed: bool = True  # False, to the root's own host, until another has seen the commit
+    witnessed: bool = True  # enough hosts have seen `committed` for its calls to return
     table: Table | None = None  # left out for a member that has seen it
     on_trial: list[int] = []  # cables
 

@@ -21,7 +21,6 @@ from timeweave.protocol.uplink import Uplink
 from timeweave.protocol.vigil import Vigil
 from timeweave.protocol.world import Client
 
-WITNESSES = 3  # the members that tell the root at once that they have seen a commit
 MAX_BLAME = 32  # late frames in one status
 # When every host is late, their reports must not swamp the root. Each may send a burst at once.
 LATE_REPORTS_PER_S, LATE_BURST = 250, 8
@@ -32,7 +31,8 @@ class Member:
     def __init__(self, site: Site, roster: Roster, busy_in: Callable[[Client], str]) -> None:
         self._site, self._world, self.roster, self._busy_in = site, site.world, roster, busy_in
         self.callers = Callers(roster)
-        self.number = roster.membership.committed_step + 1  # of the first uncommitted step
+        self.number = roster.membership.committed_step + 1  # of the first step not yet returned
+        self._seen = self.number - 1  # the last step that the clients know to be committed
         self.step: Step | None = None
         self.table = Table()
         self.history: deque[Record] = deque(maxlen=HISTORY)
@@ -103,8 +103,11 @@ class Member:
         self._orders = orders
         if self.ended_s is not None:
             return
-        if orders.committed == self.number and self._held and orders.witnessed:
-            self._commit()
+        if orders.committed == self.number and self._held:
+            if orders.witnessed:
+                self._commit()
+            elif self._seen < self.number:
+                self._witness()
         if orders.failure or self._fault:
             if orders.failure or not self._held:
                 self._fail(orders.failure or self._fault, orders.witnessed, orders.unreachable)
@@ -206,7 +209,7 @@ class Member:
         orders, step, call = self._orders, self.step, self._call
         if orders and orders.audit and call:
             self._audit(call)
-        if not orders or not step or not call:
+        if not orders or not step or not call or self._seen == self.number:
             return
         if self._shed():
             self._uplink.send()
@@ -260,16 +263,23 @@ class Member:
             self._uplink.send(awaiting=True)
             self._run_ahead()
 
+    def _witness(self) -> None:
+        """The clients must know first: they take the word to a reform even if this agent dies."""
+        for client in list(self.callers.ranks):
+            if not client.decided(self.number):
+                self.leave(client, "has left")
+                return
+        self._seen = self.number
+        self._uplink.send(awaiting=True)
+
     def _commit(self) -> None:
         step, record = self.step, self.history[-1]
         assert step
         self._close_step()
         record.committed_s = self._world.now()
         self.callers.commit(self.number)
-        self.number += 1
+        self._seen, self.number = self.number, self.number + 1
         self._uplink.relax()
-        if 0 < self.roster.me <= WITNESSES:
-            self._uplink.send()
         self._site.recent.committed(self.roster, record, step.outbox.log, step.fabric.topology)
 
     def _close_step(self) -> None:
@@ -306,6 +316,7 @@ class Member:
             self.roster.me,
             next(self._site.serials),
             self.number,
+            self._seen,
             self.table.revision,
             self._table_ready,
             self._arrival_timeout_s,

@@ -3,16 +3,15 @@
 A step goes through: every host has called; the calls match and a version is active, so the root
 sets the pace; every host holds its result, so the root commits. A failure before that is final for
 the whole generation. The root never does both for one step, and it is never replaced within a
-generation, so no two hosts can hear different verdicts. Its own ranks hear of a commit only once
-another host has, so that losing the root alone never leaves the survivors in doubt.
+generation, so no two hosts can hear different verdicts. Ranks return only once most hosts have seen
+the commit, so survivors that have not seen one know that no lost rank acted on it.
 """
 
 from __future__ import annotations
 
 from collections.abc import Callable
+from copy import copy
 from functools import partial
-
-import msgspec
 
 from timeweave.protocol import datagrams, limits
 from timeweave.protocol.blame import Blame
@@ -28,6 +27,7 @@ from timeweave.protocol.sharing import WARY_S, Sharing
 from timeweave.protocol.site import Site
 from timeweave.protocol.versions import Versions
 from timeweave.protocol.vigil import Vigil
+from timeweave.protocol.witnesses import Witnesses
 from timeweave.remote.messages import GroupOrders, GroupReport
 
 GATHER_S = 0.02  # reports that come this close together get one answer
@@ -39,7 +39,8 @@ LOADS_WAIT_S = 2.0
 class Root:
     def __init__(self, site: Site, roster: Roster) -> None:
         self._site, self._world, self.roster = site, site.world, roster
-        self._committed = self._witnessed = roster.membership.committed_step
+        self._committed = roster.membership.committed_step
+        self._witnesses = Witnesses(roster)
         self.failure = ""
         self._unreachable: tuple[str, ...] = ()
         self._roll, self._size = Roll(roster, self._world.now()), len(roster.hosts)
@@ -76,9 +77,8 @@ class Root:
         if before and before.serial >= status.serial:
             return
         self._roll.note(status, arrived_s)
-        if source and status.step - 1 > self._witnessed:
-            self._witnessed = status.step - 1
-            self._tell([own] if (own := self._roll.of(0)) else [])
+        if status.seen == self._committed and not self._witnesses.enough:
+            self._witness(source)
         serial = self._serial
         if status.fault:
             self.fail(status.fault)
@@ -196,6 +196,7 @@ class Root:
             self.fail("the hosts ran different versions")
             return
         self._committed += 1
+        self._witnesses.reset()
         self._begin_step()
         switched = self._versions.activate(self._roll.ready_revision, replace=True)
         self._broadcast()
@@ -203,6 +204,11 @@ class Root:
             self._follow()
         if self._sharing.rival_hosts:
             self._soon(self._release_links, IDLE_S)
+
+    def _witness(self, position: int) -> None:
+        self._witnesses.add(position)
+        if self._witnesses.enough:
+            self._broadcast()
 
     def _activate(self) -> None:
         table = self._versions.table
@@ -258,6 +264,7 @@ class Root:
             self._unreachable,
             self._world.now(),
             echo_s,
+            self._witnesses.enough,
             on_trial=self.watch.on_trial,
         )
         table = self._versions.table
@@ -270,8 +277,7 @@ class Root:
                     bodies[behind] = datagrams.encode(orders)
                 self._site.pass_on(status.way_back, bodies[behind])
             elif status.source == 0:
-                witnessed = self._witnessed == self._committed or self._size == 1
-                self._site.post(b"", msgspec.structs.replace(orders, witnessed=witnessed))
+                self._site.post(b"", copy(orders))
 
     def _tick(self) -> None:
         if self.failure:
@@ -290,7 +296,7 @@ class Root:
 
     def _check_silence(self, now: float) -> None:
         silent = self._roll.quiet_since(now - limits.MEMBER_SILENCE_S)
-        needed = self._round.first_call_s is not None or self._witnessed < self._committed
+        needed = self._round.first_call_s is not None or not self._witnesses.enough
         if silent and needed:
             names, for_s = self._roll.name(silent), limits.MEMBER_SILENCE_S
             reason = f"{names} gave no sign of life for {for_s:.0f} s: dead, frozen or cut off"

@@ -73,6 +73,9 @@ class Client(Protocol):
     def held(self, step: int, version: str, fallback: bool) -> bool:
         """False if the client can no longer be told."""
 
+    def decided(self, step: int) -> bool:
+        """The step has committed, but its call may not return yet. False as for `held`."""
+
     def committed(self, step: int) -> None: ...
 
     def failed(self, reason: str, certain: bool, unreachable: tuple[str, ...]) -> None: ...
