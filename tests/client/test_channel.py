@@ -142,6 +142,31 @@ def test_an_input_is_overwritten_only_by_a_result_that_counts(agent, state, empt
     assert data.tolist() == [7 if counts else 1] * 8
 
 
+def test_a_commit_that_is_seen_does_not_return_but_is_told_to_reform(agent, state):
+    pending = agent.group.start.all_to_all(*buffers())
+    agent.send(ipc.Decided(agent.hold().step))
+    agent.socket.close()
+    with pytest.raises(OutcomeUnknown):
+        pending.wait()
+    assert reform(agent, state, 0)[1] == Progress(committed=0, held=0)
+
+
+def test_a_client_that_fails_inside_still_tells_reform_of_a_commit(agent, state, monkeypatch):
+    sent = threading.Event()
+
+    def deliver(_):
+        sent.wait(60)
+        raise MemoryError
+
+    monkeypatch.setattr(channel.Operation, "deliver", deliver)
+    pending = agent.group.start.all_to_all(*buffers())
+    agent.send(ipc.Decided(agent.hold().step))
+    sent.set()
+    with pytest.raises(CollectiveError, match="failed inside its client"):
+        pending.wait()
+    assert reform(agent, state, 0)[1].committed == 0
+
+
 def test_half_of_an_operation_does_not_count(agent, state):
     pending = agent.group.start.all_reduce(*buffers())
     agent.hold()

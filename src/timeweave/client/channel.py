@@ -194,10 +194,18 @@ class Channel:
             self._own_reason = f"{self._who} failed inside its client: {error!r}"
             self._agent.offer(ipc.Abort(self._own_reason[:4000]))
         self._agent.hang_up()
+        self._read_last_commits()
         self._end(verdict, agent_let_go)
         if verdict is not None:  # else the agent is gone, and nobody should wait for this rank
             while not self._closed.wait(SIGN_DELAY_S) and self._sign_of_life(self.unreachable):
                 pass
+
+    def _read_last_commits(self) -> None:
+        """The agent took this process for a witness of each commit that it sent, read or not."""
+        with contextlib.suppress(EOFError, OSError, ValueError):
+            while message := self._agent.receive(0):
+                if isinstance(message, ipc.Decided | ipc.Committed):
+                    self._committed = message.step
 
     def _read_until_failed(self) -> ipc.Failed:
         # Silence is counted in waits, so that time for which this process was paused is not.
