@@ -36,8 +36,7 @@ def loss(
     # TCP repairs losses on one lane, but nothing repairs a relayed frame's receipt.
     hasty_s = max(2 * late_s / lateness.wariness, queued_s)
     patience_s = hasty_s if flow.relays and flow.lossy else max(RESEND_S, 3 * late_s, queued_s)
-    longest_s = max(MAX_RESEND_S, 2 * flow.slow_s)  # copies would only lengthen such a queue
-    if silent_s > min(patience_s * (1 + flow.setbacks / FAILING / 2), longest_s):
+    if silent_s > min(patience_s * (1 + flow.setbacks / FAILING / 2), MAX_RESEND_S):
         return Loss.SILENT
     if frame.place <= flow.doubted:
         return None
