@@ -66,3 +66,21 @@ version allowed 0.1% of them, and a review found that less strict than the oracl
 
 **Cuts stay cut.** `degrade`, or the mending of a passing cut, could bring an isolated host's cable
 back to life, while the oracle went on timing from the isolation (seed 14656). They no longer do.
+
+## The long run
+
+| Code | Histories | Misses | What they were |
+|---|---|---|---|
+| 911c9f4 | 100,000 | 43 | storms, 2-byte chunks, round trips of seconds |
+| 95c965c, with small frames bundled | 45,000 | 7 | five were [the search for the root](finding-the-root.md) |
+| 41ae6ef, on other seeds | 100,000 | 62 | 61 on two graphs with round trips of 10 and 20 s |
+| ab2ae56, the same seeds | 100,000 | 5 | four on those graphs, and the second fault below |
+
+A member that awaited the root's word asked again only after two round trips, which on those graphs was
+longer than the root would wait. And a paused host's late acknowledgement passed for a long queue, so each
+frame lost afterwards waited 6 s (seed 43136). On relayed paths that memory now wears off. Letting it wear
+off on direct ones too broke seed 130939, and so we tried waiting twice the slowest answer, past the 6 s
+cap. That broke seed 85654, where the slowest answer was a pause of 11 s, and was taken out again.
+
+What is left has a cut or a storm on a graph whose remaining path takes 10 to 20 s there and back. The
+oracle calls those faults harmless, and we left it so.
