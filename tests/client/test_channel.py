@@ -57,6 +57,7 @@ def reform(agent, state, settled_step):
 
     agent.group._joiner.join = join
     successor.socket.close()
+    successor.group._channel._thread.join()  # only one thread may read the socket that it lends
     return agent.group.reform(), asked[0].progress
 
 

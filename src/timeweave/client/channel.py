@@ -202,7 +202,7 @@ class Channel:
 
     def _read_last_commits(self) -> None:
         """The agent took this process for a witness of each commit that it sent, read or not."""
-        with contextlib.suppress(EOFError, OSError, ValueError):
+        with contextlib.suppress(Exception):  # its end, or an error that must not leave calls open
             while message := self._agent.receive(0):
                 if isinstance(message, ipc.Decided | ipc.Committed):
                     self._committed = message.step
