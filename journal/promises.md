@@ -101,3 +101,7 @@ the word had to pass a second dead host, the others waited out the silence. Floo
 member was the alternative, but it is all-pairs traffic at the worst moment, and a neighbour outside the
 job does not know the members. Now a knock goes from relay to relay, and whichever is refused answers
 the asker. On a 36-host torus the longest wait after 4 kills fell to 2.7 s.
+
+The wider workload's first full run, 504 faults on 658c48e, had 5 violations in two steps: `reform()` counted
+a step that a lost host lacked. [The commit now waits for witnesses](reform.md#which-step-counts), and the
+same seeds had none.

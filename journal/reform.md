@@ -70,7 +70,7 @@ counted, and one receiver never had it.
 | the root's ranks return only once one other host has seen the commit (built; last in 658c48e) | none at 256 hosts | the root and another host lost in the same step |
 | count only a commit that a survivor saw | none | a lost rank returns from a step that the others repeat |
 | a few witnesses that also gather every `Held` | none in time, but each needs the root's search for paths | the root and the witnesses lost together |
-| **return only once most hosts have seen the commit** | a round trip a step | fewer than half going on, by request or beside restarted ranks |
+| **return only once most hosts have seen the commit** | a round trip a step: the median at 256 hosts went from 1.032 to 1.044, past its target of 1.04 | fewer than half going on, by request or beside restarted ranks |
 
 We first took the second, and guessed that what it left was a window of a few milliseconds. That was
 wrong. A fault that starves one host holds the step open with everybody else done, for as long as it
