@@ -147,7 +147,7 @@ def test_the_first_reform_leaves_out_the_far_side_of_a_split(blames, kept):
     ],
 )
 def test_which_step_counts(reports, counted):
-    assert last_counted_step(reports) == counted
+    assert last_counted_step(reports, minority=True) == counted
 
 
 def test_no_survivors_verdict_contradicts_what_any_rank_was_told():
@@ -161,7 +161,7 @@ def test_no_survivors_verdict_contradicts_what_any_rank_was_told():
             for held, heard in zip(holds, told, strict=True)
         ]
         survivors = rng.sample(reports, rng.randint(1, 5))
-        counts = last_counted_step(survivors) == 1
+        counts = last_counted_step(survivors, minority=True) == 1
         assert counts or not committed
         assert not counts or all(each.held == 1 and not each.failed for each in survivors)
 

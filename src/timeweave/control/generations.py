@@ -20,7 +20,7 @@ from typing import Literal
 
 import msgspec
 
-from timeweave.model.membership import Member, Membership
+from timeweave.model.membership import QUORUM, Member, Membership
 from timeweave.remote.rendezvous import Join, Progress, name_ranks
 
 GRACE_S = 2.5
@@ -37,7 +37,7 @@ class Record(msgspec.Struct, frozen=True):
     format: Literal[1] = 1
 
 
-def last_counted_step(reports: Sequence[Progress], minority: bool = True) -> int:
+def last_counted_step(reports: Sequence[Progress], minority: bool) -> int:
     """A step counts if anyone saw it commit.
 
     No call returns until so many have seen its commit that any half of the group includes one. A
@@ -48,10 +48,9 @@ def last_counted_step(reports: Sequence[Progress], minority: bool = True) -> int
     return max(seen, held) if minority else seen
 
 
-def _share(hosts: Sequence[Sequence[int]], present: set[int]) -> float:
-    """Of the members' ranks or of their hosts, whichever is more."""
-    counts = [len(present.intersection(ranks)) for ranks in hosts]
-    return max(sum(counts) / sum(map(len, hosts)), sum(map(bool, counts)) / len(hosts))
+def _share(membership: Membership, present: set[int]) -> float:
+    counts = [len(present.intersection(member.ranks)) for member in membership.members]
+    return membership.share(hosts=sum(map(bool, counts)), ranks=sum(counts))
 
 
 def cut_off(joins: Sequence[Join]) -> set[str]:
@@ -107,20 +106,19 @@ def decide(
         return f"{name_ranks(set(range(size)) - present)} of {size} did not connect"
 
     # Hosts beyond a split are left out, but they count as having come.
-    hosts = [member.ranks for member in record.membership.members]
-    missing = {rank for ranks in hosts for rank in ranks} - present
+    missing = {rank for member in record.membership.members for rank in member.ranks} - present
     if missing:
-        share = _share(hosts, present)
+        share = _share(record.membership, present)
         absent = f"{name_ranks(missing)} did not come"
-        if share < 0.5 and not all(0 < join.min_size <= len(present) for join in members):
+        if share < QUORUM and not all(0 < join.min_size <= len(present) for join in members):
             return f"{absent}, and fewer than half may not go on without reform(min_size=...)"
-        if quiet_s < (GRACE_S if share > 0.5 else 2 * GRACE_S):
+        if quiet_s < (GRACE_S if share > QUORUM else 2 * GRACE_S):
             return absent
         if missing.intersection(alive) and waited_s < max(join.patience_s for join in members):
             return absent
 
     returning = {rank for join in members for rank in join.ranks}
-    minority = _share(hosts, returning) < 0.5
+    minority = _share(record.membership, returning) < QUORUM
     step = last_counted_step([join.progress for join in members], minority)
     blame = Counter(host for join in members for host in set(join.unreachable) for _ in join.ranks)
     voters = sum(len(join.ranks) for join in members)

@@ -2,7 +2,11 @@
 
 from __future__ import annotations
 
+from functools import cached_property
+
 import msgspec
+
+QUORUM = 0.5  # the share of a group that may go on without the rest
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -11,7 +15,7 @@ class Member(msgspec.Struct, frozen=True):
     ranks: tuple[int, ...]  # the ids that its ranks were launched with, ascending
 
 
-class Membership(msgspec.Struct, frozen=True):
+class Membership(msgspec.Struct, frozen=True, dict=True):
     """One generation of a group. A rank's number is its position among the members' ranks."""
 
     job: str
@@ -19,3 +23,11 @@ class Membership(msgspec.Struct, frozen=True):
     generation: int  # 0, and one more after each reform
     members: tuple[Member, ...]  # in rank order; the first one's agent is the root
     committed_step: int = -1  # the last step of earlier generations that counts
+
+    @cached_property
+    def size(self) -> int:
+        return sum(len(member.ranks) for member in self.members)
+
+    def share(self, hosts: int, ranks: int) -> float:
+        """The share of the group that so many hosts or so many ranks are, whichever is more."""
+        return max(hosts / len(self.members), ranks / self.size)

@@ -55,6 +55,10 @@ class Callers:
             for rank, call in zip(self.ranks[client], queue[place], strict=True)
         }
 
+    def tell(self, word: Callable[[Client], bool]) -> Client | None:
+        """Give each client the word, up to the first that can no longer be told. Returns that."""
+        return next((client for client in list(self.ranks) if not word(client)), None)
+
     def commit(self, step: int) -> None:
         for client, queue in self._queues.items():
             queue.popleft()

@@ -11,12 +11,13 @@ from timeweave.protocol import limits
 from timeweave.protocol.callers import Callers
 from timeweave.protocol.calls import HostCall, RankCall, Roster, abridge
 from timeweave.protocol.datagrams import Counts, Deliveries, Orders, Pace, Status, Table
+from timeweave.protocol.early import EarlyFrames
 from timeweave.protocol.frames import Header
 from timeweave.protocol.knocks import knock
 from timeweave.protocol.recent import Record
 from timeweave.protocol.site import Site
 from timeweave.protocol.starter import Starter
-from timeweave.protocol.step import EARLY_BYTES, Step
+from timeweave.protocol.step import Step
 from timeweave.protocol.uplink import Uplink
 from timeweave.protocol.vigil import Vigil
 from timeweave.protocol.world import Client
@@ -45,8 +46,7 @@ class Member:
         self._table_ready = 0
         self._starter = Starter(site, roster, self._check_held, self.on_late)
         self._doubted_step = -1  # the latest in which a link was on trial, or slow
-        self._early: list[tuple[Header, bytes]] = []
-        self._early_bytes = 0
+        self._early = EarlyFrames()
         self._late: list[list[int]] = []
         self._deliveries: Deliveries = {}
         self._late_until_s = float("-inf")  # its allowance of reports is spent up to this time
@@ -139,12 +139,8 @@ class Member:
             return True
         if self.step and header.step == self.number:
             self.step.receive(header, payload)
-        elif self._early_bytes + len(payload) <= EARLY_BYTES:
-            self._early.append((header, bytes(payload)))
-            self._early_bytes += len(payload)
-        else:
-            return False
-        return True
+            return True
+        return self._early.keep(header, payload)
 
     def on_counts(self, counts: Counts) -> None:
         call = self._call
@@ -194,8 +190,7 @@ class Member:
         self._shed()
         if announce and self.step.reports_load:
             self._uplink.send(awaiting=True)
-        early, self._early, self._early_bytes = self._early, [], 0
-        for header, payload in early:
+        for header, payload in self._early.take():
             self.on_frame(header, memoryview(payload))
 
     def _shed(self) -> bool:
@@ -255,22 +250,24 @@ class Member:
         # Data from every host proves that their calls match, unless counts can leave some out.
         if self._pace or (call.size and call.counts is None):
             self.history[-1].held_s = self._world.now()
-            for client in list(self.callers.ranks):
-                if not client.held(self.number, step.summary.version, step.summary.fallback):
-                    self.leave(client, "has left")
-                    return
-            self._held = True
-            self._uplink.send(awaiting=True)
-            self._run_ahead()
+            version, fallback = step.summary.version, step.summary.fallback
+            if self._tell_clients(lambda client: client.held(self.number, version, fallback)):
+                self._held = True
+                self._uplink.send(awaiting=True)
+                self._run_ahead()
 
     def _witness(self) -> None:
         """The clients must know first: they take the word to a reform even if this agent dies."""
-        for client in list(self.callers.ranks):
-            if not client.decided(self.number):
-                self.leave(client, "has left")
-                return
-        self._seen = self.number
-        self._uplink.send(awaiting=True)
+        if self._tell_clients(lambda client: client.decided(self.number)):
+            self._seen = self.number
+            self._uplink.send(awaiting=True)
+
+    def _tell_clients(self, word: Callable[[Client], bool]) -> bool:
+        """False if one has gone, which breaks the group."""
+        gone = self.callers.tell(word)
+        if gone is not None:
+            self.leave(gone, "has left")
+        return gone is None
 
     def _commit(self) -> None:
         step, record = self.step, self.history[-1]
@@ -301,7 +298,7 @@ class Member:
         certain = certain or not self._held
         self._close_step()
         self._starter.drop_ahead()
-        self._early.clear()
+        self._early = EarlyFrames()
         self.callers.fail(reason, certain, unreachable)
 
     def _status(self) -> Status | None:

@@ -13,6 +13,7 @@ from timeweave.protocol.all_to_all import AllToAll
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.copier import LOCAL_BACKLOG_BYTES, Copier
 from timeweave.protocol.datagrams import Deliveries, Pace
+from timeweave.protocol.early import EARLY_BYTES
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.pacing import pack_load
@@ -21,7 +22,6 @@ from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Slice
 from timeweave.protocol.transfer import Transfer
 
-EARLY_BYTES = 32 << 20  # the most that a host keeps for a step that it has not begun
 EARLY_S = 0.25  # how far the timetable may run before the root has checked the calls
 MIN_TICK_S = 0.002
 HEAVY_BYTES = 8 << 20  # of one host's buffers, from which a step uses more than one thread

@@ -1,11 +1,8 @@
-"""Counts the hosts that have seen a commit, until no reform could miss it.
-
-Half of a group's hosts, or half of its ranks, may go on without the rest. So a commit is safe once
-those that have not seen it are fewer than half by both counts.
-"""
+"""Counts the hosts that have seen a commit, until the rest are too few to reform without one."""
 
 from __future__ import annotations
 
+from timeweave.model.membership import QUORUM
 from timeweave.protocol.calls import Roster
 
 
@@ -26,5 +23,4 @@ class Witnesses:
 
     @property
     def enough(self) -> bool:
-        roster = self._roster
-        return 2 * len(self._unaware) < len(roster.hosts) and 2 * self._unaware_ranks < roster.size
+        return self._roster.membership.share(len(self._unaware), self._unaware_ranks) < QUORUM
