@@ -151,6 +151,11 @@ class LinkWatch:
             end for end in (table.tail[2 * cable], table.head[2 * cable]) if end < table.host_count
         ]
 
+    def _ports_at(self, cable: int) -> list[int]:
+        """Every port of the hosts that a cable is plugged into."""
+        links_out = self._fabric.table.links_out
+        return [port for host in self._hosts_at(cable) for port in links_out[host]]
+
     def _tried(self, link: int, trial: Trial, reading: Reading) -> None:
         cable, believed = link >> 1, min(reading.ceiling, self._beliefs.get(link, 1))
         if not reading.measured or link not in self._suspects:
@@ -188,11 +193,10 @@ class LinkWatch:
         else:
             self._world.after(self._late_s / 4, partial(self._review, cable, trial))
         # The fault may be the host's, and then its other ports are no way out.
-        for host in self._hosts_at(cable):
-            for port in self._fabric.table.links_out[host]:
-                tried = port in self._suspects or port >> 1 in self._acquitted_s
-                if not tried and len(self._suspects) < MAX_PROBES:
-                    self._try(port >> 1)
+        for port in self._ports_at(cable):
+            tried = port in self._suspects or port >> 1 in self._acquitted_s
+            if not tried and len(self._suspects) < MAX_PROBES:
+                self._try(port >> 1)
 
     def _acquit(self, cable: int, trial: Trial) -> None:
         if self._trials.get(cable) is trial:
@@ -213,10 +217,7 @@ class LinkWatch:
         if link in self._shunned and self._estimates[link]:
             expected = min(2 * self._estimates[link], 1)  # a longer train would hold up the commit
         # A slow host's queues can hold up a train, or drop it, which must not pass for a dead link.
-        ports = (
-            k for host in self._hosts_at(link >> 1) for k in self._fabric.table.links_out[host]
-        )
-        slow = [self.factors[k] for k in (link, *ports) if self.factors.get(k)]
+        slow = [self.factors[k] for k in (link, *self._ports_at(link >> 1)) if self.factors.get(k)]
         if_lost = min(slow, default=0.0) if link in self._shunned else 0.0
         wait_s = TRIAL_ANSWER_S if if_lost else ANSWER_S
         if self._send(link, expected, partial(self._read, link, if_lost), wait_s):

@@ -86,9 +86,7 @@ class Outbox:
         for flow in list(self._paths.flows.values()):
             if any(link in keep for link in flow.path):
                 self._resubmit(flow)
-        for frame in self._in_flight():
-            taken = frame.flow
-            assert taken
+        for frame, taken in self._in_flight():
             # Those in a port of this host's that still works are as far along as copies would be.
             leaving = taken.path[0] in keep and factors[taken.path[0]]
             # Suspicions come and go, and moving a frame at each would flood the links left.
@@ -107,7 +105,7 @@ class Outbox:
             if latest:
                 self._on_lost(frame)
             return
-        del self._unacked[serial], self._site.awaiting_ack[serial]
+        self._forget(serial)
         self._owed_s.pop(frame.edge.peer, None)
         if attempt < len(frame.given_up) < ATTEMPTS:
             self._heard(*frame.given_up[attempt], now, repeated)  # slow, then, and not dead
@@ -127,7 +125,7 @@ class Outbox:
     def lane_failed(self, lane: Lane) -> list[list[int]]:
         """Send again what was on a broken connection. Returns blame for a relay that refuses."""
         blame = []
-        lost = [(f, f.flow) for f in self._in_flight() if f.flow and f.flow.lane == lane]
+        lost = [(frame, flow) for frame, flow in self._in_flight() if flow.lane == lane]
         for flow, oldest in {flow: frame for frame, flow in reversed(lost)}.items():
             # A connection that was silent until it timed out says more than one that was reset.
             silent_s = self._world.now() - max(oldest.sent_s, flow.heard_s) - flow.round_trip_s
@@ -142,11 +140,7 @@ class Outbox:
         """Resend what is overdue. Returns each late frame's suspects, and what the root asked."""
         now, lateness, blame = self._world.now(), self.lateness, []
         late_s = lateness.late_after_s()
-        delays = [
-            (frame, frame.flow, lateness.delay_s(frame, frame.flow, now))
-            for frame in self._unacked.values()
-            if frame.flow
-        ]
+        delays = [(f, flow, lateness.delay_s(f, flow, now)) for f, flow in self._in_flight()]
         lateness.look(delays, now)
         self._guard_ports()
         deliveries: Deliveries = {}
@@ -173,9 +167,8 @@ class Outbox:
         self._closed = True
         now = self._world.now()  # a commit may overtake the last acknowledgements
         self.log += [(f.sent_s, now, f.length, f.edge.path) for f in self._unacked.values()]
-        for serial in self._unacked:
-            del self._site.awaiting_ack[serial]
-        self._unacked.clear()
+        for serial in list(self._unacked):
+            self._forget(serial)
         self._paths.flows.clear()
         self._starved.clear()
         self._world.release_buffers(self)
@@ -221,8 +214,11 @@ class Outbox:
                 self._set_back(flow, 1)
             self._resend(frame, RETRY_S * max(flow.setbacks - 1, 0))
 
-    def _in_flight(self) -> list[Frame]:
-        return [frame for frame in self._unacked.values() if frame.flow]
+    def _in_flight(self) -> list[tuple[Frame, Flow]]:
+        return [(frame, frame.flow) for frame in self._unacked.values() if frame.flow]
+
+    def _forget(self, serial: int) -> None:
+        del self._unacked[serial], self._site.awaiting_ack[serial]
 
     def _resubmit(self, flow: Flow) -> None:
         waiting, flow.queue = flow.queue, deque()
@@ -260,7 +256,7 @@ class Outbox:
             if len(flow.queue) > 1:
                 room = self._part.summary.frame_bytes
                 for frame in bundles.join_first(flow.queue, room, self._arrived):
-                    del self._unacked[frame.serial], self._site.awaiting_ack[frame.serial]
+                    self._forget(frame.serial)
             if self._gates.admits(flow.queue[0], flow):
                 self._transmit(flow.queue.popleft(), flow)
             else:

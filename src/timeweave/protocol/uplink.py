@@ -25,7 +25,7 @@ RETURN_EVERY = 5  # unanswered tries, after which the last paths that worked get
 REMEMBERED_TRIES = 64
 KNOWN_BAD = 4.0  # the price of a link that the root calls bad; a doubted one's is about 1 at most
 
-Paths = tuple[Path | None, Path | None]  # out and back
+PathPair = tuple[Path | None, Path | None]  # out and back
 
 
 class Uplink:
@@ -37,8 +37,8 @@ class Uplink:
         self._bad: dict[int, float] = {}
         self._strikes: Counter[int] = Counter()  # for each link, since the last answer
         self._tries = 0  # unanswered
-        self._sent: dict[float, Paths] = {}  # the latest questions, by when they left
-        self._worked: Paths | None = None
+        self._sent: dict[float, PathPair] = {}  # the latest questions, by when they left
+        self._worked: PathPair | None = None
         self._asked = False
         self._alarm_s = float("inf")
         self._retry_s = self._heartbeat_s
@@ -51,24 +51,24 @@ class Uplink:
         self._echo_s = max(self._echo_s, orders.sent_s)
         self.heard_s = min(arrived_s, self._answered_s + STALE_S)
         # Only an answer shows that both ways work, and one that was overtaken came a worse way.
-        if orders.echo_s == self._answered_s and (paths := self._sent.get(orders.echo_s)):
+        if orders.echo_s == self._answered_s and (pair := self._sent.get(orders.echo_s)):
             if self._tries:
-                self._take(paths)
-            self._worked, self._tries, self._asked = paths, 0, False
+                self._take(pair)
+            self._worked, self._tries, self._asked = pair, 0, False
             self._strikes.clear()
 
     def avoid(self, wiring: str, factors: dict[int, float]) -> None:
         bad = dict.fromkeys(both_ways([factors]), KNOWN_BAD) if factors else {}
         if wiring == self._fabric.topology.wiring and bad != self._bad:
             self._bad = bad
-            if penalty(self._paths, self._bad):
+            if penalty(self._links, self._bad):
                 self._choose()
                 self.send()
 
     def doubt(self, blame: list[list[int]]) -> None:
         """Leave cables on which frames are late, so that the report of them gets through."""
         doubted = both_ways([[2 * cable for cables in blame for cable in cables]])
-        if penalty(self._paths, doubted):
+        if penalty(self._links, doubted):
             self._strikes.update(doubted)
             self._choose()
 
@@ -116,7 +116,7 @@ class Uplink:
         fabric = self._fabric
         relays = (relay for path in self._pair for relay in fabric.describe(path or ()).relays)
         into_relays = {link for relay in relays for link in fabric.table.links_in[relay]}
-        self._strikes.update(both_ways([self._paths]).keys() | into_relays)
+        self._strikes.update(both_ways([self._links]).keys() | into_relays)
         self._tries += 1
 
     def _choose(self) -> None:
@@ -138,10 +138,10 @@ class Uplink:
         out = site.path(fabric, site.host, self._roster.hosts[0], prices, salt)
         self._take((out, fabric.retrace(out, prices, salt) if out else out))
 
-    def _take(self, paths: Paths) -> None:
+    def _take(self, pair: PathPair) -> None:
         fabric = self._fabric
-        out, back = self._pair = paths
-        self._paths = (out or ()) + (back or ())
+        out, back = self._pair = pair
+        self._links = (out or ()) + (back or ())
         self._way = None if out is None else fabric.describe(out).way
         self._way_back = fabric.describe(back or ()).way
         self._round_trip_s = fabric.describe(out or ()).round_trip_s
