@@ -7,6 +7,7 @@ from random import Random
 
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.fabric import Fabric, Penalties, penalty
+from timeweave.protocol.flows import RESEND_S
 from timeweave.protocol.slices import Edge, Path, Slice
 
 SHED_BELOW = 0.9  # a link that can take this share of its planned bytes keeps them all
@@ -14,6 +15,8 @@ FORBIDDEN = 1000.0  # the penalty of a link that the operator ruled out
 KEEP_ABOVE = 0.2  # a slower link has enough to do with the frames that cannot leave it
 EQUAL = 0.05  # penalties this close count as the same
 RELAYED_CHOICES = 4
+TOO_LONG = 100.0  # the penalty of a link by which no answer would come in time
+MAX_TOO_LONG = 9  # such links in one search, so that together they cost less than a forbidden one
 
 
 class Detours:
@@ -45,6 +48,30 @@ class Detours:
     def find(self, peer: int, salt: int, penalties: Penalties | None = None) -> Path | None:
         penalties = self.penalties if penalties is None else penalties
         return self._fabric.find(self._me, self._node(peer), penalties, salt, self._no_relay)
+
+    def unplanned(self, peer: int) -> Path | None:
+        """For a pair that the schedule gives no path. The fewest links can take seconds."""
+        path = self.find(peer, 0)
+        return path and self.quicker(path, RESEND_S, peer, 0, self.penalties)
+
+    def quicker(
+        self, path: Path, limit_s: float, peer: int, salt: int, penalties: Penalties
+    ) -> Path:
+        """This path, unless its round trip is over the limit and another's is not.
+
+        Links are given up one at a time: the quickest that accounts for the excess, so that a
+        long link is kept where it is the only one that works.
+        """
+        fabric, other = self._fabric, path
+        too_long: dict[int, float] = {}
+        while (excess_s := fabric.describe(other).round_trip_s - limit_s) > 0:
+            if len(too_long) == MAX_TOO_LONG or not too_long.keys().isdisjoint(other):
+                return path
+            links = sorted(other, key=fabric.latency_s.__getitem__)
+            link = next((k for k in links if 2 * fabric.latency_s[k] >= excess_s), links[-1])
+            too_long[link] = penalties.get(link, 0) + TOO_LONG
+            other = self.find(peer, salt, {**penalties, **too_long}) or other
+        return other
 
     def path(self, edge: Edge, offset: int, length: int) -> Path:
         """For one frame: the planned path, unless a link sheds it and a better one exists."""

@@ -53,7 +53,7 @@ class Fabric:
         self.table = RouteTable(topology)
         self.rate: list[float] = topology.rate.tolist()
         self.efficiency = (mtu - TCP_IP_BYTES) / (mtu + ETHERNET_BYTES)
-        self._latency_s: list[float] = (topology.latency_ps / 1e12).tolist()
+        self.latency_s: list[float] = (topology.latency_ps / 1e12).tolist()
         self._lane_of = lane_of
         self._descriptions: dict[Path, Description] = {}
         self._trees: dict[object, dict[int, int]] = {}
@@ -79,7 +79,7 @@ class Fabric:
             legs = self.legs(path)
             self._descriptions[path] = Description(
                 b"".join(map(self._lane_of, legs)),
-                2 * sum(self._latency_s[link] for link in path),
+                2 * sum(self.latency_s[link] for link in path),
                 min((self.rate[link] for link in path), default=0),
                 [self.table.head[leg[-1]] for leg in legs[:-1]],
             )

@@ -19,6 +19,7 @@ from timeweave.protocol.fabric import ETHERNET_BYTES, TCP_IP_BYTES, Fabric
 from timeweave.protocol.flows import FAILING, RESEND_S, RETRY_S, Flow, Frame
 from timeweave.protocol.gates import Gates
 from timeweave.protocol.lateness import SHEDDING_PATIENCE, Lateness
+from timeweave.protocol.limits import DEAF_S
 from timeweave.protocol.losses import Loss, PortQueue, loss
 from timeweave.protocol.paths import Paths
 from timeweave.protocol.ports import PortGuard
@@ -66,6 +67,8 @@ class Outbox:
         flow = self._paths.flow(path, planned=path is frame.edge.path)
         if flow.setbacks >= FAILING:
             flow = self._paths.stand_in(flow, frame.edge.peer)
+        if flow.round_trip_s > RESEND_S:
+            flow = self._paths.within(self._left_s(frame.edge.peer), flow, frame.edge.peer)
         (flow.queue.appendleft if frame.attempts else flow.queue.append)(frame)
         if frame.length > bundles.SMALL_BYTES or not (flow.frames or frame.attempts):
             self._drain(flow)
@@ -172,6 +175,11 @@ class Outbox:
         self._paths.flows.clear()
         self._starved.clear()
         self._world.release_buffers(self)
+
+    def _left_s(self, peer: int) -> float:
+        """How long a peer still has to acknowledge something, before the step fails."""
+        now = self._world.now()
+        return self._owed_s.get(peer, now) + DEAF_S - now
 
     def _make_good(self, frame: Frame, flow: Flow, lost: Loss) -> None:
         if lost is Loss.OVERTAKEN:

@@ -9,7 +9,7 @@ from random import Random
 
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.detours import Detours
-from timeweave.protocol.fabric import Fabric, both_ways
+from timeweave.protocol.fabric import Fabric, Penalties, both_ways
 from timeweave.protocol.flows import FAILING, FEW_FRAMES, Flow
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Path, Slice
@@ -58,18 +58,32 @@ class Paths:
         """The path whose links have had the fewest setbacks, which may be the same one."""
         other = self._stand_ins.get(failing)
         if other is None or other.setbacks >= FAILING:
-            detours, setbacks = self.detours, sum(flow.setbacks for flow in self.flows.values())
-            # Suspicions can be wrong, so half of the tries go by these setbacks alone.
-            known = detours.forbidden if Random(setbacks).random() < 0.5 else detours.penalties
-            penalties = defaultdict(float, known)
-            for flow in self.flows.values():
-                if flow.setbacks >= FAILING:
-                    # One that has answered in this step is more likely slow than dead.
-                    weight = flow.setbacks / FAILING if flow.heard_s > -inf else flow.setbacks
-                    for link in both_ways([flow.path]):
-                        penalties[link] += weight / len(flow.path)
-            path = detours.find(peer, self._me + setbacks, penalties) or failing.path
-            other = self._stand_ins[failing] = self.flow(path)
-            if not other.sent:
-                other.most_frames = FEW_FRAMES
+            path = self.detours.find(peer, *self._salt_and_penalties()) or failing.path
+            other = self._stand_ins[failing] = self._wary_flow(path)
         return other
+
+    def within(self, left_s: float, flow: Flow, peer: int) -> Flow:
+        """This flow, unless only another could bring an answer in the time that is left."""
+        if flow.round_trip_s <= left_s:
+            return flow
+        path = self.detours.quicker(flow.path, left_s, peer, *self._salt_and_penalties())
+        return flow if path == flow.path else self._wary_flow(path)
+
+    def _salt_and_penalties(self) -> tuple[int, Penalties]:
+        detours, setbacks = self.detours, sum(flow.setbacks for flow in self.flows.values())
+        # Suspicions can be wrong, so half of the tries go by these setbacks alone.
+        known = detours.forbidden if Random(setbacks).random() < 0.5 else detours.penalties
+        penalties = defaultdict(float, known)
+        for flow in self.flows.values():
+            if flow.setbacks >= FAILING:
+                # One that has answered in this step is more likely slow than dead.
+                weight = flow.setbacks / FAILING if flow.heard_s > -inf else flow.setbacks
+                for link in both_ways([flow.path]):
+                    penalties[link] += weight / len(flow.path)
+        return self._me + setbacks, penalties
+
+    def _wary_flow(self, path: Path) -> Flow:
+        flow = self.flow(path)
+        if not flow.sent:
+            flow.most_frames = FEW_FRAMES
+        return flow
