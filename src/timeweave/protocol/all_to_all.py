@@ -65,7 +65,7 @@ class AllToAll(Transfer):
         self._unplanned = []
         for peer, size in enumerate(self._sent):
             if size and peer not in part.targets and peer != roster.me:
-                if not (path := outbox.detours.find(peer, 0)):
+                if not (path := outbox.detours.unplanned(peer)):
                     raise CollectiveError(f"no path leads to host {roster.hosts[peer]}")
                 self._unplanned.append(unplanned(peer, path, part.summary.finish_s))
 

@@ -139,7 +139,7 @@ class ReduceScatter(Transfer):
         for edge in edges:
             chunks[edge.peer].append(edge.chunk)
         for peer, granted in chunks.items():
-            edge = unplanned(peer, self.outbox.detours.find(peer, 0) or ())
+            edge = unplanned(peer, self.outbox.detours.unplanned(peer) or ())
             for start, count in pieces(0, len(granted), self.part.summary.frame_bytes // 8):
                 body = np.array(granted[start : start + count], np.int64).tobytes()
                 read = lambda _, body=body: [body]  # noqa: E731
