@@ -82,5 +82,29 @@ frame lost afterwards waited 6 s (seed 43136). On relayed paths that memory now 
 off on direct ones too broke seed 130939, and so we tried waiting twice the slowest answer, past the 6 s
 cap. That broke seed 85654, where the slowest answer was a pause of 11 s, and was taken out again.
 
-What is left has a cut or a storm on a graph whose remaining path takes 10 to 20 s there and back. The
-oracle calls those faults harmless, and we left it so.
+## Links that take seconds
+
+That left four seeds. Two had one cause: paths were chosen by their links and setbacks, never by their
+latency. In 91026 a pair that the schedule had left out took one link of 10 s, beside two of none. In
+both it and 99625, a lost frame was sent again by a path whose answer could not come before the sender
+gave its peer up, although a quicker one worked. Such pairs and frames now take a quicker path if there
+is one. Nothing changes on a path that takes under 1.5 s there and back.
+
+We did not put a price on latency in every search. A price high enough to matter keeps a sender on a quick
+path that is dead, when the long one is the only way.
+
+| 11,000 new histories on the 22 slowest of 3,000 graphs | misses |
+|---|---|
+| before | 29 |
+| after | 7 |
+
+Five of the seven are on the graph of the next paragraph, and end as its seeds do. In the other two a
+connection broke under the second try, on a path of 15 s. One of those had passed before.
+
+**Seeds 91021 and 91065 still fail.** A cut leaves two hosts 10.18 s apart, one way. Either host may reform
+alone, so a receiver may return only once it knows that the sender knows that it holds the data. That is
+three crossings, or 30.54 s from the sender's call, under any protocol. In 91021 this passes the first step's
+limit of 30 s, even counted from the last call. In 91065 it passes the limit of the second and third steps
+if counted from the sender's call. Counted from the last call, a protocol without a root might just finish
+those. Ours needs up to six crossings a step, and gives the member up after 20 s without a fresh answer.
+The oracle calls these cuts harmless, and we left it so.

@@ -18,6 +18,7 @@ from timeweave.protocol import all_to_all, frames, member, reduce_scatter, root,
 WORKLOADS = 30
 ONCE_BROKEN = [558, 953, 1028, 1554, 2408, 2490, 3935, 4500, 5144, 12423, 37419]
 ONCE_BROKEN += [43136, 85654, 91014, 110399, 109458, 115842, 186366, 200233, 200249, 204377]
+ONCE_BROKEN += [446, 91026, 99625, 130939]
 
 
 @pytest.mark.parametrize("workload", range(WORKLOADS))
