@@ -141,6 +141,7 @@ RECIPES = {
     "worn-torus": Recipe(torus, (with_wear,), size=GIB),
     "eightfold-worn": Recipe(_eightfold, (with_wear,)),
     "larchmont-gather": Recipe(leaf_spine, (), "all-gather", GIB),
+    "larchmont-degraded-gather": Recipe(leaf_spine, (with_degraded_uplink,), "all-gather", GIB),
     "larchmont-worn-gather": Recipe(leaf_spine, (with_wear,), "all-gather", GIB),
     "thin-gather": Recipe(leaf_spine, (with_wear, with_thin_uplinks), "all-gather", GIB),
     "torus-gather": Recipe(torus, (), "all-gather", GIB),
