@@ -24,7 +24,8 @@ from timeweave.model.workload import Collective, Workload
 from timeweave.testbed import api
 from timeweave.testbed.bench import table
 from timeweave.testbed.bench.baselines import BASELINES, why_not
-from timeweave.testbed.bench.results import Result, scaled
+from timeweave.testbed.bench.payload import scaled
+from timeweave.testbed.bench.results import Result
 from timeweave.testbed.bench.run import Bench, check_fits, compare, controllers_needed
 
 MIB = 1 << 20

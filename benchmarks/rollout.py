@@ -16,7 +16,6 @@ import tempfile
 import time
 from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import closing
 from dataclasses import dataclass, replace
 from datetime import datetime
 from pathlib import Path
@@ -27,8 +26,6 @@ from benchmarks.clusters import leaf_spine, whole_cluster
 from benchmarks.stepping import step_until
 from timeweave.model.workload import Collective
 from timeweave.remote.admin import JobInfo, VersionInfo
-from timeweave.remote.connection import Controllers
-from timeweave.remote.statedir import StateDir
 from timeweave.testbed import api
 from timeweave.testbed.bench import table
 from timeweave.testbed.bench.conductor import Attempt, Stopped
@@ -102,7 +99,7 @@ def main(
     with (
         tempfile.TemporaryDirectory() as folder,
         api.up(topology, folder, **settings) as bed,
-        closing(Controllers(StateDir(folder), outside=True)) as controllers,
+        bed.controllers() as controllers,
         ThreadPoolExecutor(1) as thread,
     ):
 

@@ -13,7 +13,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 
 import click
@@ -24,8 +24,6 @@ from timeweave.model.topology import Topology
 from timeweave.model.units import parse_size
 from timeweave.model.workload import Workload
 from timeweave.remote.admin import JobInfo
-from timeweave.remote.connection import Controllers
-from timeweave.remote.statedir import StateDir
 from timeweave.testbed import api
 from timeweave.testbed.bench.results import Result
 from timeweave.testbed.bench.run import Bench, run, submitted
@@ -64,7 +62,7 @@ def run_at_once(bed: api.Testbed, benches: list[Bench], sender: str) -> list[Res
 
 def bounds_s(bed: api.Testbed, benches: list[Bench]) -> np.ndarray:
     """[job, (for its share, alone)], less packet headers, once each is planned for its share."""
-    with closing(Controllers(StateDir(bed.folder), outside=True)) as controllers:
+    with bed.controllers() as controllers:
         deadline = time.monotonic() + SETTLE_S
         for bench in benches:
             path = f"/v1/jobs/{bench.job}"

@@ -6,8 +6,7 @@ import pytest
 from tests.client.ranks import star
 from tests.graphs import COLLECTIVES
 from timeweave.model.workload import Workload
-from timeweave.testbed.bench.payload import PIECE_ELEMENTS, Payload, Traffic
-from timeweave.testbed.bench.results import scaled
+from timeweave.testbed.bench.payload import PIECE_ELEMENTS, Payload, Traffic, scaled
 
 RANKS = (2, 2, 2)
 

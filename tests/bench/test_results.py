@@ -6,10 +6,12 @@ import pytest
 from tests.client.ranks import star
 from timeweave.model.faults import Fault
 from timeweave.model.workload import Workload
+from timeweave.testbed.bench.bounds import Bounds
 from timeweave.testbed.bench.conductor import Attempt
+from timeweave.testbed.bench.judge import judge
 from timeweave.testbed.bench.messages import Checked, Timed
 from timeweave.testbed.bench.payload import Traffic
-from timeweave.testbed.bench.results import Bounds, Summary, judge, step_result, summarise
+from timeweave.testbed.bench.results import Summary, step_result, summarise
 from timeweave.testbed.bench.timeline import Injection
 
 

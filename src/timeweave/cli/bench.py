@@ -20,7 +20,7 @@ from timeweave.testbed import api
 from timeweave.testbed.bench import table
 from timeweave.testbed.bench.baselines import BASELINES, why_not
 from timeweave.testbed.bench.demo import show_demo
-from timeweave.testbed.bench.results import scaled
+from timeweave.testbed.bench.payload import scaled
 from timeweave.testbed.bench.run import Bench, check_fits, compare, controllers_needed
 
 DEFAULT_STEPS = 20

@@ -14,11 +14,10 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from timeweave.errors import InputError
+from timeweave.errors import InputError, Unavailable
 from timeweave.model.documents import require
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import load_topology
-from timeweave.remote.connection import Unavailable
 from timeweave.testbed import messages
 from timeweave.testbed.handle import Testbed, lifelines
 from timeweave.testbed.launch import Launch

@@ -7,7 +7,7 @@ import select
 import socket
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -15,14 +15,14 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import msgspec
 import numpy as np
 
-from timeweave.errors import TimeweaveError
+from timeweave.errors import TimeweaveError, Unavailable
 from timeweave.model.documents import require
 from timeweave.model.faults import Fault, Role
 from timeweave.model.names import find_hosts
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
 from timeweave.remote.admin import Health
-from timeweave.remote.connection import Controllers, Unavailable
+from timeweave.remote.connection import Controllers
 from timeweave.remote.messages import Cluster
 from timeweave.remote.statedir import StateDir
 from timeweave.testbed import messages
@@ -156,6 +156,10 @@ class Testbed:
         if lifeline := lifelines.pop(self.folder, None):
             lifeline.close()
 
+    def controllers(self) -> closing[Controllers]:
+        """A client for a `with` block. It reaches them across any partition."""
+        return closing(Controllers(StateDir(self.folder), outside=True))
+
     def controllers_ready(self) -> bool:
         indices = range(self.describe().settings.controllers)
         with suppress(Unavailable):
@@ -192,11 +196,8 @@ class Testbed:
             return channel.result(into)
 
     def _ask(self, path: str, into: type[T], only: int | None = None) -> T:
-        controllers = Controllers(StateDir(self.folder), outside=True)
-        try:
+        with self.controllers() as controllers:
             return controllers.call("GET", path, into=into, timeout_s=0.5, only=only)
-        finally:
-            controllers.close()
 
     def wait_for(self, ready: Callable[[], bool], what: str, watch: set[str] | None = None) -> None:
         """Blocks until `ready`. Raises if a node crashes meanwhile: any, or one in `watch`."""

@@ -8,6 +8,7 @@ what it should hold with no messages, and a misplaced or stale piece passes once
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from functools import cache
 from pathlib import Path
 
@@ -16,6 +17,7 @@ import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.workload import Collective, Workload
+from timeweave.model.workload_checks import check_workload
 
 POOL_PLACES = 1 << 20
 PIECE_ELEMENTS = 1 << 17
@@ -23,6 +25,15 @@ BATCH_ELEMENTS = 1 << 19  # compared at once, while they are in the cache
 EVERYONE = 1 << 20  # the receiver of an all-gather's block
 
 Allocator = Callable[[int, np.dtype], np.ndarray]
+
+
+def scaled(workload: Workload, size: int) -> Workload:
+    """The workload at another size. A matrix is scaled so that its mean row is `size` bytes."""
+    if workload.matrix is None:
+        return check_workload(replace(workload, size=size))
+    factor = size * len(workload.matrix) / max(float(workload.matrix.sum(dtype=np.float64)), 1)
+    matrix = np.rint(workload.matrix * factor).astype(np.int64)
+    return check_workload(replace(workload, matrix=matrix))
 
 
 class Traffic(msgspec.Struct, frozen=True):

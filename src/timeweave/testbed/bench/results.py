@@ -1,22 +1,14 @@
-"""A run's figures, and whether it kept to what its faults expect."""
+"""A run's figures."""
 
 from __future__ import annotations
 
 from collections.abc import Sequence
-from dataclasses import replace
 from typing import Literal
 
 import msgspec
 import numpy as np
 
-from timeweave.errors import TimeweaveError
-from timeweave.model.workload import Workload
-from timeweave.model.workload_checks import check_workload
 from timeweave.testbed.bench.conductor import Attempt
-from timeweave.testbed.bench.payload import Traffic
-from timeweave.testbed.bench.timeline import Injection
-
-REPORT_WITHIN_S = 30.0
 
 
 class StepResult(msgspec.Struct, omit_defaults=True):
@@ -114,91 +106,3 @@ def summarise(sender: str, steps: list[StepResult], problems: list[str], stopped
         Summary.of([step.ratio for step in done if step.ratio]),
         steps,
     )
-
-
-def judge(attempts: Sequence[Attempt], injections: Sequence[Injection]) -> list[str]:
-    """Every way in which a run broke a promise or a fault's `expect`."""
-    problems = []
-    explained: list[Injection] = []
-    since_s = -np.inf  # a fault can break a group between steps, and be over before the next
-    for attempt in attempts:
-        reports, name = attempt.timed, f"step {attempt.step}"
-        errors = {host: each for host, each in reports.items() if each.error}
-        end_s = max((each.return_s for each in reports.values()), default=attempt.start_s)
-        causes = [each for each in injections if each.overlaps(since_s, end_s)]
-        since_s = attempt.start_s
-        if attempt.hung:
-            problems.append(f"{name} hung on {', '.join(attempt.hung[:8])}")
-        if len({each.version for each in reports.values() if not each.error}) > 1:
-            problems.append(f"{name} ran on more than one version")
-        if not errors:
-            continue
-        lacking = [host for host, each in errors.items() if not each.unknown]
-        if lacking and len(errors) < len(reports):
-            problems.append(f"{name} succeeded on some hosts, but {lacking[0]} has no result")
-        excuses = [each for each in causes if each.fault.expect != "complete"]
-        if not excuses:
-            problems.append(f"{name} should have completed: {next(iter(errors.values())).error}")
-            continue
-        explained += excuses
-        stopped = {each.fault.host for each in causes if each.fault.kind == "pause-host"}
-        heard_s = max((t.return_s for host, t in errors.items() if host not in stopped), default=0)
-        fault_s = max(attempt.start_s, *(e.start_s for e in excuses if e.start_s <= heard_s), 0)
-        if heard_s - fault_s > REPORT_WITHIN_S:
-            problems.append(f"{name}'s failure took {heard_s - fault_s:.1f} s to report")
-    problems += [
-        f"the {each.fault.kind} at step {each.fault.at_step} should have failed a step"
-        for each in injections
-        if each.fault.expect == "fail" and not any(each is other for other in explained)
-    ]
-    return problems
-
-
-def scaled(workload: Workload, size: int) -> Workload:
-    """The workload at another size. A matrix is scaled so that its mean row is `size` bytes."""
-    if workload.matrix is None:
-        return check_workload(replace(workload, size=size))
-    factor = size * len(workload.matrix) / max(float(workload.matrix.sum(dtype=np.float64)), 1)
-    matrix = np.rint(workload.matrix * factor).astype(np.int64)
-    return check_workload(replace(workload, matrix=matrix))
-
-
-class Bounds:
-    """Each step's own lower bound. The workload's topology gives the latencies."""
-
-    def __init__(self, workload: Workload, traffic: Traffic) -> None:
-        self.traffic = traffic
-        self.workload = workload
-        self._known: dict[object, float | None] = {}
-
-    def of(self, hosts: tuple[str, ...], rate: np.ndarray, step: int) -> float | None:
-        """Seconds, for these of the job's hosts and `rate` payload bytes a second on each link.
-
-        None if the hosts are not connected, or have nothing to send.
-        """
-        from timeweave.plan.api import bound_s
-
-        key = hosts, rate.tobytes(), step if self.traffic.reshuffle else 0
-        if key not in self._known:
-            try:
-                self._known[key] = bound_s(check_workload(self._as_run(hosts, rate, step))) or None
-            except TimeweaveError:
-                self._known[key] = None
-        return self._known[key]
-
-    def _as_run(self, hosts: tuple[str, ...], rate: np.ndarray, step: int) -> Workload:
-        workload = self.workload
-        topology, size, matrix = workload.topology, workload.size, workload.matrix
-        kept = np.isin(workload.hosts, [topology.index[host] for host in hosts])
-        ranks = np.flatnonzero(np.repeat(kept, workload.ranks))
-        dead = np.flatnonzero((rate == 0) & (topology.rate > 0))
-        return replace(
-            workload,
-            topology=topology.with_rates(np.where(rate > 0, rate, topology.rate)),
-            hosts=tuple(np.array(workload.hosts)[kept].tolist()),
-            ranks=tuple(np.array(workload.ranks)[kept].tolist()),
-            size=size and size // sum(workload.ranks) * len(ranks),
-            matrix=None if matrix is None else matrix[ranks][:, self.traffic.columns(step)[ranks]],
-            varying=False,
-            avoid_links=tuple(sorted({*workload.avoid_links, *dead.tolist()})),
-        )

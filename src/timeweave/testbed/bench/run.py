@@ -24,15 +24,16 @@ from timeweave.model.units import format_size
 from timeweave.model.workload import Workload
 from timeweave.remote.admin import JobInfo, JobRequest, VersionInfo
 from timeweave.remote.connection import Controllers
-from timeweave.remote.statedir import StateDir
 from timeweave.testbed.api import Launch, Testbed
 from timeweave.testbed.bench import baselines, results
 from timeweave.testbed.bench.adaptive import LEARNING_STEPS
+from timeweave.testbed.bench.bounds import Bounds
 from timeweave.testbed.bench.conductor import SETUP_S, Attempt, Conductor, Stopped
 from timeweave.testbed.bench.crew import Crew
+from timeweave.testbed.bench.judge import judge
 from timeweave.testbed.bench.messages import SPEC_FILE, Spec
 from timeweave.testbed.bench.payload import Traffic
-from timeweave.testbed.bench.results import Bounds, Result
+from timeweave.testbed.bench.results import Result
 from timeweave.testbed.bench.table import reporter
 from timeweave.testbed.bench.timeline import Timeline
 from timeweave.testbed.bench.wiring import write_wiring
@@ -124,7 +125,7 @@ def submitted(bed: Testbed, bench: Bench) -> Iterator[VersionInfo | None]:
     if bench.reshuffle and bench.workload.matrix is not None:
         yield None
         return
-    with closing(Controllers(StateDir(bed.folder), outside=True)) as controllers:
+    with bed.controllers() as controllers:
         job = submit(controllers, bench)
         versions = controllers.call("GET", "/v1/schedules", into=list[VersionInfo])
         yield next(each for each in versions if each.version == job.version)
@@ -193,7 +194,7 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
 def _result(
     sender: str, attempts: list[Attempt], timeline: Timeline, bounds: Bounds | None, stopped: str
 ) -> Result:
-    problems = results.judge(attempts, timeline.injections)
+    problems = judge(attempts, timeline.injections)
     may_fail = any(e.fault.expect in ("fail", "complete-or-fail") for e in timeline.injections)
     if stopped and not may_fail:
         problems.append(stopped)

@@ -22,8 +22,9 @@ from timeweave.errors import CollectiveError, InputError, TimeweaveError
 from timeweave.model.units import parse_size
 from timeweave.model.workload_file import load_run, load_workload
 from timeweave.testbed.bench import results, table
+from timeweave.testbed.bench.bounds import Bounds
 from timeweave.testbed.bench.messages import Spec
-from timeweave.testbed.bench.payload import Traffic
+from timeweave.testbed.bench.payload import Traffic, scaled
 from timeweave.testbed.bench.rank import checked_step, timed_step
 from timeweave.testbed.bench.results import StepResult
 from timeweave.testbed.bench.senders import TimeweaveSender
@@ -127,7 +128,7 @@ def main(
     as_json: bool,
 ) -> None:
     workload = load_workload(workload_dir)
-    workload = results.scaled(workload, parse_size(size)) if size else workload
+    workload = scaled(workload, parse_size(size)) if size else workload
     reshuffle = load_run(workload_dir, workload.topology).reshuffle
     with tempfile.TemporaryDirectory(prefix="timeweave-") as folder:
         traffic = Traffic.of(workload, reshuffle, Path(folder))
@@ -140,7 +141,7 @@ def main(
     if sender.group.rank:
         return
     slowed = replace(workload, topology=workload.topology.slowed(slowdown))
-    bounds = results.Bounds(slowed, traffic)
+    bounds = Bounds(slowed, traffic)
     for step, hosts in done:
         step.bound_s = bounds.of(hosts, slowed.topology.rate * efficiency, step.step)
         step.ratio = step.time_s / step.bound_s if step.bound_s and not step.error else None

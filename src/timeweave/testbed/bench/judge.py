@@ -1,0 +1,50 @@
+"""Whether a run kept the promises, and did what its faults expect."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from timeweave.testbed.bench.conductor import Attempt
+from timeweave.testbed.bench.timeline import Injection
+
+REPORT_WITHIN_S = 30.0
+
+
+def judge(attempts: Sequence[Attempt], injections: Sequence[Injection]) -> list[str]:
+    """Every way in which a run broke a promise or a fault's `expect`."""
+    problems = []
+    explained: list[Injection] = []
+    since_s = -np.inf  # a fault can break a group between steps, and be over before the next
+    for attempt in attempts:
+        reports, name = attempt.timed, f"step {attempt.step}"
+        errors = {host: each for host, each in reports.items() if each.error}
+        end_s = max((each.return_s for each in reports.values()), default=attempt.start_s)
+        causes = [each for each in injections if each.overlaps(since_s, end_s)]
+        since_s = attempt.start_s
+        if attempt.hung:
+            problems.append(f"{name} hung on {', '.join(attempt.hung[:8])}")
+        if len({each.version for each in reports.values() if not each.error}) > 1:
+            problems.append(f"{name} ran on more than one version")
+        if not errors:
+            continue
+        lacking = [host for host, each in errors.items() if not each.unknown]
+        if lacking and len(errors) < len(reports):
+            problems.append(f"{name} succeeded on some hosts, but {lacking[0]} has no result")
+        excuses = [each for each in causes if each.fault.expect != "complete"]
+        if not excuses:
+            problems.append(f"{name} should have completed: {next(iter(errors.values())).error}")
+            continue
+        explained += excuses
+        stopped = {each.fault.host for each in causes if each.fault.kind == "pause-host"}
+        heard_s = max((t.return_s for host, t in errors.items() if host not in stopped), default=0)
+        fault_s = max(attempt.start_s, *(e.start_s for e in excuses if e.start_s <= heard_s), 0)
+        if heard_s - fault_s > REPORT_WITHIN_S:
+            problems.append(f"{name}'s failure took {heard_s - fault_s:.1f} s to report")
+    problems += [
+        f"the {each.fault.kind} at step {each.fault.at_step} should have failed a step"
+        for each in injections
+        if each.fault.expect == "fail" and not any(each is other for other in explained)
+    ]
+    return problems
