@@ -10,6 +10,8 @@ import logging
 import os
 from datetime import UTC, datetime
 
+from timeweave.errors import InputError
+
 _STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
 
@@ -33,7 +35,10 @@ class JsonFormatter(logging.Formatter):
 
 def set_up_logs(**context: object) -> None:
     """Log at the level in TIMEWEAVE_LOG (default info), with `context` on every line."""
+    level = os.environ.get("TIMEWEAVE_LOG") or "info"
+    if level.upper() not in logging.getLevelNamesMapping():
+        raise InputError(f"TIMEWEAVE_LOG is {level!r}; use debug, info, warning or error")
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(context))
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)
-    logging.getLogger("timeweave").setLevel(os.environ.get("TIMEWEAVE_LOG", "info").upper())
+    logging.getLogger("timeweave").setLevel(level.upper())
