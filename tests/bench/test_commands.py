@@ -90,6 +90,20 @@ def test_the_rank_program_runs_without_a_conductor(tmp_path):
     assert (report["completed_steps"], report["checked_bytes"]) == (10, 11 * 23 * 999)
 
 
+def test_the_rank_program_refuses_ranks_that_are_not_the_workloads(tmp_path):
+    """Their few bytes would be set against the bound for all of the workload's."""
+    write(whole_cluster(TOPOLOGY, "all-to-all", 64 << 10), tmp_path)
+    program = [sys.executable, "-m", "timeweave.testbed.bench.standalone", str(tmp_path)]
+    with (
+        api.up(TOPOLOGY, tmp_path / "bed", shaped=False, workers=1) as bed,
+        (tmp_path / "log").open("w") as log,
+    ):
+        codes = bed.launch(program, ranks_per_host=1, stdout=log, stderr=log).wait()
+    said = (tmp_path / "log").read_text()
+    assert set(codes.values()) == {1}, said
+    assert "r0s0 has 8 ranks in the workload, but 1 here" in said
+
+
 def test_the_demo_tells_the_whole_story():
     done = timeweave("demo")
     assert done.returncode == 0, done.stderr

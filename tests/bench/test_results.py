@@ -15,10 +15,11 @@ from timeweave.testbed.bench.results import Summary, step_result, summarise
 from timeweave.testbed.bench.timeline import Injection
 
 
-def attempt(*reports, step=0, wrong=0):
+def attempt(*reports, step=0, wrong=0, start_s=0.0):
     timed = {f"h{index}": report for index, report in enumerate(reports)}
     counts = not any(report.error for report in reports)
-    return Attempt(step, tuple(timed), timed, {"h0": Checked(0, 100, wrong)}, 0.0, [], counts)
+    checked = {host: Checked(0, 100, wrong) for host in timed}
+    return Attempt(step, tuple(timed), timed, checked, start_s, [], counts)
 
 
 def done(version="v"):
@@ -68,6 +69,23 @@ def test_each_broken_promise_is_a_problem(reports, faults, problem):
     problems = judge([attempt(*reports)], faults)
     assert len(problems) == bool(problem)
     assert all(problem in each for each in problems)
+
+
+def test_an_output_may_go_unchecked_only_on_a_host_that_a_fault_stopped():
+    step = attempt(done(), done())
+    del step.checked["h1"]
+    assert judge([step], kill("complete")) == ["step 0's output was never checked on h1"]
+    assert judge([step], [Injection(Fault("kill-host", host="h1"), 0.5)]) == []
+
+
+def test_a_fault_excuses_a_stop_only_until_the_run_has_recovered_from_it():
+    faults, hit = kill("fail"), attempt(failed())
+    assert judge([hit], faults, "no group") == []
+    recovered = attempt(Timed(0, 5.0, 6.0), start_s=5.0)
+    assert judge([hit, recovered], faults, "no rank filled") == ["no rank filled"]
+    faults[0].end_s = 4.0
+    lost = Attempt(1, ("h0",), {}, {}, 7.0)
+    assert judge([hit, recovered, lost], faults, "no rank returned") == ["no rank returned"]
 
 
 def test_a_steps_bound_follows_its_rates_and_its_members():

@@ -7,24 +7,33 @@ from collections.abc import Sequence
 import numpy as np
 
 from timeweave.testbed.bench.conductor import Attempt
-from timeweave.testbed.bench.timeline import Injection
+from timeweave.testbed.bench.timeline import STOPS_A_HOST, Injection
 
 REPORT_WITHIN_S = 30.0
 
 
-def judge(attempts: Sequence[Attempt], injections: Sequence[Injection]) -> list[str]:
-    """Every way in which a run broke a promise or a fault's `expect`."""
+def judge(
+    attempts: Sequence[Attempt], injections: Sequence[Injection], stopped: str = ""
+) -> list[str]:
+    """Every way in which a run broke a promise or a fault's `expect`.
+
+    `stopped` says why it ended early, if it did.
+    """
     problems = []
+    silenced = {each.fault.host for each in injections if each.fault.kind in STOPS_A_HOST}
     explained: list[Injection] = []
     since_s = -np.inf  # a fault can break a group between steps, and be over before the next
     for attempt in attempts:
         reports, name = attempt.timed, f"step {attempt.step}"
+        unchecked = sorted(set(attempt.hosts) - attempt.checked.keys() - silenced)
         errors = {host: each for host, each in reports.items() if each.error}
         end_s = max((each.return_s for each in reports.values()), default=attempt.start_s)
         causes = [each for each in injections if each.overlaps(since_s, end_s)]
         since_s = attempt.start_s
         if attempt.hung:
             problems.append(f"{name} hung on {', '.join(attempt.hung[:8])}")
+        elif reports and unchecked:
+            problems.append(f"{name}'s output was never checked on {', '.join(unchecked[:8])}")
         if len({each.version for each in reports.values() if not each.error}) > 1:
             problems.append(f"{name} ran on more than one version")
         if not errors:
@@ -37,8 +46,8 @@ def judge(attempts: Sequence[Attempt], injections: Sequence[Injection]) -> list[
             problems.append(f"{name} should have completed: {next(iter(errors.values())).error}")
             continue
         explained += excuses
-        stopped = {each.fault.host for each in causes if each.fault.kind == "pause-host"}
-        heard_s = max((t.return_s for host, t in errors.items() if host not in stopped), default=0)
+        paused = {each.fault.host for each in causes if each.fault.kind == "pause-host"}
+        heard_s = max((t.return_s for host, t in errors.items() if host not in paused), default=0)
         fault_s = max(attempt.start_s, *(e.start_s for e in excuses if e.start_s <= heard_s), 0)
         if heard_s - fault_s > REPORT_WITHIN_S:
             problems.append(f"{name}'s failure took {heard_s - fault_s:.1f} s to report")
@@ -47,4 +56,17 @@ def judge(attempts: Sequence[Attempt], injections: Sequence[Injection]) -> list[
         for each in injections
         if each.fault.expect == "fail" and not any(each is other for other in explained)
     ]
+    if stopped and not _may_stop(attempts, injections):
+        problems.append(stopped)
     return problems
+
+
+def _may_stop(attempts: Sequence[Attempt], injections: Sequence[Injection]) -> bool:
+    """Whether the run ended on a failed step, under a fault that is allowed to fail one."""
+    if not attempts or attempts[-1].counts:
+        return False
+    since_s = max((each.start_s for each in attempts if each.counts), default=-np.inf)
+    return any(
+        each.fault.expect in ("fail", "complete-or-fail") and each.overlaps(since_s, np.inf)
+        for each in injections
+    )

@@ -194,10 +194,7 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
 def _result(
     sender: str, attempts: list[Attempt], timeline: Timeline, bounds: Bounds | None, stopped: str
 ) -> Result:
-    problems = judge(attempts, timeline.injections)
-    may_fail = any(e.fault.expect in ("fail", "complete-or-fail") for e in timeline.injections)
-    if stopped and not may_fail:
-        problems.append(stopped)
+    problems = judge(attempts, timeline.injections, stopped)
     timed = [attempt for attempt in attempts if attempt.timed]
     bounds_s = _bounds_s(bounds, timed, timeline) if bounds else [None] * len(timed)
     steps = list(map(results.step_result, timed, bounds_s))

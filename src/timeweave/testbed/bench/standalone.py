@@ -9,6 +9,7 @@ rank spent in the call. That is never less than from the last call to the last r
 from __future__ import annotations
 
 import tempfile
+from collections import Counter
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
@@ -18,18 +19,20 @@ import msgspec
 import numpy as np
 
 from timeweave.client.group import Group
-from timeweave.errors import CollectiveError, InputError, TimeweaveError
+from timeweave.errors import CollectiveError, TimeweaveError
+from timeweave.model.documents import require
 from timeweave.model.units import parse_size
+from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_run, load_workload
 from timeweave.testbed.bench import results, table
 from timeweave.testbed.bench.bounds import Bounds
+from timeweave.testbed.bench.conductor import MAX_TRIES
 from timeweave.testbed.bench.messages import Spec
 from timeweave.testbed.bench.payload import Traffic, scaled
 from timeweave.testbed.bench.rank import checked_step, timed_step
 from timeweave.testbed.bench.results import StepResult
 from timeweave.testbed.bench.senders import TimeweaveSender
 
-MAX_TRIES = 5
 ADMIT_EVERY = 5  # steps between reforms, while some ranks are missing
 
 
@@ -42,22 +45,45 @@ def _pool(group: Group, figures: list[float]) -> np.ndarray:
     return outs[0]
 
 
+def _check_ranks(group: Group, workload: Workload) -> None:
+    """The bound is for the workload's ranks on each host that runs, so no others may be timed."""
+    total = sum(workload.ranks)
+    require(max(group.members) < total, f"the workload has only {total} ranks")
+    host_of = [workload.topology.names[host] for host in np.repeat(workload.hosts, workload.ranks)]
+    wanted = Counter(host_of)
+    for host, count in Counter(group.hosts).items():
+        require(
+            count == wanted[host],
+            f"{host} has {wanted[host]} ranks in the workload, but {count} here",
+        )
+    require(
+        workload.matrix is None or group.hosts == tuple(host_of[rank] for rank in group.members),
+        "a matrix needs the hosts in the workload's order",
+    )
+
+
 def _attempt(sender: TimeweaveSender, step: int, tries: int) -> StepResult:
     group = sender.group
     sender.payload.prepare(step, group.generation << 32 | step % 2**32)
     group.barrier()
     timed = timed_step(sender, tries)
-    if not timed.error:
-        group.barrier()
+    if not (error := timed.error):
+        try:
+            group.barrier()
+        except CollectiveError as later:  # the step has a result to check all the same
+            error = str(later)
     checked = checked_step(sender, timed)
     if checked.wrong_bytes:
         click.echo(f"rank {group.rank}, step {step}: {checked.wrong_bytes} BYTES WRONG", err=True)
-        if timed.error:
-            raise TimeweaveError("a failed step's output could be mistaken for a result")
-    if timed.error:
-        raise CollectiveError(timed.error)
-    own_s = timed.return_s - timed.call_s
-    rows = _pool(group, [own_s, checked.checked_bytes, checked.wrong_bytes])
+    try:
+        if error:
+            raise CollectiveError(error)
+        own_s = timed.return_s - timed.call_s
+        rows = _pool(group, [own_s, checked.checked_bytes, checked.wrong_bytes])
+    except CollectiveError:
+        if checked.wrong_bytes:  # rank 0 may never hear of them, and a repeat would bury them
+            raise TimeweaveError(f"step {step} left {checked.wrong_bytes} wrong bytes") from None
+        raise
     _, checked_bytes, wrong_bytes = map(int, rows.sum(axis=0))
     return StepResult(
         step,
@@ -111,8 +137,18 @@ def _run_steps(sender: TimeweaveSender, first: int, end: int) -> list[tuple[Step
 @click.option("--size", help="Replaces the workload's size.")
 @click.option("--steps", type=click.IntRange(1), default=10, show_default=True)
 @click.option("--warm-up", type=click.IntRange(0), default=1, show_default=True)
-@click.option("--efficiency", default=1.0, help="The share of a link's rate left after headers.")
-@click.option("--slowdown", default=1.0, help="The cluster's, if it has one.")
+@click.option(
+    "--efficiency",
+    type=click.FloatRange(0, 1, min_open=True),
+    default=1.0,
+    help="The share of a link's rate left after headers.",
+)
+@click.option(
+    "--slowdown",
+    type=click.FloatRange(0, min_open=True),
+    default=1.0,
+    help="The cluster's, if it has one.",
+)
 @click.option("--arrival-timeout", default=120.0, show_default=True)
 @click.option("--plain-arrays", is_flag=True)
 @click.option("--json", "as_json", is_flag=True)
@@ -134,8 +170,7 @@ def main(
         traffic = Traffic.of(workload, reshuffle, Path(folder))
         spec = Spec("timeweave", traffic, (), plain_arrays, arrival_timeout_s=arrival_timeout)
         with closing(TimeweaveSender(spec)) as sender:
-            if max(sender.group.members) >= sum(workload.ranks):
-                raise InputError(f"the workload has only {sum(workload.ranks)} ranks")
+            _check_ranks(sender.group, workload)
             done = _run_steps(sender, -warm_up, steps)
             peak_bytes = int(_pool(sender.group, [sender.agent_peak_bytes()]).max())
     if sender.group.rank:
