@@ -19,6 +19,7 @@ from dataclasses import dataclass, field
 import click
 
 from benchmarks.clusters import leaf_spine, with_wear
+from benchmarks.outcome import require_ok
 from benchmarks.service import Service
 from benchmarks.stepping import step_until
 from timeweave.model.topology import Topology
@@ -106,7 +107,7 @@ def burst(
             return bool(sent) and sent[0].done()
 
         result = step_until(bed, bench, done)
-    assert result.ok, result.problems
+    require_ok([result])
     versions = service.call("GET", "/v1/schedules", into=list[VersionInfo])
     assert receipts <= {(each.version, each.fallback) for each in versions}
     return sent[0].result(), result

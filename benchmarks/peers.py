@@ -15,6 +15,7 @@ from itertools import product
 import click
 
 from benchmarks import clusters
+from benchmarks.outcome import require_ok
 from timeweave.model.units import parse_size
 from timeweave.testbed import api
 from timeweave.testbed.bench.baselines import BASELINES, why_not
@@ -60,6 +61,7 @@ def main(
     if unknown := [each for each in senders if each.partition("-")[0] not in SENDERS]:
         raise click.BadParameter(f"{unknown[0]} is none of {', '.join(SENDERS)}")
     click.echo(f"| {' | '.join(HEADINGS)} |\n{'|---' * len(HEADINGS)}|")
+    every = []
     for name, size in product(names, sizes):
         topology = CLUSTERS[name](clusters.leaf_spine(racks))
         bench = Bench(clusters.whole_cluster(topology, "all-to-all", parse_size(size)), steps)
@@ -77,8 +79,10 @@ def main(
                 submitted(bed, bench) if controllers else nullcontext(),
             ):
                 result = run(bed, bench, sender)
+            every.append(result)
             ours = result if controllers else ours
             click.echo(f"| {' | '.join([name, size, *cells(result, ours)])} |")
+    require_ok(every)
 
 
 if __name__ == "__main__":

@@ -18,6 +18,8 @@ import msgspec
 import numpy as np
 
 from benchmarks import clusters
+from benchmarks.clusters import MIB
+from benchmarks.outcome import require_ok
 from timeweave.model.faults import Fault
 from timeweave.model.topology import Topology
 from timeweave.model.workload import Collective, Workload
@@ -28,12 +30,11 @@ from timeweave.testbed.bench.payload import scaled
 from timeweave.testbed.bench.results import Result
 from timeweave.testbed.bench.run import Bench, check_fits, compare, controllers_needed
 
-MIB = 1 << 20
 FAULT_STEP = 4
 RECOVERY_STEPS = 3
 AGENT_BYTES = 100e6
 
-Timeline = Callable[[Topology, int], list[Fault]]
+Faults = Callable[[Topology, "Case"], list[Fault]]
 
 
 def _uplink_fault(topology: Topology, link: int, factor: float, **when: object) -> Fault:
@@ -42,21 +43,21 @@ def _uplink_fault(topology: Topology, link: int, factor: float, **when: object) 
     return Fault(tail=cable.tail, head=cable.head, expect="complete", **kind, **when)
 
 
-def old_uplink(factor: float) -> Timeline:
+def old_uplink(factor: float) -> Faults:
     return lambda topology, _: [
         _uplink_fault(topology, -1, factor, at_step=FAULT_STEP, at_fraction=0.3)
     ]
 
 
-def slow_relay(topology: Topology, _: int) -> list[Fault]:
+def slow_relay(topology: Topology, _: Case) -> list[Fault]:
     """The new rack's end of a spare cable, which carries an old rack's traffic."""
     host = topology.links[-1].head
     return [Fault("slow-host", FAULT_STEP, 0.3, expect="complete", host=host, factor=0.1)]
 
 
-def churn(topology: Topology, steps: int) -> list[Fault]:
+def churn(topology: Topology, case: Case) -> list[Fault]:
     """Every 25 steps a random link fails or slows in mid-step, or the last one recovers."""
-    rng = np.random.default_rng(1)
+    rng = np.random.default_rng(case.seed)
     uplinks = [n for n, link in enumerate(topology.links) if link.head.startswith("spine")]
     return [
         _uplink_fault(
@@ -67,11 +68,11 @@ def churn(topology: Topology, steps: int) -> list[Fault]:
             at_fraction=float(rng.uniform(0.05, 0.9)),
             until_step=step + 25,
         )
-        for step in range(25, steps, 50)
+        for step in range(25, case.steps, 50)
     ]
 
 
-def killed_host(topology: Topology, _: int) -> list[Fault]:
+def killed_host(topology: Topology, _: Case) -> list[Fault]:
     host = topology.hosts[1].name
     return [Fault("kill-host", FAULT_STEP, 0.5, FAULT_STEP + 3, expect="fail", host=host)]
 
@@ -92,7 +93,8 @@ class Case:
     steps: int = 100
     slowdown: float = 1000
     experts: bool = False
-    faults: Timeline = lambda topology, steps: []
+    faults: Faults = lambda topology, case: []
+    seed: int = 1  # of faults that are drawn at random
 
     def workload(self) -> Workload:
         topology = clusters.leaf_spine(self.racks, self.servers)
@@ -110,7 +112,7 @@ WORN = (clusters.with_wear,)
 CASES = {
     "larchmont": Case(STEADY, steps=300),
     "larchmont-worn": Case(STEADY, changes=WORN, steps=300),
-    "larchmont-degraded": Case({"p50": 1.10}, changes=(clusters.with_degraded_uplink,)),
+    "larchmont-degraded": Case(STEADY, changes=(clusters.with_degraded_uplink,)),
     "experts": Case({"p50": 1.12, "p99": 1.20}, changes=WORN, experts=True),
     "uplink-quarter": Case(REPAIRED, steps=12, faults=old_uplink(0.25)),
     "uplink-cut": Case(REPAIRED, steps=12, faults=old_uplink(0)),
@@ -141,6 +143,11 @@ def verdicts(case: Case, ours: Result, theirs: list[Result]) -> list[str]:
         f"{name} {value:.3f} (at most {most:g}): {'met' if value <= most else 'MISSED'}"
         for name, value, most in checks
     ]
+    if "hit" in case.targets:
+        after = (s for s in ours.steps if s.ratio and 0 <= s.step - FAULT_STEP < RECOVERY_STEPS)
+        lines += [f"step {s.step}: {s.ratio:.3f} ({s.time_s * 1e3:,.0f} ms)" for s in after]
+    elif ours.ratio and ours.time_s:
+        lines.append(f"worst {ours.ratio.worst:.3f}; mean time {ours.time_s.mean * 1e3:,.0f} ms")
     return lines + [
         f"{other.sender} takes {other.time_s.p50 / ours.time_s.p50:.2f} times as long"
         for other in theirs
@@ -153,6 +160,7 @@ def verdicts(case: Case, ours: Result, theirs: list[Result]) -> list[str]:
 @click.option("--steps", type=int)
 @click.option("--racks", type=int)
 @click.option("--size", type=int, help="Bytes of one rank's larger buffer.")
+@click.option("--seed", type=click.IntRange(1), help="For the faults of `churn`.")
 @click.option("--baseline", "baselines", multiple=True, type=click.Choice(list(BASELINES)))
 @click.option("--baseline-steps", default=5)
 @click.option("-o", "--out", type=click.Path(path_type=Path), help="Keep every step, as JSON.")
@@ -165,10 +173,11 @@ def main(
     write: Path | None,
     **overrides: int | None,
 ) -> None:
+    every: list[Result] = []
     for name in names:
         case = replace(CASES[name], **{key: value for key, value in overrides.items() if value})
         workload = case.workload()
-        faults = case.faults(workload.topology, case.steps)
+        faults = case.faults(workload.topology, case)
         if write:
             keys = {"steps": case.steps, "reshuffle": case.experts}
             clusters.write(workload, write / name, faults=msgspec.to_builtins(faults), **keys)
@@ -176,7 +185,12 @@ def main(
         bench = Bench(workload, case.steps, reshuffle=case.experts, faults=faults)
         check_fits(bench)
         brief = replace(bench, steps=baseline_steps)
-        others = {each: brief for each in baselines if not why_not(each, workload, shaped=True)}
+        others = {}
+        for each in baselines:
+            if reason := why_not(each, workload, shaped=True):
+                click.echo(f"Skipping {each}: {reason}.", err=True)
+            else:
+                others[each] = brief
         settings = {"slowdown": case.slowdown, "controllers": controllers_needed(faults)}
         with (
             tempfile.TemporaryDirectory() as folder,
@@ -187,8 +201,10 @@ def main(
         lines = [*table.notes(results), *verdicts(case, results[0], results[1:])]
         click.echo("\n".join([table.spread_table(results), *lines]))
         if out:
-            every = [table.to_json(workload, result) for result in results]
-            (out / f"{name}.json").write_bytes(msgspec.json.encode(every))
+            documents = [table.to_json(workload, result) for result in results]
+            (out / f"{name}.json").write_bytes(msgspec.json.encode(documents))
+        every += results
+    require_ok(every)
 
 
 if __name__ == "__main__":

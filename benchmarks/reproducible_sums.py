@@ -11,6 +11,7 @@ from dataclasses import replace
 import click
 
 from benchmarks.clusters import leaf_spine, whole_cluster
+from benchmarks.outcome import require_ok
 from timeweave.model.units import format_size, parse_size
 from timeweave.testbed import api
 from timeweave.testbed.bench.run import Bench, run
@@ -29,8 +30,7 @@ def main(sizes: tuple[str, ...], racks: int, servers: int, steps: int) -> None:
         for size in map(parse_size, sizes or ("16KiB", "256KiB", "4MiB")):
             bench = Bench(whole_cluster(topology, "reduce-scatter", size), steps)
             results = [run(bed, replace(bench, reproducible=flag)) for flag in (False, True)]
-            if problems := [problem for result in results for problem in result.problems]:
-                raise click.ClickException("; ".join(problems))
+            require_ok(results)
             usual, ordered = (result.time_s.p50 * 1e3 for result in results)
             cells = f"{usual:.1f}", f"{ordered:.1f}", f"{ordered / usual:.1f}x"
             rows.append((format_size(size), *cells))

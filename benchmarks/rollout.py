@@ -23,6 +23,7 @@ from pathlib import Path
 import click
 
 from benchmarks.clusters import leaf_spine, whole_cluster
+from benchmarks.outcome import require_ok
 from benchmarks.stepping import step_until
 from timeweave.model.workload import Collective
 from timeweave.remote.admin import JobInfo, VersionInfo
@@ -129,6 +130,7 @@ def main(
         click.echo(table.align(rows(folder, rounds, versions, ran_at)))
         click.echo(f"changes of leader: {len(logged(folder, 'controller', 'leading')) - 1}")
     click.echo("\n".join([table.spread_table([result]), *table.notes([result])]))
+    require_ok([result])
 
 
 if __name__ == "__main__":

@@ -20,6 +20,7 @@ import click
 import numpy as np
 
 from benchmarks.clusters import leaf_spine
+from benchmarks.outcome import require_ok
 from timeweave.model.topology import Topology
 from timeweave.model.units import parse_size
 from timeweave.model.workload import Workload
@@ -102,8 +103,10 @@ def main(
     benches, modes = scattered(topology, jobs, parse_size(size), steps), modes or MODES
     headings = "median job's p50", "its p99", "worst job's p99", "mean p50 ms", "worst p99 ms"
     rows: list[tuple[str, ...]] = [("mode", *headings, "failed", "wrong")]
+    every: list[Result] = []
 
     def note(mode: str, results: list[Result], bounds: np.ndarray) -> None:
+        every.extend(results)
         rows.append(row(mode, results, bounds))
         click.echo(" ".join(rows[-1]), err=True)
 
@@ -123,6 +126,7 @@ def main(
             unaware = [replace(bench, job="everyone") for bench in benches]
             note("independent", run_at_once(bed, unaware, "timeweave"), for_share)
     click.echo(f"{jobs} jobs on {len(topology.hosts)} hosts\n{align(rows)}")
+    require_ok(every)
 
 
 if __name__ == "__main__":

@@ -13,10 +13,12 @@ from dataclasses import replace
 import click
 
 from benchmarks.clusters import whole_cluster
+from benchmarks.outcome import require_ok
 from timeweave.model.topology import Host, Link, Topology
 from timeweave.model.units import format_size, parse_size
 from timeweave.testbed import api
 from timeweave.testbed.bench.baselines import why_not
+from timeweave.testbed.bench.results import Result
 from timeweave.testbed.bench.run import Bench, run
 from timeweave.testbed.bench.table import align
 
@@ -29,6 +31,7 @@ TOPOLOGY = Topology((Host("a"), Host("b")), (Link("a", "b", 100, 2),))
 @click.option("--mpi", is_flag=True, help="Add Open MPI over TCP.")
 def main(sizes: tuple[str, ...], mpi: bool) -> None:
     rows = [("size", "sender", "p50 ms", "p99 ms", "GB/s each way", "problems")]
+    every: list[Result] = []
     with tempfile.TemporaryDirectory() as folder, api.up(TOPOLOGY, folder, shaped=False) as bed:
         for size in map(parse_size, sizes or SIZES):
             workload = whole_cluster(TOPOLOGY, "all-to-all", size)
@@ -40,6 +43,7 @@ def main(sizes: tuple[str, ...], mpi: bool) -> None:
             for name in ("gloo", "mpi")[: 1 + mpi]:
                 if not why_not(name, workload, shaped=False):
                     results[name] = run(bed, bench, name)
+            every += results.values()
             for name, result in results.items():
                 figures = ("-", "-", "-")
                 if time_s := result.time_s:
@@ -47,6 +51,7 @@ def main(sizes: tuple[str, ...], mpi: bool) -> None:
                     figures = tuple(f"{value:.3f}" for value in values)
                 rows.append((format_size(size), name, *figures, "; ".join(result.problems)))
     click.echo(align(rows))
+    require_ok(every)
 
 
 if __name__ == "__main__":

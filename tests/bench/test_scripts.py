@@ -1,0 +1,41 @@
+"""What the scripts in benchmarks/ make of their runs."""
+
+from contextlib import nullcontext
+from dataclasses import replace
+
+import pytest
+from click.testing import CliRunner
+
+from benchmarks import real_bytes
+from benchmarks.clusters import leaf_spine, whole_cluster, with_degraded_uplink
+from benchmarks.hashed_routes import fullest_link_s
+from timeweave.plan.api import plan
+from timeweave.testbed.bench.results import StepResult, summarise
+
+
+@pytest.mark.parametrize(("wrong_bytes", "code"), [(0, 0), (1, 1)])
+def test_a_wrong_byte_fails_a_script_that_met_its_targets(monkeypatch, wrong_bytes, code):
+    step = StepResult(0, "ok", 1.0, 1.0, 1.0, 16, 0.0, 100, wrong_bytes, "v", False)
+    monkeypatch.setattr(real_bytes.api, "up", lambda *_, **__: nullcontext())
+    monkeypatch.setattr(real_bytes, "compare", lambda *_: [summarise("x", [step], [], "")])
+    done = CliRunner().invoke(real_bytes.main, ["larchmont", "--racks", "1"])
+    assert "p50 1.000 (at most 1.04): met" in done.output
+    assert done.exit_code == code
+
+
+def test_each_seed_draws_its_own_churn():
+    case = real_bytes.CASES["churn"]
+    topology = case.workload().topology
+    one, again, other = (case.faults(topology, replace(case, seed=seed)) for seed in (1, 1, 2))
+    assert one == again != other
+
+
+@pytest.mark.parametrize("spines", [1, 4])
+def test_hashing_costs_only_where_switches_have_a_choice(spines):
+    topology = replace(with_degraded_uplink(leaf_spine(2, 4, spines)), routing="ecmp")
+    schedule, verdict = plan(whole_cluster(topology, "all-to-all", 64 << 20))
+    ratios = fullest_link_s(schedule, draws=20) / verdict.finish_s
+    if spines == 1:
+        assert ratios == pytest.approx(1, rel=0.01)
+    else:
+        assert ratios.max() > max(1.05, ratios.min())
