@@ -12,7 +12,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from timeweave.cli.options import PATH, unshaped_option
+from timeweave.cli.options import FOLDER, PATH, unshaped_option
 from timeweave.cli.testbed import offering_unshaped
 from timeweave.model.units import parse_size
 from timeweave.model.workload_file import load_run, load_workload
@@ -54,7 +54,7 @@ def _testbed_folder(kept: Path | None = None) -> Iterator[Path]:
 @click.option("--plain-arrays", is_flag=True, help="Use ordinary arrays, which cost two copies.")
 @click.option("--reproducible", is_flag=True, help="Sum in rank order, whatever the schedule.")
 @unshaped_option
-@click.option("--dir", "kept", type=PATH, help="Keep the logs here.")
+@click.option("--dir", "kept", type=FOLDER, help="Keep the logs here.")
 @click.option("--json", "as_json", is_flag=True, help="Print JSON, with every step.")
 def bench(
     workload_dir: Path,

@@ -12,7 +12,7 @@ from timeweave.errors import InputError
 from timeweave.machine import allow_many_files, cores
 from timeweave.remote.statedir import StateDir, is_loopback, split_address
 
-DEFAULT_PORT = 7400
+DEFAULT_PORT, MAX_PORT = 7400, 65535
 MAX_DEFAULT_WORKERS = 8
 
 
@@ -36,6 +36,8 @@ def init(controllers: tuple[str, ...], state_dir: Path) -> None:
     ports = [(host, port + extra) for host, port in ends for extra in range(3)]
     if len(set(ports)) < len(ports):
         raise InputError("each controller needs its port and the next two to itself")
+    if len(ends) > 1 and any(port > MAX_PORT for _, port in ports):
+        raise InputError(f"a controller needs the next two ports too, and {MAX_PORT} is the last")
     if (state_dir / "secret").exists():
         raise InputError(f"{state_dir} already holds a cluster's secret; choose another folder")
     tls = not all(is_loopback(host) for host, _ in ends)
