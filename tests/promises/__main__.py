@@ -30,6 +30,12 @@ def main() -> None:
 @click.option(
     "--skip", type=click.IntRange(0), default=0, help="Episodes; the first 16 are in order."
 )
+@click.option(
+    "--brief-s",
+    type=click.FloatRange(0.2, 14.5),
+    default=driver.Settings.brief_s,
+    help="The longest short pause, partition or other fault.",
+)
 @click.option("--jobs", type=click.IntRange(1), default=1, help="Deal the hosts to this many.")
 @click.option("--torch", is_flag=True, help="Add a job on the PyTorch backend.")
 @click.option("--torus", is_flag=True, help="No switches, so that hosts relay.")

@@ -34,6 +34,7 @@ class Settings:
     faults: int = 50
     seed: int = 1
     skip: int = 0  # episodes; every seed's first ones are of the same kinds
+    brief_s: float = 4.0  # the longest that a fault lasts, unless it is held
     jobs: int = 1
     torch: bool = False
     torus: bool = False
@@ -110,7 +111,7 @@ class Driver:
                 self._launch(job)
             settled = self._settle(len(OPENING))
             self._publisher.start()
-            drawn = Episodes(self._bed.topology, self._settings.seed)
+            drawn = Episodes(self._bed.topology, self._settings.seed, self._settings.brief_s)
             episodes, injected = itertools.islice(drawn, self._settings.skip, None), 0
             while settled and injected < self._settings.faults:
                 blows = next(episodes)

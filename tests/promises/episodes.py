@@ -45,8 +45,8 @@ DECK = (
 class Episodes:
     """Faults never leave the survivors disconnected, in a minority, or short of good disks."""
 
-    def __init__(self, topology: Topology, seed: int) -> None:
-        self._topology = topology
+    def __init__(self, topology: Topology, seed: int, longest_brief_s: float) -> None:
+        self._topology, self._longest_brief_s = topology, longest_brief_s
         self._hosts = [host.name for host in topology.hosts]
         self._random = random.Random(seed)
         self._down: set[str] = set()
@@ -68,7 +68,7 @@ class Episodes:
         return Blow(fault, gap_s, lasts_s, victims)
 
     def _brief_s(self) -> float:
-        return self._random.uniform(0.2, 4)
+        return self._random.uniform(0.2, self._longest_brief_s)
 
     def _connected(self, down: set[str], cut: set[Link]) -> bool:
         index = {name: number for number, name in enumerate(self._topology.names)}

@@ -29,6 +29,10 @@ class Outage:
         return self.kind in ("cut-link", "degrade-link", "slow-host")
 
     @property
+    def on_controller(self) -> bool:
+        return "controller" in self.fault or "controllers" in self.fault
+
+    @property
     def hides_controllers_from(self) -> list[str]:
         return self.fault.get("hosts", []) if self.kind == "partition" else []
 

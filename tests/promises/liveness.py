@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Iterator
+from math import inf
 
 from tests.promises import record
 from tests.promises.history import Generation, History, Outage
@@ -23,7 +24,12 @@ def _recent(history: History, generation: Generation, until: float) -> list[Outa
     return [outage for outage in history.outages if outage.overlaps(since, until)]
 
 
-def _culprits(history: History, generation: Generation, until: float) -> set[str]:
+def _culprits(
+    history: History,
+    generation: Generation,
+    until: float,
+    harmless_if_short: tuple[str, ...] = ("pause-host",),
+) -> set[str]:
     """The hosts whose faults excuse a failure.
 
     A member that is down does, unless for a short pause. A relay does not, as the driver always
@@ -34,7 +40,8 @@ def _culprits(history: History, generation: Generation, until: float) -> set[str
     culprits = {
         host
         for outage in recent
-        if outage.kind != "pause-host" or min(outage.end, until) - outage.start >= SHORT_PAUSE_S
+        if outage.kind not in harmless_if_short
+        or min(outage.end, until) - outage.start >= SHORT_PAUSE_S
         for host in outage.victims
     }
     if len(generation.steps) <= 4:
@@ -47,10 +54,10 @@ def _names(error: str, hosts: set[str]) -> bool:
 
 
 def harmless_faults_complete(history: History) -> Iterator[str]:
-    """Short pauses, links and relays with a way round, and controllers fail no call."""
+    """Short pauses and partitions, links and relays with a way round, and controllers fail none."""
     for generation in history.generations.values():
         for first in generation.errors[:1]:
-            if not _culprits(history, generation, first.ended.at):
+            if not _culprits(history, generation, first.ended.at, ("pause-host", "partition")):
                 yield f"{first}: failed with no host that it needs down ({first.ended.error})"
 
 
@@ -134,6 +141,37 @@ def survivors_go_on(history: History) -> Iterator[str]:
             yield f"{generation}: the survivors took {waited_s:.1f} s to go on"
 
 
+def healthy_ranks_stay(history: History) -> Iterator[str]:
+    """A reform leaves out only ranks whose hosts a fault has hit or hidden from the controllers."""
+    for generation in history.generations.values():
+        if not (later := history.following(generation)):
+            continue
+        recent = _recent(history, generation, later.joins[0].at)
+        hit = {host for o in recent for host in (*o.victims, *o.hides_controllers_from)}
+        for member, host in zip(generation.members, generation.hosts, strict=True):
+            if member not in later.members and host not in hit:
+                yield f"{later}: left out rank {member}, though {host} was healthy"
+
+
+def controllers_answer(history: History) -> Iterator[str]:
+    """A request goes unanswered only if two controllers have been down, and are not yet ready."""
+    down = [outage for outage in history.outages if outage.on_controller]
+    settles = [settled.at for settled in history.all(record.Settled)]
+    excused = [
+        (outage.start, min((at for at in settles if at > outage.end), default=inf))
+        for outage in down
+        if any(other is not outage and other.overlaps(outage.start, outage.start) for other in down)
+    ]
+    unanswered = [
+        *(asked for asked in history.all(record.Asked) if not (asked.version or asked.refused)),
+        *(queued for queued in history.all(record.Queued) if not queued.accepted),
+        *(fetched for fetched in history.all(record.Fetched) if fetched.state == "unavailable"),
+    ]
+    for event in unanswered:
+        if not any(start <= event.at <= end + record.REQUEST_LIMIT_S for start, end in excused):
+            yield f"with a majority of the controllers up, there was no answer: {event}"
+
+
 def everyone_rejoins(history: History) -> Iterator[str]:
     """Once the faults are undone, every rank steps again and every controller is ready."""
     ranks = {launched.group: launched.ranks for launched in history.all(record.Launched)}
@@ -161,12 +199,21 @@ def nothing_crashes(history: History) -> Iterator[str]:
         yield f"{node} crashed"
 
 
+def run_is_whole(history: History) -> Iterator[str]:
+    """A run that stopped short has fewer violations to show, so it must not pass."""
+    if not history.all(record.Labelled):
+        yield "the driver or the publisher stopped before the end"
+
+
 CHECKS = (
     harmless_faults_complete,
     culprit_named,
     reported_in_time,
     no_hang,
     survivors_go_on,
+    healthy_ranks_stay,
+    controllers_answer,
     everyone_rejoins,
     nothing_crashes,
+    run_is_whole,
 )

@@ -19,7 +19,6 @@ from timeweave.remote.connection import Controllers
 from timeweave.remote.statedir import StateDir
 from timeweave.verify import verify
 
-TIMEOUT_S = 20.0
 BURST = 6  # requests at once, which is three times the workers
 COLLECTIVES = ("all-to-all", "all-gather", "reduce-scatter")
 
@@ -36,6 +35,7 @@ class Publisher(threading.Thread):
         self._acknowledged: dict[str, list[record.Asked]] = {job: [] for job in jobs}
         self._queued: set[str] = set()
         self._stopping = threading.Event()
+        self._ran_to_end = False
 
     def run(self) -> None:
         rest_s = max(len(hosts) for hosts in self._jobs.values()) / 16
@@ -52,17 +52,20 @@ class Publisher(threading.Thread):
                     break
             if self._random.random() < 0.1:
                 self._burst(job)
+        self._ran_to_end = True
 
     def finish(self) -> None:
         self._stopping.set()
         self.join()
+        if not self._ran_to_end:
+            raise RuntimeError("the publisher crashed, so the record lacks its later requests")
         for job, answers in self._acknowledged.items():
             self._read(job)
             for version in {answer.version for answer in answers}:
                 self._fetch(version, final=True)
         while not self.versions_seen.empty():
             self._fetch(self.versions_seen.get(), final=True)
-        deadline = time.time() + TIMEOUT_S
+        deadline = time.time() + record.REQUEST_LIMIT_S
         for job in self._queued:
             self._write(record.Answered(job, self._answer(job, deadline)))
         listed = self._call("GET", "/v1/schedules", into=list[VersionInfo])
@@ -98,7 +101,8 @@ class Publisher(threading.Thread):
             time.sleep(0.2)
 
     def _call(self, method: str, path: str, body: object = None, *, into: type):
-        return self._controllers.call(method, path, body, into=into, timeout_s=TIMEOUT_S)
+        limit_s = record.REQUEST_LIMIT_S
+        return self._controllers.call(method, path, body, into=into, timeout_s=limit_s)
 
     def _change(self, job: str) -> None:
         if self._acknowledged[job] and self._random.random() < 0.3:
@@ -112,7 +116,7 @@ class Publisher(threading.Thread):
             asked = record.Asked(job, size, self._call(*request, into=JobInfo).version)
             self._acknowledged[job].append(asked)
         except TimeweaveError as error:
-            asked = record.Asked(job, size, "", str(error))
+            asked = record.Asked(job, size, "", str(error), not isinstance(error, Unavailable))
         self._write(asked)
 
     def _read(self, job: str) -> None:

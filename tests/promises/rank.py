@@ -43,7 +43,26 @@ def digests(buffer: np.ndarray, counts: np.ndarray) -> list[int]:
     blocks = np.split(buffer, np.cumsum(counts))[:-1]
     if buffer.dtype == np.uint8:
         return [_hash(block) for block in blocks]
-    return [int(block.view(np.uint64) @ _weights(len(block))) for block in blocks]
+    return [_fingerprint(block) for block in blocks]
+
+
+def _fingerprint(block: np.ndarray) -> int:
+    if block.dtype.kind == "f":
+        whole = block[::2]
+        with np.errstate(invalid="ignore"):
+            block = whole.astype(np.int64)
+            if not np.array_equal(block, whole):
+                return _hash(whole)
+    return int(block.view(np.uint64) @ _weights(len(block)))
+
+
+def fill_floats(buffer: np.ndarray, rank: int, random: np.random.Generator) -> None:
+    """Even elements are fresh whole numbers, whose sums are exact and count the contributions.
+
+    Odd ones are the same in every call, and their sums round, which shows the order of the sum.
+    """
+    buffer[::2] = random.integers(-4, 5, len(buffer[::2]))
+    buffer[1::2] = np.random.default_rng(rank).standard_normal(len(buffer[1::2]))
 
 
 @dataclass
@@ -56,6 +75,10 @@ class Flight:
     original: np.ndarray
     pending: timeweave.Pending | None = None
     error: timeweave.CollectiveError | None = None
+    ended_as: list[int] | None = None
+
+    def hashes(self) -> list[int]:
+        return [_hash(self.out), _hash(self.data)]
 
     def got(self) -> list[int]:
         return digests(self.out, self.out_counts)
@@ -103,9 +126,14 @@ class Rank:
         key = [self._seed, zlib.crc32(self._name.encode()), group.generation]
         for batch in workload.batches(key):
             orders = [order for order in batch if whole or order.index < STEPS_BEFORE_ADMITTING]
-            if not orders or not self._run_batch(group, orders):
+            if not orders:
                 return
-            time.sleep(self._random.uniform(0, 0.05))
+            if worked := self._run_batch(group, orders):
+                time.sleep(self._random.uniform(0, 0.05))
+            if any(flight.hashes() != flight.ended_as for flight in self._flights):
+                self.note(record.Overwritten)
+            if not worked:
+                return
 
     def _until_admitted(self, join):
         while True:
@@ -116,9 +144,8 @@ class Rank:
                 self.note(record.Refused, str(error))
                 time.sleep(0.2)
 
-    def _hashes(self, except_for: Flight | None) -> list[int]:
-        flights = (flight for flight in self._flights if flight is not except_for)
-        return [_hash(buffer) for flight in flights for buffer in (flight.out, flight.data)]
+    def _hashes(self, except_for: Flight | None) -> list[list[int]]:
+        return [flight.hashes() for flight in self._flights if flight is not except_for]
 
     def _fresh(self, elements: int, dtype: type) -> np.ndarray:
         """Random contents, in an array that the agent uses in place, a plain or a strided one."""
@@ -152,12 +179,15 @@ class Rank:
     def _start(self, group: timeweave.Group, order: Order) -> Flight:
         out_counts, in_counts = order.counts(group.rank, group.size)
         data = self._fresh(in_counts.sum(), order.dtype)
+        if order.floats:
+            fill_floats(data, group.rank, self._random)
         out = (
             data if self._is_in_place(group, order) else self._fresh(out_counts.sum(), order.dtype)
         )
         flight = Flight(out, data, out_counts, data.copy())
-        sent = digests(data, in_counts)
-        self.note(record.Called, group.generation, order.index, order.kind, sent, out is data)
+        sent, floats = digests(data, in_counts), f"{len(data)} {data.dtype}" * order.floats
+        call = group.generation, order.index, order.kind
+        self.note(record.Called, *call, sent, out is data, floats)
         try:
             match order.kind:
                 case "varying":
@@ -178,6 +208,7 @@ class Rank:
             receipt = flight.pending and flight.pending.wait()
         except timeweave.CollectiveError as error:
             flight.error = error
+        flight.ended_as = flight.hashes()
         if flight.error:
             outcome = "unknown" if isinstance(flight.error, timeweave.OutcomeUnknown) else "failed"
             details = {"error": str(flight.error), "retry_accepted": _accepts_a_call(group)}
@@ -189,7 +220,8 @@ class Rank:
             outcome,
             flight.got(),
             input_changed=not np.array_equal(flight.data, flight.original),
-            all_bits_set=bool((~flight.out == 0).all()),
+            all_bits_set=bool((np.ascontiguousarray(flight.out).view(np.uint8) == 255).all()),
+            rounded=_hash(flight.out[1::2]) if flight.out.dtype.kind == "f" else None,
             **details,
         )
 

@@ -9,6 +9,7 @@ from typing import Any, Literal
 
 import msgspec
 
+REQUEST_LIMIT_S = 20.0  # how long the publisher waits for the controllers
 Kind = Literal[
     "all-to-all", "varying", "all-gather", "reduce-scatter", "all-reduce", "broadcast", "barrier"
 ]
@@ -52,6 +53,7 @@ class Called(RankEvent):
     kind: Kind
     sent: list[int]  # a digest of each block of the input
     in_place: bool = False  # its input is its output
+    floats: str = ""  # the type and length of its input, if it sums floats
 
 
 class Ended(RankEvent):
@@ -66,6 +68,11 @@ class Ended(RankEvent):
     step: int | None = None
     error: str = ""
     retry_accepted: bool = False  # a call after the error, before any reform, did not raise
+    rounded: int | None = None  # a hash of the float sums whose terms are the same in every call
+
+
+class Overwritten(RankEvent):
+    """A buffer of its last batch is no longer as it was when its call ended."""
 
 
 class Crashed(RankEvent):
@@ -109,6 +116,7 @@ class Asked(Event):
     size: int
     version: str  # empty unless it was acknowledged
     error: str = ""
+    refused: bool = False  # the error is the controllers' answer, and not the lack of one
 
 
 class Read(Event):
@@ -147,7 +155,7 @@ class Answered(Event):
 
 
 AnyEvent = (
-    Joining | Refused | Joined | Called | Ended | Crashed
+    Joining | Refused | Joined | Called | Ended | Overwritten | Crashed
     | Launched | Stopped | Injected | Undone | Settled | Asked | Read | Fetched
     | Labelled | Queued | Answered
 )  # fmt: skip

@@ -48,6 +48,19 @@ def exact(history: History) -> Iterator[str]:
                 yield f"{call}: {call.outcome}, with a wrong output"
 
 
+def same_bits(history: History) -> Iterator[str]:
+    """A version fixes the order of a float sum, whatever the links and hosts do meanwhile."""
+    first: dict[tuple, Call] = {}
+    for generation, step in _steps(history):
+        for call in step.calls.values():
+            if call.called.floats and call.outcome == "returned":
+                kind, version = call.called.kind, call.ended.versions[:1]
+                block = generation.members.index(call.called.rank) * (kind == "reduce-scatter")
+                earlier = first.setdefault((version, kind, call.called.floats, block), call)
+                if call.ended.rounded != earlier.ended.rounded:
+                    yield f"{call}: rounded otherwise than {earlier}, on the same version"
+
+
 def waits_for_all(history: History) -> Iterator[str]:
     """No call returns before every rank has made it, which is all that a barrier promises."""
     for generation, step in _steps(history):
@@ -61,6 +74,10 @@ def complete_everywhere(history: History) -> Iterator[str]:
         failed = [call for call in step.calls.values() if call.outcome == "failed"]
         if failed and step.counts:
             yield f"{failed[0]}: has no result of a step that counts ({failed[0].ended.error})"
+        for call in step.calls.values():
+            # `counted` speaks only of the first call that raised, so a rank repeats the others.
+            if call.after_error and call.raised and step.counts:
+                yield f"{call}: counts, behind a call that raised"
 
 
 def same_version(history: History) -> Iterator[str]:
@@ -82,6 +99,8 @@ def buffers(history: History) -> Iterator[str]:
             yield f"{call}: does not count, but its input was changed"
         if call.reformed and call.reformed.buffers_changed:
             yield f"{call}: its buffers were written after it had ended"
+    for event in history.all(record.Overwritten):
+        yield f"{event.group}, rank {event.rank}: a buffer changed after its call, by {event.at}"
 
 
 def broken_until_reform(history: History) -> Iterator[str]:
@@ -102,6 +121,20 @@ def reform_agrees(history: History) -> Iterator[str]:
         ranks = [join.rank for join in joins]
         if len(set(ranks)) < len(ranks) or not set(ranks) <= set(generation.members):
             yield f"{generation}: was joined twice by one rank, or by a rank that is no member"
+
+
+def no_minority_goes_on(history: History) -> Iterator[str]:
+    """Each generation follows the last, with at least half of its ranks or of its hosts."""
+    for generation in history.generations.values():
+        before = history.generations.get((generation.group, generation.number - 1))
+        if not before:
+            if generation.number:
+                yield f"{generation}: follows no generation"
+        elif all(
+            2 * len(set(old) & set(new)) < len(set(old))
+            for old, new in [(before.members, generation.members), (before.hosts, generation.hosts)]
+        ):
+            yield f"{generation}: went on with only {generation.members} of {before.members}"
 
 
 def reform_settles(history: History) -> Iterator[str]:
@@ -203,12 +236,14 @@ def requests_survive(history: History) -> Iterator[str]:
 
 CHECKS = (
     exact,
+    same_bits,
     waits_for_all,
     complete_everywhere,
     same_version,
     buffers,
     broken_until_reform,
     reform_agrees,
+    no_minority_goes_on,
     reform_settles,
     schedules_survive,
     schedules_verified,

@@ -8,6 +8,7 @@ from tests.promises.history import History
 
 ALL, SURVIVORS = [0, 1, 2], [0, 1]
 DEAD = "host h2 is dead"
+LEADER_KILLED = {"kind": "kill-controller", "controller": "leader"}
 
 
 def right_record() -> dict[str, record.Event]:
@@ -70,6 +71,10 @@ def right_record() -> dict[str, record.Event]:
         "launch": record.Launched("g", 3, at=-1),
         "kill": record.Injected(1, {"kind": "kill-host", "host": "h2"}, ["h2"], at=6.9),
         "undo": record.Undone(1, at=20),
+        "first controller": record.Injected(2, LEADER_KILLED, [], at=2.5),
+        "second controller": record.Injected(3, LEADER_KILLED, [], at=2.6),
+        "first controller back": record.Undone(2, at=3.5),
+        "second controller back": record.Undone(3, at=3.5),
         "settle": record.Settled(20, ["g"], True, [], at=26),
         "stop": record.Stopped("g", at=27),
         "submit": record.Asked("job", 64, "v64", at=1),
@@ -134,7 +139,44 @@ IN_PLACE = together(
     change("shrink 0", in_place=[5]),
 )
 
+# All three ranks of the all-reduce sum floats, and round alike.
+FLOATS = together(
+    *(change(f"both call {r}", floats="9 float32") for r in ALL),
+    *(change(f"both end {r}", rounded=7) for r in ALL),
+)
+
+
+def add(*more):
+    return lambda events: events.update({repr(event): event for event in more})
+
+
+def sum_again(rounded):
+    """The reduce-scatter is on floats, and rank 0 makes it again on the same version."""
+    return together(
+        change("sum call 0", floats="9 float32"),
+        change("sum end 0", rounded=7),
+        change("whole call 0", kind="reduce-scatter", floats="9 float32"),
+        change("whole end 0", rounded=rounded),
+    )
+
+
 DOCTORED = [
+    ("same_bits", together(FLOATS, change("both end 1", rounded=8))),
+    ("same_bits", sum_again(rounded=8)),
+    ("buffers", add(record.Overwritten(group="g", rank=0, host="h0", pid=False, at=3.5))),
+    (
+        "complete_everywhere",
+        together(*(change(f"{name} end 1", outcome="unknown") for name in ("both", "behind"))),
+    ),
+    ("no_minority_goes_on", change("shrink 0", members=[0], hosts=["h0"])),
+    ("no_minority_goes_on", drop("shrink", "pair")),
+    ("healthy_ranks_stay", change("shrink 0", members=[0, 2], hosts=["h0", "h2"])),
+    ("harmless_faults_complete", change("kill", fault={"kind": "partition"})),
+    ("controllers_answer", drop("second controller")),
+    ("controllers_answer", change("lost answer", at=47)),
+    ("controllers_answer", add(record.Queued("idle", 24, False, at=1))),
+    ("controllers_answer", add(record.Fetched("v", "unavailable", at=1))),
+    ("run_is_whole", drop("labels")),
     ("exact", change("both end 0", got=lambda events: events["both call 0"].sent)),
     ("exact", change("behind end 2", got=lambda events: events["last end 0"].got)),
     ("exact", together(IN_PLACE, change("shrink 1", in_place=[1]))),
@@ -189,7 +231,7 @@ DOCTORED = [
 ]
 
 
-@pytest.mark.parametrize("variant", [together(), IN_PLACE])
+@pytest.mark.parametrize("variant", [together(), IN_PLACE, FLOATS])
 def test_a_right_record_passes(variant):
     events = right_record()
     variant(events)
@@ -214,6 +256,19 @@ def test_fingerprints_add_up_as_the_blocks_do():
     (whole,) = rank.digests(blocks.sum(axis=0), counts)
     assert whole == sum(rank.digests(block, counts)[0] for block in blocks) % 2**64
     assert whole != rank.digests(np.roll(blocks.sum(axis=0), 1), counts)[0]
+
+
+@pytest.mark.parametrize("dtype", [np.float16, np.float32])
+def test_float_fingerprints_count_contributions_and_show_fractions(dtype):
+    counts, blocks = np.array([122]), np.empty((300, 122), dtype)
+    for number, block in enumerate(blocks):
+        rank.fill_floats(block, number, np.random.default_rng([1, number]))
+    total = blocks.sum(axis=0, dtype=np.float32).astype(dtype)
+    due = [sum(rank.digests(block, counts)[0] for block in blocks) % 2**64]
+    assert rank.digests(total, counts) == due
+    assert rank.digests(total + blocks[0], counts) != due
+    total[0] += np.copysign(0.25, total[0])
+    assert rank.digests(total, counts) != due
 
 
 def test_a_line_is_read_only_once_it_is_whole(tmp_path):

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import itertools
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import get_args
 
 import numpy as np
@@ -16,6 +16,7 @@ BRIEF_BLOCK_BYTES = 8 * 61  # its frames are small enough to share packets, and 
 HEAVY_BYTES = 2_400_007  # enough to be copied on several threads
 KINDS = get_args(record.Kind)
 OPENING = KINDS[:4]  # after these, no call is of a new kind, so none needs a controller
+REDUCTIONS = ("reduce-scatter", "all-reduce")
 MOST_IN_FLIGHT = 8
 
 
@@ -26,10 +27,13 @@ class Order:
     block_bytes: int
     seed: int
     heavy: bool = False
+    floats: bool = False
 
     @property
     def dtype(self) -> type:
-        return np.int64 if self.kind in ("reduce-scatter", "all-reduce") else np.uint8
+        if self.floats:
+            return np.float32 if self.seed % 2 else np.float16
+        return np.int64 if self.kind in REDUCTIONS else np.uint8
 
     def root(self, size: int) -> int:
         return self.seed % size
@@ -70,9 +74,17 @@ class Order:
 def batches(key: list[int]) -> Iterator[list[Order]]:
     """The calls of a batch are in flight together.
 
-    Most faults land early in a generation, so one in three has only brief calls from the start.
+    Once the opening is over, a batch ends by making each of its reductions again, on floats.
     """
-    shared, indexes = np.random.default_rng(key), itertools.count()
+    indexes = itertools.count()
+    for batch in _drawn(key, indexes):
+        again = [o for o in batch if o.kind in REDUCTIONS and o.index >= len(OPENING)]
+        yield batch + [replace(order, index=next(indexes), floats=True) for order in again]
+
+
+def _drawn(key: list[int], indexes: Iterator[int]) -> Iterator[list[Order]]:
+    """Most faults land early in a generation, so one in three has only brief calls throughout."""
+    shared = np.random.default_rng(key)
 
     def order(kind: record.Kind, block_bytes: int, heavy: bool = False) -> Order:
         return Order(next(indexes), kind, block_bytes, int(shared.integers(1 << 62)), heavy)
