@@ -36,6 +36,12 @@ def main() -> None:
     default=driver.Settings.brief_s,
     help="The longest short pause, partition or other fault.",
 )
+@click.option(
+    "--burst",
+    type=click.IntRange(1, 200),
+    default=driver.Settings.burst,
+    help="Submits at once; many overload the planners.",
+)
 @click.option("--jobs", type=click.IntRange(1), default=1, help="Deal the hosts to this many.")
 @click.option("--torch", is_flag=True, help="Add a job on the PyTorch backend.")
 @click.option("--torus", is_flag=True, help="No switches, so that hosts relay.")

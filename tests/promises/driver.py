@@ -35,6 +35,7 @@ class Settings:
     seed: int = 1
     skip: int = 0  # episodes; every seed's first ones are of the same kinds
     brief_s: float = 4.0  # the longest that a fault lasts, unless it is held
+    burst: int = 6  # submits at once, which is three times the workers
     jobs: int = 1
     torch: bool = False
     torus: bool = False
@@ -98,7 +99,7 @@ class Driver:
         hosts = list(bed.topology.hosts)
         self._jobs = [Job(f"job{n}", hosts[n :: settings.jobs]) for n in range(settings.jobs)]
         jobs = {job.name: job.hosts for job in self._jobs}
-        self._publisher = Publisher(bed.folder, folder, jobs, settings.seed)
+        self._publisher = Publisher(bed.folder, folder, jobs, settings.seed, settings.burst)
         if settings.torch:
             self._jobs.append(Job("torch", hosts[:: len(hosts) // TORCH_HOSTS][:3], "torch"))
         self._log = (folder / "ranks.log").open("w")

@@ -19,19 +19,20 @@ from timeweave.remote.connection import Controllers
 from timeweave.remote.statedir import StateDir
 from timeweave.verify import verify
 
-BURST = 6  # requests at once, which is three times the workers
 COLLECTIVES = ("all-to-all", "all-gather", "reduce-scatter")
 
 
 class Publisher(threading.Thread):
     """The jobs are running ones, and the sizes are near their calls', so their versions change."""
 
-    def __init__(self, state: Path, folder: Path, jobs: dict[str, list[Host]], seed: int) -> None:
+    def __init__(
+        self, state: Path, folder: Path, jobs: dict[str, list[Host]], seed: int, burst: int
+    ) -> None:
         super().__init__(daemon=True)
         self.versions_seen: queue.SimpleQueue[str] = queue.SimpleQueue()
         self._controllers = Controllers(StateDir(state), outside=True)
         self._write = record.Writer(folder, "publisher")
-        self._jobs, self._random = jobs, random.Random(seed)
+        self._jobs, self._random, self._burst_size = jobs, random.Random(seed), burst
         self._acknowledged: dict[str, list[record.Asked]] = {job: [] for job in jobs}
         self._queued: set[str] = set()
         self._stopping = threading.Event()
@@ -79,7 +80,7 @@ class Publisher(threading.Thread):
 
     def _burst(self, beside: str) -> None:
         """Idle jobs with next to no share crowd the planners, and nobody waits for their plans."""
-        for number in range(BURST):
+        for number in range(self._burst_size):
             hosts = self._random.sample(self._jobs[beside], min(4, len(self._jobs[beside])))
             job, request = f"idle{number}", self._request(hosts, weight=0.001, wait=False)
             try:
