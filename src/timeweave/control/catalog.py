@@ -24,14 +24,14 @@ from timeweave.control.blobs import PREFIX as BLOB_PREFIX
 from timeweave.control.blobs import blob_key
 from timeweave.control.records import ClusterSettings, Group, Job, Plan
 from timeweave.control.storage import Storage
-from timeweave.control.store import ABSENT, LEADER_KEY, MAX_COMMIT_BYTES
+from timeweave.control.store import ABSENT, LEADER_KEY, MAX_COMMIT_BYTES, in_commits
 from timeweave.errors import InputError, Unavailable
 from timeweave.model.schedule_file import version_of
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import Registration
 
 TERM_KEY = "term"
-MAX_BATCH_KEYS = 512
+PLAN_PREFIX = "plans/"
 MAX_RECORD_BYTES = MAX_COMMIT_BYTES - 4096
 STORE_ATTEMPTS = 3
 
@@ -79,7 +79,7 @@ class Catalog:
         self.agents = Table(self, "agents/", Registration)
         self.jobs = Table(self, "jobs/", Job)
         self.groups = Table(self, "running/", Group)
-        self.plans = Table(self, "plans/", Plan)
+        self.plans = Table(self, PLAN_PREFIX, Plan)
         self._term = ABSENT
         self._unsaved: dict[str, bytes | None] = {}
         self._waiters: list[asyncio.Future[None]] = []
@@ -117,7 +117,7 @@ class Catalog:
             changes, self._unsaved = self._unsaved, {}
             waiters, self._waiters = self._waiters, []
             if changes:
-                batches = _batches(changes)
+                batches = in_commits(sorted(changes.items(), key=_safe_order))
                 leads = all([await self.store.commit(b, {TERM_KEY: self._term}) for b in batches])
             else:
                 entry = await self.store.get(TERM_KEY)
@@ -160,17 +160,11 @@ class Catalog:
             self.write(key, None)
 
 
-def _batches(changes: dict[str, bytes | None]) -> Iterator[dict[str, bytes | None]]:
-    """Plans go first and deletions last, so a crash between batches leaves no pointer dangling."""
-    order = sorted(changes, key=lambda key: (changes[key] is None, not key.startswith("plans/")))
-    batch: dict[str, bytes | None] = {}
-    size_bytes = 0
-    for key in order:
-        value = changes[key]
-        change_bytes = len(key) + len(value or b"")
-        if len(batch) == MAX_BATCH_KEYS or size_bytes + change_bytes > MAX_COMMIT_BYTES:
-            yield batch
-            batch, size_bytes = {}, 0
-        batch[key] = value
-        size_bytes += change_bytes
-    yield batch
+def _safe_order(change: tuple[str, bytes | None]) -> tuple[bool, int]:
+    """A job points to a plan, and both to files. No crash between commits may leave one dangling.
+
+    So writes go first, plans before jobs; then deletions, from the jobs down to the files.
+    """
+    key, value = change
+    depth = 2 if key.startswith(BLOB_PREFIX) else int(key.startswith(PLAN_PREFIX))
+    return (True, depth) if value is None else (False, -depth)

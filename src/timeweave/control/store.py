@@ -10,7 +10,7 @@ import asyncio
 import contextlib
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from timeweave.control.waking import Signal
@@ -36,6 +36,24 @@ class StoreStatus:
     ready: bool
     leader: int | None  # a controller's index. A hint for sharing out work, never a lock
     detail: str = ""  # why it is not ready, for an operator
+
+
+def in_commits(changes: Iterable[tuple[str, bytes | None]]) -> Iterator[dict[str, bytes | None]]:
+    """Split changes, in their order, into one or more commits that are within the limits."""
+    commit: dict[str, bytes | None] = {}
+    size_bytes = 0
+    for key, value in changes:
+        change_bytes = _size_bytes(key, value)
+        if len(commit) == MAX_COMMIT_KEYS or size_bytes + change_bytes > MAX_COMMIT_BYTES:
+            yield commit
+            commit, size_bytes = {}, 0
+        commit[key] = value
+        size_bytes += change_bytes
+    yield commit
+
+
+def _size_bytes(key: str, value: bytes | None) -> int:
+    return len(key) + len(value or b"")
 
 
 class Store(ABC):
@@ -72,7 +90,7 @@ class Store(ABC):
         Returns True once they are on a majority's disks, or False if none was made.
         """
         expect = expect or {}
-        size_bytes = sum(len(key) + len(value or b"") for key, value in changes.items())
+        size_bytes = sum(_size_bytes(key, value) for key, value in changes.items())
         if size_bytes > MAX_COMMIT_BYTES or max(len(changes), len(expect)) > MAX_COMMIT_KEYS:
             raise InputError(
                 f"the controllers store at most {MAX_COMMIT_BYTES} bytes and {MAX_COMMIT_KEYS} "

@@ -11,13 +11,7 @@ from timeweave.control.replicated.etcd_client import EtcdClient, Pair
 from timeweave.control.replicated.neighbours import Neighbours
 from timeweave.control.replicated.peers import GENERATION_SHIFT, generation_of
 from timeweave.control.sqlite_store import SqliteStore
-from timeweave.control.store import (
-    ABSENT,
-    LEADER_KEY,
-    MAX_COMMIT_BYTES,
-    MAX_COMMIT_KEYS,
-    Entry,
-)
+from timeweave.control.store import ABSENT, LEADER_KEY, Entry, in_commits
 from timeweave.control.waking import Signal
 from timeweave.errors import Unavailable
 
@@ -46,15 +40,8 @@ class Generation:
 
     async def load(self) -> None:
         """Fill a new etcd cluster from the mirror."""
-        batch: dict[str, bytes] = {}
-        size_bytes = 0
-        for entry in await self._mirror.scan(""):
-            batch[entry.key] = entry.value
-            size_bytes += len(entry.key) + len(entry.value)
-            if size_bytes >= MAX_COMMIT_BYTES or len(batch) == MAX_COMMIT_KEYS:
-                await self.etcd.commit(batch, {}, 30.0)
-                batch, size_bytes = {}, 0
-        await self.etcd.commit(batch, {}, 30.0)
+        for changes in in_commits((e.key, e.value) for e in await self._mirror.scan("")):
+            await self.etcd.commit(changes, {}, 30.0)
 
     async def replace_mirror(self) -> None:
         """One transaction, so the mirror is at every moment a whole state of some generation."""
