@@ -20,7 +20,8 @@ class Slices:
     def __init__(self, blobs: Blobs, pool: Pool) -> None:
         self._blobs, self._pool = blobs, pool
         self._cuts: OrderedDict[str, asyncio.Task[dict[str, bytes]]] = OrderedDict()
-        self._sizes_bytes: dict[str, int] = {}
+        self._sizes_bytes: dict[str, int] = {}  # of the cuts that are done
+        self._held_bytes = 0
         self._lanes = asyncio.Semaphore(pool.lanes)
 
     def prepare(self, version: str) -> asyncio.Task[dict[str, bytes]]:
@@ -56,6 +57,8 @@ class Slices:
             del self._cuts[version]
             return
         self._sizes_bytes[version] = sum(map(len, cut.result().values()))
-        for old in [other for other in self._cuts if other in self._sizes_bytes]:
-            if old != version and sum(self._sizes_bytes.values()) > CACHE_BYTES:
-                del self._cuts[old], self._sizes_bytes[old]
+        self._held_bytes += self._sizes_bytes[version]
+        while self._held_bytes > CACHE_BYTES and len(self._sizes_bytes) > 1:
+            oldest = next(old for old in self._cuts if old in self._sizes_bytes and old != version)
+            self._held_bytes -= self._sizes_bytes.pop(oldest)
+            del self._cuts[oldest]
