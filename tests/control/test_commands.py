@@ -127,6 +127,7 @@ def test_unused_versions_do_not_pile_up(service, monkeypatch):
         ("POST", "/v1/agents", {"host": "x", "incarnation": 1, "address": "", "port": 1}, "host"),
         ("POST", "/v1/drains", {"target": "r0s00"}, "did you mean 'r0s0'"),
         ("POST", "/v1/links", b" " * (5 << 20), "limit of 4 MiB"),
+        ("POST", "/v1/groups/join", b'{"x":' + b"[" * 100_000, "not a request to join"),
         ("PUT", "/v1/topology", b"{}", "hosts"),
         ("GET", "/v1/schedules/..%2Fstore.sqlite/slices/r0s0", None, "not a version"),
         ("GET", "/v1/nothing", None, "Not Found"),

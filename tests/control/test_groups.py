@@ -199,3 +199,30 @@ def test_drains_move_groups_and_never_disconnect_them(service):
     assert service.command("drain", service.hosts[5])["jobs"] == ["default"]
     with pytest.raises(Refused, match="is drained"):
         service.submit("new", size=SIZE, hosts=service.hosts[4:6])
+
+
+def test_a_drain_may_not_leave_a_group_only_a_dead_link(service):
+    root = service.root("default", service.hosts, KEY)
+    root.next_version()
+    ports = service.links_of(service.hosts[0])
+    service.report(ports[:2], 0.0)
+    assert "disconnect" in service.command("drain", ports[2] // 2, fails=True)
+    assert not service.status().drained_links
+    service.command("drain", ports[0] // 2)
+
+
+@pytest.mark.parametrize("unusable", ["one-way", "drained"])
+def test_twin_jobs_do_not_replan_each_other_for_ever(service, unusable):
+    """Only one of them gets the links that nobody can use, which changes neither's schedule."""
+    hosts = tuple(Host(name, relay_buffer_bytes=0) for name in "ab")
+    links = (Link("a", "b", 100), Link("a", "b", 100, duplex=unusable != "one-way"))
+    pair = replace(service.topology, hosts=hosts, links=links, switches=())
+    if unusable == "one-way":
+        pair = replace(pair, hosts=(Host("a"), Host("b")))
+    service.call("PUT", "/v1/topology", pair.to_json())
+    if unusable == "drained":
+        service.command("drain", 1)
+    for name in ("one", "other"):
+        service.submit(name, size=SIZE)
+    assert all(job.plans[0].current for job in service.settle(timeout_s=15).values())
+    assert len(service.solves()) <= 3

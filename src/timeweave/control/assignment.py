@@ -14,7 +14,7 @@ from timeweave.control.cluster import ClusterState
 from timeweave.control.groups import Groups
 from timeweave.control.needs import Conditions, Need
 from timeweave.control.records import Demand, Plan, digest
-from timeweave.control.sharing import Tenant, claim, divide
+from timeweave.control.sharing import Tenant, buffer_entered, claim, divide
 from timeweave.remote.messages import Assignment, GroupOrders, GroupReport
 
 MAX_HISTORY = 32
@@ -29,6 +29,9 @@ class Reach:
     claim: np.ndarray
     cut_off: bool  # by dead links or silent relays
     connected: bool = True  # False if it would be cut off even if they worked
+
+    def worse_connected_than(self, other: Reach) -> bool:
+        return self.cut_off > other.cut_off or self.connected < other.connected
 
 
 @dataclass
@@ -183,7 +186,7 @@ class Assignments:
 
     def _conditions(self, reach: Reach, shares: np.ndarray) -> Conditions:
         file, topology = self._cluster.file, self._cluster.topology
-        entered = np.where(topology.head < len(topology.hosts), topology.head, -1)
+        entered = buffer_entered(topology)
         return Conditions(
             file, topology.wiring, reach.factors, shares, reach.claim, reach.cut_off, entered
         )

@@ -87,6 +87,10 @@ class Groups:
                     self._forget(name)
         return len(self.live) != before
 
+    def running(self) -> set[str]:
+        """The groups that may still be stepping, by the names that their ranks join them under."""
+        return {group.membership.group for group in self._catalog.groups.values()}
+
     def versions_in_use(self) -> set[str]:
         held = {version for group in self._catalog.groups.values() for version in group.in_use}
         return held.union(*(versions.values() for versions in self.offered.values()))

@@ -51,7 +51,7 @@ class Leader:
         self.planning = planning = Planning(catalog, cluster, groups, pool, slices, solve_limit_s)
         self.jobs = Jobs(catalog, cluster, planning, pool)
         self.versions = Versions(catalog, groups, planning)
-        self.rendezvous = Rendezvous(catalog.store)
+        self.rendezvous = Rendezvous(catalog.store, groups.running)
         self.telemetry = Telemetry()
 
     async def load(self, seed: Seed | None) -> None:
@@ -99,12 +99,12 @@ class Leader:
         cluster, assignments = self.cluster, self.planning.assignments
         cluster.require_topology()
         self.planning.refresh()
-        connected = [n for n in assignments.needs.values() if assignments.reach(n.demand).connected]
+        reaches = [(need, assignments.reach(need.demand)) for need in assignments.needs.values()]
         change = drains.changed_settings(cluster.topology, cluster.settings, request)
         before = {field: getattr(cluster.settings, field) for field in change}
         cluster.change(**change)
-        for need in connected:
-            if not assignments.reach(need.demand).connected:
+        for need, reach in reaches:
+            if assignments.reach(need.demand).worse_connected_than(reach):
                 cluster.change(**before)
                 raise Refused(f"that would disconnect the hosts of the job {need.job!r}", 409)
         log.info("drain", extra={"target": request.target, "undo": request.undo})

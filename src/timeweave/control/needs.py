@@ -49,7 +49,7 @@ class Conditions:
     shares: np.ndarray
     claim: np.ndarray
     cut_off: bool = False  # dead links disconnect the job, so `factors` suppose that they work
-    entered: np.ndarray | None = None  # the host that each link leads to; -1 for a switch
+    entered: np.ndarray | None = None  # as `sharing.buffer_entered`
 
     def basis(self) -> Basis:
         return Basis(self.topology, pack_by_link(self.factors), pack_by_link(self.shares))

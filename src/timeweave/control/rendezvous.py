@@ -10,12 +10,14 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from itertools import accumulate
 
 import msgspec
 
 from timeweave.control.generations import Record, cut_off, decide, first_record
-from timeweave.control.store import ABSENT, Store
+from timeweave.control.store import ABSENT, Store, in_commits
 from timeweave.errors import InputError, TimeweaveError
 from timeweave.remote.rendezvous import POLL_S, Answer, Join, name_ranks
 
@@ -23,6 +25,7 @@ PREFIX = "generations/"
 MAX_RANKS = 1 << 16
 MAX_MEETINGS = 4096
 KEPT_RECORDS = 4096
+FORGET_EVERY = 256  # new groups, starting with the first of a term
 TICK_S = 0.02
 ARRIVAL_LIFE_S = 4 * POLL_S  # a process that has stopped asking is forgotten after this
 SIGN_LIFE_S = 2 * POLL_S
@@ -68,8 +71,9 @@ class _Meeting:
 
 
 class Rendezvous:
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    def __init__(self, store: Store, running: Callable[[], Iterable[str]] = tuple) -> None:
+        """`running` names the groups whose records must be kept, however old they are."""
+        self._store, self._running = store, running
         self._meetings: dict[str, _Meeting] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._created = 0
@@ -164,19 +168,30 @@ class Rendezvous:
                 await self._forget_oldest()
 
     async def _forget_oldest(self) -> None:
-        """Launches do not say when they end, so now and then keep only the latest records."""
+        """Launches do not say when they end, so now and then keep only the latest records.
+
+        A running group's is rewritten before it gets old, and not just spared, since it is needed
+        when the group has failed and no longer counts as running. So are those of its parents.
+        """
         self._created += 1
-        if self._created % 256 == 0:
-            entries = sorted(await self._store.scan(PREFIX), key=lambda entry: entry.revision)
-            if old := entries[:-KEPT_RECORDS][:512]:
-                expect = {entry.key: entry.revision for entry in old}
-                await self._store.commit(dict.fromkeys(expect), expect)
+        if (self._created - 1) % FORGET_EVERY:
+            return
+        entries = sorted(await self._store.scan(PREFIX), key=lambda entry: entry.revision)
+        lines = (accumulate(group.split("/"), "{}/{}".format) for group in self._running())
+        needed = {PREFIX + group for line in lines for group in line}
+        changes = dict.fromkeys((entry.key for entry in entries[:-KEPT_RECORDS]), None) | {
+            entry.key: entry.value for entry in entries[: -KEPT_RECORDS // 2] if entry.key in needed
+        }
+        if changes:
+            revisions = {entry.key: entry.revision for entry in entries}
+            for commit in in_commits(changes.items()):
+                await self._store.commit(commit, {key: revisions[key] for key in commit})
 
 
 def _decode(body: bytes) -> Join:
     try:
         join = msgspec.json.decode(body, type=Join)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, RecursionError) as error:
         raise InputError(f"not a request to join a group: {error}") from None
     size = join.launch_size or MAX_RANKS
     if not 0 < size <= MAX_RANKS:

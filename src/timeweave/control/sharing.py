@@ -50,6 +50,13 @@ def with_buffer_shares(topology: Topology, shares: np.ndarray) -> Topology:
     return topology if divided == hosts else replace(topology, hosts=divided)
 
 
+def buffer_entered(topology: Topology) -> np.ndarray:
+    """For each link, the host whose relay buffer a share of it brings a part of, or else -1."""
+    buffered = np.zeros(len(topology.names), bool)
+    buffered[: len(topology.hosts)] = topology.relay_buffer > 0
+    return np.where(buffered[topology.head] & (topology.rate > 0), topology.head, -1)
+
+
 def claim(topology: Topology, hosts: Sequence[int], usable: np.ndarray) -> np.ndarray | None:
     """The usable links that a job on these hosts claims, or None if they do not connect it.
 

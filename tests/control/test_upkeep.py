@@ -1,0 +1,118 @@
+"""What a controller keeps and drops over a long life, and what a crash leaves of its records."""
+
+import asyncio
+import time
+
+import msgspec
+import pytest
+
+from timeweave.control import rendezvous, slices
+from timeweave.control.blobs import Blobs, LocalDisk, blob_key
+from timeweave.control.catalog import Catalog
+from timeweave.control.leader import Leader
+from timeweave.control.records import Group
+from timeweave.control.slices import Slices
+from timeweave.control.sqlite_store import SqliteStore
+from timeweave.control.storage import Storage
+from timeweave.errors import Unavailable
+from timeweave.remote.rendezvous import Answer, Join
+
+
+class CountingPool:
+    """Cuts any schedule into one slice of ten bytes."""
+
+    lanes, cuts = 2, 0
+
+    async def run(self, task, into, limit_s):
+        self.cuts += 1
+        return {"host": bytes(10)}
+
+
+class AnyBlobs:
+    async def get(self, name):
+        return b"schedule"
+
+
+class CrashingStore(SqliteStore):
+    commits_left = 1 << 30
+
+    async def _commit(self, changes, expect):
+        if not self.commits_left:
+            raise Unavailable("crashed")
+        self.commits_left -= 1
+        return await super()._commit(changes, expect)
+
+
+async def open_catalog(store, folder):
+    catalog = Catalog(Storage(store, Blobs(store, LocalDisk(folder))))
+    await catalog.open()
+    return catalog
+
+
+@pytest.mark.parametrize("commits", [1, 2, 3])
+def test_a_crash_amid_many_deletions_leaves_no_pointer_dangling(tmp_path, commits):
+    """Job n points to plan n, which points to file n."""
+    numbers = range(1100)
+
+    async def run():
+        store = CrashingStore(":memory:")
+        catalog = await open_catalog(store, tmp_path)
+        chains = [(f"jobs/{n}", f"plans/{n}", blob_key(str(n))) for n in numbers]
+        for chain in chains:
+            await store.commit(dict.fromkeys(chain, b"record"))
+            for key in chain:
+                catalog.write(key, None)
+        store.commits_left = commits
+        with pytest.raises(Unavailable, match="crashed"):
+            await catalog.keep_saving()
+        left = {entry.key for entry in await store.scan("")}
+        for job, plan, file in chains:
+            assert (job in left) <= (plan in left) <= (file in left)
+
+    asyncio.run(run())
+
+
+def test_old_groups_are_forgotten_in_short_terms_too_but_never_a_running_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(rendezvous, "KEPT_RECORDS", 4)
+
+    async def run():
+        store = SqliteStore(":memory:")
+        catalog = await open_catalog(store, tmp_path)
+
+        async def launch_in_a_new_term(group):
+            leader = Leader(0, catalog, CountingPool(), None, 1.0)
+            join = Join("job", group, "ticket", "host", 1, (0,), 1)
+            answer = await leader.rendezvous.join(msgspec.json.encode(join))
+            await asyncio.gather(*leader.rendezvous._tasks)
+            return msgspec.json.decode(answer, type=Answer).membership
+
+        world = await launch_in_a_new_term("world")
+        subgroup = msgspec.structs.replace(world, group="world/0.part")
+        catalog.groups["running"] = Group(subgroup, (), ("version",))
+        for group in "abcdefgh":
+            await launch_in_a_new_term(group)
+        del catalog.groups["running"]  # it has failed, and is about to reform
+        await launch_in_a_new_term("i")
+        kept = [entry.key for entry in await store.scan(rendezvous.PREFIX)]
+        assert kept == [rendezvous.PREFIX + group for group in ("g", "h", "i", "world")]
+
+    asyncio.run(run())
+
+
+def test_the_cache_of_slices_drops_the_least_recently_used_and_stays_cheap_when_full(monkeypatch):
+    held = 4000
+    monkeypatch.setattr(slices, "CACHE_BYTES", 10 * held)
+
+    async def run():
+        pool = CountingPool()
+        cache, began_s = Slices(AnyBlobs(), pool), time.thread_time()
+        for version in range(2 * held):
+            await cache.get(str(version), "host")
+            await cache.get("0", "host")
+            assert time.thread_time() - began_s < 15
+        await cache.get(str(held + 1), "host")
+        assert pool.cuts == 2 * held
+        await cache.get(str(held), "host")
+        assert pool.cuts == 2 * held + 1
+
+    asyncio.run(run())
