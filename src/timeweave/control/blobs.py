@@ -44,7 +44,7 @@ class NoSuchBlob(InputError):
 
 
 def blob_key(name: str) -> str:
-    """Commit `{blob_key(name): None}` along with a file's last pointer to delete it everywhere."""
+    """Deleting this key deletes the file everywhere. Delete the file's pointers no later."""
     return PREFIX + name
 
 

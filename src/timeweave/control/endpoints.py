@@ -1,4 +1,4 @@
-"""The leader's part of the HTTP API. Each answer waits until what it reports is durable."""
+"""The leader's part of the HTTP API."""
 
 from __future__ import annotations
 
@@ -15,7 +15,7 @@ from timeweave.control.telemetry import MAX_UPLOAD_BYTES
 from timeweave.errors import InputError
 from timeweave.model.limits import MAX_TEXT_BYTES
 from timeweave.model.topology_file import decode_topology
-from timeweave.remote import admin, messages, telemetry
+from timeweave.remote import admin, messages, rendezvous, telemetry
 from timeweave.remote.connection import Refused
 
 MAX_BODY_BYTES = 4 << 20
@@ -29,7 +29,7 @@ class Endpoint:
     method: str
     path: str
     handler: Handler
-    settles: bool
+    settles: bool  # its answer waits until the catalog is durable and the lead is confirmed
 
 
 ENDPOINTS: list[Endpoint] = []
@@ -100,7 +100,7 @@ async def get_cluster(leader: Leader, request: web.Request) -> object:
     return await leader.cluster.describe(request.query.get("wiring"))
 
 
-@endpoint("POST", "/v1/groups/join", settles=False)
+@endpoint("POST", rendezvous.PATH, settles=False)
 async def join_group(leader: Leader, request: web.Request) -> object:
     return msgspec.Raw(await leader.rendezvous.join(await _read(request)))
 

@@ -1,4 +1,4 @@
-"""One term of one controller as the leader. Nothing in it outlives the term."""
+"""One term of one controller as the leader. The next term starts from the records alone."""
 
 from __future__ import annotations
 

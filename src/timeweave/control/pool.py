@@ -22,6 +22,7 @@ from typing import TypeVar
 import msgspec
 
 from timeweave.control import tasks
+from timeweave.control.lifetimes import stop
 from timeweave.errors import InputError, TimeweaveError
 
 log = logging.getLogger(__name__)
@@ -143,8 +144,7 @@ class Pool:
         return msgspec.msgpack.decode(reply.answer, type=into)
 
     async def close(self) -> None:
-        self._keeper.cancel()
-        await asyncio.wait([self._keeper])
+        await stop(self._keeper)
 
     async def _try(self, request: bytes, limit_s: float) -> tasks.Reply:
         new = not self._idle

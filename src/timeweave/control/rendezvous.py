@@ -7,7 +7,6 @@ Only the decision is stored, and nobody hears of it before it is.
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections.abc import Callable, Iterable
@@ -18,6 +17,7 @@ import msgspec
 
 from timeweave.control.generations import Record, cut_off, decide, first_record
 from timeweave.control.store import ABSENT, Store, in_commits
+from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError
 from timeweave.remote.rendezvous import POLL_S, Answer, Join, name_ranks
 
@@ -49,14 +49,13 @@ class _Meeting:
     record: Record | None = None
     revision: int | None = None  # None until the record has been read
     waiting: str = "the controllers' store did not answer"
-    changed: asyncio.Event = field(default_factory=asyncio.Event)
+    changed: Signal = field(default_factory=Signal)
     encoded: dict[int | None, bytes] = field(default_factory=dict)  # admissions, by settled step
 
     def adopt(self, record: Record | None, revision: int) -> None:
         if revision != self.revision:
             self.record, self.revision, self.encoded = record, revision, {}
-            self.changed.set()
-            self.changed = asyncio.Event()
+            self.changed.notify()
 
     def admits(self, join: Join) -> bool:
         return self.record is not None and join.ticket in self.record.tickets
@@ -88,10 +87,7 @@ class Rendezvous:
             table = meeting.arrivals if join.ready else meeting.signs
             arrival = table.setdefault(join.ticket, _Arrival(join, now, now))
             arrival.join, arrival.last_s = join, now
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(POLL_S):
-                    while not meeting.admits(join):
-                        await meeting.changed.wait()
+            await meeting.changed.until(lambda: meeting.admits(join), POLL_S)
         return meeting.answer(join)
 
     def _open(self, group: str) -> _Meeting:

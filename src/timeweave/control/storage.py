@@ -1,8 +1,7 @@
-"""Opens one controller's store and files: SQLite for a lone controller, etcd for several."""
+"""Opens one controller's store and files: SQLite alone, or with etcd among several."""
 
 from __future__ import annotations
 
-import asyncio
 import logging
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -11,6 +10,7 @@ from pathlib import Path
 
 from timeweave.control.blobs import Blobs, LocalDisk
 from timeweave.control.disk import exclusive, sync_folder
+from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.replicated.store import open_replica
 from timeweave.control.sqlite_store import DamagedStore, SqliteStore
 from timeweave.control.store import Store
@@ -48,7 +48,7 @@ async def open_storage(
             blobs = Blobs(store, disk)
         else:
             store, blobs = await open_replica(stack, state, index, data, listen, local, disk)
-        stack.callback(asyncio.create_task(blobs.keep_repaired()).cancel)
+        run_until_closed(stack, blobs.keep_repaired())
         yield Storage(store, blobs)
 
 

@@ -109,7 +109,7 @@ class Store(ABC):
             if new == old or await self.commit({key: new}, {key: revision}):
                 return new
 
-    async def wait(self, prefix: str | tuple[str, ...], after: int, timeout_s: float) -> int:
+    async def wait(self, prefix: str, after: int, timeout_s: float) -> int:
         """Sleep until a key under `prefix` has changed since revision `after`, or for `timeout_s`.
 
         It costs no request, never raises and may wake early. Returns the next call's `after`;
@@ -131,7 +131,7 @@ class Store(ABC):
                 f"{FORMAT_VERSION}: upgrade Timeweave"
             )
 
-    def _changed_since(self, prefix: str | tuple[str, ...], after: int) -> bool:
+    def _changed_since(self, prefix: str, after: int) -> bool:
         for revision, key in reversed(self._changes):
             if revision <= after:
                 break

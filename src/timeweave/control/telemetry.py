@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-import asyncio
-import contextlib
 import secrets
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from timeweave.control.waking import Signal
 from timeweave.remote.connection import Refused
 from timeweave.remote.telemetry import (
     Counters,
@@ -32,7 +31,7 @@ class Gathering:
     awaited: set[str]
     uploads: list[tuple[TraceUpload, float]] = field(default_factory=list)  # and when each came
     size_bytes: int = 0
-    complete: asyncio.Event = field(default_factory=asyncio.Event)
+    heard: Signal = field(default_factory=Signal)
 
 
 class Telemetry:
@@ -54,8 +53,7 @@ class Telemetry:
         if gathering.size_bytes + size_bytes <= MAX_TRACE_BYTES:
             gathering.size_bytes += size_bytes
             gathering.uploads.append((upload, time.monotonic()))
-        if not gathering.awaited:
-            gathering.complete.set()
+        gathering.heard.notify()
 
     async def trace(self, job: str, hosts: Iterable[str]) -> Trace:
         if len(self._gatherings) >= MAX_TRACES:
@@ -63,8 +61,7 @@ class Telemetry:
         trace_id, gathering = secrets.token_hex(8), Gathering(job, set(hosts))
         self._gatherings[trace_id] = gathering
         try:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(gathering.complete.wait(), GATHER_S)
+            await gathering.heard.until(lambda: not gathering.awaited, GATHER_S)
         finally:
             del self._gatherings[trace_id]
         return _latest_common_step(gathering)

@@ -69,9 +69,18 @@ class Generation:
             with contextlib.suppress(Unavailable):
                 await self.etcd.compact(revision)
 
+    async def read_revision(self, within_s: float) -> int:
+        """etcd's own. Asks again, as etcd may be starting, or have asked a leader that is dead."""
+        deadline_s = time.monotonic() + within_s - PROBE_TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            with contextlib.suppress(Unavailable):
+                return await self.etcd.revision(PROBE_TIMEOUT_S)
+            await asyncio.sleep(0.02)
+        return await self.etcd.revision(PROBE_TIMEOUT_S)
+
     async def catch_up(self) -> None:
         """Wait until the mirror has everything that was committed before this call."""
-        revision = self._base + await self._read_revision()
+        revision = self._base + await self.read_revision(ANSWER_WITHIN_S)
         if not await self._changed.until(lambda: self._mirror.latest >= revision, ANSWER_WITHIN_S):
             raise Unavailable("this controller's disk has fallen behind")
 
@@ -103,15 +112,6 @@ class Generation:
                 self.incumbent = int(entry.value)
         await self._mirror.copy(self._base + revision, entries, deleted)
         self._changed.notify()
-
-    async def _read_revision(self) -> int:
-        """A read that was sent to a dead leader is never answered, so ask again."""
-        deadline_s = time.monotonic() + ANSWER_WITHIN_S - PROBE_TIMEOUT_S
-        while time.monotonic() < deadline_s:
-            with contextlib.suppress(Unavailable):
-                return await self.etcd.revision(PROBE_TIMEOUT_S)
-            await asyncio.sleep(0.05)
-        return await self.etcd.revision(PROBE_TIMEOUT_S)
 
     def _entry(self, pair: Pair) -> Entry:
         return Entry(pair.name, pair.value, self._base + pair.mod_revision)

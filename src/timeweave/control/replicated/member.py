@@ -7,13 +7,17 @@ import contextlib
 import logging
 import secrets
 import time
-from collections.abc import Coroutine
 from pathlib import Path
-from typing import Any
-from urllib.parse import urlsplit
 
 from timeweave.control.disk import write_durably
-from timeweave.control.replicated import recovery
+from timeweave.control.lifetimes import Work, race, stop
+from timeweave.control.replicated import admission, recovery
+from timeweave.control.replicated.admission import (
+    JOIN_WITHIN_S,
+    Sponsors,
+    controller_of,
+    member_url,
+)
 from timeweave.control.replicated.etcd_client import EtcdClient
 from timeweave.control.replicated.etcd_process import EtcdSetup, run_etcd
 from timeweave.control.replicated.generation import PROBE_TIMEOUT_S, Generation
@@ -34,22 +38,8 @@ from timeweave.errors import Unavailable
 
 log = logging.getLogger(__name__)
 
-JOIN_WITHIN_S = 30.0
 BACK_OFF_S = 1.0
 COORDINATOR = 0  # recovery needs every controller anyway, so a fixed one can run it
-
-
-def member_url(index: int, address: str) -> str:
-    """No two members ever have the same URL.
-
-    A new etcd process takes the identity that a peer lists for its URL. If a lagging peer still
-    listed the predecessor under that URL, the process would vote as it, with an empty log.
-    """
-    return f"https://{index}-{secrets.token_hex(8)}@{address}"
-
-
-def controller_of(url: str) -> int:
-    return int((urlsplit(url).username or "").partition("-")[0])
 
 
 class Member:
@@ -69,6 +59,7 @@ class Member:
         self.restored: Generation | None = None  # the last one whose files were fetched
         self.trouble = ""
         self._etcd_address, self._setup, self._mirror = etcd_address, setup, mirror
+        self._sponsors = Sponsors(self.neighbours, mirror)
         self._promise_file = promise_file
         self._promised = 0
         with contextlib.suppress(FileNotFoundError, ValueError):  # damaged is no worse than empty
@@ -76,7 +67,7 @@ class Member:
         self._phase = Phase.WAITING
         self._life = secrets.token_hex(8)
         self._quorum = False
-        self._candidates: list[int] = []  # the ready controllers, in order of their claim to lead
+        self._claimants: list[int] = []  # the ready controllers, in order of their claim to lead
         self._running: asyncio.Task[None] | None = None
         self._not_before_s = 0.0
         self._admitting = asyncio.Lock()
@@ -84,9 +75,9 @@ class Member:
     @property
     def leader(self) -> int | None:
         """A change of leader loses the solves under way, so a ready one is never replaced."""
-        if self.generation and self.generation.incumbent in self._candidates:
+        if self.generation and self.generation.incumbent in self._claimants:
             return self.generation.incumbent
-        return next(iter(self._candidates), None)
+        return next(iter(self._claimants), None)
 
     def report(self) -> Report:
         return Report(
@@ -103,7 +94,7 @@ class Member:
 
     def why_not_ready(self) -> str:
         silent = "; ".join(self.neighbours.silent.values())
-        if self._phase is Phase.WAITING and silent and not self._sponsors():
+        if self._phase is Phase.WAITING and silent and not self._sponsors.latest():
             lost = " ".join(f"--without {index}" for index in sorted(self.neighbours.silent))
             can_recover = len(self.neighbours.silent) < self.neighbours.majority
             advice = f". If lost for good, run `timeweave recover {lost}`" if can_recover else ""
@@ -143,29 +134,13 @@ class Member:
         return self.report()
 
     async def admit(self, candidate: Candidate) -> Admission:
-        """Replace a controller's former member by a learner."""
         async with self._admitting:
             generation = self.voting()
-            await generation.etcd.revision(PROBE_TIMEOUT_S)  # so that the list is current
-            for member in await generation.etcd.members():
-                owner = controller_of(member.urls[0])
-                report = self.neighbours.reports.get(owner)
-                # etcd allows one learner at a time, so one that has given up must make way.
-                abandoned = member.learner and (not report or report.phase is not Phase.JOINING)
-                if owner == candidate.index or abandoned:
-                    await generation.etcd.remove(member)
-            members = await generation.etcd.add_learner(candidate.url)
-            return Admission(generation.number, [member.urls[0] for member in members])
+            members = await admission.admit(generation.etcd, candidate, self.neighbours.reports)
+            return Admission(generation.number, members)
 
     async def promote(self, candidate: Candidate) -> bool:
-        etcd = self.voting().etcd
-        await etcd.revision(PROBE_TIMEOUT_S)
-        for member in await etcd.members():
-            if member.urls == [candidate.url]:
-                if member.learner:
-                    await etcd.promote(member)
-                return True
-        return False
+        return await admission.promote(self.voting().etcd, candidate)
 
     def voting(self) -> Generation:
         if self.generation is None or not self._quorum:
@@ -181,7 +156,7 @@ class Member:
                 reports = [self.report(), *self.neighbours.reports.values()]
                 if self.neighbours.silent or not recovery.leaderless(reports):
                     leaderless_since_s = now_s
-                sponsors = self._sponsors()
+                sponsors = self._sponsors.latest()
                 if self.generation and sponsors and sponsors[0].generation > self.generation.number:
                     await self._stop()  # an operator has recovered the others without this one
                 elif now_s < self._not_before_s:
@@ -202,24 +177,11 @@ class Member:
         except Unavailable as error:
             self._fail(error)
 
-    def _sponsors(self) -> list[Report]:
-        """The controllers that could admit this one, the latest generation's first."""
-        oldest = generation_of(self._mirror.latest)
-        able = [r for r in self.neighbours.reports.values() if r.quorum and r.generation >= oldest]
-        return sorted(able, key=lambda report: -report.generation)
-
-    def _sponsor(self) -> Peer:
-        sponsors = self._sponsors()
-        if not sponsors:
-            raise Unavailable("the other controllers have no quorum")
-        latest = [report for report in sponsors if report.generation == sponsors[0].generation]
-        return self.neighbours.peers[secrets.choice(latest).index]
-
     def _check_life(self, order: Order) -> None:
         if order.life != self._life:
             raise Unavailable("it has changed since it was asked")
 
-    def _start(self, phase: Phase, life: Coroutine[Any, Any, None]) -> None:
+    def _start(self, phase: Phase, life: Work) -> None:
         self._phase, self._life = phase, secrets.token_hex(8)
         self._running = asyncio.create_task(life)
         self._running.add_done_callback(self._ended)
@@ -239,51 +201,30 @@ class Member:
         self._not_before_s = time.monotonic() + BACK_OFF_S
 
     async def _stop(self) -> None:
-        if running := self._running:
-            if not running.cancelling():
-                running.cancel()
-            await asyncio.wait([running])
+        if self._running:
+            await stop(self._running)
 
     async def _found(self, number: int) -> None:
         url = member_url(self.index, self._etcd_address)
         async with run_etcd(self._setup, url, [url]) as (etcd, ended):
-            await _first(ended, self._load_and_vote(self._generation(number, etcd)))
+            await race(ended, self._load_and_vote(self._generation(number, etcd)))
 
     async def _load_and_vote(self, generation: Generation) -> None:
-        await _wait_for_answer(generation.etcd)
+        await generation.read_revision(JOIN_WITHIN_S)
         await generation.load()
         await self._vote(generation)
 
     async def _join(self) -> None:
         self._setup.make_room()
         candidate = Candidate(self.index, member_url(self.index, self._etcd_address))
-        admission = await self._admission(candidate)
-        async with run_etcd(self._setup, candidate.url, admission.members) as (etcd, ended):
-            generation = self._generation(admission.generation, etcd)
-            await _first(ended, self._learn_and_vote(candidate, generation))
-
-    async def _admission(self, candidate: Candidate) -> Admission:
-        for _ in range(20):  # another controller may be the learner just now
-            sponsor = self._sponsor()
-            with contextlib.suppress(Unavailable):
-                return await sponsor.admit(candidate)
-            await asyncio.sleep(RETRY_S)
-        return await self._sponsor().admit(candidate)
+        admitted = await self._sponsors.admission(candidate)
+        async with run_etcd(self._setup, candidate.url, admitted.members) as (etcd, ended):
+            generation = self._generation(admitted.generation, etcd)
+            await race(ended, self._learn_and_vote(candidate, generation))
 
     async def _learn_and_vote(self, candidate: Candidate, generation: Generation) -> None:
-        deadline_s = time.monotonic() + JOIN_WITHIN_S
-        listed = None
-        while listed is None:
-            await asyncio.sleep(RETRY_S)
-            sponsor = self._sponsor()
-            try:
-                listed = await sponsor.promote(candidate)
-            except Unavailable:
-                if time.monotonic() > deadline_s:
-                    raise
-        if not listed:
-            raise Unavailable("its learner was removed")
-        await _wait_for_answer(generation.etcd)
+        await self._sponsors.promotion(candidate)
+        await generation.read_revision(JOIN_WITHIN_S)
         await self._vote(generation)
 
     def _generation(self, number: int, etcd: EtcdClient) -> Generation:
@@ -291,18 +232,14 @@ class Member:
 
     async def _vote(self, generation: Generation) -> None:
         await generation.replace_mirror()
-        self._phase, self.generation, self._quorum, self.trouble = (
-            Phase.VOTING,
-            generation,
-            True,
-            "",
-        )
+        self._phase, self.generation = Phase.VOTING, generation
+        self._quorum, self.trouble = True, ""
         self.changed.notify()
         log.info("voting", extra={"generation": generation.number})
         try:
-            await _first(generation.follow(), self._probe(generation))
+            await race(generation.follow(), self._probe(generation))
         finally:
-            self.generation, self._quorum, self._candidates = None, False, []
+            self.generation, self._quorum, self._claimants = None, False, []
 
     async def _probe(self, generation: Generation) -> None:
         """Track the quorum, and who could lead: first the controller of etcd's leader."""
@@ -320,31 +257,8 @@ class Member:
                 if not self.why_not_ready():
                     ready.add(self.index)
                 first = controller_of(member.urls[0]) if member else None
-                self._candidates = sorted(ready, key=lambda index: (index != first, index))
+                self._claimants = sorted(ready, key=lambda index: (index != first, index))
             if self.leader == self.index and not misses:
                 await generation.compact()
             self.changed.notify()
             await asyncio.sleep(RETRY_S if misses else REPORT_EVERY_S)
-
-
-async def _wait_for_answer(etcd: EtcdClient) -> None:
-    deadline_s = time.monotonic() + JOIN_WITHIN_S
-    while time.monotonic() < deadline_s:
-        with contextlib.suppress(Unavailable):
-            await etcd.revision(PROBE_TIMEOUT_S)
-            return
-        await asyncio.sleep(0.02)
-    raise Unavailable("etcd did not start")
-
-
-async def _first(*jobs: asyncio.Task[None] | Coroutine[Any, Any, None]) -> None:
-    """Run until one job ends, and raise what it raised."""
-    tasks = [asyncio.ensure_future(job) for job in jobs]
-    try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-    for task in done:
-        task.result()

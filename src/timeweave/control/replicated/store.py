@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from timeweave.control.blobs import Blobs, LocalDisk
+from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.replicated import peers
 from timeweave.control.replicated.credentials import Credentials
 from timeweave.control.replicated.etcd_process import EtcdSetup, find_etcd
@@ -45,7 +46,7 @@ class ReplicatedStore(Store):
         detail = self._member.why_not_ready()
         return StoreStatus(not detail, None if detail else self._member.leader, detail)
 
-    async def wait(self, prefix: str | tuple[str, ...], after: int, timeout_s: float) -> int:
+    async def wait(self, prefix: str, after: int, timeout_s: float) -> int:
         return await self._mirror.wait(prefix, after, timeout_s)
 
     async def _commit(self, changes: Mapping[str, bytes | None], expect: Mapping[str, int]) -> bool:
@@ -89,8 +90,8 @@ async def open_replica(
 
     store = ReplicatedStore(member, mirror)
     blobs = Blobs(store, disk, member.neighbours.others)
-    for job in (member.neighbours.listen(), member.run(), _restore(member, store, blobs)):
-        stack.push_async_callback(_cancel, asyncio.create_task(job))
+    for work in (member.neighbours.listen(), member.run(), _restore(member, store, blobs)):
+        run_until_closed(stack, work)
     return store, blobs
 
 
@@ -109,8 +110,3 @@ async def _restore(member: Member, store: Store, blobs: Blobs) -> None:
         except (TimeweaveError, OSError) as error:
             member.trouble = str(error)
             await asyncio.sleep(RETRY_S)
-
-
-async def _cancel(task: asyncio.Task[None]) -> None:
-    task.cancel()
-    await asyncio.wait([task])
