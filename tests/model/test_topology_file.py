@@ -2,6 +2,7 @@
 
 import json
 from dataclasses import replace
+from itertools import permutations
 from pathlib import Path
 
 import pytest
@@ -128,6 +129,23 @@ def test_short_form_features(load):
         Link("007", "n10", 100, 2),
         Link("n08", "n10", 5, duplex=False),
     )
+
+
+@pytest.mark.parametrize(
+    ("default", "key"), [("", "duplex: false"), ("duplex: false", ""), ("", "duplex: 0")]
+)
+def test_a_mesh_of_one_way_links_has_both_directions(load, default, key):
+    topology = load(f"""
+        defaults: {{links: {{{default}}}}}
+        hosts: a, b, c
+        links: [{{from: "a,b,c", to: "a,b,c", gbps: 1, {key}}}]
+    """)
+    assert topology.links == tuple(Link(*ends, 1, duplex=False) for ends in permutations("abc", 2))
+
+
+def test_defaults_may_supply_an_end_of_a_link(load):
+    text = "defaults: {links: {to: s, gbps: 1}}\nhosts: a, b\nswitches: s\nlinks: [{from: 'a,b'}]"
+    assert load(text).links == (Link("a", "s", 1), Link("b", "s", 1))
 
 
 @pytest.mark.parametrize(

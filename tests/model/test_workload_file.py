@@ -68,6 +68,8 @@ def test_every_key(folder):
         ({"size": 4, "hosts": ["n4"]}, "hosts: unknown host 'n4'"),
         ({"size": 4, "hosts": ["n1", "n[1-2]"]}, "'n1' is listed twice"),
         ({"size": 4, "hosts": ["spare"]}, "no host with ranks"),
+        ({"size": 4, "hosts": []}, "no host with ranks"),
+        ({"size": 4, "hosts": ""}, "no host with ranks"),
         ({"size": 4, "no_relay": ["n2"]}, "'n3' is unreachable from 'n1'"),
         ({"size": 4, "avoid_links": [{"from": "n2", "to": "n3"}]}, "unreachable"),
         ({"size": 4, "avoid_links": [{"from": "n1", "to": "n3"}]}, r"avoid_links\[0\]: no link"),
@@ -83,6 +85,11 @@ def test_errors_name_the_file_entry_and_cause(folder, keys, message):
     with pytest.raises(InputError, match=f"workload.json: .*{message}"):
         load_workload(folder(**keys))
         load_run(folder(**keys))
+
+
+def test_a_matrix_name_that_no_file_can_have_is_refused(folder):
+    with pytest.raises(InputError, match="null byte"):
+        load_workload(folder(matrix="m\0.csv"))
 
 
 @pytest.mark.parametrize("seed", range(60))

@@ -49,6 +49,7 @@ def first_repeat(items: Iterable[T]) -> T | None:
 def read_bytes(path: PathLike, limit_bytes: int = MAX_TEXT_BYTES) -> bytes:
     """A file's or a pipe's contents. Errors leave the path out: call this inside `naming`."""
     too_large = f"the file is larger than the limit of {format_size(limit_bytes)}"
+    require("\0" not in os.fspath(path), "a file's name cannot hold a null byte")
     try:
         with open(path, "rb") as file:
             size = os.fstat(file.fileno()).st_size

@@ -86,8 +86,9 @@ def expand_short_form(data: bytes) -> Topology:
     links: list[Link] = []
     for number, entry in enumerate(form.links or []):
         with naming(f"links[{number}]"):
-            for tail, head in _pairs(entry, names):
-                links.append(_link(form.defaults.links | entry, tail, head, names))
+            fields = form.defaults.links | entry
+            for tail, head in _pairs(fields, names):
+                links.append(_link(fields, tail, head, names))
                 require(len(links) <= MAX_LINKS, f"more than the limit of {MAX_LINKS:,} links")
     between: dict[frozenset[str], list[int]] = {}
     for index, link in enumerate(links):
@@ -140,7 +141,9 @@ def _pairs(entry: Entry, names: dict[str, int]) -> Iterator[tuple[str, str]]:
     """Each `from` with each `to`. Where the two lists overlap, each cable comes once."""
     for key in ("from", "to"):
         require(isinstance(entry.get(key), str), f"`{key}` must be a name or a host list")
-    duplex, count = entry.get("duplex", True), 0
+    with naming("duplex"):
+        duplex = convert(entry.get("duplex", True), bool)
+    count = 0
     for values in _rounds(entry.get("for", {})):
         tails, heads = _names(entry["from"], values), _names(entry["to"], values)
         for name in (*tails, *heads):

@@ -58,7 +58,8 @@ def load_workload(folder: PathLike, topology: Topology | None = None) -> Workloa
     matrix = None if file.matrix is None else load_matrix(Path(folder) / file.matrix)
     with naming(path):
         with naming("hosts"):
-            listed = find_hosts(topology, file.hosts) if file.hosts else range(len(topology.hosts))
+            everyone = range(len(topology.hosts))
+            listed = everyone if file.hosts is None else find_hosts(topology, file.hosts)
         hosts = tuple(host for host in listed if topology.hosts[host].ranks)
         with naming("no_relay"):
             no_relay = find_hosts(topology, file.no_relay)
