@@ -22,7 +22,8 @@ from benchmarks.placement import (
 from tests.verify.builders import random_workload
 from timeweave.cli import main
 from timeweave.model.hostlist import expand
-from timeweave.model.topology import Host, Topology
+from timeweave.model.topology import Host, Link, Topology
+from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_run, load_workload
 from timeweave.plan.api import bound_s
 from timeweave.plan.place import search
@@ -52,6 +53,15 @@ def test_any_graph_gets_a_valid_placement_that_is_no_worse(seed):
     assert before.workload.hosts == job.hosts and after.bound_s <= before.bound_s
     assert len(set(hosts)) == len(hosts)
     assert tuple(job.topology.hosts[host].ranks for host in hosts) == job.ranks
+
+
+@pytest.mark.parametrize("collective", ["all-to-all", "all-gather", "reduce-scatter"])
+def test_hosts_that_only_a_forbidden_relay_joins_are_not_proposed(collective):
+    links = Link("a", "b", 1), Link("b", "c", 100), Link("c", "d", 100)
+    chain = Topology(tuple(map(Host, "abcd")), links)
+    job = Workload(chain, collective, (0, 1), (1, 1), size=1 << 20, no_relay=(2,))
+    before, after = place(job, [0, 1, 3])
+    assert set(after.workload.hosts) == {0, 1} and after.bound_s == before.bound_s
 
 
 def test_learnt_prices_bound_other_placements_and_annealing_finds_their_minimum():

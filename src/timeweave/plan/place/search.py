@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from timeweave.errors import InputError
 from timeweave.machine import cores
 from timeweave.model.documents import require
 from timeweave.model.workload import Workload
@@ -125,8 +126,9 @@ class _Search:
             hosts = tuple(self.free[seats].tolist())
             if modelled_s * (1 + MODEL_GAP) >= self.best.bound_s:
                 return
-            found, proof = self._judge(replace(job, hosts=hosts), roles)
-            self._keep(found)
+            if not (judged := self._consider(replace(job, hosts=hosts), roles)):
+                return
+            found, proof = judged
             out_of_time = 2 * time.monotonic() - began > self.deadline
             if out_of_time or found.bound_s <= modelled_s * (1 + MODEL_GAP):
                 return
@@ -142,14 +144,20 @@ class _Search:
         no_kinds, no_tolls = np.zeros(len(seat_host), np.int64), self.pool.tolls[:0]
         problem = Problem(self.pool, traffic, np.zeros(len(traffic)), seat_host, no_kinds, no_tolls)
         roles = np.argsort(_solve(problem, np.arange(len(seat_host)), 0))
-        self._keep(self._judge(replace(job, matrix=job.matrix[np.ix_(roles, roles)]), roles)[0])
+        self._consider(replace(job, matrix=job.matrix[np.ix_(roles, roles)]), roles)
 
     def _seats(self) -> np.ndarray:
         return np.array([self.position[host] for host in self.best.workload.hosts])
 
-    def _keep(self, placement: Placement) -> None:
+    def _consider(self, job: Workload, roles: np.ndarray) -> tuple[Placement, np.ndarray] | None:
+        """Judge a placement and keep it if it is the best. None if no schedule could serve it."""
+        try:
+            placement, proof = self._judge(job, roles)
+        except InputError:  # the model's cuts do not know which hosts must not relay
+            return None
         if placement.bound_s < self.best.bound_s:
             self.best = placement
+        return placement, proof
 
     def _judge(self, job: Workload, roles: np.ndarray) -> tuple[Placement, np.ndarray]:
         """The planner's bound. It has no deadline, since a hurried bound would flatter."""
