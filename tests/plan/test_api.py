@@ -15,6 +15,10 @@ from timeweave.errors import InputError, InvalidSchedule
 from timeweave.model.schedule_file import encode_schedule, load_schedule
 from timeweave.model.topology import Host, Link, Topology
 from timeweave.plan import api
+from timeweave.plan.gather.draft import Chunks
+from timeweave.plan.gather.fabric import fabric_of
+from timeweave.plan.gather.layers import plan_layers
+from timeweave.plan.gather.network import Network
 from timeweave.plan.options import Options
 from timeweave.verify import verify
 
@@ -56,6 +60,15 @@ def test_a_fallback_is_labelled():
     assert api.plan_fallback(build("small"))[0].fallback
 
 
+def test_a_fallback_is_labelled_when_the_quick_planner_refuses(monkeypatch):
+    def refuse(workload):
+        raise InputError("too many sends")
+
+    monkeypatch.setattr(api, "plan_quickly", refuse)
+    schedule, verdict = api.plan_fallback(whole_cluster(SQUARE, "all-to-all", 4096))
+    assert schedule.fallback and verify(schedule) == verdict
+
+
 def test_an_invalid_candidate_is_reported_and_never_returned(monkeypatch):
     workload = whole_cluster(SQUARE, "all-gather", 4096)
     good = api.plan_on_grid(workload, Options())
@@ -66,6 +79,32 @@ def test_an_invalid_candidate_is_reported_and_never_returned(monkeypatch):
     assert schedule.method != "too fast" and verify(schedule) == verdict
     with pytest.warns(api.PlannerBug), pytest.raises(InvalidSchedule):
         api.plan(workload, Options(epochs=5))
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_a_nearly_dead_link_overflows_no_time(collective):
+    links = Link("a", "b", 1e-9), Link("a", "b", 100)
+    workload = whole_cluster(replace(PAIR, links=links), collective, 1 << 31)
+    for _, verdict in api.plan(workload, Options(chunks=3)), api.plan_fallback(workload):
+        assert verdict.ratio < 1.01
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("collective", ["all-gather", "reduce-scatter"])
+def test_shallow_trees_that_would_overflow_the_clock_are_refused(collective):
+    slow = replace(PAIR, links=(Link("a", "b", 1e-9),))
+    network = Network.of(whole_cluster(slow, collective, 1 << 31))
+    with pytest.raises(InputError, match="too long for a schedule"):
+        plan_layers(network, fabric_of(network), Chunks.cut(network.shard, 1), None, False)
+
+
+@pytest.mark.filterwarnings("error")
+def test_list_scheduling_drops_shapes_that_would_overflow_the_clock():
+    links = Link("a", "b", 100), Link("b", "c", 100), Link("a", "c", 1e-9)
+    triangle = Topology(tuple(map(Host, "abc")), links)
+    schedule, verdict = api.plan(whole_cluster(triangle, "all-gather", 3 << 51))
+    assert schedule.method.startswith("list scheduling") and verdict.ratio < 1.1
 
 
 def test_an_absurd_number_of_chunks_is_refused():

@@ -33,6 +33,7 @@ LIST_SCHEDULED = ((1_300, TIGHT), (5_000, 1.025))
 MAX_SMALL_DELIVERIES, SMALL_SHARE = 270_000, 0.05
 MAX_DIRECT_DELIVERIES = 2048**2  # between the two limits, only the textbook shapes are tried
 MAX_RETIMED_SENDS = 150_000
+LONGEST_S = MAX_TIME_PS / 2 / PS_PER_S  # beyond it, list scheduling's picoseconds could overflow
 LONG_ROUTE_LINKS = 8  # routes are counted only if such long ones would pass the limit
 CLOSING_S_PER_SEND = 6e-7  # about what verifying and writing take; it matters only to a deadline
 EXACT_HEADROOM = 1.4  # the exact solver's grid spans this times the best finish so far
@@ -111,9 +112,8 @@ def plan_fallback(workload: Workload) -> tuple[Schedule, Verdict]:
         return plan(workload)
     contest = Contest(workload, NO_OPTIONS)
     contest.enter(lambda: plan_quickly(workload))
-    if contest.best is None:
-        return plan(workload, Options(deadline=time.monotonic()))
-    return contest.best
+    schedule, verdict = contest.best or plan(workload, Options(deadline=time.monotonic()))
+    return replace(schedule, fallback=True), verdict
 
 
 def plan_on_grid(workload: Workload, options: Options) -> Schedule:
@@ -214,7 +214,7 @@ def _enter_list_scheduling(workload: Workload, contest: Contest) -> None:
     options, gridded = contest.options, contest.best
     proof = gridded[0].certificate if gridded else certificate(workload, options)
     bound = gridded[1].bound_s if gridded else lower_bound(workload, proof)
-    if bound * PS_PER_S > MAX_TIME_PS / 2:
+    if bound > LONGEST_S:
         return  # the grid's planner has said that it takes too long
     if gridded and gridded[1].sends <= MAX_RETIMED_SENDS:
         contest.enter(lambda: retime(gridded[0], options, bound))
@@ -225,10 +225,11 @@ def _enter_list_scheduling(workload: Workload, contest: Contest) -> None:
     if small:  # they cannot flood a queue, so they may all go at once if that is faster
         contest.crowded_penalty = 1.0
     planner = partial(SmallPlanner, workload, options, proof, bound, may_crowd=small)
+    to_beat_s = min(contest.finish_s, LONGEST_S)
     if deliveries(workload) > MAX_SMALL_DELIVERIES:
-        contest.enter(lambda: planner().in_rounds(contest.finish_s))
+        contest.enter(lambda: planner().in_rounds(to_beat_s))
     elif small or split:
-        contest.enter(lambda: planner().search(contest.finish_s, split))
+        contest.enter(lambda: planner().search(to_beat_s, split))
 
 
 def _enter_exact(workload: Workload, contest: Contest) -> None:

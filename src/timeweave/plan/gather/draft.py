@@ -8,6 +8,8 @@ from functools import cached_property
 import numpy as np
 from scipy import sparse
 
+from timeweave.errors import InputError
+from timeweave.model.limits import MAX_TIME_PS
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.plan.build import GOLDEN, drop_unused_routes, split_evenly
@@ -101,9 +103,13 @@ class Draft:
             load = (
                 sparse.csr_array((size, (self.start, self.route)), shape) @ self.routes.uses
             ).tocoo()
-            needed_ps = np.ceil(load.data / network.rate[load.col] * PS_PER_S).astype(np.int64)
-            body_ps = np.zeros(epochs, np.int64)
-            np.maximum.at(body_ps, load.row, needed_ps)
+            needed_s = np.zeros(epochs)
+            np.maximum.at(needed_s, load.row, load.data / network.rate[load.col])
+            if needed_s.sum() * PS_PER_S > MAX_TIME_PS:
+                raise InputError(
+                    f"it would run for {needed_s.sum():.3g} s, too long for a schedule"
+                )
+            body_ps = np.ceil(needed_s * PS_PER_S).astype(np.int64)
 
         opening_ps, delay_ps = np.zeros(epochs, np.int64), np.zeros_like(self.start)
         if network.message_cost_ps:

@@ -23,6 +23,7 @@ from timeweave.kernel import inner, kernel
 from timeweave.plan.gather.events import drop_first, push
 
 LACKING, SENDING, FLYING, READY = 0, 1, 2, 3
+NEVER = 2**61  # a tick so late that no flood reaches it, but sums of two still fit 64 bits
 SAMPLE = 16  # chunks compared for rarity
 
 
@@ -272,7 +273,7 @@ def flood(
             if chunk < 0:
                 continue
 
-            span = int(np.ceil(size[chunk] / spare[lane]))
+            span = int(min(np.ceil(size[chunk] / spare[lane]), NEVER))
             late = rules.gridded and now + span + latency[lane] > rules.last_tick
             if late or (busy[lane] and span > rules.longest_span):
                 continue

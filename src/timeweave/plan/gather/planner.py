@@ -21,12 +21,13 @@ from timeweave.plan.gather.cuts import FlowGraph, bound_cut
 from timeweave.plan.gather.design import LaneDesigner
 from timeweave.plan.gather.draft import Chunks, Draft
 from timeweave.plan.gather.fabric import fabric_of
+from timeweave.plan.gather.flood import NEVER
 from timeweave.plan.gather.hashing import as_hashed
 from timeweave.plan.gather.layers import plan_layers
 from timeweave.plan.gather.network import Network
 from timeweave.plan.gather.relays import with_few_outsiders, with_room
 from timeweave.plan.gather.sizes import Sizes, finest_bytes
-from timeweave.plan.gather.timing import NEVER, Flooder
+from timeweave.plan.gather.timing import Flooder
 from timeweave.plan.options import Options
 
 DENSITIES = (4, 16, 1)  # lanes to meet a cut's need: more make shallower trees, fewer use less room

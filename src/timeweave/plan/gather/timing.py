@@ -9,12 +9,11 @@ import numpy as np
 
 from timeweave.model.topology import PS_PER_S
 from timeweave.plan.gather.draft import Chunks, Draft
-from timeweave.plan.gather.flood import Overlay, Rules, flood
+from timeweave.plan.gather.flood import NEVER, Overlay, Rules, flood
 from timeweave.plan.gather.lanes import HostCuts, Lanes
 from timeweave.plan.options import Options
 from timeweave.plan.ragged import group_by
 
-NEVER = 2**61
 # Lengths of an epoch to try, over the fluid's. Each row runs at once, if the one before failed.
 STRETCHES = ((1.003, 1.006, 1.012, 1.03), (1.08, 1.2, 1.5, 2.5), (5, 20, 400, 1e6))
 FINE_ENOUGH = 1.0065  # stop once a length that fits is this close to one that does not
