@@ -1,4 +1,4 @@
-"""What the planners share in building a `Schedule`."""
+"""What the planners share: facts about routes and relays, and the parts of a `Schedule`."""
 
 from __future__ import annotations
 
@@ -7,11 +7,39 @@ from dataclasses import replace
 import numpy as np
 
 from timeweave.model.schedule import Schedule
+from timeweave.model.topology import Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.ragged import offsets_of
 
 ROUTES_AT_ONCE = 16  # the most that a port should carry
+UNLIMITED_BYTES = 2**62
 GOLDEN = (5**0.5 - 1) / 2  # its multiples, modulo 1, stay as far apart as any can
+
+
+def route_ends(
+    topology: Topology, offsets: np.ndarray, links: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """The host that each route leaves, and the one that it reaches."""
+    return topology.tail[links[offsets[:-1]]], topology.head[links[offsets[1:] - 1]]
+
+
+def route_latency_ps(topology: Topology, offsets: np.ndarray, links: np.ndarray) -> np.ndarray:
+    return np.add.reduceat(topology.latency_ps[links], offsets[:-1])
+
+
+def route_rate(workload: Workload, offsets: np.ndarray, links: np.ndarray) -> np.ndarray:
+    """Bytes a second of each route's slowest link."""
+    return np.minimum.reduceat(workload.rate[links], offsets[:-1])
+
+
+def uses_buffer(workload: Workload) -> np.ndarray:
+    """For each host, whether relaying takes room. An all-gather's hosts keep every chunk anyway."""
+    return ~workload.in_job | (workload.collective != "all-gather")
+
+
+def relay_room(workload: Workload) -> np.ndarray:
+    """The bytes that each host has room to pass on, whether or not it may relay."""
+    return np.where(uses_buffer(workload), workload.topology.relay_buffer, UNLIMITED_BYTES)
 
 
 def drop_unused_routes(schedule: Schedule) -> Schedule:

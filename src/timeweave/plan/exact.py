@@ -22,10 +22,17 @@ from timeweave.model.routes import Route, RouteTable
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
-from timeweave.plan.build import drop_unused_routes
+from timeweave.plan.build import (
+    drop_unused_routes,
+    relay_room,
+    route_ends,
+    route_latency_ps,
+    route_rate,
+    uses_buffer,
+)
 from timeweave.plan.options import Options
 from timeweave.plan.ragged import pack_rows
-from timeweave.plan.small.sends import assemble, relay_room, uses_buffer
+from timeweave.plan.small.sends import assemble
 from timeweave.plan.small.shapes import cut_chunks
 
 MAX_HOSTS = 16
@@ -61,17 +68,17 @@ class Program:
         shape = (len(chunks.size), len(self.routes), self.epochs)
         chunk, route, start = np.indices(shape).reshape(3, -1)
         size, root, target = chunks.size[chunk], chunks.root[chunk], chunks.target[chunk]
-        rate = np.minimum.reduceat(workload.rate[links], offsets[:-1])[route]
-        latency_ps = np.add.reduceat(topology.latency_ps[links], offsets[:-1])[route]
+        rate = route_rate(workload, offsets, links)[route]
+        latency_ps = route_latency_ps(topology, offsets, links)[route]
         length = np.ceil(size * float(PS_PER_S) / rate / self.epoch_ps * (1 - 1e-9))
         end = start + np.minimum(length, self.epochs + 1).astype(np.int64)
         arrive = end + latency_ps / self.epoch_ps
-        sender = topology.tail[links[offsets[:-1]]][route]
-        receiver = topology.head[links[offsets[1:] - 1]][route]
+        sender, receiver = (host[route] for host in route_ends(topology, offsets, links))
         near, far, begin, done = sender, receiver, start, np.ceil(arrive)
         if workload.collective == "reduce-scatter":
             near, far, begin, done = receiver, sender, -np.ceil(arrive), -start
-        may_send = (near == root) | ((relay_room(workload)[near] >= size) & (near != target))
+        room = relay_room(workload) * workload.may_relay
+        may_send = (near == root) | ((room[near] >= size) & (near != target))
         keep = may_send & (far != root) & (arrive <= self.epochs)
         self.chunk, self.route, self.size = chunk[keep], route[keep], size[keep]
         self.start, self.end, self.arrive = start[keep], end[keep], arrive[keep]

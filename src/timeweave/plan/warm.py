@@ -14,7 +14,8 @@ import numpy as np
 
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Collective, Workload
-from timeweave.plan import alltoall, api, gather
+from timeweave.plan import api, gather
+from timeweave.plan.options import Options
 from timeweave.plan.place.search import place
 from timeweave.plan.small.planner import SmallPlanner
 from timeweave.plan.small.sends import assemble
@@ -43,7 +44,15 @@ def _plan_samples(*collectives: Collective) -> None:
 
 
 def _warm_all_to_all() -> None:
-    alltoall.warm_up()
+    """Splits, varying counts and replans have kernels that only an uneven cluster reaches."""
+    hosts = tuple(Host(f"h{number}") for number in range(16))
+    links = tuple(
+        Link(host.name, plane, 100 + number) for number, host in enumerate(hosts) for plane in "ab"
+    )
+    topology = Topology(hosts, (*links, Link("a", "b", 50)), (Switch("a"), Switch("b")))
+    workload = Workload(topology, "all-to-all", tuple(range(16)), (1,) * 16, 1 << 20, varying=True)
+    first = api.plan_on_grid(workload, Options(chunks=3, epochs=2))
+    api.plan_on_grid(workload, Options(epochs=2, previous=first))
     _plan_samples("all-to-all")
 
 

@@ -34,7 +34,7 @@ def best_flow(workload: Workload, options: Options) -> tuple[Flow, np.ndarray]:
         if best.time_s <= good_enough_s or options.expired():
             break
     else:
-        # The route table or the operator's constraints bind, and the bound knows of neither.
+        # The route table, ECMP or the relays' buffers may bind, and the bound knows of none.
         topology, ideal = workload.topology, certificate.router
         if topology.switches or router.hashed_ways > 1 or (router.relays != ideal.relays).any():
             _balance(workload, ideal, certificate, options)

@@ -9,6 +9,7 @@ import numpy as np
 from timeweave.kernel import kernel
 from timeweave.model.topology import Topology
 from timeweave.plan.alltoall.network import Paths
+from timeweave.plan.build import route_ends, route_latency_ps
 from timeweave.plan.ragged import offsets_of, take_rows
 
 
@@ -30,14 +31,15 @@ def cut_into_legs(topology: Topology, paths: Paths) -> Legs:
     else:
         route, first_leg = number_rows(starts, paths.links)
         route_offsets, route_links = take_rows(starts, paths.links, first_leg)
+    source, target = route_ends(topology, route_offsets, route_links)
     return Legs(
         offsets=offsets_of(np.add.reduceat(leaves_host, paths.offsets[:-1], dtype=np.int64)),
         route=route,
         route_offsets=route_offsets,
         route_links=route_links,
-        route_source=topology.tail[route_links[route_offsets[:-1]]],
-        route_target=topology.head[route_links[route_offsets[1:] - 1]],
-        route_latency_ps=np.add.reduceat(topology.latency_ps[route_links], route_offsets[:-1]),
+        route_source=source,
+        route_target=target,
+        route_latency_ps=route_latency_ps(topology, route_offsets, route_links),
     )
 
 

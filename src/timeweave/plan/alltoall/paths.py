@@ -59,7 +59,7 @@ def choose_paths(workload: Workload, flow: Flow, options: Options, whole: bool =
 
     def settle(paths: Paths, is_new: np.ndarray) -> tuple[Paths, float]:
         if workload.varying and not options.expired():
-            spread(workload, paths, paths.firsts(), per_byte, most_paths, is_new)
+            spread(workload, paths, per_byte, most_paths, is_new)
         size, peak = _level(paths, per_byte, most_paths, options, sticky=not is_new.all())
         return paths._replace(size=size).taking(np.flatnonzero(size)), peak
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.schedule import Schedule
-from timeweave.model.topology import PS_PER_S, Host, Link, Switch, Topology
+from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
 from timeweave.plan.alltoall.flow import best_flow, fewest_relays_flow, quick_flow
 from timeweave.plan.alltoall.grid import Packer
@@ -65,18 +65,6 @@ def quick_all_to_all(workload: Workload) -> Schedule:
     hurried = Options(deadline=-np.inf)
     traffic = Traffic(workload, choose_paths(workload, flow, hurried))
     return _schedule(_expand(traffic, None, hurried), certificate, "short paths")
-
-
-def warm_up() -> None:
-    """Compile every kernel, on a cluster that is uneven enough to need them all."""
-    hosts = tuple(Host(f"h{number}") for number in range(16))
-    links = tuple(
-        Link(host.name, plane, 100 + number) for number, host in enumerate(hosts) for plane in "ab"
-    )
-    topology = Topology(hosts, (*links, Link("a", "b", 50)), (Switch("a"), Switch("b")))
-    workload = Workload(topology, "all-to-all", tuple(range(16)), (1,) * 16, 1 << 20, varying=True)
-    first = plan_all_to_all(workload, Options(chunks=3, epochs=2))
-    plan_all_to_all(workload, Options(epochs=2, previous=first))
 
 
 def _fit_epochs(traffic: Traffic, options: Options) -> _Timed:

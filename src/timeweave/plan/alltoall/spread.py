@@ -14,6 +14,7 @@ import numpy as np
 
 from timeweave.kernel import inner
 from timeweave.model.workload import Workload
+from timeweave.plan.alltoall.network import Paths
 from timeweave.plan.alltoall.pressure import shuffled
 from timeweave.plan.alltoall.router import port_times
 
@@ -38,18 +39,14 @@ class _Loads(NamedTuple):
 
 
 def spread(
-    workload: Workload,
-    paths: tuple[np.ndarray, ...],
-    firsts: np.ndarray,
-    per_byte: np.ndarray,
-    most: int,
-    is_new: np.ndarray,
+    workload: Workload, paths: Paths, per_byte: np.ndarray, most: int, is_new: np.ndarray
 ) -> None:
     """Change the paths' sizes in place, giving no pair more than `most` paths.
 
     In a replan, a path that `is_new` must do clearly better than one that is in use already.
     """
     (pair, offsets, links, size), hosts = paths, len(workload.in_job)
+    firsts = paths.firsts()
     peers = np.bincount(pair[firsts[:-1]] // hosts).max()
     few, many = PATHS_PER_HOST
     most = min(most, int(few // peers if peers <= FEW_PEERS else -(-many // peers)))

@@ -172,7 +172,7 @@ def _linger(legs: Legs, route: int, rate: float, steps: int, links: _Links) -> i
             if crowded or links.ramp_use[link, step] + rate * links.ps_per_byte[link] > 1:
                 steps = step
                 break
-    _occupy(legs, route, rate, steps - steps, steps, links)
+    _occupy(legs, route, rate, steps - steps, steps, links)  # a literal 0 would compile it again
     return steps
 
 

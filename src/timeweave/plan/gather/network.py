@@ -12,8 +12,7 @@ import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.workload import Workload
-
-UNLIMITED_BYTES = 2**62
+from timeweave.plan.build import relay_room
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,9 +30,7 @@ class Network:
         topology = workload.topology
         backward = workload.collective == "reduce-scatter"
         tail, head = (topology.head, topology.tail) if backward else (topology.tail, topology.head)
-        # A member of an all-gather passes chunks on from its output, which costs no buffer.
-        keeps_all = workload.in_job & (not backward)
-        room = np.where(keeps_all, UNLIMITED_BYTES, topology.relay_buffer)
+        room = relay_room(workload)
         return cls(workload, backward, tail, head, workload.demand, workload.may_relay, room)
 
     @property

@@ -131,9 +131,7 @@ class _Search:
             designer = LaneDesigner(network, self.fabric)
             lanes = designer.design(self.options, density)
             if lanes.seconds < np.inf:
-                if (
-                    network.message_cost_ps
-                ):  # for real agents, on which every full link grows a queue
+                if network.message_cost_ps:  # real agents, where every full link grows a queue
                     lanes = lanes.trimmed()
                 yield Flooder(lanes, designer.watched(lanes))
             elif self.options.expired():

@@ -56,10 +56,10 @@ class Sizes:
     @property
     def coarsest(self) -> int:
         largest = int(self.network.shard.max())
-        fitting = self.room // CHUNKS_IN_A_BUFFER if self.room < self.total else largest
         if self.room < self.total:  # many chunks in a buffer are no use if their messages rule
-            fitting = max(fitting, min(self._affordable(0.5), self.room // 2))
-        return max(self.finest, min(largest, fitting))
+            affordable = min(self._affordable(0.5), self.room // 2)
+            largest = min(largest, max(self.room // CHUNKS_IN_A_BUFFER, affordable))
+        return max(self.finest, largest)
 
     def _affordable(self, share: float) -> int:
         """The smallest chunk whose message costs no more than this share of its time."""

@@ -158,9 +158,7 @@ def _anneal(
         time = _cut_time(out, into, shards, all_shards, rates[cut, 0], rates[cut, 1])
         terms[cut] = _raised(time, power)
     new_loads, new_paid = np.zeros((len(loads), 3)), np.zeros(len(paid))
-    touched = np.zeros(
-        (len(loads), 3), np.int64
-    )  # a cut, the item that leaves, the one that enters
+    touched = np.zeros((len(loads), 3), np.int64)  # a cut, the item that leaves, the one entering
     energy, lowest, largest = 0.0, np.inf, np.inf
     temperature, cooling = heat * 2**power, (1e-6 / heat) ** (1 / moves)
 

@@ -15,10 +15,10 @@ from timeweave.machine import cores
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
-from timeweave.plan.build import deliveries
+from timeweave.plan.build import deliveries, relay_room
 from timeweave.plan.options import Options
 from timeweave.plan.small.arcs import all_joined, build_arcs, flight_s, routes_of
-from timeweave.plan.small.sends import assemble, relay_room
+from timeweave.plan.small.sends import assemble
 from timeweave.plan.small.shapes import (
     SHALLOW,
     TEXTBOOK,
@@ -32,7 +32,7 @@ from timeweave.plan.small.shapes import (
 from timeweave.plan.small.timing import Timer
 from timeweave.plan.small.trees import CHUNK, PARENT, Problem, Trees, grow_trees
 
-MAX_SENDS = 600_000  # in any one schedule
+MAX_LISTED_SENDS = 600_000  # in any one schedule
 MAX_DELIVERIES_TO_SPLIT = 12_000  # more chunks are tried only while they stay below this
 CHEAP_DELIVERIES = 1_000  # and below this, even after a doubling that gained nothing
 SEARCH_WORK = 2e7  # arcs looked at in all the passes that grow one set of trees
@@ -77,7 +77,7 @@ class SmallPlanner:
         self.flight_s = lru_cache(2)(partial(flight_s, self.arcs, roots=workload.hosts))
         self.latency_s = self.flight_s(0)
         self.port_rate = workload.rate[workload.topology.tail < len(workload.in_job)].sum()
-        self.room = relay_room(workload)
+        self.room = relay_room(workload) * workload.may_relay
         self.deliveries = deliveries(workload)
         self.all_direct = all_joined(self.arcs, workload.hosts)
 
@@ -125,7 +125,7 @@ class SmallPlanner:
         work = self.deliveries * pieces * len(self.arcs.tail)
         detours = not self.all_direct or (shape == "free" and work <= SEARCH_WORK)
         if workload.collective == "all-to-all" and shape not in ("free", "direct"):
-            too_long = shape == "ring" and len(chunks.size) * len(order) / 2 > MAX_SENDS
+            too_long = shape == "ring" and len(chunks.size) * len(order) / 2 > MAX_LISTED_SENDS
             if too_long or self.room[workload.in_job].min() < chunks.size.max():
                 return None
             detours = False  # a detour could strand a copy at a host that the shape dictates
@@ -139,7 +139,7 @@ class SmallPlanner:
         problem = Problem(self.arcs, chunks, needs, flight, self.room, detours)
         passes = int(np.clip(SEARCH_WORK // (work if detours else work // 8 + 1), 2, 8))
         trees = grow_trees(problem, haste, max(self.bound_s, cost_s), passes, self.options.expired)
-        if trees is None or len(trees.sends) > MAX_SENDS:
+        if trees is None or len(trees.sends) > MAX_LISTED_SENDS:
             return None
         if trees.peak_s - workload.message_cost_s >= to_beat_s:
             return None

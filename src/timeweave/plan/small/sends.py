@@ -9,6 +9,7 @@ import numpy as np
 
 from timeweave.model.schedule import Schedule
 from timeweave.model.workload import Workload
+from timeweave.plan.build import route_ends, route_latency_ps, route_rate, uses_buffer
 from timeweave.plan.small.shapes import Chunks
 
 
@@ -28,17 +29,6 @@ class Sends(NamedTuple):
     route_rate: np.ndarray
     route_latency_ps: np.ndarray
     capacity: np.ndarray
-
-
-def uses_buffer(workload: Workload) -> np.ndarray:
-    """For each host, whether relaying takes room. An all-gather's hosts keep every chunk anyway."""
-    return ~workload.in_job | (workload.collective != "all-gather")
-
-
-def relay_room(workload: Workload) -> np.ndarray:
-    """The largest chunk that each host may pass on."""
-    room = np.where(uses_buffer(workload), workload.topology.relay_buffer, 2**62)
-    return room * workload.may_relay
 
 
 def assemble(
@@ -71,8 +61,7 @@ def untimed(schedule: Schedule) -> tuple[Schedule, Sends]:
     chunk, route = schedule.send_chunk, schedule.send_route
     offsets = schedule.route_offsets.astype(np.int64)
     route_links = schedule.route_links.astype(np.int64)
-    sender = topology.tail[route_links[offsets[:-1]]][route]
-    receiver = topology.head[route_links[offsets[1:] - 1]][route]
+    sender, receiver = (end[route] for end in route_ends(topology, offsets, route_links))
     near, far = (receiver, sender) if inward else (sender, receiver)
 
     reached = chunk * hosts + far
@@ -95,7 +84,7 @@ def untimed(schedule: Schedule) -> tuple[Schedule, Sends]:
         cost_ps=workload.message_cost_ps,
         route_offsets=offsets,
         route_links=resource[route_links],
-        route_rate=np.minimum.reduceat(workload.rate[route_links], offsets[:-1]),
-        route_latency_ps=np.add.reduceat(topology.latency_ps[route_links], offsets[:-1]),
+        route_rate=route_rate(workload, offsets, route_links),
+        route_latency_ps=route_latency_ps(topology, offsets, route_links),
         capacity=np.concatenate([workload.rate, np.ones(hosts), topology.relay_buffer])[used],
     )

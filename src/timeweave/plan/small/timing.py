@@ -16,7 +16,7 @@ import numpy as np
 
 from timeweave.kernel import inner, kernel
 from timeweave.model.schedule import Schedule
-from timeweave.plan.build import GOLDEN
+from timeweave.plan.build import GOLDEN, route_ends
 from timeweave.plan.small.bookings import Bookings, empty_bookings, narrowest, take
 from timeweave.plan.small.rounds import time_in_rounds
 from timeweave.plan.small.sends import Sends, untimed
@@ -183,14 +183,12 @@ class Timer:
         different senders and receivers, and a mix of near and far ones.
         """
         sends, topology = self.sends, self.given.workload.topology
-        links = self.given.route_links
-        first = position[topology.tail[links[sends.route_offsets[:-1]]]]
-        last = position[topology.head[links[sends.route_offsets[1:] - 1]]]
         if self.given.workload.collective == "all-to-all":
             stride = position[self.given.chunk_target] - position[self.given.chunk_origin]
             stride = stride[sends.chunk]
         else:
-            stride = (last - first)[sends.route]
+            source, target = route_ends(topology, sends.route_offsets, self.given.route_links)
+            stride = (position[target] - position[source])[sends.route]
         turn = stride % (position.max() + 1) * GOLDEN % 1
         self._forwards(turn * self.left_ps.max() / 8 - self.left_ps)
         self._forwards(self.level + turn)
