@@ -194,6 +194,66 @@ def test_a_frozen_agent_that_wakes_cannot_touch_the_callers_memory(agent, empty,
         agent.send(ipc.Held(0, "v", False))
 
 
+def test_an_agent_that_drops_a_client_with_a_held_step_cannot_read_later_inputs(agent):
+    """Its step goes on until the root's verdict, so it may still send from the input."""
+    out, data = buffers(Group.empty)
+    pending = agent.group.start.all_to_all(out, data)
+    call = agent.hold()
+    agent.socket.close()
+    with pytest.raises(OutcomeUnknown):
+        pending.wait()
+    data[:] = 3
+    assert agent.view(call.buffers[0].data).tolist() == [1] * 8
+    assert out.tolist() == [7] * 8
+
+
+def test_a_failure_loses_no_write_to_the_rest_of_a_shared_array(agent):
+    array = Group.empty(16 << 20, np.int64)
+    array[:] = 0
+    pending = agent.group.start.all_to_all(array[-2:], array[-4:-2])
+    call, written = agent.receive(), 0
+    threading.Thread(target=agent.group.abort).start()  # the agent does not answer
+    while not pending.done():
+        array[0] += 1
+        written += 1
+    assert array[0] == written
+    agent.view(call.buffers[0].out)[:] = 9
+    assert array[-2:].tolist() == [-1, -1]
+
+
+@pytest.mark.parametrize("spare", [0, 4096], ids=["all of it", "part of it"])
+def test_an_array_that_was_taken_from_a_frozen_agent_serves_later_calls(agent, state, spare):
+    array = Group.empty(16 + spare, np.uint8)
+    out, data = array[:8], array[8:16]
+    agent.group.start.all_to_all(out, data)
+    agent.group.abort()
+    assert bool(locate(out)) == (not spare)
+    data[:] = 5
+    successor = ScriptedAgent(state, name="next")
+    pending = successor.group.start.all_to_all(out, data)
+    call = successor.hold()
+    assert successor.view(call.buffers[0].data).tolist() == [5] * 8
+    successor.send(ipc.Committed(0))
+    pending.wait()
+    assert out.tolist() == [7] * 8
+    successor.socket.close()
+    successor.group.close()
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_callback_that_exits_does_not_leave_later_calls_open(agent, fails):
+    first, second = agent.group.start.barrier(), agent.group.start.barrier()
+    first.add_done_callback(lambda _: sys.exit(1))
+    if fails:
+        agent.send(ipc.Failed("host b is dead"))
+    else:
+        for step in (0, 1):
+            agent.send(ipc.Held(step, "v", False))
+            agent.send(ipc.Committed(step))
+    eventually(second.done)
+    assert bool(second.error) == fails
+
+
 def test_beats_keep_a_slow_call_alive(agent, monkeypatch):
     monkeypatch.setattr(channel, "SILENCE_S", 1)
     pending = agent.group.start.barrier()

@@ -23,7 +23,7 @@ from dataclasses import dataclass, field
 from timeweave.agent import ipc
 from timeweave.client.agent_socket import SILENCE_S, AgentSocket
 from timeweave.client.arguments import dtype_name, overlap, poison
-from timeweave.client.memory import Pool
+from timeweave.client.memory import Pool, take_back
 from timeweave.client.operations import Operation
 from timeweave.client.pending import Pending, Receipt
 from timeweave.errors import CollectiveError, OutcomeUnknown
@@ -189,7 +189,8 @@ class Channel:
         try:
             verdict, agent_let_go = self._read_until_failed(), True
         except EOFError:
-            agent_let_go = not self._hung_up
+            # An agent that drops a client goes on with a held step until the root's verdict.
+            agent_let_go = not self._hung_up and self._held <= self._committed
         except Exception as error:
             self._own_reason = f"{self._who} failed inside its client: {error!r}"
             self._agent.offer(ipc.Abort(self._own_reason[:4000]))
@@ -277,8 +278,7 @@ class Channel:
             self.unknown = [call for call in calls if call.last_step <= self._held]
         try:
             if not agent_let_go:  # it may wake and go on using them
-                for segment in {segment for call in calls for segment in call.operation.lent}:
-                    segment.detach()
+                take_back(region for call in calls for region in call.operation.lent)
             for call in calls[len(self.unknown) :]:
                 if call.operation.own_blocks:
                     call.operation.own_blocks.cancel()

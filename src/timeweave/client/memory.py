@@ -9,11 +9,13 @@ import mmap
 import os
 import threading
 import weakref
+from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
 
-MAP_FIXED = 0x10
+MAP_FIXED, MADV_POPULATE_WRITE = 0x10, 23
 MAX_SPARE_SEGMENTS = 32
 ALIGNMENT_BYTES = 64
 
@@ -22,6 +24,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_ssize_t
 _libc.mmap.argtypes = (ctypes.c_size_t, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long)
 _libc.munmap.argtypes = (ctypes.c_size_t, ctypes.c_size_t)
+_libc.madvise.argtypes = (ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int)
 
 _numbers = itertools.count()
 _index_lock = threading.Lock()
@@ -38,8 +41,8 @@ class MemoryFile:
         weakref.finalize(self, os.close, self.descriptor).atexit = False
         os.ftruncate(self.descriptor, length)
 
-    def map(self, address: int = 0) -> int:
-        flags = mmap.MAP_SHARED | (MAP_FIXED if address else 0)
+    def map(self, address: int = 0, sharing: int = mmap.MAP_SHARED) -> int:
+        flags = sharing | (MAP_FIXED if address else 0)
         access = mmap.PROT_READ | mmap.PROT_WRITE
         address = _libc.mmap(address, self.length, access, flags, self.descriptor, 0)
         if address == -1:
@@ -52,8 +55,9 @@ class Segment:
 
     def __init__(self, length: int) -> None:
         self.length = max(length, 1)
-        self.file = MemoryFile(self.length)
-        self.address = self.file.map()
+        file = MemoryFile(self.length)
+        self.file: MemoryFile | None = file  # None once it can no longer be shared
+        self.address = file.map()
         self.lock = threading.Lock()
         self.__array_interface__ = {
             "version": 3,
@@ -63,9 +67,20 @@ class Segment:
         }
         weakref.finalize(self, _libc.munmap, self.address, self.length).atexit = False
 
-    def detach(self) -> None:
-        """Move the same bytes, at the same addresses, into a file that no agent has mapped."""
+    def detach(self, may_be_written: bool) -> None:
+        """Move the same bytes, at the same addresses, to where no agent can reach them.
+
+        A copy into a new file would lose what other threads write meanwhile. Copy-on-write loses
+        nothing, but leaves private memory, which later calls must copy like any other.
+        """
         with self.lock:
+            if (old := self.file) is None:
+                return
+            if may_be_written:
+                self.file = None
+                old.map(self.address, mmap.MAP_PRIVATE)
+                if not _libc.madvise(self.address, self.length, MADV_POPULATE_WRITE):
+                    return  # it fails before Linux 5.14
             file = MemoryFile(self.length)
             with open(file.descriptor, "wb", closefd=False) as writer:
                 writer.write(np.asarray(self).data)
@@ -91,6 +106,16 @@ class Region:
                 done += os.preadv(self.file.descriptor, [rest], self.offset + done)
 
 
+def take_back(lent: Iterable[Region]) -> None:
+    """Detach these regions' segments. Their owner may be at work on any bytes that are not lent."""
+    reach: dict[Segment, int] = defaultdict(int)  # up to here, every byte is lent
+    for region in sorted(lent, key=lambda region: region.offset):
+        if region.offset <= (end := reach[region.segment]):
+            reach[region.segment] = max(end, region.offset + len(region.array))
+    for segment, end in reach.items():
+        segment.detach(may_be_written=end < segment.length)
+
+
 def allocate(length: int) -> np.ndarray:
     """Bytes that `locate` will find."""
     segment = Segment(length)
@@ -111,8 +136,8 @@ def locate(array: np.ndarray) -> Region | None:
     segment = index[bisect.bisect(index, address, key=lambda entry: entry[0]) - 1][1]()
     if segment is None or not 0 <= address - segment.address <= segment.length - array.nbytes:
         return None
-    flat = array.reshape(-1).view(np.uint8)
-    return Region(segment, segment.file, address - segment.address, flat)
+    file, flat = segment.file, array.reshape(-1).view(np.uint8)
+    return Region(segment, file, address - segment.address, flat) if file else None
 
 
 class Pool:
@@ -132,9 +157,10 @@ class Pool:
             if segment is not None:
                 self._spare.remove(segment)
         segment = segment or Segment(capacity)
-        whole = np.asarray(segment)
+        file, whole = segment.file, np.asarray(segment)
+        assert file, "scratch memory is never detached"
         return [
-            Region(segment, segment.file, offset, whole[offset : offset + length])
+            Region(segment, file, offset, whole[offset : offset + length])
             for offset, length in zip(offsets, lengths, strict=True)
         ]
 

@@ -51,7 +51,7 @@ class Operation:
         self.label = ""
         self.steps: list[Step] = []
         self.scratch: list[Segment] = []
-        self.lent: list[Segment] = []  # the caller's own segments, which the agent uses in place
+        self.lent: list[Region] = []  # the caller's own memory, which the agent uses in place
         self._pool = pool
         self._results: list[Move] = []  # from scratch memory into the caller's arrays
         self.own_blocks: Copy | None = None  # goes on beside the steps, straight into `outs`
@@ -148,9 +148,7 @@ class Operation:
             self.steps.append(Step("all-to-all", sources, shards, self._counts(sent, expected)))
         self.steps.append(Step("all-gather", shards, wholes))
         for out, index in zip(self.outs, receivers, strict=True):
-            whole = wholes[index]
-            part = Region(whole.segment, whole.file, whole.offset + start, whole.array[start:])
-            self._results.append((out, self._typed(part, out)))
+            self._results.append((out, self._typed(wholes[index], out, start)))
 
     def barrier(self) -> None:
         self.label = "barrier"
@@ -203,7 +201,7 @@ class Operation:
 
     def _in_place(self, arrays: list[np.ndarray], length: int | None) -> list[Region | None]:
         found = [locate(array) if length in (None, array.nbytes) else None for array in arrays]
-        self.lent += [region.segment for region in found if region]
+        self.lent += filter(None, found)
         return found
 
     def _stage(
@@ -250,8 +248,8 @@ class Operation:
         self._results = [(out, scratch) for scratch, out in moves]
         return regions
 
-    def _typed(self, region: Region, like: np.ndarray) -> np.ndarray:
-        return np.ndarray(like.shape, self.dtype, region.array.data)
+    def _typed(self, region: Region, like: np.ndarray, offset: int = 0) -> np.ndarray:
+        return np.ndarray(like.shape, self.dtype, region.array.data, offset)
 
 
 def _block(counts: np.ndarray, rank: int) -> slice:

@@ -22,6 +22,12 @@ class Receipt:
         return self.versions[0]
 
 
+def when_done(future: Future, action: Callable[[], object]) -> None:
+    """A future keeps its callbacks, and with them a call's buffers, until a garbage collection."""
+    once = [action]
+    future.add_done_callback(lambda _: once.pop()())
+
+
 class Pending:
     """A call in flight. Until it is done, leave its buffers alone."""
 
@@ -40,8 +46,21 @@ class Pending:
         return outcome if isinstance(outcome, CollectiveError) else None
 
     def add_done_callback(self, callback: Callable[[Pending], object]) -> None:
-        """Run `callback` on the group's own thread when the call ends. It must not block."""
-        self._future.add_done_callback(lambda _: callback(self))
+        """Run `callback` on the group's own thread when the call ends, or here if it has ended.
+
+        It must not block. What it raises on that thread is logged.
+        """
+
+        def run() -> None:
+            try:
+                callback(self)
+            except BaseException as error:
+                if isinstance(error, Exception) or threading.current_thread() is not self._thread:
+                    raise
+                # A future lets SystemExit through, and later calls would wait for ever.
+                raise TimeweaveError("a callback cannot end the group's thread") from error
+
+        when_done(self._future, run)
 
     def wait(self) -> Receipt:
         """Block until the call ends. Raises CollectiveError; Ctrl-C aborts the group."""
