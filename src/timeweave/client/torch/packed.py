@@ -5,22 +5,26 @@ A row is what goes to, or comes from, one rank: a list of arrays.
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import chain
 
 import numpy as np
 
+from timeweave.client.arguments import poison
 from timeweave.client.group import Group
+from timeweave.client.pending import Pending
 from timeweave.client.torch.tensors import one_dtype, pack, unpack
 from timeweave.client.torch.work import Part
-from timeweave.errors import InputError
+from timeweave.errors import CollectiveError, InputError
 
 Row = list[np.ndarray]
 
 
 def all_reduce(group: Group, datas: Row, outs: Row, op: str) -> Part:
     flat = pack(datas, np.empty(_length(datas), one_dtype(datas)))
-    return Part(group.start.all_reduce(flat, flat, op), lambda: unpack(flat, outs), outs, datas)
+    start = partial(group.start.all_reduce, flat, flat, op)
+    return _part(start, lambda: unpack(flat, outs), outs, datas)
 
 
 def all_gather(group: Group, out_rows: Sequence[Row], datas: Row) -> Part:
@@ -33,7 +37,7 @@ def all_gather(group: Group, out_rows: Sequence[Row], datas: Row) -> Part:
         for flat, row in zip(whole, out_rows, strict=True):
             unpack(flat, row)
 
-    return Part(group.start.all_gather(whole, shard), deliver, outs, datas)
+    return _part(partial(group.start.all_gather, whole, shard), deliver, outs, datas)
 
 
 def reduce_scatter(group: Group, outs: Row, data_rows: Sequence[Row], op: str) -> Part:
@@ -43,8 +47,8 @@ def reduce_scatter(group: Group, outs: Row, data_rows: Sequence[Row], op: str) -
     for flat, row in zip(whole, data_rows, strict=True):
         pack(row, flat)
     shard = np.empty_like(whole[0])
-    pending = group.start.reduce_scatter(shard, whole, op)
-    return Part(pending, lambda: unpack(shard, outs), outs, datas)
+    start = partial(group.start.reduce_scatter, shard, whole, op)
+    return _part(start, lambda: unpack(shard, outs), outs, datas)
 
 
 def all_to_all(group: Group, out_rows: Sequence[Row], data_rows: Sequence[Row]) -> Part:
@@ -52,7 +56,16 @@ def all_to_all(group: Group, out_rows: Sequence[Row], data_rows: Sequence[Row]) 
     dtype = one_dtype(outs + datas)
     out, data = np.empty(_length(outs), dtype), pack(datas, np.empty(_length(datas), dtype))
     counts = [[_length(row) for row in rows] for rows in (out_rows, data_rows)]
-    return Part(group.start.all_to_all(out, data, *counts), lambda: unpack(out, outs), outs, datas)
+    start = partial(group.start.all_to_all, out, data, *counts)
+    return _part(start, lambda: unpack(out, outs), outs, datas)
+
+
+def _part(start: Callable[[], Pending], deliver: Callable[[], None], outs: Row, datas: Row) -> Part:
+    try:
+        return Part(start(), deliver, outs, datas)
+    except CollectiveError:
+        poison(outs, datas)  # the group has marked only the packed buffer
+        raise
 
 
 def _length(row: Row) -> int:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import secrets
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
 from typing import Any
@@ -14,6 +14,7 @@ from torch import Tensor
 
 from timeweave.client.group import Group, connect
 from timeweave.client.torch import NAME, packed
+from timeweave.client.torch.order import Footprint, OpenWorks
 from timeweave.client.torch.tensors import blocks, op_name, split_counts, view, views
 from timeweave.client.torch.work import Part, Work
 from timeweave.errors import CollectiveError, InputError
@@ -59,6 +60,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         self.timeweave = group
         self.arrival_timeout_s = arrival_timeout_s
         self._name = self._description = ""
+        self._open = OpenWorks()
 
     def all_to_all_single(
         self,
@@ -68,18 +70,17 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         in_splits: list[int],
         opts: Any = None,
     ) -> Work:
-        with self._calling():
+        with self._calling([out], [data]) as work:
             counts = split_counts(out_splits, out), split_counts(in_splits, data)
-            pending = self.timeweave.start.all_to_all(view(out), view(data), *counts)
-            return self._work([out], Part(pending))
+            return work(Part(self.timeweave.start.all_to_all(view(out), view(data), *counts)))
 
     def alltoall(self, outs: list[Tensor], datas: list[Tensor], opts: Any = None) -> Work:
-        with self._calling():
-            return self._work(outs, packed.all_to_all(self.timeweave, _rows(outs), _rows(datas)))
+        with self._calling(outs, datas) as work:
+            return work(packed.all_to_all(self.timeweave, _rows(outs), _rows(datas)))
 
     def all_gather_single(self, out: Tensor, data: Tensor, opts: Any = None) -> Work:
-        with self._calling():
-            return self._work([out], Part(self.timeweave.start.all_gather(view(out), view(data))))
+        with self._calling([out], [data]) as work:
+            return work(Part(self.timeweave.start.all_gather(view(out), view(data))))
 
     def allgather(self, outs: list[list[Tensor]], datas: list[Tensor], opts: Any = None) -> Work:
         return self.allgather_coalesced(list(zip(*outs, strict=True)), datas)
@@ -87,88 +88,83 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def allgather_coalesced(
         self, outs_by_rank: Sequence[Sequence[Tensor]], datas: list[Tensor], opts: Any = None
     ) -> Work:
-        with self._calling():
+        with self._calling(_flat(outs_by_rank), datas) as work:
             parts = [
                 packed.all_gather(self.timeweave, [views(row) for row in rows], views(own))
                 for own, *rows in _by_dtype(datas, *outs_by_rank)
             ]
-            return self._work([out for row in outs_by_rank for out in row], *parts)
+            return work(*parts)
 
     def all_gather_single_coalesced(
         self, outs: list[Tensor], datas: list[Tensor], opts: Any = None
     ) -> Work:
-        with self._calling():
+        with self._calling(outs, datas) as work:
             parts = [
                 packed.all_gather(self.timeweave, self._block_rows(wholes, shards), views(shards))
                 for shards, wholes in _by_dtype(datas, outs)
             ]
-            return self._work(outs, *parts)
+            return work(*parts)
 
     def reduce_scatter_single(self, out: Tensor, data: Tensor, opts: Any = None) -> Work:
-        with self._calling():
-            pending = self.timeweave.start.reduce_scatter(view(out), view(data), _op(opts, out))
-            return self._work([out], Part(pending))
+        with self._calling([out], [data]) as work:
+            op = _op(opts, out)
+            return work(Part(self.timeweave.start.reduce_scatter(view(out), view(data), op)))
 
     def reduce_scatter(
         self, outs: list[Tensor], datas: list[list[Tensor]], opts: Any = None
     ) -> Work:
-        with self._calling():
+        with self._calling(outs, _flat(datas)) as work:
             (out,), (by_rank,) = outs, datas
-            part = packed.reduce_scatter(
-                self.timeweave, views(outs), _rows(by_rank), _op(opts, out)
-            )
-            return self._work(outs, part)
+            op = _op(opts, out)
+            return work(packed.reduce_scatter(self.timeweave, views(outs), _rows(by_rank), op))
 
     def reduce_scatter_single_coalesced(
         self, outs: list[Tensor], datas: list[Tensor], opts: Any = None
     ) -> Work:
-        with self._calling():
+        with self._calling(outs, datas) as work:
             parts = []
             for shards, wholes in _by_dtype(outs, datas):
                 rows, op = self._block_rows(wholes, shards), _op(opts, shards[0])
                 parts.append(packed.reduce_scatter(self.timeweave, views(shards), rows, op))
-            return self._work(outs, *parts)
+            return work(*parts)
 
     def allreduce(self, tensors: list[Tensor], opts: Any = None) -> Work:
-        with self._calling():
+        with self._calling(tensors) as work:
             (array,) = views(tensors)
-            pending = self.timeweave.start.all_reduce(array, array, _op(opts, tensors[0]))
-            return self._work(tensors, Part(pending))
+            return work(Part(self.timeweave.start.all_reduce(array, array, _op(opts, tensors[0]))))
 
     def allreduce_coalesced(self, tensors: list[Tensor], opts: Any = None) -> Work:
-        with self._calling():
+        with self._calling(tensors) as work:
             parts = [
                 packed.all_reduce(self.timeweave, views(alike), views(alike), _op(opts, alike[0]))
                 for (alike,) in _by_dtype(tensors)
             ]
-            return self._work(tensors, *parts)
+            return work(*parts)
 
     def reduce(self, tensors: list[Tensor], opts: Any) -> Work:
-        with self._calling():
+        with self._calling(tensors) as work:
             datas, op = views(tensors), _op(opts, tensors[0])
             outs = datas if opts.rootRank == self.rank() else []
-            return self._work(tensors, packed.all_reduce(self.timeweave, datas, outs, op))
+            return work(packed.all_reduce(self.timeweave, datas, outs, op))
 
     def broadcast(self, tensors: list[Tensor], opts: Any = None) -> Work:
-        with self._calling():
+        with self._calling(tensors) as work:
             (array,) = views(tensors)
-            pending = self.timeweave.start.broadcast(array, opts.rootRank if opts else 0)
-            return self._work(tensors, Part(pending))
+            return work(Part(self.timeweave.start.broadcast(array, opts.rootRank if opts else 0)))
 
     def gather(self, outs: list[list[Tensor]], datas: list[Tensor], opts: Any) -> Work:
-        with self._calling():
+        with self._calling(_flat(outs), datas) as work:
             to_root, at_root = self._rooted(datas, outs, opts.rootRank)
-            return self._work(
-                outs[0] if outs else [], packed.all_to_all(self.timeweave, at_root, to_root)
-            )
+            return work(packed.all_to_all(self.timeweave, at_root, to_root))
 
     def scatter(self, outs: list[Tensor], datas: list[list[Tensor]], opts: Any) -> Work:
-        with self._calling():
+        with self._calling(outs, _flat(datas)) as work:
             from_root, at_root = self._rooted(outs, datas, opts.rootRank)
-            return self._work(outs, packed.all_to_all(self.timeweave, from_root, at_root))
+            return work(packed.all_to_all(self.timeweave, from_root, at_root))
 
     def barrier(self, opts: Any = None) -> Work:
-        return self._work([], Part(self.timeweave.start.barrier()))
+        with self._calling([]) as work:
+            return work(Part(self.timeweave.start.barrier()))
 
     def send(self, *_: Any) -> Work:
         raise InputError(
@@ -200,18 +196,28 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         self._description = description
 
     @contextmanager
-    def _calling(self) -> Iterator[None]:
-        """A call that only this rank fails to make breaks the group, so that the others hear."""
+    def _calling(
+        self, outs: list[Tensor], datas: Sequence[Tensor] = ()
+    ) -> Iterator[Callable[..., Work]]:
+        """Wait for the tensors, and yield what makes the call's Work of its parts.
+
+        A call that only this rank fails to make breaks the group, so that the others hear.
+        """
+        footprint = Footprint(outs, datas)
+
+        def make_work(*parts: Part) -> Work:
+            work = Work(parts, outs, self.timeweave.abort)
+            self._open.add(work, footprint)
+            return work
+
         try:
-            yield
+            self._open.wait_for_turn(footprint)
+            yield make_work
         except CollectiveError:
             raise
         except Exception as error:
             self.timeweave.abort(str(error))
             raise CollectiveError(f"rank {self.rank()} cannot make this call: {error}") from error
-
-    def _work(self, results: list[Tensor], *parts: Part) -> Work:
-        return Work(parts, results, self.timeweave.abort)
 
     def _block_rows(self, wholes: Sequence[Tensor], shards: Sequence[Tensor]) -> list[packed.Row]:
         pairs = zip(views(wholes), views(shards), strict=True)
@@ -225,6 +231,10 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         ranks = range(self.size())
         with_root = [views(own) if rank == root else [] for rank in ranks]
         return with_root, _rows(roots[0]) if self.rank() == root else [[] for _ in ranks]
+
+
+def _flat(lists: Sequence[Sequence[Tensor]]) -> list[Tensor]:
+    return [tensor for tensors in lists for tensor in tensors]
 
 
 def _rows(tensors: Sequence[Tensor]) -> list[packed.Row]:

@@ -13,7 +13,7 @@ import torch
 import torch.distributed as dist
 
 from timeweave.client.arguments import poison
-from timeweave.client.pending import Pending, Receipt
+from timeweave.client.pending import Pending, Receipt, when_done
 from timeweave.errors import CollectiveError
 
 
@@ -44,10 +44,17 @@ class Work(dist.Work):  # type: ignore[misc]
         """Raises CollectiveError. Running out of `timeout`, where given, breaks the group."""
         if timeout and not wait([self._outcome], timeout.total_seconds()).done:
             self._abort(f"its wait timed out after {timeout.total_seconds():g} s")
-        self._last.join()
-        if error := self._outcome.result():
+        if error := self.join():
             raise error
         return True
+
+    def join(self) -> Exception | None:
+        """Block until the tensors are written. Returns what went wrong, if anything did."""
+        self._last.join()
+        return self._outcome.result()
+
+    def when_done(self, action: Callable[[], object]) -> None:
+        when_done(self._outcome, action)
 
     def is_completed(self) -> bool:
         return self._outcome.done()
@@ -75,7 +82,7 @@ class Work(dist.Work):  # type: ignore[misc]
         # error on both sides.
         outer = inner.then(lambda settled: settled.value())
         # A DDP hook's callback may wait for another collective, so it gets a thread of its own.
-        self._outcome.add_done_callback(lambda _: threading.Thread(target=settle).start())
+        self.when_done(lambda: threading.Thread(target=settle).start())
         return outer
 
     def _finish(self, parts: Sequence[Part]) -> None:

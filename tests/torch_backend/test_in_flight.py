@@ -1,0 +1,104 @@
+"""Calls in flight, against a scripted agent: their order, and the tensors that they hold."""
+
+import gc
+import threading
+import weakref
+
+import pytest
+
+from tests.client.scripted import ScriptedAgent
+from tests.waiting import eventually
+from timeweave import CollectiveError
+from timeweave.agent import ipc
+from timeweave.remote.statedir import StateDir
+
+torch = pytest.importorskip("torch")
+
+
+@pytest.fixture
+def agent(tmp_path):
+    scripted = ScriptedAgent(StateDir.create(tmp_path, ["127.0.0.1:1"]))
+    yield scripted
+    scripted.socket.close()
+    scripted.group.close()
+
+
+@pytest.fixture
+def group(agent):
+    from timeweave.client.torch.process_group import TimeweaveProcessGroup
+
+    return TimeweaveProcessGroup(agent.group, 30.0)
+
+
+def filled(value):
+    return torch.full((8,), value, dtype=torch.uint8)
+
+
+def direct(group, out, data):
+    return group.all_to_all_single(out, data, [], [])
+
+
+def listed(group, out, data):
+    return group.alltoall(list(out.chunk(2)), list(data.chunk(2)))
+
+
+KINDS = [direct, listed]
+
+
+def finish_soon(agent):
+    """Fill the open call's output with 7 and commit it, once the next has had time to start."""
+    call = agent.receive()
+
+    def finish():
+        agent.view(call.buffers[0].out)[:] = 7
+        agent.send(ipc.Held(call.step, "v", False))
+        agent.send(ipc.Committed(call.step))
+
+    timer = threading.Timer(0.1, finish)
+    timer.start()
+    return timer
+
+
+@pytest.mark.parametrize("first", KINDS)
+@pytest.mark.parametrize("second", KINDS)
+def test_a_call_sends_what_an_open_call_writes(agent, group, first, second):
+    middle = filled(0)
+    first(group, middle, filled(1))
+    timer = finish_soon(agent)
+    second(group, filled(0), middle)
+    timer.join()
+    assert agent.view(agent.receive().buffers[0].data).tolist() == [7] * 8
+
+
+@pytest.mark.parametrize("first", KINDS)
+@pytest.mark.parametrize("second", KINDS)
+def test_calls_that_share_only_an_input_do_not_wait(agent, group, first, second):
+    data, outs = filled(1), torch.zeros(2, 8, dtype=torch.uint8)
+    works = first(group, outs[0], data), second(group, outs[1], data)
+    assert [agent.receive().step for _ in works] == [0, 1]
+    assert not any(work.is_completed() for work in works)
+
+
+@pytest.mark.parametrize("call", KINDS)
+def test_a_call_on_a_broken_group_marks_its_outputs(agent, group, call):
+    group.abort()
+    out, data = filled(0), filled(1)
+    with pytest.raises(CollectiveError):
+        call(group, out, data)
+    assert (out.tolist(), data.tolist()) == ([255] * 8, [1] * 8)
+
+
+@pytest.mark.parametrize("call", KINDS)
+@pytest.mark.parametrize("by_future", [False, True])
+def test_a_finished_call_frees_its_tensors_without_a_collection(agent, group, call, by_future):
+    gc.disable()
+    try:
+        work = call(group, filled(0), filled(1))
+        waitable = work.get_future() if by_future else work
+        agent.send(ipc.Committed(agent.hold().step))
+        waitable.wait()
+        out = weakref.ref(work.result()[0])
+        del work, waitable
+        eventually(lambda: out() is None, timeout_s=10)
+    finally:
+        gc.enable()
