@@ -75,7 +75,7 @@ class Errands:
                 await self._refresh()
 
     def fetch_slice(self, version: str) -> None:
-        if version not in self._tasks:
+        if not self._running(version):
             self._run(version, self._fetch_slice(version))
 
     def follow(self, group: int, report: GroupReport) -> None:
@@ -86,8 +86,12 @@ class Errands:
 
     def report_links(self, report: LinkReport) -> None:
         self._reports.setdefault(report.wiring, {}).update(report.factors)
-        if "report" not in self._tasks:
+        if not self._running("report"):
             self._run("report", self._report_links())
+
+    def _running(self, name: object) -> bool:
+        """A task is forgotten only a turn of the loop after it ends."""
+        return name in self._tasks and not self._tasks[name].done()
 
     def _run(self, name: object, errand: Coroutine[None, None, None]) -> None:
         def forget(task: asyncio.Task[None]) -> None:
@@ -136,7 +140,7 @@ class Errands:
                 await self._pause(error)
             else:
                 for request in answer.traces:
-                    if request.id not in self._tasks:
+                    if not self._running(request.id):
                         self._run(request.id, self._upload_trace(request))
 
     async def _upload_trace(self, request: TraceRequest) -> None:
