@@ -11,11 +11,14 @@ import time
 import pytest
 import uvloop
 
-from timeweave.agent import sockets, streams
+from timeweave.agent import inbound, sockets
 from timeweave.agent.copies import Copies
 from timeweave.agent.lanes import ANY, pack_lane
+from timeweave.agent.outbound import Dialer
+from timeweave.agent.readers import Readers
 from timeweave.protocol import frames
 from timeweave.protocol.slices import MAX_FRAME_BYTES
+from timeweave.protocol.world import LARGE_BYTES
 
 KEY, SEED = b"k" * 32, 7
 NAME = bytes(sockets.NAME_BYTES)
@@ -58,16 +61,19 @@ class End:
     cleanup: contextlib.ExitStack
 
     def __init__(self, listening=True):
-        self.listener = self.cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
-        self.listener.setblocking(False)
-        self.lane = pack_lane(ANY, *self.listener.getsockname())
+        self.socket = self.cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+        self.socket.setblocking(False)
+        self.lane = pack_lane(ANY, *self.socket.getsockname())
         self.payloads, self.damaged, self.acks, self.failures = {}, [], [], []
-        self.streams = shell = streams.Streams(self.listener, 1, KEY)
-        shell.on_frame, shell.intact = self._on_frame, functools.partial(frames.intact, seed=SEED)
-        shell.on_acks = lambda data: self.acks.extend(frames.unpack_acks(data, SEED))
-        shell.on_failure = lambda lane, refused: self.failures.append(refused)
+        readers = Readers()
+        self.dialer = Dialer(readers, 1, KEY)
+        self.listener = inbound.Listener(readers, self.socket, KEY)
+        self.listener.on_frame = self._on_frame
+        self.listener.intact = functools.partial(frames.intact, seed=SEED)
+        self.dialer.on_acks = lambda data: self.acks.extend(frames.unpack_acks(data, SEED))
+        self.dialer.on_failure = lambda lane, refused: self.failures.append(refused)
         if listening:
-            shell.start()
+            self.listener.start()
 
     def _on_frame(self, data, intact):
         found, _, payload = frames.unpack_frame(data, SEED)
@@ -75,19 +81,19 @@ class End:
             self.damaged.append(found.serial)
             return b""
         # A large payload is kept as it is, since the shell promises not to reuse its memory.
-        self.payloads[found.serial] = payload if len(data) > streams.LARGE_BYTES else bytes(payload)
+        self.payloads[found.serial] = payload if len(data) > LARGE_BYTES else bytes(payload)
         return frames.pack_ack(found.serial, SEED)
 
     def connect(self, is_stripe=False, key=KEY):
-        sock = self.cleanup.enter_context(socket.create_connection(self.listener.getsockname()))
+        sock = self.cleanup.enter_context(socket.create_connection(self.socket.getsockname()))
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if key:
             sock.sendall(sockets.greeting(NAME, is_stripe, key))
         return sock
 
     async def open(self, other):
-        self.cleanup.callback(self.streams.reset, other.lane)
-        connection = self.streams.open(other.lane)
+        self.cleanup.callback(self.dialer.reset, other.lane)
+        connection = self.dialer.open(other.lane)
         await asyncio.sleep(0.05)
         return connection
 
@@ -111,7 +117,7 @@ async def test_a_stranger_is_cut_off_unheard(is_stripe):
     stranger = end.connect(is_stripe, key=b"x" * 32)
     stranger.sendall(frame(1, b"data"))
     await until(lambda: closed(stranger))
-    assert not end.payloads and not end.streams.inbound and not end.streams.stripes_in
+    assert not end.payloads and not end.listener.connections and not end.listener.stripe_count
 
 
 @on_loop
@@ -168,13 +174,13 @@ async def test_no_damaged_byte_gets_a_frame_accepted(is_stripe):
 @on_loop
 async def test_a_reset_in_mid_frame_delivers_none_of_it(is_stripe):
     end, payload = End(), os.urandom(50_000)
-    await until(lambda own=end.connect(): end.streams.inbound)  # noqa: B008
+    await until(lambda own=end.connect(): end.listener.connections)  # noqa: B008
     peer = end.connect(is_stripe)
     peer.sendall(frame(1, b"whole") + frame(2, payload)[:-1])
     await until(lambda: end.payloads)
     peer.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     peer.close()
-    await until(lambda: not end.streams.inbound and not end.streams.stripes_in)
+    await until(lambda: not end.listener.connections and not end.listener.stripe_count)
     assert end.payloads == {1: b"whole"} and not end.damaged
     end.connect().sendall(frame(2, payload))
     await until(lambda: end.payloads.get(2) == payload)
@@ -183,7 +189,7 @@ async def test_a_reset_in_mid_frame_delivers_none_of_it(is_stripe):
 @pytest.mark.parametrize("most_stripes_in", [0, 128])
 @on_loop
 async def test_large_frames_share_stripes_and_are_all_acknowledged(monkeypatch, most_stripes_in):
-    monkeypatch.setattr(streams, "MAX_STRIPES_IN", most_stripes_in)
+    monkeypatch.setattr(inbound, "MAX_STRIPES", most_stripes_in)
     sender, receiver = End(), End()
     connection = await sender.open(receiver)
     payloads = {serial: os.urandom(300_000 + serial) for serial in range(39)}
@@ -194,9 +200,9 @@ async def test_large_frames_share_stripes_and_are_all_acknowledged(monkeypatch, 
         connection.send_large("step", make)
     await until(lambda: len(sender.acks) == len(payloads))
     assert receiver.payloads == payloads and sorted(sender.acks) == list(payloads)
-    assert len(sender.streams.stripes_out) > 1 and not sender.failures
-    sender.streams.reset(receiver.lane)
-    await until(lambda: not sender.streams.stripes_out and not receiver.streams.stripes_in)
+    assert len(sender.dialer.stripes) > 1 and not sender.failures
+    sender.dialer.reset(receiver.lane)
+    await until(lambda: not sender.dialer.stripes and not receiver.listener.stripe_count)
 
 
 @pytest.mark.parametrize("large", [False, True])
@@ -210,7 +216,7 @@ async def test_released_buffers_are_not_read_again(large):
         else:
             connection.send([memoryview(data)[: 4 << 20]], None)
     await asyncio.sleep(0.1)
-    sender.streams.release_buffers("step")
+    sender.dialer.release_buffers("step")
     data.clear()  # raises BufferError while anything still has a view of it
     assert not data
 
@@ -219,7 +225,7 @@ async def test_released_buffers_are_not_read_again(large):
 async def test_a_refused_lane_is_told_from_a_broken_one():
     sender, peer = End(), End(listening=False)
     await sender.open(peer)
-    peer.listener.close()
+    peer.socket.close()
     await until(lambda: len(sender.failures) == 2)
     assert sender.failures == [False, True]
 
@@ -250,8 +256,8 @@ async def test_a_prod_uses_an_idle_connection_so_that_a_rebooted_host_can_reset_
     sender, far = End(), End(listening=False)
     connection = await sender.open(far)
     await until(lambda: not connection._blocked)
-    far.listener.setblocking(True)
-    with far.listener.accept()[0] as sock:
+    far.socket.setblocking(True)
+    with far.socket.accept()[0] as sock:
         sock.recv(sockets.GREETING_BYTES, socket.MSG_WAITALL)
         before = packets_heard(sock)
         await until(lambda: connection.prod() or packets_heard(sock) > before)

@@ -40,7 +40,7 @@ class Connection:
         self._welcomed = False
         self._segments: dict[int, memoryview] = {}
         self._member: Member | None = None
-        self._attaching: asyncio.Task[None] | None = None
+        self._attaching: asyncio.Task[None] | None = None  # the loop keeps no task alive
         sock.setblocking(False)
         self._loop.add_reader(sock.fileno(), self._read)
         self._loop.call_later(GREETING_WAIT_S, self._close_stranger)

@@ -12,7 +12,6 @@ from timeweave.model.membership import Membership
 from timeweave.model.workload import Collective
 
 MAX_MESSAGE_BYTES = 1 << 17
-BEAT_INTERVAL_S = 1.0
 
 
 class Span(msgspec.Struct, array_like=True, frozen=True):
@@ -104,7 +103,7 @@ class Failed(msgspec.Struct, tag=True):
 
 
 class Beat(msgspec.Struct, tag=True):
-    """Sent every BEAT_INTERVAL_S while a call is open, so that a frozen agent is noticed."""
+    """Sent at every tick of the agent while a call is open, so that a frozen one is noticed."""
 
 
 ToAgent = Hello | Attach | Share | Unshare | Call | Abort

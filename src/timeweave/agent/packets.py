@@ -28,7 +28,7 @@ def _addressing(lane: Lane) -> tuple[list[tuple[int, int, bytes]], tuple[str, in
 
 class Packets:
     def __init__(self, sock: socket.socket) -> None:
-        self.socket = sock
+        self._socket = sock
         self._buffer = memoryview(bytearray(MAX_DATAGRAM_BYTES))
         sock.setblocking(False)
         sock.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
@@ -38,14 +38,14 @@ class Packets:
     def send(self, lane: Lane, data: bytes) -> None:
         source, destination = _addressing(lane)
         with contextlib.suppress(OSError):  # the same as a loss, which the protocol repairs
-            self.socket.sendmsg([data], source, 0, destination)
+            self._socket.sendmsg([data], source, 0, destination)
 
     def read(self, deliver: Callable[[bytes, float], None]) -> None:
         """Deliver what has come, each with the kernel's time of its arrival."""
         now_s, wall_ns = time.monotonic(), time.time_ns()
         for _ in range(BATCH):
             try:
-                size, notes, _, _ = self.socket.recvmsg_into([self._buffer], 64)
+                size, notes, _, _ = self._socket.recvmsg_into([self._buffer], 64)
             except OSError:
                 return
             seconds, nanoseconds = _TIMESPEC.unpack(notes[0][2])

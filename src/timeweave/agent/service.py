@@ -18,9 +18,11 @@ import uvloop
 from timeweave.agent.clients import Connection
 from timeweave.agent.copies import Copies
 from timeweave.agent.errands import Errands
+from timeweave.agent.inbound import Listener
+from timeweave.agent.outbound import Dialer
 from timeweave.agent.packets import Packets
+from timeweave.agent.readers import Readers
 from timeweave.agent.sockets import accept_forever
-from timeweave.agent.streams import Streams
 from timeweave.errors import TimeweaveError
 from timeweave.machine import allow_many_files
 from timeweave.protocol import frames
@@ -37,12 +39,12 @@ PORT_TRIES = 20
 
 
 class RealWorld:
-    def __init__(self, streams: Streams, packets: Packets, errands: Errands) -> None:
-        self._loop, self._streams = asyncio.get_running_loop(), streams
+    def __init__(self, dialer: Dialer, packets: Packets, errands: Errands) -> None:
+        self._loop, self._dialer = asyncio.get_running_loop(), dialer
         self.now = time.monotonic
         self._copies = Copies()
-        self.reset, self.copy = streams.reset, self._copies.start
-        self.doze, self.datagram = streams.readers.doze, packets.send
+        self.reset, self.copy = dialer.reset, self._copies.start
+        self.doze, self.datagram = dialer.readers.doze, packets.send
         self.fetch_slice, self.follow = errands.fetch_slice, errands.follow
         self.report_links = errands.report_links
 
@@ -50,20 +52,20 @@ class RealWorld:
         self._loop.call_later(delay_s, action)
 
     def send(self, lane: Lane, parts: Parts, done: Callable[[], None] | None = None) -> None:
-        self._streams.open(lane).send(parts, done)
+        self._dialer.open(lane).send(parts, done)
 
     def send_large(self, lane: Lane, owner: object, make: Callable[[], Parts]) -> None:
-        self._streams.open(lane).send_large(owner, make)
+        self._dialer.open(lane).send_large(owner, make)
 
     def release_buffers(self, owner: object) -> None:
-        self._streams.release_buffers(owner)
+        self._dialer.release_buffers(owner)
         self._copies.release(owner)
 
     def open(self, lane: Lane) -> None:
-        self._streams.open(lane)
+        self._dialer.open(lane)
 
     def prod(self, lane: Lane) -> None:
-        self._streams.open(lane).prod()
+        self._dialer.open(lane).prod()
 
     def log(self, event: str, **fields: object) -> None:
         log.info(event, extra=fields)
@@ -107,22 +109,23 @@ async def _serve(state: StateDir, host: str, listen: str, advertise: str, port: 
     except OSError as error:
         raise TimeweaveError(f"an agent for host {host} is already running here") from error
     door.listen(BACKLOG)
-    listener, datagrams = _bind(listen, port)
+    tcp, udp = _bind(listen, port)
     incarnation, key = secrets.randbits(53), state.key("data")[:32]
-    registration = Registration(host, incarnation, advertise, listener.getsockname()[1])
+    registration = Registration(host, incarnation, advertise, tcp.getsockname()[1])
     errands = Errands(Controllers(state), registration)
-    streams, packets = Streams(listener, incarnation, key), Packets(datagrams)
+    readers, packets = Readers(), Packets(udp)
+    dialer, listener = Dialer(readers, incarnation, key), Listener(readers, tcp, key)
     fabric = await errands.join()
-    node = Node(RealWorld(streams, packets, errands), host, incarnation, key, fabric)
+    node = Node(RealWorld(dialer, packets, errands), host, incarnation, key, fabric)
     errands.start(node)
 
     def lane_failed(lane: Lane, refused: bool) -> None:
         node.lane_failed(lane, errands.directory.host_of(lane) if refused else None)
 
-    streams.on_frame, streams.on_acks, streams.on_failure = node.on_frame, node.on_acks, lane_failed
-    streams.intact = partial(frames.intact, seed=node.site.seed)
-    streams.start()
-    loop.add_reader(datagrams.fileno(), packets.read, node.on_datagram)
+    dialer.on_acks, dialer.on_failure = node.on_acks, lane_failed
+    listener.on_frame, listener.intact = node.on_frame, partial(frames.intact, seed=node.site.seed)
+    listener.start()
+    loop.add_reader(udp.fileno(), packets.read, node.on_datagram)
     secret = state.key("ipc").hex()
     accept_forever(door, lambda sock: Connection(sock, node, secret, errands.prepare))
     gc.freeze()  # so that no collection in the middle of a step has much to scan
