@@ -126,11 +126,8 @@ class Operation:
         length = elements * self.dtype.itemsize
         receivers = [index for index, rank in enumerate(self.ranks) if rank != root]
         if length * self.size <= ONE_STEP_BROADCAST_BYTES:
-            shards, wholes, start = (
-                self._take(length),
-                self._take(length * self.size),
-                root * length,
-            )
+            shards, wholes = self._take(length), self._take(length * self.size)
+            start = root * length
             for rank, region in zip(self.ranks, shards, strict=True):
                 self._typed(region, (self.datas or self.outs)[0])[...] = (
                     self.datas[0] if rank == root else np.zeros((), self.dtype)

@@ -17,14 +17,7 @@ from timeweave.protocol.flows import Frame
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.slices import Edge, Slice
-from timeweave.protocol.transfer import (
-    Transfer,
-    fitted,
-    pieces,
-    spread,
-    unplanned,
-    window,
-)
+from timeweave.protocol.transfer import Transfer, fitted, pieces, spread, unplanned, window
 from timeweave.protocol.world import LARGE_BYTES, Parts
 
 

@@ -21,9 +21,7 @@ _ACK = struct.Struct("<QI")
 _CHECKS = struct.Struct("<II")  # of the sizes, and of the header and lanes
 _CHECK_BYTES = _CHECKS.size
 _SIZES = struct.Struct("<IHH")
-HOP = struct.Struct(
-    f"<f{LANE_BYTES}s"
-)  # how many seconds a relay holds the frame, and its next lane
+HOP = struct.Struct(f"<f{LANE_BYTES}s")  # the seconds that a relay holds it, and its next lane
 HEADER_BYTES = _CHECK_BYTES + _FIELDS.size
 ACK_BYTES = _ACK.size
 MAX_LANES = 4096

@@ -16,13 +16,7 @@ from timeweave.protocol.flows import Frame
 from timeweave.protocol.frames import Header
 from timeweave.protocol.outbox import Outbox
 from timeweave.protocol.slices import Edge, Slice
-from timeweave.protocol.transfer import (
-    Transfer,
-    pieces,
-    spread,
-    unplanned,
-    window,
-)
+from timeweave.protocol.transfer import Transfer, pieces, spread, unplanned, window
 from timeweave.protocol.world import Parts
 
 
@@ -79,8 +73,9 @@ class ReduceScatter(Transfer):
         if header.source != total.senders[total.turn]:
             total.early[header.source] = bytes(payload)
             return
-        partial = self._own(header.offset, total.count) if total.partial is None else total.partial
-        total.partial = partial
+        if total.partial is None:
+            total.partial = self._own(header.offset, total.count)
+        partial = total.partial
         share: bytes | memoryview | None = payload
         while share is not None:
             self._summation.add(partial, np.frombuffer(share, partial.dtype))
@@ -88,16 +83,9 @@ class ReduceScatter(Transfer):
                 self._credit.added(self._transits[header.chunk], total.turn)
             total.turn += 1
             if total.turn == len(total.senders):
-                break
+                self._complete(header.offset, partial, total.onward)
+                return
             share = total.early.pop(total.senders[total.turn], None)
-        else:
-            return
-        if total.onward:
-            self.unblock(total.onward)
-        else:
-            del self._sums[header.offset]
-            self._write(header.offset, partial)
-            self.missing -= 1
 
     def local_work(self) -> Iterator[None]:
         if len(self.roster.hosts) == 1:
@@ -105,6 +93,14 @@ class ReduceScatter(Transfer):
             for offset, count in pieces(0, len(self._data[0]), most):
                 self._write(offset, self._own(offset, count))
                 yield
+
+    def _complete(self, offset: int, partial: np.ndarray, onward: Frame | None) -> None:
+        if onward:
+            self.unblock(onward)
+        else:
+            del self._sums[offset]
+            self._write(offset, partial)
+            self.missing -= 1
 
     def _frames(self, edge: Edge, senders: list[Edge]) -> list[Frame]:
         added = spread(edge, self._pieces(edge), self._read, self._summation.width)
