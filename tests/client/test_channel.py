@@ -1,7 +1,9 @@
 """How a call ends, for each last thing that its agent can do."""
 
+import errno
 import gc
 import os
+import socket
 import subprocess
 import sys
 import threading
@@ -17,6 +19,7 @@ from tests.waiting import eventually
 from timeweave import CollectiveError, Group, InputError, OutcomeUnknown
 from timeweave.agent import ipc
 from timeweave.client import channel
+from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.environment import identify
 from timeweave.client.memory import locate
 from timeweave.model.membership import Member, Membership
@@ -365,3 +368,12 @@ def test_the_client_loads_no_solver():
         "assert not {'numba', 'scipy', 'highspy', 'torch', 'aiohttp'} & set(sys.modules)"
     )
     assert subprocess.run([sys.executable, "-c", program]).returncode == 0
+
+
+def test_a_client_without_descriptors_says_so(state, monkeypatch):
+    def no_socket(*_):
+        raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+    monkeypatch.setattr(socket, "socket", no_socket)
+    with pytest.raises(CollectiveError, match="agent of host a: Too many open files"):
+        AgentSocket(state, "a", 1)

@@ -44,6 +44,12 @@ class AgentSocket:
         deadline = time.monotonic() + timeout_s
         while True:
             try:
+                self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+            except OSError as error:
+                raise CollectiveError(
+                    f"no socket for the agent of host {host}: {error.strerror}"
+                ) from error
+            try:
                 self.incarnation = self._greet(state, max(deadline - time.monotonic(), 0.1))
                 return
             except (OSError, EOFError):
@@ -59,7 +65,6 @@ class AgentSocket:
             time.sleep(0.1)
 
     def _greet(self, state: StateDir, timeout_s: float) -> int:
-        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         _sockets.add(self._socket)
         self._socket.settimeout(min(timeout_s, SILENCE_S))
         self._socket.connect(state.agent_socket(self.host))

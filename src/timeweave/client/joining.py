@@ -9,8 +9,8 @@ import msgspec
 
 from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.environment import Identity
-from timeweave.errors import CollectiveError, InputError, TimeweaveError
-from timeweave.remote.connection import Controllers, Refused, Unavailable
+from timeweave.errors import CollectiveError, InputError, TimeweaveError, Unavailable
+from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.rendezvous import PATH, POLL_S, Answer, Join, name_ranks
 
 DECISION_S = 10.0  # a member's time for the grace and a failover, beyond its wait for others
