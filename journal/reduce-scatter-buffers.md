@@ -41,3 +41,20 @@ Chunks start at a 32nd of the smallest buffer in use. A few hosts with much smal
 force that on everybody (1.08 with one host in 16 at 1 MiB), so they only send and receive their own share,
 if the bound allows (1.003-1.008). When every buffer is tiny, the planner sends directly, which took 3.2 times
 the bound on 64 hosts with 64 KiB buffers.
+
+## A larger call, with no controller
+
+A group that cannot reach a controller borrows the schedule of another size. A reduce-scatter used to borrow
+only from a larger one, for the buffers' sake. The check of the promises then met a float16 all-reduce during
+a blackout (seeds 7304 and 7307). Its partial sums travel at twice the size, so it was the largest so far,
+and it failed after 28 s.
+
+| Option | Why not |
+|---|---|
+| Borrow the smaller one as it is | It cannot deadlock, but the sums in transit grow with the call and pass the buffer |
+| Borrow it only if they fit | Still fails with 256 KiB buffers, as in seed 7307 |
+| Send every block straight to its owner | An unverified schedule |
+| **Run the smaller one in passes** | Chosen. Each pass takes an equal part of every chunk, under the same credit |
+
+The passes are as few as the tightest buffer allows, so with usual buffers there is one. Their sends are
+limited to 65,536 a host, or a barrier's schedule could be asked to carry a gigabyte through tiny buffers.

@@ -1,5 +1,7 @@
 """When a version comes in, and when it may not."""
 
+from types import SimpleNamespace
+
 from timeweave.protocol.calls import VARYING_KEY
 from timeweave.protocol.versions import REGROWTH, Versions
 from timeweave.remote.messages import Assignment
@@ -44,12 +46,20 @@ def test_a_rollback_cancels_what_was_coming():
     assert versions.in_use == ["old"]
 
 
-def test_a_reduction_borrows_only_from_a_larger_size_of_its_own_kind():
+def test_a_call_borrows_from_its_own_kind_if_that_can_carry_it():
+    summary = SimpleNamespace(
+        version="old", collective="reduce-scatter", size=1024, pass_size=1024, most_passes=4
+    )
     versions = running()
-    wanted = {"reduce-scatter 2048": False, "all-gather 512": False, "reduce-scatter 512": True}
-    for key, lent in wanted.items():
+    for key, lent in {
+        "reduce-scatter 512": True,
+        "reduce-scatter 4096": True,
+        "reduce-scatter 8192": False,
+        "all-gather 512": False,
+    }.items():
         versions.want(key, int(key.split()[1]))
-        assert versions.borrow(key) == lent
+        assert versions.borrow(key, {"old": SimpleNamespace(summary=summary)}) == lent
+        assert (versions.table.active.get(key) == "old") == lent
 
 
 def test_changing_counts_are_planned_again_only_when_far_larger():

@@ -14,6 +14,7 @@ from tests.simulation.network import Network
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
+from timeweave.protocol.limits import BORROW_AFTER_S
 from timeweave.protocol.reduce_scatter import ReduceScatter
 
 GBPS = 0.008  # a megabyte a second
@@ -71,6 +72,25 @@ def test_what_a_host_holds_in_transit_never_passes_its_buffer(collective, slow_l
             peak = max(peak, sums_in_transit_bytes(host) + host.node.site.relay.held_bytes)
 
     assert not any(finish(job, watch))
+    assert room / 8 < peak <= room
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float16"])
+@pytest.mark.parametrize("block", [1 << 8, 1 << 13])
+def test_a_larger_reduction_needs_no_controller_and_stays_inside_the_buffers(block, dtype):
+    room, large = 48 << 10, (1 << 16) + 1
+    job = start(line(5, room), "reduce-scatter", block, 3, lambda step: large if step else block)
+    job.dtype, job.network.factor[3], job.network.resets = np.dtype(dtype), 0.3, 0.01
+    peak = 0
+
+    def watch():
+        nonlocal peak
+        if job.steps and job.steps[0].version:
+            job.network.controller.follow = lambda *_: None
+        peak = max(peak, *map(sums_in_transit_bytes, job.network.hosts))
+
+    assert not any(finish(job, watch))
+    assert job.steps[1].duration_s > BORROW_AFTER_S
     assert room / 8 < peak <= room
 
 

@@ -13,6 +13,7 @@ FRAME_TIME_S = 0.008  # how long a frame may occupy a typical slow link
 MIN_FRAME_BYTES = 16 << 10
 USUAL_FRAME_BYTES, FRAMES_A_SEND = 1 << 20, 16  # larger ones only where a send has this many
 TINY_FRAME_BYTES = 64  # the least that a small relay buffer can force
+MAX_PASS_EDGES = 1 << 16  # of one host, over all the passes of a step
 
 
 def _spans(starts: np.ndarray, counts: np.ndarray) -> np.ndarray:
@@ -94,11 +95,15 @@ class SliceCutter:
         self._position[list(workload.hosts)] = np.arange(len(workload.hosts))
 
         length = schedule.chunk_bytes[edges.chunk]
-        self._gated = np.zeros(len(length), bool)
+        self._gated, pass_size = np.zeros(len(length), bool), 0.0
         if workload.collective == "reduce-scatter":
             transit = edges.receiver != schedule.chunk_target[edges.chunk]
             inbound = np.bincount(edges.receiver, length * transit, host_count)
             self._gated = transit & (inbound > topology.relay_buffer)[edges.receiver]
+            if (holds := inbound > 0).any():
+                room = float((topology.relay_buffer[holds] / inbound[holds]).min())
+                pass_size = max(room, 1.0) * (workload.size or 0)
+        most_edges = max(map(len, (*self._sends, *self._receives)))
 
         hop_bytes = np.repeat(length, edges.hops)
         link_bytes = np.bincount(edges.links, hop_bytes, len(topology.rate))
@@ -124,6 +129,8 @@ class SliceCutter:
             link_edges=np.bincount(edges.links, None, len(link_bytes)).astype(np.float32).tobytes(),
             avoid_links=[int(link) for link in workload.avoid_links],
             no_relay=[int(host) for host in workload.no_relay],
+            pass_size=pass_size,
+            most_passes=max(MAX_PASS_EDGES // max(most_edges, 1), 1),
         )
 
     def cut(self, host: int) -> bytes:

@@ -332,7 +332,7 @@ class Root:
         key = self._round.key
         if error := self._versions.errors.get(key):
             self.fail(f"no schedule: {error}")
-        elif waited_s > limits.BORROW_AFTER_S and self._versions.borrow(key):
+        elif waited_s > limits.BORROW_AFTER_S and self._versions.borrow(key, self._site.slices):
             self._start_on_new_table()
         elif waited_s > limits.PLAN_WAIT_S:
             behind = self._roll.behind(self._versions.table.revision)

@@ -81,6 +81,8 @@ class Summary(msgspec.Struct):
     link_edges: bytes  # float32: how many edges cross each link
     avoid_links: list[int]
     no_relay: list[int]
+    pass_size: float = 0.0  # the largest call whose partial sums fit in one pass; 0 for any
+    most_passes: int = 1
 
 
 class PackedSlice(msgspec.Struct):

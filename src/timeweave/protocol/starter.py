@@ -14,6 +14,7 @@ from timeweave.errors import TimeweaveError
 from timeweave.protocol.calls import HostCall, RankCall, Roster
 from timeweave.protocol.datagrams import Deliveries, Pace, Table
 from timeweave.protocol.pacing import LEAD_BYTES, MIN_LEAD_S
+from timeweave.protocol.passes import in_passes, passes_needed
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Slice
 from timeweave.protocol.step import Step, is_heavy
@@ -43,6 +44,7 @@ class Starter:
         planned = part.summary.collective, part.summary.hosts, part.summary.ranks
         if planned != (call.collective, roster.hosts, ranks):
             raise TimeweaveError(f"version {version} is for another collective or other hosts")
+        part = in_passes(part, call.size, roster.me)
         return Step(self._site, number, call, part, *self._listeners)
 
     def remember(self, step: Step, pace: Pace) -> None:
@@ -82,7 +84,12 @@ class Starter:
         cannot overlap either, as each takes it to be all its own.
         """
         pace = self._likely_pace(call, part)
-        if not pace or is_heavy(call) or part.relay_credit:
+        if (
+            not pace
+            or is_heavy(call)
+            or part.relay_credit
+            or passes_needed(part.summary, call.size) > 1
+        ):
             return False
         fits = (
             pace.stretch * part.summary.busiest_s <= MIN_LEAD_S

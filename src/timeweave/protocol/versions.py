@@ -7,9 +7,13 @@ all of them change at the same step.
 
 from __future__ import annotations
 
+from collections.abc import Mapping
+
 from timeweave.model.workload import Collective
 from timeweave.protocol.calls import VARYING_KEY
 from timeweave.protocol.datagrams import Table
+from timeweave.protocol.passes import can_carry, passes_needed
+from timeweave.protocol.slices import Slice, Summary
 from timeweave.remote.messages import Assignment, PlanKey
 
 REGROWTH = 8  # changing counts are planned anew once they are this many times the planned size
@@ -58,17 +62,19 @@ class Versions:
             del self._coming[key]
         return bool(due) and self._revise(due)
 
-    def borrow(self, key: str) -> bool:
+    def borrow(self, key: str, slices: Mapping[str, Slice]) -> bool:
         """While no controller answers, run a new size on the nearest size's version."""
         wanted = self.wanted[key]
-        usable = {
-            abs(other.size - wanted.size): self.table.active[other_key]
-            for other_key, other in self.wanted.items()
-            if other_key in self.table.active and other.collective == wanted.collective
-            # Partial sums larger than planned could overflow a relay.
-            if other.size >= wanted.size or wanted.collective != "reduce-scatter"
-        }
-        return bool(usable) and self._revise({key: usable[min(usable)]})
+        usable = [
+            summary
+            for summary in (slices[version].summary for version in self.table.active.values())
+            if summary.collective == wanted.collective and can_carry(summary, wanted.size)
+        ]
+
+        def distance(summary: Summary) -> tuple[int, int]:
+            return passes_needed(summary, wanted.size), abs(summary.size - wanted.size)
+
+        return bool(usable) and self._revise({key: min(usable, key=distance).version})
 
     def _revise(self, activated: dict[str, str]) -> bool:
         coming = [version for version, _ in self._coming.values()]
