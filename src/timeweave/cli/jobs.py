@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
 from urllib.parse import quote
 
 import click
@@ -60,7 +59,7 @@ def submit(
 
     Hosts are matched by name. The links and rates are the running cluster's.
     """
-    from timeweave.control.demands import demand_of
+    from timeweave.control.demands import request_for
     from timeweave.model.topology_file import FILE_NAMES, decode_topology
     from timeweave.model.workload_file import load_run, load_workload
     from timeweave.remote.messages import Cluster
@@ -70,10 +69,8 @@ def submit(
     topology = None if has_own else decode_topology(bytes(cluster.topology))
     workload = load_workload(workload_dir, topology)
     stated = load_run(workload_dir, workload.topology).weight
-    demand, matrix = demand_of(workload)
-    fields: dict[str, Any] = msgspec.structs.asdict(demand) | {"matrix": matrix or None}
     weight = weight or (stated if stated != 1 else None)
-    request = admin.JobRequest(**fields, weight=weight, wait=not no_wait)
+    request = msgspec.structs.replace(request_for(workload), weight=weight, wait=not no_wait)
     service.show_job(service.call("PUT", _job_path(name), request, into=admin.JobInfo))
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import numpy as np
+from msgspec.structs import asdict
 
 from timeweave.control.records import MESSAGE_COST_S, Demand
 from timeweave.model.documents import require
@@ -11,6 +12,7 @@ from timeweave.model.names import find_host, named_links
 from timeweave.model.schedule_file import version_of
 from timeweave.model.topology import Topology
 from timeweave.model.workload import Workload
+from timeweave.remote.admin import JobRequest
 
 
 def workload_of(demand: Demand, topology: Topology, matrix: bytes) -> Workload:
@@ -49,6 +51,13 @@ def demand_of(workload: Workload) -> tuple[Demand, bytes]:
         workload.message_cost_s or MESSAGE_COST_S,
     )
     return demand, matrix
+
+
+def request_for(workload: Workload) -> JobRequest:
+    demand, matrix = demand_of(workload)
+    request = JobRequest(**asdict(demand))
+    request.matrix = matrix or None  # the bytes, where a demand has their hash
+    return request
 
 
 def _unpack_matrix(data: bytes, ranks: int) -> np.ndarray:

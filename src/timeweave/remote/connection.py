@@ -18,8 +18,7 @@ from typing import Any, TypeVar, overload
 import msgspec
 import zstandard
 
-from timeweave.errors import TimeweaveError
-from timeweave.errors import Unavailable as Unavailable
+from timeweave.errors import TimeweaveError, Unavailable
 from timeweave.remote.statedir import StateDir
 
 HEARTBEAT_S = 0.5

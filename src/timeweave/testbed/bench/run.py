@@ -15,14 +15,14 @@ from typing import IO
 import msgspec
 import numpy as np
 
-from timeweave.control.demands import demand_of
+from timeweave.control.demands import request_for
 from timeweave.errors import Unavailable
 from timeweave.machine import cores
 from timeweave.model.documents import require
 from timeweave.model.faults import Fault
 from timeweave.model.units import format_size
 from timeweave.model.workload import Workload
-from timeweave.remote.admin import JobInfo, JobRequest, VersionInfo
+from timeweave.remote.admin import JobInfo, VersionInfo
 from timeweave.remote.connection import Controllers
 from timeweave.testbed.api import Launch, Testbed
 from timeweave.testbed.bench import baselines, results
@@ -108,9 +108,7 @@ def compare(
 
 def submit(controllers: Controllers, bench: Bench) -> JobInfo:
     """Blocks until a schedule for the bench's workload is published."""
-    demand, matrix = demand_of(bench.workload)
-    request = JobRequest(**msgspec.structs.asdict(demand))
-    request.matrix = matrix or None
+    request = request_for(bench.workload)
     return controllers.call(
         "PUT", f"/v1/jobs/{bench.job}", request, into=JobInfo, timeout_s=SETUP_S
     )
