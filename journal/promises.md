@@ -19,7 +19,8 @@ The checks are functions in `tests/promises/safety.py` and `liveness.py`.
 | Promise | Check |
 |---|---|
 | A result is byte-exact, with changing counts too | `exact`: each block's hash at the receiver equals that at the sender, on fresh random data |
-| Each contribution is counted once | `exact`: a linear fingerprint of the sum equals the sum of the contributions' fingerprints |
+| Each contribution is counted once | `exact`: a linear fingerprint of the sum equals the sum of the contributions' fingerprints, in int64, float32 and float16 |
+| A version fixes the bits of a float sum | `same_bits`: half of a float input is the same in every call, and must round alike |
 | So are all-reduce, broadcast and calls in flight, which run in order | `exact`, with up to 8 calls in flight |
 | A barrier returns only once every rank has called it | `waits_for_all`, for every kind of call |
 | A buffer that is both input and output keeps the input until the call counts | `buffers` and `exact`, before and after `reform()` |
@@ -27,28 +28,33 @@ The checks are functions in `tests/promises/safety.py` and `liveness.py`.
 | `OutcomeUnknown` leaves an exact output | `exact` |
 | Success anywhere means that every receiver has its result | `complete_everywhere`; a step that only `reform()` counts is held to it too |
 | All ranks of a step run one version, with one fallback label | `same_version`, while a publisher reshapes and rolls back the running jobs |
-| Inputs are untouched; a failed output has every bit set; a woken agent writes nothing | `buffers`, on ordinary, strided and shared arrays, some of over 2 MiB |
+| Inputs are untouched; a failed output has every bit set; a woken agent writes nothing | `buffers`, on ordinary, strided and shared arrays, some of over 2 MiB; every buffer is hashed again before it is reused |
 | An error breaks the group until `reform()` | `broken_until_reform`: every error is followed by a barrier, which must raise, and no call behind it may return |
 | One next generation, with agreed members and last step | `reform_agrees` |
+| A minority never goes on, and a healthy rank is never left out | `no_minority_goes_on`, `healthy_ranks_stay` |
 | A step counts for all or for none; `counted` and `rejoined` are right | `reform_settles`, which also demands step numbers with no gap or repeat |
 | Failure within 30 s of a needed host dying, freezing or being cut off | `reported_in_time`; a rank's own pause is not counted |
 | The error names the culprit | `culprit_named`, for ranks on healthy hosts |
 | No hang | `no_hang`: no call, connect or reform blocks for 60 s (30 to arrive and 30 to run) |
-| Slow links, pauses under 15 s, dead links and relays with a way round, and controller faults fail nothing; jobs step with all controllers down | `harmless_faults_complete` |
+| Slow links, pauses and partitions under 15 s, dead links and relays with a way round, and controller faults fail nothing; jobs step with all controllers down | `harmless_faults_complete` |
 | Survivors go on within 10 s | `survivors_go_on`, up to their first committed step |
 | Restarted and woken hosts join again; a controller returns with any disk | `everyone_rejoins`, `nothing_crashes` |
 | An acknowledged schedule survives, and every answer is current | `schedules_survive`: read back whole during and after the faults, and no job goes back |
+| A majority of the controllers keeps answering | `controllers_answer` |
 | No schedule is unverified | `schedules_verified`: acknowledged ones, and versions named in receipts, are fetched and verified |
 | A fallback is labelled in every receipt | `fallbacks_labelled`: receipts agree with the controllers' list |
 | An accepted request survives a controller's death | `requests_survive`: bursts of submits that do not wait all end with their schedules |
 | A call of a new size needs no controller | `harmless_faults_complete`: only a generation's first four calls may need one |
 | The same on PyTorch, and with jobs that share links or small relay buffers | `--torch`, `--jobs`, `--torus --relay-buffer-bytes` |
 
+`run_is_whole` fails a record whose driver or publisher stopped early.
+
 These promises need inputs or faults that this driver does not make, so other tests carry them:
 
 | Promise | Where |
 |---|---|
 | Mismatched calls, late ranks, Ctrl-C, odd buffers, dtypes and sizes; a trickle is ended | `tests/client` |
+| Subgroups, several ranks in a process, other ops, `reproducible`, `min_size`, an agent frozen alone | `tests/client` |
 | Corrupt frames, reset connections, relay buffers | `tests/simulation` |
 | Full disks, five controllers, power loss | `tests/storage`, `benchmarks/acknowledged.py` |
 | Overload, `drain`, `topology apply`, collection, authentication | `tests/control` |
@@ -69,8 +75,9 @@ on, so that healing never does the system's work for it.
 Most faults land in a generation's first second, so small calls mixed in later would seldom meet one.
 One generation in three therefore makes only those. The others mix them with larger calls.
 
-Small clusters plan so quickly that the bursts seldom force a fallback (one step in 5,600), so
-overload itself is left to `tests/control`.
+Small clusters plan so quickly that the usual bursts seldom force a fallback (one step in 5,600);
+`--burst 150` does. Short faults last up to 4 s, and `--brief-s 14` takes them near the promised 15 s.
+Neither is the default, so that a seed keeps its meaning.
 
 Every seed's first 16 episodes are of the same kinds, and about 20 faults reach only the first 7.
 `--skip` lets a short run start further on.
