@@ -40,6 +40,7 @@ def in_passes(part: Slice, size: int, me: int) -> Slice:
         )
 
     repeated = copy(part)
+    repeated.passes = passes
     repeated.sends = [share(edge, n, edge.peer) for n in range(passes) for edge in part.sends]
     repeated.receives = [share(edge, n, me) for n in range(passes) for edge in part.receives]
     return repeated

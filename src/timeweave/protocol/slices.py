@@ -101,6 +101,7 @@ class Slice:
                 f"cannot read a slice ({error}): do the controllers run another release?"
             ) from error
         self.summary = packed.summary
+        self.passes = 1  # how many times its edges repeat the schedule
         self.sends = sorted(packed.sends.edges(), key=lambda edge: edge.start_s)
         self.targets = {edge.peer for edge in self.sends}
         self.receives = packed.receives.edges()  # a chunk's partial sums are added in this order

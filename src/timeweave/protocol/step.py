@@ -45,6 +45,7 @@ class Step:
         self.fabric = site.fabrics[self.summary.wiring]
         self._world, self._on_progress, self._on_late = site.world, on_progress, on_late
         self._tag = xxh3_64_intdigest(f"{self.summary.version} {call.signature}".encode()) >> 32
+        self._tag ^= part.passes - 1  # hosts that cut the step differently must not mix frames
         self._hosts = len(call.roster.hosts)
         self.outbox = Outbox(site, self.fabric, part, call.roster, number, self._tag)
         heavy = self.outbox.heavy = is_heavy(call)
