@@ -27,7 +27,7 @@ def kernel(function: Function) -> Function:
 
 
 def inner(function: Function) -> Function:
-    """A kernel that only other kernels call, and that neither makes nor returns an array.
+    """A kernel that neither makes nor returns an array. Other kernels and Python may call it.
 
     It does without reference counts, which otherwise cost an atomic operation for each array in its
     arguments at every call, and far more when threads share those arrays.
