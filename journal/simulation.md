@@ -75,6 +75,7 @@ back to life, while the oracle went on timing from the isolation (seed 14656). T
 | 95c965c, with small frames bundled | 45,000 | 7 | five were [the search for the root](finding-the-root.md) |
 | 41ae6ef, on other seeds | 100,000 | 62 | 61 on two graphs with round trips of 10 and 20 s |
 | ab2ae56, the same seeds | 100,000 | 5 | four on those graphs, and the second fault below |
+| 47dc8ce, the same seeds | 100,000 | 2 | [two hosts 10 s apart](#links-that-take-seconds) |
 
 A member that awaited the root's word asked again only after two round trips, which on those graphs was
 longer than the root would wait. And a paused host's late acknowledgement passed for a long queue, so each
