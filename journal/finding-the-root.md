@@ -24,3 +24,15 @@ tried by then, so an answer now names its question.
 
 Asking on several paths would be faster still, but silence usually means a starved root, and that would
 multiply its load just then.
+
+## Knocking past a dead relay
+
+A member that hears nothing knocks at its root, to learn whether the agent has stopped. Knocks took the
+shortest path. In seed 8404 of the check of the promises, two neighbours on a torus were killed together,
+and two hosts whose one shortest path crossed the other victim heard nothing for 12.5 s. That was only when
+the victims were restarted; left alone, it would have taken 23 s. Their groups reformed without them. We had
+seen such waits of 12 s before, and had reported them without finding the cause.
+
+Avoiding only the relays that are known to have stopped would not get past a frozen one. So each knock avoids
+the relays of the knocks before it, and the answer goes back the way that the knock came. Where no relay is
+on the path nothing changes, so a starved root does no more work than before.

@@ -157,6 +157,24 @@ def test_a_crash_between_steps_is_named_within_five_seconds_by_hosts_far_from_it
     assert job.network.now < 6
 
 
+@pytest.mark.parametrize("fate", ["kill", "pause"])
+@pytest.mark.parametrize("victim", [0, 2])
+@pytest.mark.parametrize("ring", [7, 12])
+def test_a_crash_behind_a_lost_relay_is_named_within_five_seconds(ring, victim, fate):
+    """The one shortest way between h0, the root, and h2 is through h1, which is not in the job."""
+    chain = line(ring, 1 << 20)
+    topology = replace(chain, links=(*chain.links, Link(f"h{ring - 1}", "h0", GBPS, 100)))
+    job = start(topology, "all-gather", 64, hosts=(0, 2))
+    for client in job.clients:
+        client.tamper = lambda calls: []
+    job.network.run(1)
+    getattr(job.network.hosts[1], fate)()
+    job.network.hosts[victim].kill()
+    job.running.remove(job.clients[victim // 2])
+    assert f"host h{victim} (rank {victim // 2}) is dead" in finish(job)[1 - victim // 2]
+    assert job.network.now < 6
+
+
 @pytest.mark.parametrize("victim", [0, 2])
 def test_a_pause_of_fifteen_seconds_costs_only_time(victim):
     job = start(star(), "reduce-scatter", 1 << 16, steps=2)

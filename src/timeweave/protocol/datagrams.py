@@ -111,6 +111,7 @@ class Knock(_Message, tag=4):
     asker: str
     ahead: tuple[str, ...]  # the relays yet to pass, and then the member
     incarnation: int
+    behind: tuple[str, ...] = ()  # the hosts that have passed it on
 
 
 class Gone(_Message, tag=5):

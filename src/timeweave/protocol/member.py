@@ -13,7 +13,7 @@ from timeweave.protocol.calls import HostCall, RankCall, Roster, abridge
 from timeweave.protocol.datagrams import Counts, Deliveries, Orders, Pace, Status, Table
 from timeweave.protocol.early import EarlyFrames
 from timeweave.protocol.frames import Header
-from timeweave.protocol.knocks import knock
+from timeweave.protocol.knocks import Knocker
 from timeweave.protocol.recent import Record
 from timeweave.protocol.site import Site
 from timeweave.protocol.starter import Starter
@@ -54,6 +54,7 @@ class Member:
         self._failure = ""  # what the clients were told
         self._audited_s = float("-inf")
         self._vigil = Vigil(self._world.now(), 2 * limits.TICK_S)
+        self._knocker = Knocker(site, roster.id)
         self._uplink = Uplink(site, roster, self._status)
         self._uplink.send(awaiting=True, wants_reply=True)
         self._world.after(limits.TICK_S, self._tick)
@@ -354,7 +355,7 @@ class Member:
                 (self.roster.hosts[0],),
             )
         elif silent_s > limits.KNOCK_AFTER_S:
-            knock(self._site, self.roster.id, self.roster.membership.members[0])
+            self._knocker.knock(self.roster.membership.members[0])
         deaf = self.step.outbox.deaf_peer(limits.DEAF_S) if self.step else None
         if deaf is not None and attentive:
             self.fault(

@@ -18,7 +18,7 @@ from timeweave.protocol.blame import Blame
 from timeweave.protocol.calls import Roster, abridge, plan_size
 from timeweave.protocol.datagrams import Claim, Orders, Pace, Status
 from timeweave.protocol.gauge import Gauge
-from timeweave.protocol.knocks import knock
+from timeweave.protocol.knocks import Knocker
 from timeweave.protocol.links import LinkWatch
 from timeweave.protocol.pacer import Pacer
 from timeweave.protocol.roll import Roll
@@ -52,6 +52,7 @@ class Root:
         self._pacer = Pacer(self._sharing)
         self._probed_s = self._world.now()
         self._vigil = Vigil(self._world.now(), limits.TICK_S)
+        self._knocker = Knocker(site, roster.id)
         self._due: set[Callable[[], None]] = set()
         self._begin_step()
         self._follow()
@@ -308,7 +309,7 @@ class Root:
                 reason += f", or too slow to be heard; {self._slow_links()}"
             self.fail(reason, tuple(self.roster.hosts[i] for i in silent))
         for i in self._roll.to_knock_at(now):
-            knock(self._site, self.roster.id, self.roster.membership.members[i])
+            self._knocker.knock(self.roster.membership.members[i])
 
     def _check_step(self, now: float) -> None:
         step = self._round
