@@ -112,3 +112,42 @@ the asker. On a 36-host torus the longest wait after 4 kills fell to 2.7 s.
 The wider workload's first full run, 504 faults on 658c48e, had 5 violations in two steps: `reform()` counted
 a step that a lost host lacked. [The commit now waits for witnesses](reform.md#which-step-counts), and the
 same seeds had none.
+
+## A second reader
+
+Someone who had written neither the system nor this check listed the promises again, and added the
+float sums, the hashing of buffers before reuse, `same_bits`, `no_minority_goes_on`, `healthy_ranks_stay`,
+`controllers_answer` and `run_is_whole`. Every seed kept its faults and its calls, and gained the float ones.
+They found two more faults:
+
+1. **A larger reduce-scatter needed a controller** (seeds 7304 and 7307). With all three down, a float16
+   all-reduce failed after 28 s. It now [runs in passes](reduce-scatter-buffers.md#a-larger-call-with-no-controller).
+   Both seeds met the case again, and passed.
+2. **A reform left out three healthy ranks** (seed 8404). Two neighbours on a torus, each a job's root, were
+   killed together. Every knock from a host behind one of them stopped at that dead relay, so its error came
+   only when the driver restarted them, after 12.6 s. Knocks now go round the relays of earlier ones, and in
+   the same episode every rank had its error in 2.5 s.
+
+| Hosts | Commit | Faults | Steps | Violations | Longest wait for an error | After a kill | Longest to go on |
+|---|---|---|---|---|---|---|---|
+| 16 to 64 | efd220d | 506 | 10,660 | **3** | 23.5 s | 12.6 s | 7.5 s |
+| 256 | efd220d | 21 | 42 | 0 | 20.2 s | 0.9 s | 9.0 s |
+| 16 to 64 | c9a7517 | 506 | 10,531 | 0 | 23.5 s | 2.5 s | 9.1 s |
+| 256 | c9a7517 | 21 | 36 | 0 | 20.6 s | 1.8 s | 6.6 s |
+
+Each half of the next table ran side by side on one machine with 30 to 32 cores, as
+`python -m tests.promises run DIR --faults 50 --seed SEED OPTIONS`. T is `--torus --relay-buffer-bytes 262144`.
+Then `--hosts 256 --faults 20 --seed 8406` ran alone.
+
+| Seed | Options | Seed | Options |
+|---|---|---|---|
+| 201 | `--hosts 16` | 8401 | `--hosts 16 --skip 16 --torch` |
+| 202 | `--hosts 16 --jobs 2 --torch` | 8402 | `--hosts 16 --skip 16 --jobs 2` |
+| 203 | `--hosts 16 T --jobs 2` | 8403 | `--hosts 32 --skip 16 --jobs 2 --torch` |
+| 204 | `--hosts 36 --torus` | 8404 | `--hosts 36 T --skip 16 --jobs 2` |
+| 205 | `--hosts 64 --jobs 2 --torch` | 8405 | `--hosts 64 --skip 16` |
+
+These runs are thin in three places. Their pauses are under 4 s or held to the end, only 4 steps on c9a7517 ran a
+fallback, and a group that has lost ranks makes three calls before it reforms again. On earlier commits, runs with
+`--brief-s` of 10 to 14.5 and with `--burst` of 60 to 150 (193 steps on fallbacks) found nothing but the first fault
+above. Going on has little margin on a torus: the 9.1 s, against a limit of 10, was in seed 8404's double kill.
