@@ -106,6 +106,33 @@ core was idle, and the last hosts were mostly those with full ports, as on 32.
 The very first attempt failed: many tunnels to one new machine carried nothing for a while. The error
 named that host, and the repeat succeeded on all 256.
 
+## The same again, on c9a7517
+
+The earlier runs' topology had not been kept, so we wrote it again: four sites of 8, three at 200 Mb/s and one
+at 80, with an MTU of 60,000. An all-to-all now took 1.30 times the bound, where we had seen 1.08 to 1.16.
+We guessed at a regression, and were wrong: 658c48e gave the same on the same machines.
+
+Next we left the caps alone and lowered the ports' rates in the topology, so that only the pace changed.
+Ratios are to the bound at the full caps, over 15 steps.
+
+| The topology's rates, of the caps | Median | Worst |
+|---|---|---|
+| 100%, on 658c48e | 1.30 | 1.73 |
+| 100%, twice | 1.32 and 1.30 | 1.68 and 1.57 |
+| 99% | 1.27 | 1.42 |
+| 98% | 1.23 | 1.52 |
+| 97% | 1.047 | 1.27 |
+| 95%, twice | 1.067 both | 1.069 both |
+| 90% | 1.124 | 1.125 |
+
+So the slow steps come from pacing to the very edge of a cap, and none of the remedies tried above had
+touched that. At 95%, 256 machines with 1 GiB each took 1.076, 1.066 and 1.066, the first with no warm-up.
+
+We did not make 5% the default. On the stand-in, whose ports queue and do not drop, it would turn a p99 of
+1.04 into about 1.09, and the edge differs from one network to the next. The better design is not built:
+each agent would lower its own pace while TCP reports resends on a full port, and raise it again slowly.
+Until then the manual tells operators to leave the margin.
+
 ## Other faults found
 
 - `--mtu` was dropped when controllers started with no topology, which is the documented order.
@@ -117,13 +144,12 @@ named that host, and the repeat succeeded on all 256.
 
 ## Left open
 
-- Lost packets on full ports, above. Untried: probing only when deliveries leave a trial undecided for
-  longer, and fewer, fatter flows at a time.
+- Finding a port's safe pace without being told, above.
 - Caps between sites. Ours gave each busy sender an equal share, which no link in a topology describes.
   All-to-alls that relay round a thin site link ran at a median of 1.28 and at worst 2.29 (10 steps); they
   were 1.2 to 5.1. The thin link read as 0.4 to 1.0 of its rate, and two healthy ports briefly as 0.2.
   All-gather's median was 1.10, and reduce-scatter's 1.09.
 - One train cannot measure a link wider than the ports on its route, so such a link is seen to be slow only
   once it is slower than they are.
-- The full size has five timed steps, so no percentile, and no faults were injected there. It has not run on
+- The full size has eight timed steps, so no percentile, and no faults were injected there. It has not run on
   machines with cores to spare.
