@@ -128,7 +128,7 @@ Ratios are to the bound at the full caps, over 15 steps.
 So the slow steps come from pacing to the very edge of a cap, and none of the remedies tried above had
 touched that. At 95%, 256 machines with 1 GiB each took 1.076, 1.066 and 1.066, the first with no warm-up.
 
-We did not make 5% the default. On the stand-in, whose ports queue and do not drop, it would turn a p99 of
+We did not make 5% the default. On the stand-in, whose queues are deep, it would turn a p99 of
 1.04 into about 1.09, and the edge differs from one network to the next. The better design is not built:
 each agent would lower its own pace while TCP reports resends on a full port, and raise it again slowly.
 Until then the manual tells operators to leave the margin.
