@@ -117,3 +117,9 @@ not help. The likely cure is in how much may queue on a link, and was not tried.
 Agents hear of a request with their heartbeats, up to 3 s apart, and a job may make thousands of steps in
 that time. Keeping every step is too much, and a barrier among agents needs a second round. Each keeps its
 latest step for each count of trailing zero bits in the step's number, so any two share a recent one.
+
+## A regression that was not one
+
+Two unshaped hosts took 11.6 ms at 16 MiB on c9a7517, where 5cb6a39 had taken 7.6 on another day. Run in
+turn on one machine, three times each, the old commit took 11.4 to 11.8 ms and the new one 11.3 to 11.9.
+The machine had changed, and with it the size below which Gloo wins.

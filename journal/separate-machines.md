@@ -126,7 +126,8 @@ Ratios are to the bound at the full caps, over 15 steps.
 | 90% | 1.124 | 1.125 |
 
 So the slow steps come from pacing to the very edge of a cap, and none of the remedies tried above had
-touched that. At 95%, 256 machines with 1 GiB each took 1.076, 1.066 and 1.066, the first with no warm-up.
+touched that. We did not count lost packets in these runs, and tried one kind of cap.
+At 95%, 256 machines with 1 GiB each took 1.076, 1.066 and 1.066, the first with no warm-up.
 
 We did not make 5% the default. On the stand-in, whose queues are deep, it would turn a p99 of
 1.04 into about 1.09, and the edge differs from one network to the next. The better design is not built:
@@ -144,7 +145,8 @@ Until then the manual tells operators to leave the margin.
 
 ## Left open
 
-- Finding a port's safe pace without being told, above.
+- Finding a port's safe pace without being told, above. Also untried: probing only when deliveries leave a
+  trial undecided for longer, and fewer, fatter flows at a time.
 - Caps between sites. Ours gave each busy sender an equal share, which no link in a topology describes.
   All-to-alls that relay round a thin site link ran at a median of 1.28 and at worst 2.29 (10 steps); they
   were 1.2 to 5.1. The thin link read as 0.4 to 1.0 of its rate, and two healthy ports briefly as 0.2.
