@@ -94,7 +94,7 @@ class Rank:
     def held(self, *_: object) -> bool:
         return True
 
-    decided = beat = held
+    all_called = decided = beat = held
 
     def committed(self, step: int) -> None:
         self.number = step + 1

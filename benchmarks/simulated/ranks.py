@@ -54,6 +54,9 @@ class Client:
     def failed(self, reason: str, *_: object, **__: object) -> None:
         self.waiting, self.failure, self.returned_s = False, reason, self.host.network.now
 
+    def all_called(self, step: int) -> None:
+        pass
+
     def beat(self, left_s: float) -> None:
         pass
 

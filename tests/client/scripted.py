@@ -45,7 +45,7 @@ class ScriptedAgent:
         self.socket.send(msgspec.msgpack.encode(message))
 
     def receive(self):
-        """The next message that is not about memory."""
+        """The next message that is not about memory, or about routes that were never made."""
         while True:
             data, descriptors, _, _ = socket.recv_fds(self.socket, ipc.MAX_MESSAGE_BYTES, 1)
             message = msgspec.msgpack.decode(data, type=ipc.ToAgent)
@@ -56,7 +56,7 @@ class ScriptedAgent:
                 os.close(descriptors[0])
             elif isinstance(message, ipc.Unshare):
                 del self.segments[message.segment]
-            else:
+            elif not isinstance(message, ipc.EndMessages):
                 return message
 
     def view(self, span):

@@ -9,7 +9,7 @@ import pytest
 from tests.client.ranks import Job, everywhere, run_checked, same_bits, succeed, values
 from timeweave import CollectiveError, InputError
 from timeweave.client import pairs
-from timeweave.client.pairs import INLINE_BYTES, Forecast
+from timeweave.client.route import INLINE_BYTES, Forecast
 from timeweave.model.faults import Fault
 from timeweave.remote.rendezvous import renumber
 

@@ -306,7 +306,10 @@ class Client:
         else:
             self.leave()
 
-    def failed(self, reason: str, certain: bool, unreachable: tuple, resumable=False) -> None:
+    def all_called(self, number: int) -> None:
+        pass
+
+    def failed(self, reason: str, certain: bool, unreachable: tuple, resumable=False, *_) -> None:
         if self in self.job.running:
             self.certain, self.blamed, self.resumable = certain, unreachable, resumable
             self.job.running.remove(self)

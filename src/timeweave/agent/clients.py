@@ -26,14 +26,15 @@ from timeweave.agent.pulse import Pulse
 from timeweave.agent.requests import SharedMemory, check_membership
 from timeweave.agent.sockets import GREETING_WAIT_S
 from timeweave.errors import InputError, TimeweaveError
-from timeweave.model.membership import Membership
+from timeweave.model.membership import Departure, Membership
 from timeweave.protocol.agree.group import Group
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
+from timeweave.protocol.agree.messages import Verdict
 from timeweave.protocol.calls import RankCall
 from timeweave.protocol.liveness.processes import launch_of
 from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.remote.credentials import foreign, revoked
-from timeweave.remote.rendezvous import POLL_S, Join
+from timeweave.remote.rendezvous import POLL_S, Join, shorten
 
 if TYPE_CHECKING:
     from timeweave.agent.door import Door
@@ -78,6 +79,9 @@ class Connection:
         self._loop.add_reader(sock.fileno(), self._read)
         self._stranger_timer = self._loop.call_later(GREETING_WAIT_S, self._close, "said nothing")
 
+    def all_called(self, step: int) -> None:
+        self._send(ipc.AllCalled(step))
+
     def held(self, step: int, version: str, fallback: bool) -> bool:
         self.has_stepped = True
         return self._send(ipc.Held(step, version, fallback))
@@ -89,14 +93,20 @@ class Connection:
         self._send(ipc.Committed(step))
 
     def failed(
-        self, reason: str, certain: bool, unreachable: tuple[str, ...], resumable: bool = False
+        self,
+        reason: str,
+        certain: bool,
+        unreachable: tuple[str, ...],
+        resumable: bool = False,
+        departure: Departure = Departure.NONE,
     ) -> None:
         self.group, self._told_to_resume = "", resumable
         self.ended = True
         self._door.reporter.wake()
         if resumable:
             self._door.note_interruption()
-        verdict = ipc.Failed(reason[: ipc.MAX_REASON_LENGTH], certain, unreachable, resumable)
+        reason = reason[: ipc.MAX_REASON_LENGTH]
+        verdict = ipc.Failed(reason, certain, unreachable, resumable, departure)
         while len(_encode(verdict)) > ipc.MAX_ANSWER_BYTES:
             verdict.unreachable = verdict.unreachable[: len(verdict.unreachable) // 2]
         self._send(verdict)
@@ -163,12 +173,13 @@ class Connection:
             return False
         return True
 
-    def _close(self, reason: str) -> None:
+    def _close(self, reason: str, departure: Departure = Departure.NONE) -> None:
         if self._socket.fileno() >= 0:
             self._loop.remove_reader(self._socket.fileno())
             self._stranger_timer.cancel()
             if self._member:
-                self._member.leave(self, reason[: ipc.MAX_REASON_LENGTH], self._told_to_resume)
+                reason = reason[: ipc.MAX_REASON_LENGTH]
+                self._member.leave(self, reason, self._told_to_resume, departure=departure)
             self._let_go()
             if self._pulse:
                 self._look_for_exit(self._pulse, EXIT_S)
@@ -197,7 +208,7 @@ class Connection:
                 await self._door.prepare(attach.membership)
                 check_membership(attach, self._node.site.fabric.topology)
                 group = self._node.attach(self, attach.membership, ranks, attach.arrival_timeout_s)
-                group.leave(self, EXITED)
+                group.leave(self, EXITED, departure=Departure.EXITED)
             except Exception as error:
                 self._refuse(error)
             self._let_go()
@@ -221,7 +232,7 @@ class Connection:
         descriptors = [fd for _, _, fds in attached for fd in array.array("i", fds)]
         try:
             if not length:
-                self._close(EXITED)
+                self._close(EXITED, Departure.EXITED)
             elif calls := self._memory.repeat(packet := bytes(_inbox[:length])):
                 self._call(calls)
             else:
@@ -271,12 +282,23 @@ class Connection:
                 self._memory.unshare(message.segment)
             case ipc.Abort() if self._member:
                 reason = f"gave up: {message.reason[: ipc.MAX_REASON_LENGTH]}"
-                self._member.leave(self, reason, message.resumable)
+                blamed = self._known(message.unreachable)
+                self._member.leave(self, reason, message.resumable, blamed, message.departure)
                 if not message.resumable:
                     self.departed = True
                     self._let_go()
+            case ipc.EndMessages():
+                if refusal := foreign(self._owner, message.family):
+                    raise InputError(refusal)
+                blamed = self._known(message.unreachable)
+                verdict = Verdict(shorten(message.reason), blamed, departure=message.departure)
+                self._node.end_messages(message.family, message.ranks, verdict)
             case _:
                 raise InputError(f"{type(message).__name__} came out of turn")
+
+    def _known(self, hosts: tuple[str, ...]) -> tuple[str, ...]:
+        names = self._node.site.fabric.topology.names if hosts else ()
+        return tuple(host for host in dict.fromkeys(hosts) if host in names)
 
     def _welcome(self, hello: ipc.Hello) -> None:
         site = self._node.site

@@ -11,7 +11,7 @@ from typing import Annotated
 
 import msgspec
 
-from timeweave.model.membership import Membership
+from timeweave.model.membership import Departure, Membership
 from timeweave.model.routing import TokenKind
 from timeweave.model.workload import Collective
 from timeweave.remote import release
@@ -125,7 +125,25 @@ class Abort(msgspec.Struct, tag=True):
     """Break the group. Closing the socket does the same, but lets committed steps stand."""
 
     reason: str
-    resumable: bool = False  # as in Failed
+    resumable: bool = False  # these three as in Failed
+    unreachable: tuple[str, ...] = ()
+    departure: Departure = Departure.NONE
+
+
+class EndMessages(msgspec.Struct, tag=True):
+    """These ranks will make no more routes of this family. Whoever waits in one is told why."""
+
+    family: str
+    ranks: tuple[int, ...]  # launch ids
+    reason: str
+    unreachable: tuple[str, ...] = ()
+    departure: Departure = Departure.NONE
+
+
+class AllCalled(msgspec.Struct, tag=True):
+    """No rank is late for this step. Sent only for one that is taking a while."""
+
+    step: int
 
 
 class Held(msgspec.Struct, tag=True):
@@ -153,6 +171,7 @@ class Failed(msgspec.Struct, tag=True):
     certain: bool = True  # False if a step that is Held may have committed elsewhere
     unreachable: tuple[str, ...] = ()  # the hosts that it blames for being silent or cut off
     resumable: bool = False  # an agent is restarting in order: go on with the same members
+    departure: Departure = Departure.NONE
 
 
 class Beat(msgspec.Struct, tag=True):
@@ -162,5 +181,7 @@ class Beat(msgspec.Struct, tag=True):
     last_words: str = ""  # why the connection is about to end with no verdict
 
 
-ToAgent = Hello | Dial | SharePulse | Attach | SetTimeout | Share | Unshare | Call | Abort
-ToClient = Welcome | Dialed | Held | Decided | Committed | Failed | Beat
+ToAgent = (
+    Hello | Dial | SharePulse | Attach | SetTimeout | Share | Unshare | Call | Abort | EndMessages
+)
+ToClient = Welcome | Dialed | AllCalled | Held | Decided | Committed | Failed | Beat

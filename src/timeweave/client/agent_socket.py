@@ -151,11 +151,13 @@ class AgentSocket:
     def send_packet(self, packet: bytes) -> None:
         self._socket.send(packet, socket.MSG_NOSIGNAL)
 
-    def offer(self, message: ipc.ToAgent) -> None:
-        """Send if that can be done without waiting."""
-        with contextlib.suppress(OSError):
+    def offer(self, message: ipc.ToAgent) -> bool:
+        """Send if that can be done without waiting, and say whether it could."""
+        try:
             flags = socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT
-            self._socket.send(msgspec.msgpack.encode(message), flags)
+            return bool(self._socket.send(msgspec.msgpack.encode(message), flags))
+        except OSError:
+            return False
 
     def fetch(self, timeout_s: float, spin: bool = False) -> bool:
         """Move a packet into `inbox`. False if none came in time."""

@@ -16,6 +16,7 @@ import contextlib
 import math
 import threading
 import time
+from collections.abc import Callable
 from enum import Enum
 from queue import Empty, SimpleQueue
 
@@ -30,6 +31,7 @@ from timeweave.client.operations import Operation, Programs
 from timeweave.client.pending import Pending
 from timeweave.client.resuming import RESUME_S, Resumption
 from timeweave.errors import CollectiveError, TimeweaveError
+from timeweave.model.membership import Departure
 
 TICK_S = 0.5  # how often the group's thread looks at an idle connection
 ABORT_ANSWER_S = 0.2
@@ -93,7 +95,10 @@ class Channel:
         self.phase = RUNNING
         self.failure: str | None = None  # from FAILING on
         self.unreachable: tuple[str, ...] = ()
+        self.departure = Departure.NONE
         self.failed_calls = 0
+        self.on_failure: Callable[[], object] | None = None  # it must not block
+        self._all_called = -1  # the last step of which the agent has said so
         self._wishes, self._clocks = _Wishes(), _Clocks()
         self._lock = threading.RLock()  # guards the ledger's queues, and sending
         self._reading = threading.RLock()  # only its holder can release an RLock
@@ -112,6 +117,19 @@ class Channel:
             raise CollectiveError(f"{reason} (the group is broken until reform())")
         if not self._thread.is_alive():
             raise CollectiveError("a group cannot be used in a process forked from its own")
+
+    @property
+    def failure_of_messages(self) -> str | None:
+        """A rank's exit breaks the group, but is no fault here until a call runs into it."""
+        if self._wishes.hurry:
+            return self.failure or self._wishes.reason
+        return None if self.departure and not self.failed_calls else self.failure
+
+    @property
+    def all_have_called(self) -> bool:
+        """Whether it is known that the first open call waits for no rank."""
+        calls = self.ledger.open.copy()
+        return bool(calls) and self.phase is RUNNING and self._all_called >= calls[0].first_step
 
     def wait_for_room(self) -> None:
         calls = self.ledger.open
@@ -157,14 +175,22 @@ class Channel:
             self.abort(f"was interrupted by {type(interruption).__name__}")
             raise
 
-    def abort(self, what_it_did: str) -> None:
+    def abort(
+        self,
+        what_it_did: str,
+        unreachable: tuple[str, ...] = (),
+        departure: Departure = Departure.NONE,
+    ) -> None:
         """Break the group. Returns once every open call has ended, even if the agent is frozen."""
         reason = f"{self.seat.who} {what_it_did}"
         if self.failure is None and self._wishes.reason is None:
             self._wishes.reason = reason
             # The agent names the rank.
-            self.agent.offer(ipc.Abort(f"it {what_it_did}"[: ipc.MAX_REASON_LENGTH]))
+            words = f"it {what_it_did}"[: ipc.MAX_REASON_LENGTH]
+            self.agent.offer(ipc.Abort(words, False, unreachable, departure))
         self._wishes.hurry = True
+        if on_failure := self.on_failure:
+            on_failure()
         self._bell.ring()
         self._nudges.put(None)
         if self._is_reading or not self._bell.until(self._is_broken, ABORT_ANSWER_S):
@@ -263,6 +289,8 @@ class Channel:
             self._on_committed(message.step)
         elif type(message) is ipc.Decided:
             self.ledger.committed = message.step
+        elif type(message) is ipc.AllCalled:
+            self._all_called = message.step
         elif type(message) is ipc.Beat:
             clocks.left_s, clocks.silent_s = message.left_s, 0.0
             self.agent.last_words = message.last_words or self.agent.last_words
@@ -423,7 +451,7 @@ class Channel:
         """Issue the open calls again, from the settled step on."""
         (agent, answer), clocks = admission, self._clocks
         with self._lock, contextlib.closing(self.agent):
-            self.agent = agent
+            self.agent, self._all_called = agent, -1
             self.seat.resume_in(answer)
             self.ledger.rewind(self.seat.membership.committed_step)
             self._enter(RUNNING)
@@ -449,15 +477,19 @@ class Channel:
         reason = verdict.reason if verdict else self.agent.last_words
         reason = reason or f"the agent of host {self.agent.host} died"
         with self._lock:
+            calls = list(self.ledger.open)
+            self.failed_calls += len(calls)
+            self.unreachable = verdict.unreachable if verdict else ()
+            if verdict and not self._wishes.reason:
+                self.departure = verdict.departure
             self.failure = reason = self._wishes.reason or reason
             self._enter(FAILING)
-            calls = list(self.ledger.open)
             self.ledger.open.clear()
             self.ledger.unsent.clear()
         self.programs.clear()
-        self.unreachable = verdict.unreachable if verdict else ()
-        self.failed_calls += len(calls)
         try:
+            if on_failure := self.on_failure:
+                on_failure()
             self.ledger.fail(calls, bool(verdict and verdict.certain), agent_let_go)
         finally:
             for call, error in zip(calls, self.ledger.errors(calls, reason), strict=True):

@@ -29,12 +29,13 @@ from timeweave.client.experts.handle import Handle
 from timeweave.client.hazards import Hazards
 from timeweave.client.joining import Admission, Joiner, Seat
 from timeweave.client.memory import allocate
-from timeweave.client.pairs import Pairs, Transfer, Unreceived
+from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
+from timeweave.client.transfer import Transfer, Unreceived
 from timeweave.errors import CollectiveError, InputError
 from timeweave.model.membership import Member, Membership
 from timeweave.remote.credentials import group_prefix
-from timeweave.remote.rendezvous import Answer, Join
+from timeweave.remote.rendezvous import Answer, Join, route_family
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -304,17 +305,26 @@ class Group:
         """
         timeout_s = self.arrival_timeout_s if arrival_timeout_s is None else arrival_timeout_s
         chosen = {self.members[read_rank("a subgroup's rank", rank, self.size)] for rank in ranks}
-        own = tuple(rank for rank in self._identity.ranks if rank in chosen)
-        if not own:
+        if chosen.isdisjoint(self._identity.ranks):
             return None
+        digest = hashlib.sha256(msgspec.json.encode([name, sorted(chosen)])).hexdigest()[:12]
+        self._subgroup_counts[digest] += 1
+        group = f"{self._request.group}/{self.generation}.{digest}.{self._subgroup_counts[digest]}"
+        return self._open_subgroup(group, chosen, timeout_s)
+
+    def _open_route(self, source: int, target: int, timeout_s: float) -> Group:
+        name = f"{route_family(self._channel.seat.first.group, self.generation)}.{source}-{target}"
+        route = self._open_subgroup(name, {self.members[source], self.members[target]}, timeout_s)
+        route._pairs.disuse()
+        return route
+
+    def _open_subgroup(self, group: str, chosen: set[int], timeout_s: float) -> Group:
+        own = tuple(rank for rank in self._identity.ranks if rank in chosen)
         members = tuple(
             Member(member.host, member.incarnation, kept)
             for member in self._channel.seat.first.members
             if (kept := tuple(rank for rank in member.ranks if rank in chosen))
         )
-        digest = hashlib.sha256(msgspec.json.encode([name, sorted(chosen)])).hexdigest()[:12]
-        self._subgroup_counts[digest] += 1
-        group = f"{self._request.group}/{self.generation}.{digest}.{self._subgroup_counts[digest]}"
         request = msgspec.structs.replace(
             self._request,
             group=group,
@@ -385,9 +395,10 @@ class Group:
         request = old.seat.request(
             old.failure,
             progress=old.ledger.progress,
-            unreachable=old.unreachable,
+            unreachable=old.unreachable or pairs.unreachable,
             lacks_state=has_state is False,
-            messages=pairs.seen_to_commit(),
+            messages=pairs.last_messages(),
+            doubts=pairs.doubts(),
             **options,
         )
         return self._joiner.join(request)

@@ -68,7 +68,9 @@ class Joiner:
                 request = self._with_ticket(request, agent)
                 try:
                     timeout_s = max(min(left_s, 2 * POLL_S), GREETING_S)
-                    welcome = agent.greet(request.group, timeout_s, replace(request, messages=()))
+                    welcome = agent.greet(
+                        request.group, timeout_s, replace(request, messages=(), doubts=())
+                    )
                     if welcome is None and request.generation >= 0:
                         self._away_until_s = time.monotonic() + AWAY_S
                         self._ask_for_time(request)

@@ -2,11 +2,20 @@
 
 from __future__ import annotations
 
+from enum import IntEnum
 from functools import cached_property
 
 import msgspec
 
 QUORUM = 0.5  # the share of a group that may go on without the rest
+
+
+class Departure(IntEnum):
+    """Whether a generation has ended only because a rank has gone, which need not be a fault."""
+
+    NONE = 0
+    EXITED = 1  # an agent cannot tell a rank that has finished from one that has crashed
+    FINISHED = 2  # it has said that it has no more messages
 
 
 class Member(msgspec.Struct, frozen=True):

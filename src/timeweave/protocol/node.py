@@ -15,8 +15,16 @@ from timeweave.protocol.advice import Message as SteerMessage
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Services
 from timeweave.protocol.agree.group import Group
-from timeweave.protocol.agree.messages import Absence, Founding, GroupMessage, Status, Summons
+from timeweave.protocol.agree.messages import (
+    Absence,
+    Founding,
+    GroupMessage,
+    Status,
+    Summons,
+    Verdict,
+)
 from timeweave.protocol.agree.shelf import Shelf
+from timeweave.protocol.agree.unmade import Unmade
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.datagrams import Assembly, Piece
 from timeweave.protocol.fabric import Fabric
@@ -52,6 +60,7 @@ class Node:
         self._early: TTLCache[int, dict[int, tuple[Status, float]]]  # by group, and by source
         self._early = TTLCache(EARLY_GROUPS, timing.PING_WAIT_S, world.now)
         self._retiring, self._assembly = "", Assembly()
+        self._unmade = Unmade(world.now)
 
     # Clients
 
@@ -96,6 +105,16 @@ class Node:
     def detach(self, client: Client) -> None:
         """A client's connection has closed."""
         self.services.processes.detach(client)
+
+    def end_messages(self, family: str, ranks: tuple[int, ...], verdict: Verdict) -> None:
+        """These ranks will make no more routes of this family."""
+        for summons in self._unmade.end(family, ranks, verdict):
+            if not (absence := self._answer_summons(summons)).fault:
+                continue
+            if summons.way_back:
+                self.site.post(summons.way_back, absence)
+            elif group := self.groups.get(summons.group):  # this agent, its root, has asked
+                group.to_root(absence)
 
     def retire(self, reason: str) -> None:
         """End every group between two steps, with a verdict that says that it may resume."""
@@ -190,8 +209,12 @@ class Node:
             callers = group.member.callers
             absence.absent = callers.name_absent(self._busy_in)
             absence.arrival_timeout_s = callers.arrival_timeout_s
+            if not summons.way_back:  # others hear from its root, which knows what has committed
+                absence.fault = self._unmade.verdict_for(summons)
         elif closed := self._closed.get(summons.group):
             absence.fault = closed.verdict
+        elif verdict := self._unmade.verdict_for(summons):
+            absence.fault = verdict
         elif not summons.position and summons.group not in self._founding:
             self._founding[summons.group], absence.wants_membership = None, True
         return absence

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVar
 
-from timeweave.model.membership import Membership
+from timeweave.model.membership import Departure, Membership
 from timeweave.pump.pump import Lane, Pump
 from timeweave.remote.messages import GroupReport, LinkReport
 
@@ -63,6 +63,9 @@ class Client(Protocol):
 
     name: object  # the same for all of one process's groups
 
+    def all_called(self, step: int) -> None:
+        """No rank is late for this step, which is taking a while."""
+
     def held(self, step: int, version: str, fallback: bool) -> bool:
         """False if the client can no longer be told."""
 
@@ -72,7 +75,12 @@ class Client(Protocol):
     def committed(self, step: int) -> None: ...
 
     def failed(
-        self, reason: str, certain: bool, unreachable: tuple[str, ...], resumable: bool = False
+        self,
+        reason: str,
+        certain: bool,
+        unreachable: tuple[str, ...],
+        resumable: bool = False,
+        departure: Departure = Departure.NONE,
     ) -> None:
         """`resumable` says that an agent is restarting in good order, and nothing went wrong."""
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import re
 from collections.abc import Iterable, Sequence
 from itertools import groupby
+from typing import NamedTuple
 
 import msgspec
 
@@ -16,8 +17,18 @@ POLL_S = 2.0  # the controller answers within this, decided or not, and the clie
 RESUME_POLL_S = 0.5  # shorter, since the next agent to restart waits for its clients' answers
 MAX_FAILURE_LENGTH = 500
 QUOTING = ", which said: "  # in an answer, before a rank's own error
+ROUTES = ".messages"
 
-Message = tuple[int, int, int]  # the last one in a generation, from one launch id to another
+
+class Message(NamedTuple):
+    generation: int
+    source: int  # launch ids
+    target: int
+    number: int  # rises along that route
+
+    @property
+    def route(self) -> tuple[int, ...]:
+        return self[:3]
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -52,7 +63,8 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     protocol: int = 1  # that it and its agent speak
     failure: str = ""  # its error, for those who are still waiting to resume
     lacks_state: bool = False  # it was a newcomer, and is not known to have got the others' state
-    messages: tuple[Message, ...] = ()  # that it saw commit, but could not return from
+    messages: tuple[Message, ...] = ()  # the last that it saw commit, on each route in question
+    doubts: tuple[Message, ...] = ()  # that it holds, but could not return from
 
     @property
     def departs(self) -> bool:
@@ -94,6 +106,17 @@ class Presence(msgspec.Struct, frozen=True):
 def launch_name(group: str) -> str:
     """The name of the group that `connect()` made, of which this is a subgroup or the same."""
     return group.partition("/")[0]
+
+
+def route_family(group: str, generation: int) -> str:
+    """How the names of a generation's routes begin."""
+    return f"{group}/{generation}{ROUTES}"
+
+
+def family_of(group: str) -> str:
+    """Empty unless this is a route's name."""
+    family = group.rpartition(".")[0]
+    return family if "/" in family and family.endswith(ROUTES) else ""
 
 
 def name_ranks(ranks: Iterable[int], most_runs: int = 8) -> str:

@@ -13,8 +13,11 @@ import numpy as np
 
 from tests.simulation.job import require
 from timeweave.errors import InputError
+from timeweave.model.membership import Departure
 from timeweave.protocol.agree import limits
+from timeweave.protocol.agree.messages import Verdict
 from timeweave.protocol.liveness.processes import launch_of
+from timeweave.remote.rendezvous import family_of
 
 TICK_S = 0.25
 
@@ -34,6 +37,11 @@ class Node:
         self.retiring = ""
         self._holders: dict[object, tuple] = {}
         self._left_s: dict[int, float] = {}
+        self.ended: dict[tuple[str, int], Verdict] = {}  # whose messages, by family and rank
+
+    def end_messages(self, family, ranks, verdict) -> None:
+        for rank in ranks:
+            self.ended.setdefault((family, rank), verdict)
 
     def attach(self, client, membership, ranks, timeout_s, *_, **__) -> Generation:
         if not any(m.incarnation == self.site.incarnation for m in membership.members):
@@ -104,12 +112,15 @@ class Generation:
             self._clients[client].calls.append(calls)
             self._begin()
 
-    def leave(self, client, reason, resumable=False) -> None:
+    def leave(self, client, reason, resumable=False, blamed=(), departure=Departure.NONE) -> None:
         if seat := self._clients.get(client):
             words = f"rank {self._order.index(seat.ranks[0])} on host {seat.agent.host} {reason}"
             delay_s = self._kernel.random.choice([0, 0.1])  # in which a step may commit
             seat.agent.after(
-                delay_s, self._post, seat.agent, lambda: self._end(words, (), resumable)
+                delay_s,
+                self._post,
+                seat.agent,
+                lambda: self._end(words, blamed, resumable, departure),
             )
 
     def retire(self, reason: str) -> None:
@@ -187,13 +198,13 @@ class Generation:
         else:
             self._begin()
 
-    def _end(self, reason: str, blamed: tuple, resumable: bool = False) -> None:
+    def _end(self, reason: str, blamed: tuple, resumable=False, departure=Departure.NONE) -> None:
         if not self.verdict:
-            self.verdict, self._waiting_for = (reason, blamed, resumable), set()
+            self.verdict, self._waiting_for = (reason, blamed, resumable, departure), set()
             certain = not self._committed and self._kernel.random.random() < 0.7
             for client, seat in self._clients.items():
                 self._post(
-                    seat.agent, lambda c=client: c.failed(reason, certain, blamed, resumable)
+                    seat.agent, lambda c=client: c.failed(reason, certain, *self.verdict[1:])
                 )
 
     def _tick(self, world) -> None:
@@ -211,6 +222,16 @@ class Generation:
         if not self.verdict or any(seat.agent.cut_s < inf for seat in self._clients.values()):
             world.after(TICK_S, self._tick, world)
 
+    def _hear_of_unmade_route(self) -> None:
+        family, made = (
+            family_of(self._membership.group),
+            [s.ranks[0] for s in self._clients.values()],
+        )
+        for agent, member in zip(self.agents, self._membership.members, strict=True):
+            for rank in () if agent.stopped or agent.cut_s < inf else member.ranks:
+                if rank not in made and (verdict := agent.node.ended.get((family, rank))):
+                    self._end(verdict.reason, verdict.blamed, False, verdict.departure)
+
     def _check(self, now_s: float, earliest_s: float) -> None:
         silent_s = {}
         for agent, member in zip(self.agents, self._membership.members, strict=True):
@@ -222,6 +243,7 @@ class Generation:
         since_s = max(now_s - silent_s[host], earliest_s)
         if self._called_s == inf:
             return
+        self._hear_of_unmade_route()
         if now_s > since_s + limits.SILENCE_S:
             self._end(f"host {host} gave no sign of life", (host,))
         elif now_s > self._called_s + max(seat.timeout_s for seat in self._clients.values()):

@@ -18,7 +18,17 @@ from tests.client.ranks import star
 from tests.client.simulation.agreement import Node
 from tests.client.simulation.kernel import OWNER, Kernel, Process
 from timeweave.agent import clients, door, presence
-from timeweave.client import agent_socket, bell, channel, group, joining, pairs, resuming
+from timeweave.client import (
+    agent_socket,
+    bell,
+    channel,
+    group,
+    joining,
+    pairs,
+    resuming,
+    route,
+    transfer,
+)
 from timeweave.control.groups import deaths, rendezvous
 from timeweave.control.groups import presence as sightings
 from timeweave.control.storage.store import Entry
@@ -28,7 +38,7 @@ from timeweave.remote.rendezvous import PATH
 from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
-CLIENT = agent_socket, bell, channel, joining, pairs, resuming
+CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer
 SERVICE = deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 

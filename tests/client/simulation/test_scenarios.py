@@ -272,15 +272,15 @@ def a_rank_is_interrupted_while_a_new_subgroup_resumes():
 
 def interrupts_at_every_point(call, prelude):
     with running(prelude, hosts=2, size=2) as job:
-        rank, point = job.ranks[1], 0
-        while True:
+        rank, point, misses = job.ranks[1], 0, 0
+        while misses < 8:  # a call that polls less often than the last has fewer points
             seen, rank.interrupt = len(job.log), (call, point)
             until(job, lambda: rank.interrupt is None)
             job.make_steps(2)
-            if not any("KeyboardInterrupt" in str(event) for event in job.log[seen:]):
-                break
-            point += 1
+            hit = any("KeyboardInterrupt" in str(event) for event in job.log[seen:])
+            point, misses = point + hit, 0 if hit else misses + 1
         assert point > 15
+        return job.log
 
 
 def an_all_reduce_is_interrupted():
@@ -296,7 +296,8 @@ def a_receive_is_interrupted():
 
 
 def a_reform_is_interrupted():
-    interrupts_at_every_point("reform", "admit")
+    log = interrupts_at_every_point("reform", "admit")
+    require(all(len(event) == 3 for event in log if event[1] == 0), "the other rank saw an error")
 
 
 def an_agent_dies_under_a_message():

@@ -15,7 +15,7 @@ from torch import Tensor
 
 from timeweave.client.arguments import RefusedCall, poison
 from timeweave.client.group import Group
-from timeweave.client.pairs import without_reform
+from timeweave.client.route import without_reform
 from timeweave.client.torch import terms
 from timeweave.client.torch.collectives import Collectives, Part
 from timeweave.client.torch.local.neighbours import Neighbours

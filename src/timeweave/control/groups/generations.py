@@ -30,6 +30,7 @@ from typing import Literal
 
 import msgspec
 
+from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.membership import QUORUM, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import Join, Message, name_ranks
@@ -52,7 +53,8 @@ class Record(msgspec.Struct, frozen=True):
     resumptions: int = 0  # of all generations so far
     resumed: int = 0  # of the latest ones, without a reform between
     broken: str = ""  # why this generation cannot resume
-    messages: tuple[Message, ...] = ()  # in doubt when it formed, that count
+    counted: tuple[Message, ...] = ()  # in doubt when it formed, that count
+    owed: tuple[Owed, ...] = ()
 
     def has_member(self, join: Join) -> bool:
         """It may have given up on a resumption just as that was decided."""
@@ -268,6 +270,7 @@ def _next(
         ends[generation - 1] = step
     behind = (join for join in arrivals if join.lacks_state or not record.has_member(join))
     newcomers = tuple(sorted(_ranks(behind)))
-    seen = {each for join in arrivals if record.has_member(join) for each in join.messages}
+    entered = _ranks(join for join in arrivals if record.has_member(join))
+    counted, owed = settle_messages(record.owed if settled else (), arrivals, entered)
     following = Record(membership, tickets, ends, suspects, 1, newcomers, record.resumptions)
-    return msgspec.structs.replace(following, messages=tuple(sorted(seen)))
+    return msgspec.structs.replace(following, counted=counted, owed=owed)

@@ -144,7 +144,7 @@ class _Meeting:
             return msgspec.json.encode(answer)
         if settled not in self.encoded:
             answer = Answer(record.membership, settled, "", record.newcomers, record.resumptions)
-            answer = msgspec.structs.replace(answer, messages=record.messages)
+            answer = msgspec.structs.replace(answer, messages=record.counted)
             self.encoded[settled] = msgspec.json.encode(answer)
         return self.encoded[settled]
 
@@ -443,7 +443,8 @@ def _decode(body: bytes) -> Join:
     progress = join.progress
     numbers = join.incarnation, join.generation, progress.committed, progress.held, join.protocol
     first = [rank for ranks in join.first_members for rank in ranks]
-    if not all(-1 <= number < 1 << 62 for number in (*numbers, *first, *chain(*join.messages))):
+    messages = chain(*join.messages, *join.doubts)
+    if not all(-1 <= number < 1 << 62 for number in (*numbers, *first, *messages)):
         raise InputError("a number in the request to join a group is out of range")
     if not join.launch_size and (not first or join.generation < 0):
         raise InputError("a request to join names neither a launch nor a subgroup")

@@ -108,7 +108,9 @@ class Callers:
         self.open_count, self._alone = 0, None
         self._joined.clear()
         for client in clients:
-            client.failed(verdict.reason, certain, verdict.blamed, verdict.resumable)
+            client.failed(
+                verdict.reason, certain, verdict.blamed, verdict.resumable, verdict.departure
+            )
 
     def name(self, client: Client) -> str:
         return f"{name_ranks(self.ranks[client])} on host {self._host}"

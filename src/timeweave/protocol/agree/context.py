@@ -15,6 +15,7 @@ from timeweave.protocol.liveness.peers import Peers
 from timeweave.protocol.liveness.processes import Processes, launch_of
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.site import Site
+from timeweave.remote.rendezvous import family_of
 
 
 class Services(NamedTuple):
@@ -35,6 +36,7 @@ class Context:
     ) -> None:
         self.site, self.clock, self.peers, self.processes, self.shelf = services
         self.roster, self.launch, self.now = roster, launch_of(roster.membership), self.clock.now
+        self.family = family_of(roster.membership.group)
         self.formed_s = self.now()
         self.earliest_s = self.formed_s - limits.INHERITED_S  # from which a silence may count
         self.survivors = roster.hosts if roster.membership.generation else ()

@@ -11,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+from timeweave.model.membership import Departure
 from timeweave.protocol.agree.context import Context, Services
 from timeweave.protocol.agree.member import Member, State
 from timeweave.protocol.agree.messages import (
@@ -88,7 +89,9 @@ class Group:
     ) -> None:
         """Raises InputError if these are not free ranks of this host."""
         if verdict := self.verdict or (self.member.state is State.ENDED and self.member.fault):
-            client.failed(verdict.reason, True, verdict.blamed, verdict.resumable)
+            client.failed(
+                verdict.reason, True, verdict.blamed, verdict.resumable, verdict.departure
+            )
         else:
             self.member.callers.attach(client, launch_ids, timeout_s, can_reform)
 
@@ -96,9 +99,16 @@ class Group:
         if not self.verdict:
             self._run(self.member.call, client, calls)
 
-    def leave(self, client: Client, reason: str, resumable: bool = False) -> None:
+    def leave(
+        self,
+        client: Client,
+        reason: str,
+        resumable: bool = False,
+        blamed: tuple[str, ...] = (),
+        departure: Departure = Departure.NONE,
+    ) -> None:
         if not self.verdict:
-            self._run(self.member.leave, client, reason, resumable)
+            self._run(self.member.leave, client, Verdict(reason, blamed, resumable, departure))
 
     def set_arrival_timeout(self, client: Client, timeout_s: float) -> None:
         if not self.verdict:

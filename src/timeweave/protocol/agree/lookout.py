@@ -34,6 +34,7 @@ class Lookout:
         self._roster, self._exchange, self._give_up = context.roster, exchange, give_up
         self.called_s: float | None = None  # when the first of this host's ranks called
         self._number = 0
+        self._all_called: bool | None = None  # False until the clients have been told so
         self.step: AnyStep | None = None  # while every host is known to run it
         self.moving_s = 0.0  # since when
         self.trouble: Trouble | None = None  # found here
@@ -51,7 +52,19 @@ class Lookout:
         return True
 
     def close_call(self) -> None:
-        self.called_s = self.step = self.trouble = None
+        self.called_s = self.step = self.trouble = self._all_called = None
+
+    def note_all_called(self) -> None:
+        self._all_called = bool(self._all_called)
+        self._pass_on_all_called()
+
+    def _pass_on_all_called(self) -> None:
+        """Not for a quick step, in which nobody would take a rank for late."""
+        untold = self._all_called is False and self.called_s is not None
+        if untold and self._context.now() >= (self.called_s or 0) + limits.WATCH_S / 2:
+            self._all_called = True
+            for client in self._callers.waiting:
+                client.all_called(self._number)
 
     def stop(self) -> None:
         self.close_call()
@@ -82,6 +95,7 @@ class Lookout:
             calm = uplink.answered and not (self.step or trouble)
             idle = calm and now > self.called_s + timing.WARN_S
             self._watch.set(timing.HEARTBEAT_S if idle else limits.WATCH_S)
+        self._pass_on_all_called()
         since_s = min(heard_s, trouble.since_s if trouble else now)
         for client in self._callers.waiting:
             client.beat(since_s + limits.CLIENT_GIVES_UP_S - now if attentive else inf)

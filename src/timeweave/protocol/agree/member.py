@@ -21,6 +21,7 @@ from typing import NamedTuple, Protocol
 from msgspec.structs import replace
 
 from timeweave.errors import InputError, TimeweaveError
+from timeweave.model.membership import Departure
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.callers import Callers
 from timeweave.protocol.agree.context import Context
@@ -135,7 +136,7 @@ class Member:
         if client not in self.callers.ranks:
             return
         if problem := self.callers.queue(client, calls, self.number):
-            self.leave(client, problem)
+            self.leave(client, Verdict(problem))
             return
         self.attendance.called(self.callers.ranks[client], self._now())
         if self.state is WAITING:
@@ -143,9 +144,10 @@ class Member:
         else:
             self._run_ahead()
 
-    def leave(self, client: Client, reason: str, resumable: bool = False) -> None:
+    def leave(self, client: Client, verdict: Verdict) -> None:
+        """The verdict's reason says what the client did."""
         if client in self.callers.ranks:
-            self._break(Verdict(f"{self.callers.name(client)} {reason}", (), resumable))
+            self._break(replace(verdict, reason=f"{self.callers.name(client)} {verdict.reason}"))
 
     def retire(self, reason: str) -> None:
         """Ask the root to end the group between steps."""
@@ -253,6 +255,8 @@ class Member:
         if self.state is PLANNING:
             self._begin()
         if orders.committed + 1 == self.number:
+            if orders.all_called:
+                self.lookout.note_all_called()
             if orders.go_ahead and self.state in (RUNNING, HELD):
                 self._go_ahead()
             elif orders.audit:
@@ -437,7 +441,7 @@ class Member:
         """False if one has gone, which breaks the group."""
         for client in self.callers.ranks:
             if not word(client):
-                self.leave(client, "has left")
+                self.leave(client, Verdict("has left", departure=Departure.EXITED))
                 return False
         return True
 

@@ -8,7 +8,7 @@ from enum import IntEnum
 
 import msgspec
 
-from timeweave.model.membership import Membership
+from timeweave.model.membership import Departure, Membership
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.fabric import Way
@@ -33,6 +33,7 @@ class Verdict(Datagram):
     reason: str
     blamed: tuple[str, ...] = ()  # hosts that are silent, or that data does not reach
     resumable: bool = False  # an agent is restarting in good order
+    departure: Departure = Departure.NONE
 
 
 class Call(Datagram):
@@ -120,6 +121,7 @@ class Orders(Datagram, tag=3):
     certain: bool
     table: Table | None  # left out for a member that has seen it
     reminder: Reminder = Reminder.NONE
+    all_called: bool = False  # the next step, though it may wait for its schedule
 
 
 class Counts(Datagram, tag=4):
@@ -137,6 +139,7 @@ class Summons(Datagram, tag=5):
     launch: str
     ranks: tuple[int, ...]  # launch ids
     way_back: Way
+    family: str = ""  # of the group, if it is a route
 
 
 class Absence(Datagram, tag=6):

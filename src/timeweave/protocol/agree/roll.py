@@ -129,7 +129,9 @@ class Roll:
         context, roster = self._context, self._roster
         for position, member in enumerate(roster.membership.members):
             if position not in called:
-                summons = Summons(roster.id, position, context.launch, member.ranks, b"")
+                summons = Summons(
+                    roster.id, position, context.launch, member.ranks, b"", context.family
+                )
                 if peer := self._peers.get(position):
                     summons.way_back = peer.search.trip.way_back
                     context.site.post(peer.way, summons)

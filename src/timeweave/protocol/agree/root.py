@@ -360,6 +360,7 @@ class Root:
             final=self.phase is ENDED,
             certain=self._certain,
             table=None,
+            all_called=stage is not Stage.CALLING,
         )
 
     def _repeat_soon(self) -> None:

@@ -77,7 +77,7 @@ class Uplink:
         """Ask the root's agent about its ranks."""
         context, roster = self._context, self._context.roster
         ranks = roster.membership.members[0].ranks
-        self.post(Summons(roster.id, 0, context.launch, ranks, self.reply.way))
+        self.post(Summons(roster.id, 0, context.launch, ranks, self.reply.way, context.family))
 
     def found(self) -> None:
         self.post(Founding(self._context.roster.membership))

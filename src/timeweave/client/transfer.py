@@ -1,0 +1,90 @@
+"""What a send or a receive gives back."""
+
+from __future__ import annotations
+
+import time
+from typing import TYPE_CHECKING, NamedTuple
+
+import numpy as np
+
+from timeweave.client.arguments import poison
+from timeweave.client.bell import Bell
+from timeweave.client.pending import Notifier, Receipt
+from timeweave.errors import CollectiveError
+
+if TYPE_CHECKING:
+    from timeweave.client.pairs import Pairs
+
+CHECK_S = 0.25
+
+
+class Unreceived(NamedTuple):
+    """A message whose send counts, and which no receive took before the group failed."""
+
+    source: int  # a launch id
+    tag: int
+    data: bytes
+
+
+class Transfer(Notifier):
+    """A send or a receive in flight. Until it is done, leave its array alone."""
+
+    def __init__(
+        self, pairs: Pairs, array: np.ndarray, peer: int | None, tag: int, incoming: bool
+    ) -> None:
+        super().__init__()
+        self.array, self.tag, self.incoming = array, tag, incoming
+        self.peer = peer  # in a receive from any rank, None until the message has come
+        self.counted = False  # it has returned, or a reform has found that it counts
+        self.started_s, self.number = time.monotonic(), pairs.numbered + 1
+        self._pairs, self._bell = pairs, Bell()
+
+    def done(self) -> bool:
+        if self.outcome is None:
+            self._pairs.check(self)
+        return self.outcome is not None
+
+    @property
+    def error(self) -> CollectiveError | None:
+        """Why it failed; None if it succeeded or is still running."""
+        if not isinstance(outcome := self.outcome, CollectiveError):
+            return None
+        self._pairs.error_read = self._pairs.error_read or self.number
+        return outcome
+
+    def wait(self) -> Receipt:
+        """Block until it ends. Raises CollectiveError; Ctrl-C aborts the group."""
+        self.join()
+        if isinstance(self.outcome, Receipt):
+            return self.outcome
+        assert self.outcome
+        self._pairs.note_raised_at(self.number, self.incoming)
+        raise self.outcome
+
+    def join(self) -> None:
+        """Block until it ends, well or badly. The arrival timeout counts from now."""
+        try:
+            since_s = time.monotonic()
+            while not self._bell.until(lambda: self.outcome is not None, CHECK_S):
+                self._pairs.check(self, since_s)
+        except BaseException as interruption:
+            self._pairs.note_raised_at(self.number, self.incoming)
+            self._pairs.group.abort(f"interrupted by {type(interruption).__name__}")
+            self._pairs.interrupt(interruption)
+            raise
+
+    def finish(self, outcome: Receipt | CollectiveError) -> None:
+        """For the group's own use."""
+        if self.incoming and type(outcome) is CollectiveError:
+            poison([self.array], [])
+        self.counted, self.outcome = isinstance(outcome, Receipt), outcome
+        self._bell.ring()
+        self.run_callbacks(on_own_thread=True)
+
+    def answers(self, source: int, tag: int) -> bool:
+        """For the group's own use: whether this receive takes such a message."""
+        return self.tag == tag and self.peer in (source, None)
+
+    def __str__(self) -> str:
+        peer = "any rank" if self.peer is None else self._pairs.name(self.peer)
+        return f"{'receive from' if self.incoming else 'send to'} {peer} with tag {self.tag}"
