@@ -22,10 +22,12 @@ from benchmarks.one_agent.agreement import Members, Root
 from benchmarks.one_agent.scene import Scene
 from benchmarks.one_agent.steering import Coordinator, Reporters
 from timeweave.agent import sockets
+from timeweave.agent.lanes import unpack_lane
 from timeweave.protocol import datagrams, node
 from timeweave.protocol.exchange import tables
 from timeweave.protocol.exchange.compiled import frame_tag
 from timeweave.pump.library import HASH
+from timeweave.pump.tables import LANE_BYTES
 from timeweave.remote.statedir import StateDir
 
 BUFFER_BYTES = 4 << 20
@@ -125,12 +127,14 @@ class Others:
                 data, notes, *_ = self._udp.recvmsg(1 << 16, 64, socket.MSG_DONTWAIT)
             except BlockingIOError:
                 return
-            message = node.decode(data[datagrams.MAC_BYTES + 2 :])
+            way, body = datagrams.unseal(data, self._key)
+            address = socket.inet_aton(unpack_lane(way[-LANE_BYTES:]).destination) if way else b""
+            message = node.decode(body)
             if isinstance(message, datagrams.Piece):
                 if not (body := self._assembly.add(message)):
                     continue
                 message = node.decode(body)
-            self._tell(f"on_{type(message).__name__}", host_at(notes[0][2][8:]), message)
+            self._tell(f"on_{type(message).__name__}", host_at(address or notes[0][2][8:]), message)
 
     def _tell(self, name: str, *arguments: object) -> None:
         for script in self._scripts:

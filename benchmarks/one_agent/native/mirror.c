@@ -1,6 +1,8 @@
 /* The data of all other hosts. It speaks the pump's frames, keeps each host's timetable with one
  * frame in flight on a connection, and compares every byte. It is cheap because every stream is cut
  * from one small table, at a place that depends on the peer and the step.
+ *
+ * If these hosts answer late, the real one goes round by relays. They pass such a frame on in no time.
  */
 #include "arrival.h"
 
@@ -15,6 +17,7 @@
 
 enum { PERIOD = 262139, MOST_BYTES = 1 << 20, GREETING_BYTES = NAME_BYTES + 16 };
 enum { MOST_LINES = 8192, MOST_ROWS = 1 << 20, MOST_THREADS = 16, POLL_BATCH = 16 };
+enum { MOST_HOPS = 16, LANE_HOST = 6 }; /* the byte of a lane that numbers its far end: see addresses.py */
 
 #define GRAIN_S 50e-6
 
@@ -32,7 +35,9 @@ typedef struct {
     bool flying;
     double arrived_s; /* by the kernel's stamp, as in the pump, so that this one's lateness is no queue */
     Header header;
+    uint8_t lanes[MOST_HOPS * LANE_BYTES];
 } Line;
+static_assert(offsetof(Line, lanes) == offsetof(Line, header) + sizeof(Header), "they are read as one");
 
 static uint8_t table[PERIOD + MOST_BYTES];
 static Line lines[MOST_LINES];
@@ -61,8 +66,13 @@ static const uint8_t *stream(int64_t peer, int64_t number, int64_t at) {
 static void post_frame(const Line *line, Header header, const uint8_t *payload) {
     uint32_t sizes[] = {header.length, header.hops};
     header.size_check = (uint32_t)hash(sizes, sizeof sizes, seed);
-    header.check = (uint32_t)hash(&header.checksum, sizeof header - offsetof(Header, checksum), seed);
-    struct iovec parts[] = {{&header, sizeof header}, {(void *)payload, header.length}};
+    uint8_t head[sizeof header + sizeof line->lanes];
+    size_t length = head_bytes(&header), start = offsetof(Header, checksum);
+    memcpy(head, &header, sizeof header);
+    memcpy(head + sizeof header, line->lanes, length - sizeof header);
+    header.check = (uint32_t)hash(head + start, length - start, seed);
+    memcpy(head, &header, sizeof header);
+    struct iovec parts[] = {{head, length}, {(void *)payload, header.length}};
     sendmsg(line->fd, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, MSG_NOSIGNAL);
 }
 
@@ -81,12 +91,20 @@ static void send_due(Line *line) {
     post_frame(line, header, payload);
 }
 
+/* The host for which the frame that is being read is meant. */
+static int target(const Line *line) {
+    return line->header.hops ? line->lanes[(line->header.hops - 1) * LANE_BYTES + LANE_HOST] : line->peer;
+}
+
 static void arrived(Line *line) {
     Header header = line->header;
     if (header.kind == ACKNOWLEDGEMENT) line->flying = false, send_due(line);
     if (header.kind != DATA) return;
     int64_t number = (int64_t)header.step;
-    wrong += header.checksum != hash(stream(line->peer, number, header.key), header.length, seed);
+    wrong += header.checksum != hash(stream(target(line), number, header.key), header.length, seed);
+    uint32_t stamp = ticks(line->arrived_s);
+    for (int hop = 0; hop < header.hops; hop++)
+        memcpy(line->lanes + hop * LANE_BYTES + sizeof(uint64_t), &stamp, sizeof stamp);
     header.kind = ACKNOWLEDGEMENT, header.cause = 0;
     header.answered_length = header.length, header.length = 0;
     header.received_s = line->arrived_s, header.answered_s = now_s();
@@ -112,23 +130,30 @@ static void begin_with(const Header *header) {
     eventfd_write(bell, 1);
 }
 
+/* Of a frame's header and lanes, as far as that is known yet. */
+static int64_t head_length(const Line *line) {
+    if (line->header_bytes < (int64_t)sizeof(Header)) return sizeof(Header);
+    if (line->header.hops > MOST_HOPS) abort();
+    return (int64_t)head_bytes(&line->header);
+}
+
 static void take(Line *line, const uint8_t *bytes, int64_t length) {
     const Header *header = &line->header;
     for (int64_t count; length; bytes += count, length -= count) {
         if (line->greeting) {
             line->greeting -= count = LESSER(length, line->greeting);
-        } else if (line->header_bytes < (int64_t)sizeof(Header)) {
-            count = LESSER(length, (int64_t)sizeof(Header) - line->header_bytes);
-            memcpy((char *)&line->header + line->header_bytes, bytes, (size_t)count);
+        } else if (line->header_bytes < head_length(line)) {
+            count = LESSER(length, head_length(line) - line->header_bytes);
+            memcpy((char *)line + offsetof(Line, header) + line->header_bytes, bytes, (size_t)count);
             line->header_bytes += count;
         } else {
             begin_with(header);
             count = LESSER(length, header->length - line->payload_bytes);
             int64_t at = header->key + line->payload_bytes;
-            wrong += !!memcmp(bytes, stream(line->peer, (int64_t)header->step, at), (size_t)count);
+            wrong += !!memcmp(bytes, stream(target(line), (int64_t)header->step, at), (size_t)count);
             line->payload_bytes += count;
         }
-        if (line->header_bytes == sizeof(Header) && line->payload_bytes == header->length)
+        if (line->header_bytes == head_length(line) && line->payload_bytes == header->length)
             arrived(line), line->header_bytes = line->payload_bytes = 0;
     }
 }
