@@ -334,7 +334,7 @@ REFUSALS = {
         np.lib.stride_tricks.as_strided(np.zeros(4), (4,), (0,)), FOUR
     ),
     "dtype object": lambda g: g.all_to_all(np.zeros(4, object), np.zeros(4, object)),
-    "byte order": lambda g: g.all_to_all(np.zeros(4, ">f4"), np.zeros(4, ">f4")),
+    "byte order": lambda g: g.all_reduce(np.zeros(4, ">i4"), np.zeros(4, ">i4")),
     "do not split among 2": lambda g: g.all_to_all(np.zeros(3), np.zeros(3)),
     "in_counts adds up to 3": lambda g: g.all_to_all(np.zeros(4), FOUR, [2, 2], [1, 2]),
     "out_counts holds -1": lambda g: g.all_to_all(np.zeros(4), FOUR, [5, -1], [2, 2]),

@@ -26,14 +26,30 @@ class RefusedCall(CollectiveError, InputError):
 def dtype_name(dtype: np.dtype) -> str:
     if dtype.hasobject or not dtype.itemsize:
         raise InputError(f"dtype {dtype} does not hold its values in the array's own bytes")
-    if not dtype.isnative:
-        raise InputError(f"dtype {dtype.str} is not in this machine's byte order")
     if dtype.names:  # all records of one width have the same name
         return f"{dtype.name} {dtype.names[0][:40]}... {zlib.crc32(str(dtype).encode()):08x}"
-    return dtype.name
+    return dtype.name if dtype.isnative else dtype.str
+
+
+@lru_cache(256)
+def has_gaps(dtype: np.dtype) -> bool:
+    """Whether an element spans bytes that are not its own, as a view of some fields does.
+
+    Only numpy may write to such an array, field by field.
+    """
+    if not (fields := dtype.base.fields):
+        return False
+    reach = 0
+    for field, offset, *_ in sorted(fields.values(), key=lambda each: each[1]):
+        if offset > reach or has_gaps(field):
+            return True
+        reach = max(reach, offset + field.itemsize)
+    return reach < dtype.base.itemsize
 
 
 def check_reduction(dtype: np.dtype, op: object) -> None:
+    if not dtype.isnative:
+        raise InputError(f"cannot reduce {dtype.str}, which is not in this machine's byte order")
     if not isinstance(op, str) or op not in OPS:
         raise InputError(f"op is {op!r}, not one of {', '.join(OPS)}")
     if dtype.kind not in "iu" and dtype_name(dtype) not in FLOATS:
@@ -139,7 +155,7 @@ def poison(outs: list[np.ndarray], kept: list[np.ndarray]) -> None:
         if out.size and not any(array is out for array in inputs):
             with contextlib.suppress(MemoryError):  # before anything is written
                 saved = [array.copy() for array in inputs]
-                out[...] = np.frombuffer(b"\xff" * out.itemsize, out.dtype)[0]
+                out[...] = np.frombuffer(b"\xff" * out.itemsize, out.dtype).reshape(())
                 for array, copy in zip(inputs, saved, strict=True):
                     array[...] = copy
 

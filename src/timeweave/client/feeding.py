@@ -14,6 +14,8 @@ from pathlib import Path
 
 import numpy as np
 
+from timeweave.client.arguments import has_gaps
+
 LEAST_FED_BYTES = 4 << 20  # a smaller array is copied in about the time that a feed takes to start
 BYTES_A_PIECE = 4096  # a list has room for pieces this small, on average
 CHUNK_BYTES = 128 << 10  # of an input, between looks for its list
@@ -37,6 +39,7 @@ def _native() -> ctypes.CDLL:
 def feed_bytes(array: np.ndarray) -> int:
     """The size of the feed that it needs; 0 if it is better copied at once."""
     fed = array.nbytes >= LEAST_FED_BYTES and array.flags.c_contiguous
+    fed = fed and not has_gaps(array.dtype)
     return _HEAD_BYTES + array.nbytes // BYTES_A_PIECE * _PIECE_BYTES if fed else 0
 
 

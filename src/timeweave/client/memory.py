@@ -22,6 +22,7 @@ import numpy as np
 
 from timeweave.agent import ipc
 from timeweave.agent.mapping import Mapping, sealed_file
+from timeweave.client.arguments import has_gaps
 from timeweave.client.spares import Spares
 
 MAX_SPARE_SEGMENTS = 32
@@ -180,7 +181,7 @@ def locate(array: np.ndarray) -> Region | None:
     if not isinstance(base, np.ndarray) and array.nbytes < WORTH_FINDING_BYTES:
         return None
     flags, length = array.flags, array.nbytes
-    if not (length and flags.c_contiguous and flags.aligned):
+    if not (length and flags.c_contiguous and flags.aligned) or has_gaps(array.dtype):
         return None
     address = array.ctypes.data
     segment = segments[bisect.bisect(addresses, address) - 1]()

@@ -99,6 +99,7 @@ def read_ids(value: Any, lengths: Sequence[int], count: int) -> list[np.ndarray]
     dtype, top_k = arrays[0].dtype, arrays[0].shape[1]
     if dtype.kind not in "iu":
         raise InputError(f"expert_ids must be integers, not {dtype}")
+    require(dtype.isnative, "expert_ids must be in this machine's byte order")
     if top_k > MAX_TOP_K:
         raise InputError(f"a token chooses {top_k} experts, and the limit is {MAX_TOP_K}")
     for ids in arrays:
