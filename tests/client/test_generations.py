@@ -6,11 +6,11 @@ import random
 import msgspec
 import pytest
 
+from timeweave.control.groups.blame import cut_off
 from timeweave.control.groups.generations import (
     GRACE_S,
     Record,
     Wait,
-    cut_off,
     decide,
     first_record,
 )

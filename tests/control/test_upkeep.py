@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from timeweave.control.controller import Controller
-from timeweave.control.groups import rendezvous
+from timeweave.control.groups import archive, rendezvous
 from timeweave.control.leader import Leader
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.records import Group
@@ -76,7 +76,7 @@ def test_a_crash_amid_many_deletions_leaves_no_pointer_dangling(tmp_path, commit
 
 
 def test_old_groups_are_forgotten_in_short_terms_too_but_never_a_running_one(tmp_path, monkeypatch):
-    monkeypatch.setattr(rendezvous, "KEPT_RECORDS", 4)
+    monkeypatch.setattr(archive, "KEPT_RECORDS", 4)
 
     async def run():
         store = SqliteStore(":memory:")

@@ -181,6 +181,8 @@ class Connection:
                 reason = reason[: ipc.MAX_REASON_LENGTH]
                 self._member.leave(self, reason, self._told_to_resume, departure=departure)
             self._let_go()
+            if self._member and self.membership and not self.has_stepped:
+                self._door.reporter.note_unused(self.membership, self.ranks)
             if self._pulse:
                 self._look_for_exit(self._pulse, EXIT_S)
             self._socket.close()

@@ -96,7 +96,7 @@ class Door:
             connection.end_if_revoked()
 
     def serves(self, group: str) -> bool:
-        return bool(group) and any(each.group == group for each in self.connections)
+        return bool(group) and bool(self.reporter.holdings(group))
 
     async def dial(self, controller: int) -> socket.socket:
         address = self._state.address_of(controller)

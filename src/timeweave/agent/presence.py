@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Protocol, cast
 
 import msgspec
+from cachetools import TTLCache
 
 from timeweave.agent.beacon import Beacon, Watch
 from timeweave.errors import TimeweaveError
@@ -24,11 +25,19 @@ from timeweave.model.membership import Membership
 from timeweave.protocol.liveness.processes import Processes, launch_of
 from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.remote.connection import Controllers
-from timeweave.remote.rendezvous import PRESENCE_PATH, Presence, Seated, launch_name
+from timeweave.remote.rendezvous import (
+    PRESENCE_PATH,
+    Holding,
+    Presence,
+    Seated,
+    family_of,
+    launch_name,
+)
 
 LOOK_S = 0.5
 REPORT_S = 2.0
 URGENT_REPORT_S = 1.0  # while a reform may be counting its grace
+UNUSED_GROUPS, UNUSED_S = 256, 60.0  # how many closed ones are listed, and for how long
 
 
 class Holder(Protocol):
@@ -39,6 +48,7 @@ class Holder(Protocol):
     ranks: tuple[int, ...]
     ended: bool  # its generation has
     departed: bool
+    joining: bool
 
     @property
     def troubled(self) -> bool: ...
@@ -55,7 +65,7 @@ class _Bequest(msgspec.Struct):
 class Heir:
     """A client of the agent before this one."""
 
-    departed = troubled = False
+    departed = troubled = joining = False
     ended = True  # unless it is back in other groups, and so has probably left this one
 
     def __init__(self, bequest: _Bequest, watch: Watch) -> None:
@@ -75,6 +85,7 @@ class Reporter:
         self._heirs: list[Heir] = []
         self._disturbed: set[str] = set()  # launches
         self._exits: list[_Bequest] = []  # yet to be reported
+        self._unused: TTLCache[Holding, None] = TTLCache(UNUSED_GROUPS, UNUSED_S, time.monotonic)
         self._reported_s, self._sending = -inf, False
         self._timer: asyncio.TimerHandle | None = None
 
@@ -129,6 +140,23 @@ class Reporter:
         if its.group == launch_name(its.group):
             self._exits.append(_Bequest("", its, ranks))
             self.wake()
+
+    def note_unused(self, its: Membership, ranks: tuple[int, ...]) -> None:
+        """They have closed it with no step made, so nobody should think that they have yet to."""
+        if its.group != launch_name(its.group) and not (its.generation or family_of(its.group)):
+            self._unused[Holding(its.group, 0, ranks, closed=True)] = None
+
+    def holdings(self, group: str = "") -> list[Holding]:
+        """The places that this host's processes hold, in this group or else in any but routes."""
+        holders: list[Holder | Heir] = [*self._clients, *(h for h in self._heirs if not h.client)]
+        places = [] if group else list(self._unused)
+        for each in holders:
+            its = each.membership
+            if its and not each.joining and group in ("", its.group) and not family_of(its.group):
+                alive = each.silent_s() < WARN_S
+                if alive or not each.ended:
+                    places.append(Holding(its.group, its.generation, each.ranks, alive))
+        return places
 
     def wake(self) -> None:
         """There may be something to report."""

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Hashable
+from math import inf
 from typing import Any, NoReturn
 
 import numpy as np
 
 from timeweave.client.arguments import Arrays, RefusedCall, is_int_list, per_rank, read_rank
 from timeweave.client.channel import Channel
+from timeweave.client.newcomer import Standing
 from timeweave.client.pending import Pending
 from timeweave.client.programs import Compiler
 from timeweave.errors import CollectiveError, InputError
@@ -17,10 +19,15 @@ from timeweave.errors import CollectiveError, InputError
 class Calls:
     """Each method is `Group`'s of the same name, but returns a Pending. Calls run in order."""
 
-    def __init__(self, channel: Channel, awaited: bool = False) -> None:
+    def __init__(self, channel: Channel, standing: Standing, awaited: bool = False) -> None:
         """`awaited` promises a wait for each call at once, so no other thread is woken for it."""
-        self._channel, self._awaited = channel, awaited
+        self._awaited = awaited
         self.label = ""  # for a layer above: its own words for the call, which must match too
+        self.follow(channel, standing)
+
+    def follow(self, channel: Channel, standing: Standing) -> None:
+        """For the group's own use. A program may keep this object, or a method, across reforms."""
+        self._channel, self._standing = channel, standing
         self._size, self._ranks = channel.seat.membership.size, channel.seat.ranks
 
     def all_to_all(
@@ -56,8 +63,6 @@ class Calls:
         outs: list[np.ndarray] = []
         datas: list[np.ndarray] = []
         try:
-            if channel.newcomer:
-                channel.newcomer.note(kind.__name__)
             if kind is Compiler.broadcast:
                 options = (read_rank("root", options[0], self._size),)
                 datas = per_rank("buffer", data, count)
@@ -71,10 +76,23 @@ class Calls:
                 channel.wait_for_room()
             key = tuple(map(_describe, options))
             operation = channel.programs.apply(kind, outs, datas, options, key, self.label)
-            return channel.submit(operation, self._awaited)
+            pending = channel.submit(operation, self._awaited)
+            if channel.ledger.met.elsewhere:
+                channel.ledger.met.elsewhere.clear()
+            if self._standing.newcomers:
+                self._note_standing(kind, pending.step, options)
+            return pending
         except BaseException as error:
-            started = channel.ledger.note_raised(before)  # then it may still count
-            self.refuse(kind.__name__, error, [] if started else outs, datas)
+            channel.ledger.note_raised(step := channel.ledger.step_since(before))
+            self._note_standing(kind, step, options)
+            self.refuse(kind.__name__, error, outs if step == inf else [], datas)
+
+    def _note_standing(self, kind: Callable[..., None], step: float, options: Any) -> None:
+        gives, gets = kind is not Compiler.barrier, False
+        if kind is Compiler.broadcast:
+            gives = type(options[0]) is int and options[0] in self._ranks
+            gets = not gives or len(self._ranks) > 1
+        self._standing.note(self._channel.ledger, step, gives, gets)
 
     def refuse(
         self, name: str, error: BaseException, outs: list[np.ndarray], datas: list[np.ndarray]

@@ -26,7 +26,6 @@ from timeweave.client.bell import Bell
 from timeweave.client.hazards import Hazards
 from timeweave.client.joining import Admission, Seat
 from timeweave.client.ledger import Ledger
-from timeweave.client.newcomer import Newcomer
 from timeweave.client.operations import Operation, Programs
 from timeweave.client.pending import Pending
 from timeweave.client.resuming import RESUME_S, Resumption
@@ -40,6 +39,7 @@ SIGN_DELAY_S = 0.1
 DOUBT_S = 4.0  # after a resumption, for which a failure may be another restart in disguise
 PARENT_READ_S = 0.1  # for a parent group's thread to read what has come
 MAX_OPEN_CALLS = 64  # a further one waits, which bounds the scratch memory and the agent's queue
+FORKED = "a group cannot be used in a process forked from its own"
 
 
 class Phase(Enum):
@@ -91,7 +91,6 @@ class Channel:
         self.agent, self.seat, self.hazards, self._parent = agent, seat, hazards, parent
         self.ledger = Ledger(seat.membership.committed_step)
         self.programs = Programs(seat.membership.size, seat.ranks)
-        self.newcomer = Newcomer(self.ledger) if seat.is_newcomer else None
         self.phase = RUNNING
         self.failure: str | None = None  # from FAILING on
         self.unreachable: tuple[str, ...] = ()
@@ -116,7 +115,7 @@ class Channel:
         if reason := self.failure or self._wishes.reason:
             raise CollectiveError(f"{reason} (the group is broken until reform())")
         if not self._thread.is_alive():
-            raise CollectiveError("a group cannot be used in a process forked from its own")
+            raise CollectiveError(FORKED)
 
     @property
     def failure_of_messages(self) -> str | None:
@@ -169,7 +168,7 @@ class Channel:
             if timeout_s is None:
                 self._read_for(pending)
             if pending.outcome is None:
-                self._bell.until(pending.done, timeout_s)
+                self._bell.until(lambda: pending.outcome is not None, timeout_s)
         except BaseException as interruption:
             self._stop_reading()
             self.abort(f"was interrupted by {type(interruption).__name__}")
@@ -321,6 +320,7 @@ class Channel:
                 self._pause(early_s)
             self.hazards.calls.pop(call, None)
             self._clocks.due_s = math.inf
+            self.ledger.returned = call.last_step
             call.pending.outcome = call.receipt()
             calls.popleft()
             self.programs.give_back(call.operation)
@@ -479,7 +479,7 @@ class Channel:
         with self._lock:
             calls = list(self.ledger.open)
             self.failed_calls += len(calls)
-            self.unreachable = verdict.unreachable if verdict else ()
+            self.unreachable = self.ledger.unreachable = verdict.unreachable if verdict else ()
             if verdict and not self._wishes.reason:
                 self.departure = verdict.departure
             self.failure = reason = self._wishes.reason or reason

@@ -16,6 +16,8 @@ from timeweave.remote.statedir import StateDir, is_loopback
 
 T = TypeVar("T")
 
+SIZE_NAMES = "TIMEWEAVE_SIZE", "WORLD_SIZE", "SLURM_NTASKS"
+
 
 @dataclass(frozen=True)
 class Identity:
@@ -65,6 +67,16 @@ def _launch_name() -> str:
     return "-".join(parts)
 
 
+def _name_of_whole_launch(size: int) -> str:
+    """It waits for nobody, so any new name will do, unless it has been given one.
+
+    A rank of a larger launch that makes a group of its own has not.
+    """
+    sizes = _values(*SIZE_NAMES)
+    named = _values("TIMEWEAVE_LAUNCH") if not sizes or sizes[0].strip() == str(size) else []
+    return named[0] if named else secrets.token_hex(8)
+
+
 def _values(*names: str) -> list[str]:
     return [os.environ[name] for name in names if os.environ.get(name)]
 
@@ -104,13 +116,12 @@ def identify(
             *("TIMEWEAVE_RANKS", "RANK", "SLURM_PROCID"),
         )
     if size is None:
-        size = _read(int, "TIMEWEAVE_SIZE", "WORLD_SIZE", "SLURM_NTASKS")
+        size = _read(int, *SIZE_NAMES)
     ranks = tuple(map(int, ranks))
     if not ranks or list(ranks) != sorted(set(ranks)) or ranks[0] < 0 or ranks[-1] >= size:
         raise InputError(f"this process's ranks {list(ranks)} must ascend within 0 to {size - 1}")
     if not launch:
-        whole = len(ranks) == size  # it waits for nobody, so any name that is new will do
-        launch = secrets.token_hex(8) if whole else _launch_name()
+        launch = _name_of_whole_launch(size) if len(ranks) == size else _launch_name()
     limited = os.environ.get("TIMEWEAVE_RANK_BYTES_PER_S")
     return Identity(
         state,

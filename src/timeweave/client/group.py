@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from types import TracebackType
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 from urllib.parse import quote
 
 import msgspec
@@ -22,20 +22,29 @@ from timeweave.client.agent_socket import SILENCE_S, AgentSocket
 from timeweave.client.arguments import Arrays, dtype_name, read_rank
 from timeweave.client.bell import Shielded
 from timeweave.client.calls import Calls
-from timeweave.client.channel import Channel
+from timeweave.client.channel import FORKED, Channel
 from timeweave.client.environment import Identity, identify
+from timeweave.client.errors_met import Entry, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.hazards import Hazards
 from timeweave.client.joining import Admission, Joiner, Seat
 from timeweave.client.memory import allocate
+from timeweave.client.newcomer import Newcomer, Standing
 from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
 from timeweave.client.transfer import Transfer, Unreceived
 from timeweave.errors import CollectiveError, InputError
 from timeweave.model.membership import Member, Membership
 from timeweave.remote.credentials import group_prefix
-from timeweave.remote.rendezvous import Answer, Join, route_family
+from timeweave.remote.rendezvous import (
+    Answer,
+    Join,
+    family_of,
+    lineage,
+    route_family,
+    subgroup_stem,
+)
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -75,7 +84,8 @@ def _one_verdict(
             if call.__name__.endswith(("send", "recv")):
                 group._pairs.note_raised(messages_before, call.__name__.endswith("recv"))
             else:
-                group._channel.ledger.note_raised(steps_before)
+                ledger = group._channel.ledger
+                ledger.note_raised(ledger.step_since(steps_before))
             if not isinstance(error, CollectiveError):
                 group._channel.abort(f"was interrupted by {type(error).__name__}")
                 group._pairs.interrupt(error)
@@ -151,6 +161,11 @@ class Group:
         self._joiner = Joiner(identity)
         self._hazards: Hazards = parent._hazards if parent else Hazards()
         self._subgroups: list[Group] = []
+        # A route's calls are not the program's, which sees only their messages.
+        kin = None if family_of(request.group) else parent
+        self._elsewhere: dict[str, Entry] = kin._elsewhere if kin else {}
+        self._newcomers: dict[str, Newcomer] = kin._newcomers if kin else {}
+        self._pid = os.getpid()
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
         self._closed = False
@@ -168,9 +183,19 @@ class Group:
         self.hosts = tuple(member.host for member in seat.first.members for _ in member.ranks)
         self.size, self.rank = len(self.members), self.ranks[0]
         self._channel: Channel = Channel(agent, seat, self._hazards, parent)
-        self.start = Calls(self._channel)
-        self.awaited = Calls(self._channel, awaited=True)
-        self._pairs = Pairs(self, self._channel)
+        names = tuple(lineage(self._request.group))
+        self._channel.ledger.met = ErrorsMet(names, self._elsewhere)
+        self._newcomers.pop(names[-1], None)
+        if seat.is_newcomer and self.can_reform:
+            self._newcomers[names[-1]] = Newcomer()
+        standing = Standing(names, self.generation, self._newcomers)
+        if hasattr(self, "start"):
+            self.start.follow(self._channel, standing)
+            self.awaited.follow(self._channel, standing)
+        else:
+            self.start = Calls(self._channel, standing)
+            self.awaited = Calls(self._channel, standing, awaited=True)
+        self._pairs = Pairs(self, self._channel, standing)
         self._tokens = TokenCalls(self.awaited, self.hosts, self.ranks)
 
     @property
@@ -303,17 +328,23 @@ class Group:
 
         It waits for nobody, and only its members need call. It fails and reforms on its own.
         """
+        self._check_process()
         timeout_s = self.arrival_timeout_s if arrival_timeout_s is None else arrival_timeout_s
         chosen = {self.members[read_rank("a subgroup's rank", rank, self.size)] for rank in ranks}
         if chosen.isdisjoint(self._identity.ranks):
             return None
         digest = hashlib.sha256(msgspec.json.encode([name, sorted(chosen)])).hexdigest()[:12]
         self._subgroup_counts[digest] += 1
-        group = f"{self._request.group}/{self.generation}.{digest}.{self._subgroup_counts[digest]}"
+        stem = subgroup_stem(self._channel.seat.first, self.generation)
+        group = f"{stem}.{digest}.{self._subgroup_counts[digest]}"
         return self._open_subgroup(group, chosen, timeout_s)
 
+    def _check_process(self) -> None:
+        if os.getpid() != self._pid:
+            raise CollectiveError(FORKED)
+
     def _open_route(self, source: int, target: int, timeout_s: float) -> Group:
-        name = f"{route_family(self._channel.seat.first.group, self.generation)}.{source}-{target}"
+        name = f"{route_family(self._channel.seat.first, self.generation)}.{source}-{target}"
         route = self._open_subgroup(name, {self.members[source], self.members[target]}, timeout_s)
         route._pairs.disuse()
         return route
@@ -332,10 +363,12 @@ class Group:
             launch_size=0,
             patience_s=_read_timeout(timeout_s),
             first_members=tuple(member.ranks for member in members),
+            first_hosts=tuple(member.host for member in members),
         )
         identity = replace(self._identity, ranks=own)
         agent = AgentSocket(identity.state, identity.host, SILENCE_S)
-        answer = Answer(Membership(identity.job, group, 0, members))
+        launch = self._channel.seat.first.launch
+        answer = Answer(Membership(identity.job, group, 0, members, launch=launch))
         subgroup = Group(identity, request, (agent, answer), parent=self)
         self._subgroups = [each for each in self._subgroups if not each._closed] + [subgroup]
         return subgroup
@@ -361,8 +394,9 @@ class Group:
           though lost ranks may have returned from it. Otherwise this raises OutcomeUnknown.
 
         A newcomer stays one until it has the others' state. `has_state` says whether it has, in
-        place of the guess that docs/client.md describes.
+        place of the rule in docs/client.md.
         """
+        self._check_process()
         if self._closed:
             raise CollectiveError("the group is closed")
         if not self.can_reform:
@@ -383,49 +417,73 @@ class Group:
     @property
     def _has_been_used(self) -> bool:
         called = self._channel.ledger.numbered > self._channel.seat.first.committed_step
-        return called or self._pairs.numbered > 0 or self._has_raised
+        return called or self._pairs.numbered > 0 or self._channel.ledger.met.has_raised
 
     def _ask_to_reform(self, has_state: bool | None, **options: object) -> Admission:
         old, pairs = self._channel, self._pairs
         pairs.close()
         old.close()
-        if has_state is None and old.newcomer:
-            undisturbed = not any(each._has_raised for each in (self, *self._subgroups))
-            has_state = old.newcomer.has_state(undisturbed, pairs.missed_message)
+        met = old.ledger.met.first()
         request = old.seat.request(
             old.failure,
             progress=old.ledger.progress,
-            unreachable=old.unreachable or pairs.unreachable,
-            lacks_state=has_state is False,
+            unreachable=old.unreachable
+            or pairs.unreachable
+            or (met.book.unreachable if met else ()),
             messages=pairs.last_messages(),
             doubts=pairs.doubts(),
+            **self._claim_to_state(has_state),
             **options,
         )
         return self._joiner.join(request)
 
-    @property
-    def _has_raised(self) -> bool:
-        return self._channel.ledger.raised_step is not None or self._pairs.has_raised
+    def _claim_to_state(self, has_state: bool | None) -> dict[str, Any]:
+        """Fields of the request, from which the reform learns whether this is a newcomer."""
+        ledger, pairs = self._channel.ledger, self._pairs
+        if has_state is not None or not (newcomer := self._newcomers.get(self._request.group)):
+            return {"lacks_state": not (has_state is None or has_state)}
+        if (needed := newcomer.conditions(lambda book: book in (ledger, pairs))) is None:
+            return {"lacks_state": True}
+        steps = (int(each.number) for each in needed if each.book is ledger)
+        messages = (pairs.doubt_of(each.number) for each in needed if each.book is pairs)
+        return {"state_step": max(steps, default=-1), "state_messages": tuple(messages)}
 
     def _enter_reformed(self) -> Reformed:
         assert self._admission
         old, (agent, answer) = self._channel, self._admission
-        settled_step = -1 if answer.settled_step is None else answer.settled_step
-        try:
-            counted = old.ledger.settle(settled_step)
-        except MemoryError as error:
-            raise CollectiveError("no memory to complete a call that counts") from error
-        message_counted = self._pairs.settle(answer.messages)
-        if counted is None:
-            counted = not old.failed_calls if message_counted is None else message_counted
-        result = self._tokens.result_up_to(settled_step)
+        if (settled_step := answer.settled_step) is not None:
+            try:
+                old.ledger.settle(settled_step)
+            except MemoryError as error:
+                raise CollectiveError("no memory to complete a call that counts") from error
+            self._pairs.settle(answer.messages)
+        counted = self._counted()
+        result = self._tokens.result_up_to(-1 if settled_step is None else settled_step)
         unreceived = self._pairs.unreceived(answer.messages)
-        self._hazards.forget(old)
+        self._forget_failures()
         self._enter(agent, answer, old.seat.arrival_timeout_s)
+        old.ledger.met.close()
         self._admission, seat = None, self._channel.seat
         step, rejoined = seat.first.committed_step, seat.is_newcomer
         settled = self.members, self.generation, step, counted, rejoined, answer.newcomers
         return Reformed(*settled, result, unreceived)
+
+    def _counted(self) -> bool:
+        ledger = self._channel.ledger
+        if not (met := ledger.met.first()):
+            return True
+        if (verdict := met.verdict) is not None:
+            return verdict
+        if met.book in (ledger, self._pairs):
+            return cast(bool, Unknown("the controllers no longer know how its generation ended"))
+        return cast(bool, Unknown("it is a subgroup's, whose own reform() settles it"))
+
+    def _forget_failures(self) -> None:
+        """The program now repeats what has failed, here or in a subgroup, on the same buffers."""
+        if self._channel.failure:
+            self._hazards.forget(self._channel)
+        for subgroup in self._subgroups:
+            subgroup._forget_failures()
 
     def abort(self, reason: str = "no reason given") -> None:
         """Break the group now, from any thread. Every rank's calls fail, naming this rank."""
@@ -441,6 +499,9 @@ class Group:
             subgroup.close()
         self._channel.close()
         self._hazards.forget(self._channel)
+        self._channel.ledger.met.close()
+        self._newcomers.pop(self._request.group, None)
+        self._joiner.close()
 
     def __enter__(self) -> Group:
         return self

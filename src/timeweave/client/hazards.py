@@ -46,7 +46,7 @@ class Hazards:
         kept = [array for arrays in self._spared.copy().values() for array in arrays]
         for call in self.calls.copy():
             earlier = call.operation
-            if not call.pending.done():
+            if call.pending.outcome is None:
                 outs = [out for out in outs if not overlap([out], earlier.outs + earlier.datas)]
             kept += earlier.datas + (earlier.outs if call.delivered else [])
         poison(outs, kept)

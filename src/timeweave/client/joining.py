@@ -45,6 +45,7 @@ class Joiner:
         self._identity, self._sign_ticket = identity, secrets.token_hex(6)
         self._controllers = Controllers(identity.state)
         self._attempt = ("", 0)  # a ticket that may yet be admitted, and its agent's incarnation
+        self._agent: AgentSocket | None = None  # that such a ticket names
 
     def join(self, request: Join, stop: Callable[[], bool] | None = None) -> Admission:
         """Block until a generation admits this process. Raises CollectiveError if none does.
@@ -55,7 +56,7 @@ class Joiner:
         start_s = time.monotonic()
         deadline = math.inf if stop else start_s + request.patience_s
         request = replace(request, process=f"{_PROCESS}.{os.getpid()}", protocol=ipc.PROTOCOL)
-        agent, answer = None, Answer()
+        agent, self._agent, answer = self._agent, None, Answer()
         self._away_until_s = start_s + AWAY_S * request.resuming
         try:
             while not answer.final and not (stop and stop()):
@@ -100,16 +101,22 @@ class Joiner:
                         deadline = start_s + request.patience_s + DECISION_S * is_member
                 if left_s <= 0:
                     break
-                if welcome is None:
+                if welcome is None and not self._attempt[0]:
                     agent.close()
                     agent = None
             raise self._refusal(request, answer, time.monotonic() - start_s)
         except BaseException:
-            if agent is not None:
+            if self._attempt[0] and request.generation >= 0 and not stop:
+                self._agent = agent  # which stands in for this process, if it stops meanwhile
+            elif agent is not None:
                 agent.close()
             raise
         finally:
             self._controllers.close()
+
+    def close(self) -> None:
+        if self._agent:
+            self._agent.close()
 
     def enter(self, agent: AgentSocket) -> None:
         """The admission is being used, so a later attempt is for the generation after it."""
@@ -204,6 +211,7 @@ class Seat:
         self.first = self.membership = answer.membership
         self.members = tuple(rank for member in self.first.members for rank in member.ranks)
         self.ranks = tuple(map(self.members.index, identity.ranks))
+        self.resumptions = answer.resumptions  # before `first`
         self.is_newcomer = identity.ranks[0] in answer.newcomers
         self.who = f"{name_ranks(self.ranks)} on {identity.host}"
         self.arrival_timeout_s = request.patience_s
@@ -217,6 +225,7 @@ class Seat:
         """For the generation after this one."""
         fields["failure"] = shorten(failure or "")
         generation, patience_s = self.membership.generation, self.arrival_timeout_s
+        fields["launch"] = self.first.launch
         return replace(self._request, generation=generation, patience_s=patience_s, **fields)
 
     def show_life(self, failure: str | None, unreachable: tuple[str, ...]) -> bool:

@@ -21,6 +21,7 @@ from math import inf
 
 from timeweave.agent import ipc
 from timeweave.client.arguments import poison
+from timeweave.client.errors_met import ErrorsMet, Way
 from timeweave.client.memory import take_back
 from timeweave.client.operations import Operation
 from timeweave.client.pending import Pending, Receipt
@@ -50,13 +51,16 @@ class OpenCall:
 
 class Ledger:
     def __init__(self, committed_step: int) -> None:
-        self.committed = self.held = self.numbered = committed_step
+        self.returned = self.committed = self.held = self.numbered = committed_step
         self.whole_step = committed_step  # the last step of the latest call that can count
-        self.raised_step: float | None = None  # of the first that raised; infinite if it cannot
+        self.met = ErrorsMet()
+        self.unreachable: tuple[str, ...] = ()
         self.open: deque[OpenCall] = deque()
         self.unsent: deque[OpenCall] = deque()  # those with a step that the agent has yet to get
         self.unknown: list[OpenCall] = []  # those that raised OutcomeUnknown
         self._certain = False
+        self._last_possible: float = inf  # no later step counts
+        self._settled = False
 
     @property
     def progress(self) -> Progress:
@@ -72,14 +76,18 @@ class Ledger:
         self.unsent.append(call)
         return call
 
-    def note_raised(self, whole_step_before: int) -> bool:
-        """A call has raised, which began when `whole_step` was this. Returns whether it started."""
-        started = self.whole_step > whole_step_before
-        self.note_raised_at(self.whole_step if started else inf)
-        return started
+    def step_since(self, whole_step_before: int) -> float:
+        """Of a call that began when `whole_step` was this. Infinite if it has not started."""
+        return self.whole_step if self.whole_step > whole_step_before else inf
 
-    def note_raised_at(self, step: float) -> None:
-        self.raised_step = step if self.raised_step is None else min(self.raised_step, step)
+    def note_raised(self, step: float) -> None:
+        self.met.note(Way.CALL_RAISED, self, step)
+
+    def verdict(self, step: float) -> bool | None:
+        """Whether the call that ends with this step counts, or None while that is not known."""
+        if step == inf or step > self._last_possible:
+            return False
+        return True if self._settled or step <= self.returned else None
 
     def note_held(self, message: ipc.Held) -> OpenCall:
         """Only the fact, which must be kept whatever becomes of the work that follows."""
@@ -105,10 +113,9 @@ class Ledger:
     def fail(self, calls: list[OpenCall], certain: bool, agent_let_go: bool) -> None:
         """Leave these calls' buffers as a failure must. `errors` then says how each one ends."""
         self._certain = certain
-        for call in calls:
-            self.note_raised_at(call.pending.step)
         last = self.committed if certain else self.held
         self.unknown = [call for call in calls if call.last_step <= last]
+        self._last_possible = self.unknown[-1].last_step if self.unknown else self.returned
         if not agent_let_go:  # it may wake and go on using them
             take_back(region for call in calls for region in call.operation.lent)
         for call in self.unknown:
@@ -127,9 +134,10 @@ class Ledger:
         for call in calls:
             yield OutcomeUnknown(unsettled) if call in self.unknown else CollectiveError(reason)
 
-    def settle(self, settled_step: int) -> bool | None:
-        """Complete the calls that count. Returns whether the first that raised does, if any did."""
+    def settle(self, settled_step: int) -> None:
+        """Complete the calls that count."""
         for call in self.unknown:
             if call.last_step <= settled_step:
                 call.deliver()
-        return None if self.raised_step is None else self.raised_step <= settled_step
+        self._last_possible = min(settled_step, self._last_possible)
+        self._settled, self.unreachable = True, ()

@@ -36,9 +36,11 @@ from timeweave.agent import ipc
 from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.arguments import RefusedCall, check_buffers, per_rank, poison, read_rank
 from timeweave.client.bell import Bell
-from timeweave.client.channel import Channel
+from timeweave.client.channel import FORKED, Channel
 from timeweave.client.copying import copy
+from timeweave.client.errors_met import Way
 from timeweave.client.joining import GREETING_S
+from timeweave.client.newcomer import Standing
 from timeweave.client.pending import Receipt
 from timeweave.client.route import ABORTED, Failure, Route, like
 from timeweave.client.transfer import CHECK_S, Transfer, Unreceived
@@ -58,7 +60,7 @@ FAREWELL = Failure("it has no more messages", departure=Departure.FINISHED)
 class Pairs:
     """One process's messages in one generation of a group."""
 
-    def __init__(self, group: Group, channel: Channel) -> None:
+    def __init__(self, group: Group, channel: Channel, standing: Standing) -> None:
         self.group, self._channel = group, channel
         self._lock = threading.Lock()
         self._later: list[Callable[[], object]] = []
@@ -69,14 +71,13 @@ class Pairs:
         self.failure: str | None = None
         self.unreachable: tuple[str, ...] = ()  # the hosts that it is blamed on
         self.numbered = self._posted = 0  # of the transfers
-        self.missed_message = False  # a receive has failed
-        self._raised: float | None = None  # the first to raise here; infinite if it never began
-        self.error_read: int | None = None  # which stands in for that, in a program that polls
+        self.met, self._standing = channel.ledger.met, standing
+        self._settled = False
         self._lost: set[int] = set()  # those that failed and do not count
         self._unfinished: set[int] = set()
         self._doubts: dict[Message, Transfer] = {}
         self._untaken: dict[Message, Unreceived] = {}  # in doubt too, but with no receive
-        self._family = route_family(channel.seat.first.group, group.generation)
+        self._family = route_family(channel.seat.first, group.generation)
         self._members, self._generation = group.members, group.generation
         self._errands: SimpleQueue[Callable[[], object] | None] = SimpleQueue()
         self._working = threading.Lock()  # held for good by the thread that runs them
@@ -108,6 +109,9 @@ class Pairs:
         transfer = Transfer(self, arrays[0], peer, int(tag), incoming)
         self.numbered = transfer.number
         self._hand_over(lambda: self._post(transfer), even_if_failed=True)
+        self.met.elsewhere.clear()
+        if self._standing.newcomers:
+            self._standing.note(self, transfer.number, gives=not incoming, gets=incoming)
         return transfer
 
     def abort(self, reason: str) -> None:
@@ -131,20 +135,27 @@ class Pairs:
         """For a route's own group, whose end its agent need not remember."""
         self.failure = "a route has no messages of its own"
 
-    @property
-    def has_raised(self) -> bool:
-        return self._raised is not None or bool(self._lost)
-
     def note_raised(self, numbered_before: int, incoming: bool) -> None:
         """A call has raised, which began when `numbered` was this."""
-        self.note_raised_at(
-            self.numbered if self.numbered > numbered_before else math.inf, incoming
-        )
+        number = self.numbered if self.numbered > numbered_before else math.inf
+        self.note_raised_at(number)
+        self._standing.note(self, number, gives=not incoming, gets=incoming)
 
-    def note_raised_at(self, number: float, incoming: bool) -> None:
-        """The program meets this one's error. `counted` is about the first that it met."""
-        self._raised = self._raised or number
-        self.missed_message |= incoming
+    def note_raised_at(self, number: float) -> None:
+        self.met.note(Way.MESSAGE_RAISED, self, number)
+
+    def verdict(self, number: float) -> bool | None:
+        """Whether the transfer with this number counts, or None while that is not known."""
+        if number > self._posted:
+            return None if number <= self.numbered and not self._closed else False
+        if number in self._unfinished or (self.doubt_of(number) and not self._settled):
+            return None
+        return number not in self._lost
+
+    def doubt_of(self, number: float) -> Message | None:
+        return next(
+            (key for key, each in self._doubts.copy().items() if each.number == number), None
+        )
 
     def last_messages(self) -> tuple[Message, ...]:
         """The last that this end saw commit, on each route whose ends may see it differently."""
@@ -155,14 +166,11 @@ class Pairs:
     def doubts(self) -> tuple[Message, ...]:
         return *self._doubts, *self._untaken
 
-    def settle(self, counted: Collection[Message]) -> bool | None:
-        """Returns whether the first transfer that raised counts, if any did."""
+    def settle(self, counted: Collection[Message]) -> None:
         for message in self._doubts.keys() & counted:
             self._doubts[message].counted = True
             self._lost.discard(self._doubts[message].number)
-        if (number := self._raised or self.error_read) is None:
-            return None
-        return number <= self._posted and number not in self._lost
+        self._settled, self.unreachable = True, ()
 
     def unreceived(self, counted: Collection[Message]) -> tuple[Unreceived, ...]:
         """Each source's in the order of their sending."""
@@ -289,7 +297,6 @@ class Pairs:
     def end(self, transfer: Transfer, outcome: Receipt | CollectiveError) -> None:
         if isinstance(outcome, CollectiveError):
             self._lost.add(transfer.number)
-            self.missed_message |= transfer.incoming
         self.when_unlocked(lambda: transfer.finish(outcome))
         self.when_unlocked(lambda: self._unfinished.discard(transfer.number))
 
@@ -327,12 +334,12 @@ class Pairs:
     @property
     def _group_failure(self) -> str | None:
         if self._pid != os.getpid():
-            return "a group cannot be used in a process forked from its own"
+            return FORKED
         return self._channel.failure_of_messages
 
     def _post(self, transfer: Transfer) -> None:
-        group, peer, self._posted = self.group, transfer.peer, transfer.number
         self._unfinished.add(transfer.number)
+        group, peer, self._posted = self.group, transfer.peer, transfer.number
         if self.failure:
             self.end(transfer, CollectiveError(self.failure))
             return

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from math import inf
 from typing import TYPE_CHECKING, Any, Self
 
+from timeweave.client.errors_met import Way
 from timeweave.errors import CollectiveError
 
 if TYPE_CHECKING:
@@ -41,6 +42,8 @@ def when_done(future: Future, action: Callable[[], object]) -> None:
 class Notifier:
     """An outcome that is set once, and the callbacks that wait for it."""
 
+    _calling_back = 0  # the thread that runs them
+
     def __init__(self) -> None:
         # These two are for the group's own use.
         self.outcome: Receipt | CollectiveError | None = None
@@ -63,11 +66,18 @@ class Notifier:
             callbacks, self.callbacks = self.callbacks, []
         for callback in callbacks:
             try:
+                self._calling_back = threading.get_ident()
                 callback(self)
             except BaseException as error:
                 if not on_own_thread and not isinstance(error, Exception):
                     raise
                 log.exception("a call's callback failed")
+            finally:
+                self._calling_back = 0
+
+    @property
+    def _way_of_looking(self) -> Way:
+        return Way.IN_CALLBACK if self._calling_back == threading.get_ident() else Way.POLLED
 
 
 class Pending(Notifier):
@@ -81,7 +91,13 @@ class Pending(Notifier):
         self.step: float = inf  # the call counts if this does
 
     def done(self) -> bool:
-        return self.outcome is not None
+        if isinstance(outcome := self.outcome, CollectiveError):
+            self._note_look()
+        return outcome is not None
+
+    def _note_look(self) -> None:
+        ledger = self._channel.ledger
+        ledger.met.note(self._way_of_looking, ledger, self.step)
 
     @property
     def error(self) -> CollectiveError | None:
@@ -89,6 +105,7 @@ class Pending(Notifier):
         if not isinstance(outcome := self.outcome, CollectiveError):
             return None
         self.failure_seen = True
+        self._note_look()
         return outcome
 
     def wait(self) -> Receipt:
@@ -98,19 +115,19 @@ class Pending(Notifier):
                 self._channel.wait_for(self, None)
             if type(outcome := self.outcome) is Receipt:
                 return outcome
+            assert self.error
+            raise self.error
         except BaseException:
-            self._channel.ledger.note_raised_at(self.step)
+            self._channel.ledger.note_raised(self.step)
             raise
-        assert self.error
-        raise self.error
 
     def join(self, timeout_s: float | None = None) -> bool:
         """Block until the call ends, well or badly. False if it has not after `timeout_s`."""
         try:
             self.let_end(timeout_s)
-            return self.outcome is not None
+            return self.done()
         except BaseException:
-            self._channel.ledger.note_raised_at(self.step)
+            self._channel.ledger.note_raised(self.step)
             raise
 
     def let_end(self, timeout_s: float | None = None) -> None:

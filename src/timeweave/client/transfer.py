@@ -42,15 +42,17 @@ class Transfer(Notifier):
     def done(self) -> bool:
         if self.outcome is None:
             self._pairs.check(self)
-        return self.outcome is not None
+        return self._look() is not None
+
+    def _look(self) -> Receipt | CollectiveError | None:
+        if isinstance(outcome := self.outcome, CollectiveError):
+            self._pairs.met.note(self._way_of_looking, self._pairs, self.number)
+        return outcome
 
     @property
     def error(self) -> CollectiveError | None:
         """Why it failed; None if it succeeded or is still running."""
-        if not isinstance(outcome := self.outcome, CollectiveError):
-            return None
-        self._pairs.error_read = self._pairs.error_read or self.number
-        return outcome
+        return outcome if isinstance(outcome := self._look(), CollectiveError) else None
 
     def wait(self) -> Receipt:
         """Block until it ends. Raises CollectiveError; Ctrl-C aborts the group."""
@@ -58,7 +60,7 @@ class Transfer(Notifier):
         if isinstance(self.outcome, Receipt):
             return self.outcome
         assert self.outcome
-        self._pairs.note_raised_at(self.number, self.incoming)
+        self._pairs.note_raised_at(self.number)
         raise self.outcome
 
     def join(self) -> None:
@@ -67,8 +69,9 @@ class Transfer(Notifier):
             since_s = time.monotonic()
             while not self._bell.until(lambda: self.outcome is not None, CHECK_S):
                 self._pairs.check(self, since_s)
+            self._look()
         except BaseException as interruption:
-            self._pairs.note_raised_at(self.number, self.incoming)
+            self._pairs.note_raised_at(self.number)
             self._pairs.group.abort(f"interrupted by {type(interruption).__name__}")
             self._pairs.interrupt(interruption)
             raise

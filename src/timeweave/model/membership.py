@@ -32,6 +32,7 @@ class Membership(msgspec.Struct, frozen=True, dict=True):
     generation: int  # 0, and one more after each reform
     members: tuple[Member, ...]  # in rank order; the first one's agent is the root
     committed_step: int = -1  # the last step of earlier generations that counts
+    launch: str = ""  # random, and new each time that a launch starts under the group's name
 
     @cached_property
     def size(self) -> int:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 from collections.abc import Iterable, Sequence
-from itertools import groupby
+from itertools import accumulate, groupby
 from typing import NamedTuple
 
 import msgspec
@@ -62,9 +62,13 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     running: bool = False  # its host's agent serves a working generation of this group
     protocol: int = 1  # that it and its agent speak
     failure: str = ""  # its error, for those who are still waiting to resume
-    lacks_state: bool = False  # it was a newcomer, and is not known to have got the others' state
+    lacks_state: bool = False  # it is a newcomer, and stays one whatever counts
+    state_step: int = -1  # or it stays one unless this step counts
+    state_messages: tuple[Message, ...] = ()  # and these
     messages: tuple[Message, ...] = ()  # the last that it saw commit, on each route in question
     doubts: tuple[Message, ...] = ()  # that it holds, but could not return from
+    launch: str = ""  # as in the membership that it was last in
+    first_hosts: tuple[str, ...] = ()  # of `first_members`
 
     @property
     def departs(self) -> bool:
@@ -103,14 +107,35 @@ class Presence(msgspec.Struct, frozen=True):
     exits: list[Seated] = []  # the last places, in their launches, of processes that have ended
 
 
+class Holding(msgspec.Struct, frozen=True, array_like=True):
+    """A process's place in a group, as its agent's heartbeats list it."""
+
+    group: str
+    generation: int
+    ranks: tuple[int, ...]
+    alive: bool = True  # else it is frozen, which has yet to end that generation
+    closed: bool = False  # it has left a subgroup that never made a step
+
+
 def launch_name(group: str) -> str:
     """The name of the group that `connect()` made, of which this is a subgroup or the same."""
     return group.partition("/")[0]
 
 
-def route_family(group: str, generation: int) -> str:
+def lineage(group: str) -> list[str]:
+    """Its parents' names, and then its own."""
+    return list(accumulate(group.split("/"), "{}/{}".format))
+
+
+def subgroup_stem(parent: Membership, generation: int) -> str:
+    """How the names of a generation's subgroups begin. No other launch has the same."""
+    launch = f".{parent.launch}" * (parent.group == launch_name(parent.group))
+    return f"{parent.group}/{generation}{launch}"
+
+
+def route_family(parent: Membership, generation: int) -> str:
     """How the names of a generation's routes begin."""
-    return f"{group}/{generation}{ROUTES}"
+    return subgroup_stem(parent, generation) + ROUTES
 
 
 def family_of(group: str) -> str:

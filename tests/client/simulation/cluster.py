@@ -29,7 +29,7 @@ from timeweave.client import (
     route,
     transfer,
 )
-from timeweave.control.groups import deaths, rendezvous
+from timeweave.control.groups import attendance, deaths, rendezvous
 from timeweave.control.groups import presence as sightings
 from timeweave.control.storage.store import Entry
 from timeweave.errors import Unavailable
@@ -39,7 +39,7 @@ from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer
-SERVICE = deaths, door, presence, sightings, rendezvous
+SERVICE = attendance, deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 
 
@@ -81,6 +81,7 @@ class Agent(Freezable):
         if not ((term := self.cluster.term).stopped or term.cut_off):
             stopping = stopping or bool(self.door.stopping)
             term.rendezvous.deaths.hear_agent(self.host, self.pid, self, stopping)
+            term.rendezvous.note_holdings(self.host, self.door.reporter.holdings())
 
     def die(self) -> None:
         term = self.cluster.term

@@ -13,7 +13,7 @@ from tests.client.simulation.story import run_story
 from tests.simulation.job import Violation, require
 from timeweave.agent import clients, door, presence
 from timeweave.client import agent_socket, channel, group, ledger, newcomer, pairs, resuming
-from timeweave.control.groups import deaths, generations, rendezvous
+from timeweave.control.groups import attendance, deaths, generations, rendezvous
 from timeweave.control.groups.presence import Sightings
 
 LATE_S = 100
@@ -349,6 +349,25 @@ def planting(owner, name, replacement):
     return lambda monkeypatch: monkeypatch.setattr(owner, name, replacement)
 
 
+def together(*plantings):
+    return lambda monkeypatch: [plant(monkeypatch) for plant in plantings]
+
+
+def outsiders_oust_members(monkeypatch):
+    def admissible(record, members, outsiders, alive):
+        present = generations._ranks(members)
+        return generations._latest(j for j in outsiders if present.isdisjoint(j.ranks))
+
+    def reform(record, members, outsiders, alive, quiet_s, waited_s, real=generations._reform):
+        whole = generations._ranks(members + outsiders) >= generations._ranks(
+            record.membership.members
+        )
+        return real(record, members, outsiders, alive, inf if whole else quiet_s, waited_s)
+
+    monkeypatch.setattr(generations, "_admissible", admissible)
+    monkeypatch.setattr(generations, "_reform", reform)
+
+
 def nothing(*_):
     return None
 
@@ -356,7 +375,7 @@ def nothing(*_):
 no_reports = planting(presence.Reporter, "_send", nothing)
 no_stand_in = planting(clients.Connection, "stand_in", nothing)
 endless_patience = planting(Sightings, "silent_s", lambda *_: 0.0)
-calls_never_start = planting(ledger.Ledger, "note_raised", lambda self, _: self.note_raised_at(inf))
+calls_never_start = planting(ledger.Ledger, "step_since", lambda *_: inf)
 BUGS = {
     a_restart_with_ids_dealt_in_turn: _renumber,
     agents_restart_one_right_after_another: planting(door, "RECOVERY_S", 0),
@@ -370,12 +389,15 @@ BUGS = {
     a_rank_dies_while_its_group_resumes: planting(deaths.Deaths, "note_exit", nothing),
     an_agent_is_away_for_long: _ignore_farewells,
     an_agent_restarts_just_after_a_replacement_is_admitted: planting(
-        deaths.Deaths, "note_replaced", nothing
+        deaths.Deaths,
+        "exits",
+        lambda self, group, _, real=deaths.Deaths.exits: real(self, group, {}),
     ),
     that_busy_ranks_agent_restarts: no_stand_in,
     a_rank_turns_busy_as_it_resumes_and_its_agent_is_next: no_stand_in,
-    an_agent_is_slow_to_stop_inside_a_reform: planting(
-        agent_socket.NoAgent, "stopping", property(lambda _: False, nothing)
+    an_agent_is_slow_to_stop_inside_a_reform: together(
+        planting(agent_socket.NoAgent, "stopping", property(lambda _: False, nothing)),
+        planting(deaths.Deaths, "is_restarting", nothing),
     ),
     a_new_subgroup_awaits_a_late_rank_after_a_restart: no_reports,
     that_late_rank_freezes: endless_patience,
@@ -384,20 +406,20 @@ BUGS = {
     ),
     a_frozen_ranks_agent_restarts_too: planting(presence.Heir, "silent_s", lambda _: 0.0),
     a_second_fault_strikes_while_a_newcomer_gets_the_state: planting(
-        newcomer.Newcomer, "has_state", lambda *_: True
+        newcomer.Newcomer, "conditions", lambda *_: []
     ),
-    a_host_reboots_twice_before_it_is_admitted: planting(
-        rendezvous._Meeting, "_forget_rivals", nothing
+    a_host_reboots_twice_before_it_is_admitted: together(
+        planting(rendezvous._Meeting, "_forget_rivals", nothing), outsiders_oust_members
     ),
     the_leader_is_cut_off_during_a_reform: _ignore_the_term,
     the_leader_pauses_during_a_reform: planting(rendezvous, "STALL_S", inf),
-    a_host_misses_a_death_while_the_root_is_frozen: planting(rendezvous, "UNTOLD_S", 0),
+    a_host_misses_a_death_while_the_root_is_frozen: planting(attendance, "UNTOLD_S", 0),
     a_rank_is_interrupted_while_a_new_subgroup_resumes: planting(
         resuming.Resumption, "_depart", nothing
     ),
     an_all_reduce_is_interrupted: calls_never_start,
-    a_send_is_interrupted: planting(pairs.Pairs, "settle", lambda *_: False),
-    a_receive_is_interrupted: planting(pairs.Pairs, "settle", lambda *_: False),
+    a_send_is_interrupted: planting(pairs.Pairs, "verdict", lambda *_: False),
+    a_receive_is_interrupted: planting(pairs.Pairs, "verdict", lambda *_: False),
     a_reform_is_interrupted: planting(group.Group, "_has_been_used", True),
     an_agent_dies_under_a_message: planting(pairs.Pairs, "doubt", nothing),
 }
@@ -413,30 +435,6 @@ def test_its_planted_bug_is_caught(scenario, monkeypatch):
     BUGS[scenario](monkeypatch)
     with pytest.raises(Violation):
         scenario()
-
-
-@pytest.mark.parametrize(
-    ("calls", "failed", "has_state"),
-    [
-        ("", "broadcast", False),
-        ("broadcast", "broadcast", False),
-        ("broadcast barrier", "all_reduce", False),
-        ("all_gather", "broadcast", False),
-        ("broadcast all_reduce", "all_reduce", True),
-        ("all_reduce", "barrier", True),
-        ("broadcast", None, True),
-        ("", None, False),
-    ],
-)
-def test_when_a_newcomer_is_known_to_have_the_state(calls, failed, has_state):
-    steps = ledger.Ledger(4)
-    entrant = newcomer.Newcomer(steps)
-    for call in calls.split():
-        entrant.note(call)
-        steps.committed = steps.numbered = steps.numbered + 1
-    if failed:
-        entrant.note(failed)
-    assert entrant.has_state(undisturbed=not failed, missed_message=False) == has_state
 
 
 @pytest.mark.parametrize("seed", range(12))

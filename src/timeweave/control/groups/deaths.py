@@ -8,7 +8,7 @@ order. It also reports ranks whose process has ended.
 from __future__ import annotations
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
 from math import inf
 
 from cachetools import TTLCache
@@ -20,6 +20,7 @@ from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 MAX_ENTRIES = 1 << 16
 MEMORY_S = 30.0
 PROMPT_S = HEARTBEAT_EVERY_S + SILENCE_S / 2  # a later closing may be a live agent's timeout
+RESTART_S = 22.0  # for which ranks wait for an agent that has stopped in order
 GRACE_S = 2.5  # in which a live agent, or a rank on its host, would have been heard again
 
 
@@ -32,13 +33,18 @@ class Deaths:
         self._heard: TTLCache[int, tuple[float, object]] = _table()  # when, on which connection
         self._closed: TTLCache[int, tuple[float, str]] = _table()  # when, and its host
         self._stopped: TTLCache[str, frozenset[int]] = _table()  # each host's, in order
-        self._exits: TTLCache[str, dict[int, str]] = _table()  # by launch: each rank's host
-        self._admitted: TTLCache[str, dict[int, int]] = _table()  # its first generation
+        self._away: TTLCache[str, float] = _table()  # until when each host's restart may last
+        self._exits: TTLCache[str, dict[int, tuple[int, str]]]  # by launch: generation and host
+        self._exits = _table()
 
     def hear_agent(self, host: str, incarnation: int, connection: object, stopping: bool) -> bool:
         """Returns whether `connection` is new, and so has yet to be watched."""
+        stopped, now_s = self._stopped.get(host, frozenset()), time.monotonic()
         if stopping:
-            self._stopped[host] = self._stopped.get(host, frozenset()) | {incarnation}
+            self._stopped[host] = stopped | {incarnation}
+        if incarnation not in stopped and (stopping or host in self._away):
+            back_s = min(self._away.get(host, inf), now_s + GRACE_S)  # the next one has spoken
+            self._away[host] = now_s + RESTART_S if stopping else back_s
         _, before = self._heard.get(incarnation, (0, None))
         self._heard[incarnation] = time.monotonic(), connection
         self._closed.pop(incarnation, None)
@@ -60,20 +66,22 @@ class Deaths:
             for each in (incarnation, *self._stopped.get(host, ()))
         )
 
+    def is_restarting(self, host: str) -> bool:
+        """Then nobody can say whether its ranks are alive."""
+        return time.monotonic() < self._away.get(host, -inf)
+
     def note_exit(self, host: str, seat: Seated) -> None:
-        """A report may come after the process has been replaced."""
-        admitted = self._admitted.get(seat.group, {})
         exits = self._exits[seat.group] = self._exits.get(seat.group, {})
-        exits.update((r, host) for r in seat.ranks if seat.generation >= admitted.get(r, 0))
+        for rank in seat.ranks:
+            exits[rank] = max(exits.get(rank, (-1, "")), (seat.generation, host))
 
-    def note_replaced(self, launch: str, ranks: Iterable[int], generation: int) -> None:
-        for rank in ranks:
-            admitted = self._admitted[launch] = self._admitted.get(launch, {})
-            admitted[rank] = generation
-            self._exits.get(launch, {}).pop(rank, None)
+    def has_exits(self, group: str) -> bool:
+        return launch_name(group) in self._exits
 
-    def exit_among(self, group: str, ranks: frozenset[int]) -> str:
-        """Names one of these launch ids whose process has ended, if any has."""
-        exits = self._exits.get(launch_name(group), {})
-        rank = min(ranks.intersection(exits), default=None)
-        return "" if rank is None else f"rank {rank} on host {exits[rank]} has left: it has exited"
+    def exits(self, group: str, entered: Mapping[int, int]) -> dict[int, str]:
+        """The host of each launch id whose process has ended, and has not been replaced.
+
+        `entered` is from the launch's record. A process may end long after its replacement came.
+        """
+        exits = self._exits.get(launch_name(group), {}).items()
+        return {rank: host for rank, (last, host) in exits if last >= entered.get(rank, 0)}

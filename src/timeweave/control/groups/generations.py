@@ -6,14 +6,14 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
    one must have ended, and step numbers jump past any that it can have used.
 2. Only members start a reform. An outsider has another state than theirs, so it gets in only if
    all of them, and it too if it has been in the group, ask to `admit`. It is a *newcomer* in
-   every generation until it knows that it has their state.
+   every generation until it has their state, which may depend on what that reform counts.
 3. A reform is decided at once when every member's rank has come.
 4. Otherwise it needs half of the members' ranks or hosts, and GRACE_S with no new arrival
    (twice that without a strict majority). It also waits, up to the arrival timeout, for
-   ranks that have said that they are alive.
-5. When the data links have split the group, the largest side goes on and waits for no other.
-6. A host that most members blame is left out, unless it repeats the blame, which shows that the
-   data links reach it again. Even so it is left out the second time running.
+   ranks that are known to be alive. No outsider in their place shortens either wait.
+5. Hosts are left out for the ranks' blame (see `blame`), but only if half remain, or `min_size`.
+6. A process of another launch never gets in. Nor does any new one while they look like a second
+   launch that waits for the name, since nothing tells a replacement from one of those.
 7. A step counts only if a member saw it commit. Where those who came are too few to be sure that
    none did, they are told so, and go on only if they ask to `discard` it.
 8. After an agent's orderly restart the group *resumes*, unseen by its program: only with every
@@ -23,20 +23,21 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
 
 from __future__ import annotations
 
-from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from typing import Literal
 
 import msgspec
 
+from timeweave.control.groups.blame import judge
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.membership import QUORUM, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import Join, Message, name_ranks
 
 GRACE_S = 2.5
-REMEMBERED_GENERATIONS = 256
+REMEMBERED_GENERATIONS = 256  # besides those that a rank which was left out may come from
 MAX_NAMED_HOSTS = 8
 RESTART_STEPS = 10**12  # more than a generation makes in years, and plain to see in a log
 
@@ -55,10 +56,18 @@ class Record(msgspec.Struct, frozen=True):
     broken: str = ""  # why this generation cannot resume
     counted: tuple[Message, ...] = ()  # in doubt when it formed, that count
     owed: tuple[Owed, ...] = ()
+    unheard: dict[int, tuple[int, ...]] = {}  # by rank: generations of whose end it may yet ask
+    entered: dict[int, int] = {}  # by rank: the generation that admitted its process, unless 0
+    launch_size: int = 0
+
+    def has_outlived(self, join: Join) -> bool:
+        """Whether it comes from an earlier launch under this name."""
+        return join.launch not in ("", self.membership.launch)
 
     def has_member(self, join: Join) -> bool:
         """It may have given up on a resumption just as that was decided."""
-        return 0 <= self.membership.generation - join.generation <= self.resumed
+        behind = self.membership.generation - join.generation
+        return 0 <= behind <= self.resumed and not self.has_outlived(join)
 
 
 @dataclass(frozen=True)
@@ -75,32 +84,12 @@ def _share(membership: Membership, present: set[int]) -> float:
     return membership.share(hosts=sum(map(bool, counts)), ranks=sum(counts))
 
 
-def cut_off(joins: Sequence[Join]) -> set[str]:
-    """The hosts beyond a split in the data links: they and the largest side blame each other.
-
-    Hosts that blame the same hosts are one side. A blamed host that has woken or been reconnected
-    hears the verdict and repeats it, so it is on the side that blames it, and stays.
-    """
-    sides: dict[frozenset[str], list[Join]] = {}
-    for join in sorted(joins, key=lambda join: min(join.ranks)):
-        if join.unreachable:
-            sides.setdefault(frozenset(join.unreachable), []).append(join)
-    if len(sides) < 2:
-        return set()
-    blamed = max(sides, key=lambda blamed: sum(len(join.ranks) for join in sides[blamed]))
-    staying = {join.host for join in sides.pop(blamed)}
-    return {
-        join.host
-        for their_blame, side in sides.items()
-        if their_blame & staying and any(join.host in blamed for join in side)
-        for join in side
-    } - staying
-
-
 def first_record(join: Join) -> Record:
     """A subgroup's generation 0, which its ranks derived without a controller."""
-    members = tuple(Member("", 0, ranks) for ranks in join.first_members)
-    return Record(Membership(join.job, join.group, 0, members))
+    hosts = join.first_hosts or [""] * len(join.first_members)
+    places = zip(hosts, join.first_members, strict=True)
+    members = tuple(Member(host, 0, ranks) for host, ranks in places)
+    return Record(Membership(join.job, join.group, 0, members, launch=join.launch))
 
 
 def decide(
@@ -114,59 +103,111 @@ def decide(
 ) -> Record | Wait:
     """The next generation, or what it still waits for.
 
-    `arrivals` are in order of first arrival, and `alive` are ranks that asked to be waited for.
+    `arrivals` are in order of first arrival, and `alive` are members' ranks that are known to be.
     The last member came `quiet_s` ago and the first `waited_s` ago. `may_be_running` is whether
     the controllers have yet to hear of the present generation's end. `gave_up` are ranks that
     came and stopped waiting.
     """
-    members, outsiders = _current(record, arrivals)
-    outsiders = [join for join in outsiders if join.generation < 0 or join.admit]
-    if len({join.protocol for join in members + outsiders}) > 1:
-        spoken = {join.protocol: join.host for join in members + outsiders}
-        hosts = " and ".join(f"{host} speaks {number}" for number, host in sorted(spoken.items()))
-        behind = f"upgrade those at {name_release(min(spoken))}"
-        return Wait(f"the hosts' agents differ in their protocol: {hosts}; {behind}")
+    if record:
+        arrivals = [join for join in arrivals if not record.has_outlived(join)]
+    incarnations = {join.host: join.incarnation for join in arrivals}
+    arrivals = [join for join in arrivals if join.incarnation == incarnations[join.host]]
+    members = _latest(join for join in arrivals if record and record.has_member(join))
+    outsiders = [
+        join
+        for join in arrivals
+        if not (record and record.has_member(join)) and (join.generation < 0 or join.admit)
+    ]
     if record is None or not members:
-        return _launch(record, outsiders, may_be_running, gave_up)
+        return _launch(record, outsiders, bool(alive), may_be_running, gave_up)
     if all(join.resuming for join in members):
         if missing := _ranks(record.membership.members) - _ranks(members):
             away = [m.host for m in record.membership.members if missing.intersection(m.ranks)]
-            where = ", ".join(filter(None, away[:MAX_NAMED_HOSTS]))  # a new subgroup's are unknown
+            where = ", ".join(filter(None, away[:MAX_NAMED_HOSTS]))
             reason = f"{name_ranks(missing)} did not come back" + f" on {where}" * bool(where)
-            return Wait(reason, missing=frozenset(missing))
-        return _resume(record, members)
+            return _mixed_protocols(members) or Wait(reason, missing=frozenset(missing))
+        return _mixed_protocols(members) or _resume(record, members)
     members = [join for join in members if not join.resuming]
-    if not all(join.admit for join in members):
-        outsiders = []
-    return _reform(record, members, outsiders, alive, quiet_s, waited_s)
+    outsiders = _admissible(record, members, outsiders, alive)
+    return _mixed_protocols(members + outsiders) or _reform(
+        record, members, outsiders, alive, quiet_s, waited_s
+    )
 
 
 def _ranks(holders: Iterable[Join | Member]) -> set[int]:
     return {rank for holder in holders for rank in holder.ranks}
 
 
+def _latest(arrivals: Iterable[Join]) -> list[Join]:
+    """One request for each rank."""
+    taken: set[int] = set()
+    kept = []
+    for join in reversed(list(arrivals)):
+        if taken.isdisjoint(join.ranks):
+            taken.update(join.ranks)
+            kept.append(join)
+    return kept
+
+
+def _mixed_protocols(joins: Sequence[Join]) -> Wait | None:
+    spoken = {join.protocol: join.host for join in joins}
+    if len(spoken) < 2:
+        return None
+    hosts = " and ".join(f"{host} speaks {number}" for number, host in sorted(spoken.items()))
+    behind = f"upgrade those at {name_release(min(spoken))}"
+    return Wait(f"the hosts' agents differ in their protocol: {hosts}; {behind}")
+
+
+def _admissible(
+    record: Record, members: Sequence[Join], outsiders: Sequence[Join], alive: Collection[int]
+) -> list[Join]:
+    """Rules 2 and 6. One host's processes may be replacements for ranks that have come back."""
+    if not all(join.admit for join in members):
+        return []
+    present = _ranks(members)
+    living = present.union(alive)
+    outsiders = [join for join in outsiders if join.launch_size == members[0].launch_size]
+    rivals = [j for j in outsiders if j.generation < 0 and not living.isdisjoint(j.ranks)]
+    if len({j.host for j in rivals}) > 1 or _share(record.membership, _ranks(rivals)) >= QUORUM:
+        outsiders = [join for join in outsiders if join.generation >= 0]
+    return _latest(join for join in outsiders if present.isdisjoint(join.ranks))
+
+
 def _launch(
-    record: Record | None, arrivals: Sequence[Join], may_be_running: bool, gave_up: Collection[int]
+    record: Record | None,
+    arrivals: Sequence[Join],
+    is_running: bool,
+    may_be_running: bool,
+    gave_up: Collection[int],
 ) -> Record | Wait:
-    size = max((join.launch_size for join in arrivals), default=0)
-    if record is None:
-        if missing := set(range(size)) - _ranks(arrivals):
-            blamed = missing.difference(gave_up) or missing
-            return Wait(f"{name_ranks(blamed)} of {size} did not connect")
-        return _next(None, arrivals, -1)
-    old = record.membership
-    generation = old.generation - record.resumptions
-    if not size or len(_ranks(arrivals)) < size:
+    # What is left of the last launch under this name may have another size.
+    sizes = {join.launch_size for join in arrivals}
+    launches = {size: _latest(j for j in arrivals if j.launch_size == size) for size in sizes}
+    size = min(sizes, key=lambda size: size - len(_ranks(launches[size])), default=0)
+    arrivals = launches.get(size, [])
+    if mixed := _mixed_protocols(arrivals):
+        return mixed
+    missing = set(range(size)) - _ranks(arrivals)
+    blamed = missing.difference(gave_up)
+    if record and record.membership.members and size and not blamed:
+        # No step commits without every member host, so the word of one agent ends that doubt.
+        hosts = [member.host for member in record.membership.members]
+        vacated = {join.host for join in arrivals}.intersection(hosts)
+        if is_running or any(j.running for j in arrivals) or (may_be_running and not vacated):
+            return Wait(
+                f"a launch of the same name may still be running, with {hosts[0]} as its first "
+                "host: end it, or give this one a name of its own (TIMEWEAVE_LAUNCH)"
+            )
+    if missing or not size:
+        if not (record and record.membership.members):
+            return Wait(f"{name_ranks(blamed or missing)} of {size} did not connect")
+        generation = record.membership.generation - record.resumptions
         return Wait(
             f"generation {generation} formed without it, and has not called reform(admit=True)"
         )
-    # No step commits without every member host, so the word of one agent ends the doubt.
-    vacated = {member.host for member in old.members} & {join.host for join in arrivals}
-    if any(join.running for join in arrivals) or (may_be_running and not vacated):
-        return Wait(
-            f"a launch of the same name may still be running, with {old.members[0].host} as its "
-            "first host: end it, or give this one a name of its own (TIMEWEAVE_LAUNCH)"
-        )
+    if record is None:
+        return _next(None, arrivals, -1)
+    old = record.membership
     first_step = ((old.committed_step + 1) // RESTART_STEPS + 1) * RESTART_STEPS
     return _next(record, arrivals, first_step - 1, settled=False)
 
@@ -194,13 +235,10 @@ def _reform(
     old, returning = record.membership, _ranks(members)
     present = returning | _ranks(outsiders)
     if lost := _ranks(old.members) - returning:
-        # A straggler may be the very process that a member, who is a moment late, has replaced.
-        restarted = _ranks(join for join in outsiders if join.generation < 0)
-        share, missing = _share(old, present), lost - restarted
-        absent = f"{name_ranks(missing or lost)} did not come"
-        if share < QUORUM and not all(0 < join.min_size <= len(present) for join in members):
+        absent = f"{name_ranks(lost - present or lost)} did not come"
+        if not _are_enough(old, members, present):
             return Wait(f"{absent}, and fewer than half may not go on without reform(min_size=...)")
-        if missing and quiet_s < (GRACE_S if share > QUORUM else 2 * GRACE_S):
+        if quiet_s < (GRACE_S if _share(old, present) > QUORUM else 2 * GRACE_S):
             return Wait(absent)
         if lost.intersection(alive) and waited_s < max(join.patience_s for join in members):
             return Wait(absent)
@@ -217,31 +255,16 @@ def _reform(
             "may have returned from it. reform(discard=True) goes on without it",
             in_doubt=quiet_s >= GRACE_S,
         )
-    blame = Counter(host for join in members for host in set(join.unreachable) for _ in join.ranks)
-    suspects = frozenset(host for host, votes in blame.items() if 2 * votes > len(returning))
-    reached = {join.host for join in members if join.host in join.unreachable}
-    unreached = {join.host for join in members} - reached
-    left_out = cut_off(members) | suspects & (unreached | record.suspects)
-    kept = [join for join in (*members, *outsiders) if join.host not in left_out]
-    return _next(record, kept or members, step, suspects)
+    left_out, suspects = judge(old, members, record.suspects)
+    staying = [join for join in members if join.host not in left_out]
+    kept = staying + [join for join in outsiders if join.host not in left_out]
+    if not (staying and _are_enough(old, staying, _ranks(kept))):
+        kept = [*members, *outsiders]  # whose calls fail until enough of them reach each other
+    return _next(record, kept, step, suspects)
 
 
-def _current(record: Record | None, arrivals: Sequence[Join]) -> tuple[list[Join], list[Join]]:
-    """Members and outsiders, less those replaced since, or whose agent has restarted since."""
-    incarnation = {join.host: join.incarnation for join in arrivals}
-    taken: set[int] = set()
-    members: list[Join] = []
-    outsiders: list[Join] = []
-    for kept in (members, outsiders):
-        for join in reversed(arrivals):
-            if (
-                bool(record and record.has_member(join)) == (kept is members)
-                and join.incarnation == incarnation[join.host]
-                and taken.isdisjoint(join.ranks)
-            ):
-                taken.update(join.ranks)
-                kept.append(join)
-    return members, outsiders
+def _are_enough(old: Membership, members: Sequence[Join], ranks: set[int]) -> bool:
+    return _share(old, ranks) >= QUORUM or all(0 < j.min_size <= len(ranks) for j in members)
 
 
 def _next(
@@ -260,17 +283,46 @@ def _next(
     if record and by_ranks.keys() == {member.ranks for member in record.membership.members}:
         members = tuple(by_ranks[member.ranks] for member in record.membership.members)
     generation = record.membership.generation + 1 if record else 0
-    membership = Membership(arrivals[0].job, arrivals[0].group, generation, members, step)
-    tickets = frozenset(join.ticket for join in arrivals)
+    tickets, first = frozenset(join.ticket for join in arrivals), arrivals[0]
+    launch = record.membership.launch if record and settled else min(tickets)
+    membership = Membership(first.job, first.group, generation, members, step, launch)
     if record is None:
-        return Record(membership, tickets)
-    oldest = generation - REMEMBERED_GENERATIONS
-    ends = {old: last for old, last in record.settled.items() if old >= oldest}
+        return Record(membership, tickets, launch_size=first.launch_size)
+    stayed = [join for join in arrivals if record.has_member(join)]
+    counted, owed = settle_messages(record.owed if settled else (), arrivals, _ranks(stayed))
+    with_state = (
+        join
+        for join in stayed
+        if not join.lacks_state and join.state_step <= step
+        if all(each in counted for each in join.state_messages)
+    )
+    unheard = _unheard(record, arrivals)
+    asked, oldest = set(chain(*unheard.values())), generation - REMEMBERED_GENERATIONS
+    ends = {old: last for old, last in record.settled.items() if old >= oldest or old in asked}
     if settled:
         ends[generation - 1] = step
-    behind = (join for join in arrivals if join.lacks_state or not record.has_member(join))
-    newcomers = tuple(sorted(_ranks(behind)))
-    entered = _ranks(join for join in arrivals if record.has_member(join))
-    counted, owed = settle_messages(record.owed if settled else (), arrivals, entered)
-    following = Record(membership, tickets, ends, suspects, 1, newcomers, record.resumptions)
-    return msgspec.structs.replace(following, counted=counted, owed=owed)
+    return Record(
+        membership,
+        tickets,
+        ends,
+        suspects,
+        newcomers=tuple(sorted(_ranks(arrivals) - _ranks(with_state))),
+        resumptions=record.resumptions,
+        counted=counted,
+        owed=owed,
+        unheard=unheard,
+        entered=record.entered | dict.fromkeys(_ranks(arrivals) - _ranks(stayed), generation),
+        launch_size=first.launch_size,
+    )
+
+
+def _unheard(record: Record, arrivals: Sequence[Join]) -> dict[int, tuple[int, ...]]:
+    """A rank that is left out may have missed its last admission, and a resumption before that."""
+    present, last = _ranks(arrivals), record.membership.generation
+    unheard = {rank: each for rank, each in record.unheard.items() if rank not in present}
+    for rank in _ranks(record.membership.members) - present:
+        unheard[rank] = (*unheard.get(rank, ()), last - 2, last - 1, last)
+    for join in arrivals:
+        if join.generation >= 0 and not record.has_member(join):
+            unheard |= dict.fromkeys(join.ranks, (join.generation,))
+    return unheard

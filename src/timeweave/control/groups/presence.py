@@ -3,16 +3,18 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Sequence
 from math import inf
 from typing import NamedTuple
 
 from cachetools import TTLCache
 
-from timeweave.remote.rendezvous import Seated, launch_name
+from timeweave.remote.rendezvous import Holding, Seated, launch_name
+from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 MAX_GROUPS = 1 << 16
 MEMORY_S = 60.0
+HOLDING_LIFE_S = 1.5 * HEARTBEAT_EVERY_S
 
 
 class Sighting(NamedTuple):
@@ -29,6 +31,19 @@ class Sightings:
             TTLCache(MAX_GROUPS, MEMORY_S, time.monotonic) for _ in range(2)
         )
         self._host_s: TTLCache[str, float] = TTLCache(MAX_GROUPS, MEMORY_S, time.monotonic)
+        self._holdings: TTLCache[str, tuple[float, Sequence[Holding]]]  # by host, and when
+        self._holdings = TTLCache(MAX_GROUPS, HOLDING_LIFE_S, time.monotonic)
+
+    def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
+        self._holdings[host] = time.monotonic(), holdings
+
+    def holdings(self, host: str, group: str, since_s: float = -inf) -> list[Holding] | None:
+        """The places in a group that this host's agent last listed. None if it has been silent."""
+        at_s, holdings = self._holdings.get(host, (-inf, ()))
+        return [each for each in holdings if each.group == group] if at_s > since_s else None
+
+    def seen_in(self, group: str) -> Collection[int]:
+        return self._in_group.get(group, {}).keys()
 
     def note(self, host: str, seat: Seated) -> None:
         self._host_s[host] = now_s = time.monotonic()

@@ -11,17 +11,20 @@ import asyncio
 import dataclasses
 import logging
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import accumulate, chain
+from itertools import chain
 from math import inf
 
 import msgspec
+from cachetools import TTLCache
 
+from timeweave.control.groups.archive import FORGOTTEN, PREFIX, Archive
+from timeweave.control.groups.attendance import SIGN_LIFE_S, Attendance
 from timeweave.control.groups.deaths import Deaths
-from timeweave.control.groups.generations import Record, Wait, cut_off, decide, first_record
+from timeweave.control.groups.generations import Record, Wait, decide, first_record
 from timeweave.control.groups.presence import Sightings
-from timeweave.control.storage.store import ABSENT, MAX_COMMIT_KEYS, Store, in_commits
+from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.remote.connection import Refused
@@ -33,28 +36,28 @@ from timeweave.remote.rendezvous import (
     QUOTING,
     RESUME_POLL_S,
     Answer,
+    Holding,
     Join,
     Presence,
     Seated,
+    launch_name,
+    lineage,
     name_ranks,
 )
 
-PREFIX = "generations/"
 MAX_RANKS = 1 << 16
 MAX_MEETINGS = 8192
-KEPT_RECORDS = 4096
-FORGET_EVERY = 256  # new groups, starting with the first of a term
 TICK_S = 0.02
 ARRIVAL_LIFE_S = 4 * POLL_S  # a process that has stopped asking is forgotten after this
-SIGN_LIFE_S = 2 * POLL_S
 RIVAL_LIFE_S = 1.5 * POLL_S  # a process that has not asked again for this long has been replaced
 BRISK_S = 10.0  # a resumption that takes longer is waiting for ranks that are late
-UNTOLD_S = 7.5  # for ranks that have yet to hear of a failure, since nobody can tell them
 READ_EVERY_S = 0.25  # during a reform
 STALL_S = 1.0  # a tick that takes this long was deaf
 MAX_NAME_LENGTH = 900
 
 _UNREAD = Wait("the controllers' store did not answer")
+_NO_RECORD = "the controllers have no record of this group: launch it again"
+_LAUNCHED_AGAIN = "the group went on without it: another launch has started under its name"
 
 log = logging.getLogger(__name__)
 
@@ -114,10 +117,12 @@ class _Meeting:
         record = self.record
         if record is None or record.has_member(join):
             return False
-        return 0 <= join.generation < record.membership.generation
+        return 0 <= join.generation < record.membership.generation or record.has_outlived(join)
 
     def refusal(self, join: Join) -> str:
         """Why asking again would not help, if so."""
+        if (record := self.record) and record.has_outlived(join):
+            return _NO_RECORD if record.membership.launch == FORGOTTEN else _LAUNCHED_AGAIN
         if self.has_left_out(join):
             asks_back = join.admit and not join.resuming
             return "" if asks_back else "the group went on without it; see reform(admit=True)"
@@ -129,7 +134,8 @@ class _Meeting:
 
     def answer(self, join: Join, silent_s: float = inf, dead_agents: tuple[int, ...] = ()) -> bytes:
         record = self.record
-        settled = record.settled.get(join.generation) if record else None
+        known = record and (join.ticket in record.tickets or not record.has_outlived(join))
+        settled = record.settled.get(join.generation) if record and known else None
         if record is None or not self.admits(join):
             refusal = self.refusal(join)
             answer = Answer(
@@ -179,16 +185,22 @@ class Rendezvous:
 
         Every commit expects the revisions in `fence`.
         """
-        self._store, self._running, self._fence = store, running, dict(fence or {})
+        self._store, self._fence = store, dict(fence or {})
         self._sightings, self.deaths = Sightings(), Deaths()
+        self._attendance = Attendance(self._sightings, self.deaths, running)
+        self._archive = Archive(store, running, self._fence)
+        self._launches: TTLCache[str, Record | None]  # as their subgroups last read them
+        self._launches = TTLCache(MAX_MEETINGS, POLL_S, time.monotonic)
         self._meetings: dict[str, _Meeting] = {}
         self._quota = Quota(MAX_MEETINGS)
         self._tasks: set[asyncio.Task[None]] = set()
-        self._created = 0
 
     def close(self) -> None:
         for task in self._tasks:
             task.cancel()
+
+    def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
+        self._sightings.note_holdings(host, holdings)
 
     def note_presence(self, presence: Presence) -> None:
         for seat in presence.seats:
@@ -203,7 +215,11 @@ class Rendezvous:
             raise Refused(refusal, 403)
         meeting = self._meetings.get(join.group) or self._open(join.group)
         if not meeting.admits(join):
-            _check_launch_size(meeting, join)
+            if _other_size(meeting, join) and meeting.revision is None:
+                async with meeting.deciding:
+                    await self._load(join.group, meeting)
+            if refusal := _other_size(meeting, join):
+                raise InputError(refusal)
             now = time.monotonic()
             if join.resuming and not join.departs:
                 seat = Seated(join.group, join.generation, join.ranks, ended=True)
@@ -224,7 +240,7 @@ class Rendezvous:
                     table.pop(join.ticket, None)
                     meeting.gave_up.update(join.ranks if join.withdrawn else ())
                     if meeting.revision is None:
-                        await self._load(PREFIX + join.group, meeting)
+                        await self._load(join.group, meeting)
                     if join.departs:
                         await self._break(meeting, join)
         if not (join.resuming and (missing := meeting.waiting.missing)):
@@ -234,21 +250,24 @@ class Rendezvous:
 
     async def _break(self, meeting: _Meeting, join: Join) -> None:
         """Stored, since a rank may make its subgroup long after another has left it."""
-        key = PREFIX + join.group
         record = meeting.record or (first_record(join) if join.first_members else None)
         if record and record.membership.generation == join.generation and not record.broken:
             record = msgspec.structs.replace(record, broken=_failure(join))
-            if not await self._write(key, meeting, record):
+            if not await self._write(join.group, meeting, record):
                 raise Unavailable("the group's record has changed")
 
-    async def _write(self, key: str, meeting: _Meeting, record: Record) -> bool:
+    async def _write(self, group: str, meeting: _Meeting, record: Record) -> bool:
         revision, meeting.revision = meeting.revision, None
         assert revision is not None
+        key = PREFIX + group
         changes = {key: msgspec.msgpack.encode(record)}
-        won = await self._store.commit(changes, self._fence | {key: revision})
-        await self._load(key, meeting)
+        try:
+            won = await self._store.commit(changes, self._fence | {key: revision})
+        finally:
+            self._launches.pop(group, None)
+        await self._load(group, meeting)
         if won and revision == ABSENT:
-            await self._forget_oldest()
+            await self._archive.note_new_record()
         return won
 
     def _open(self, group: str) -> _Meeting:
@@ -284,25 +303,29 @@ class Rendezvous:
             del self._meetings[group]
             self._quota.give_back(group)
 
-    async def _load(self, key: str, meeting: _Meeting) -> None:
-        entry = await self._store.get(key)
-        record = msgspec.msgpack.decode(entry.value, type=Record) if entry else None
-        meeting.adopt(record, entry.revision if entry else ABSENT)
+    async def _read(self, group: str) -> tuple[Record | None, int]:
+        """With its revision."""
+        if entry := await self._store.get(PREFIX + group):
+            return msgspec.msgpack.decode(entry.value, type=Record), entry.revision
+        return await self._archive.last_of(group), ABSENT
+
+    async def _load(self, group: str, meeting: _Meeting) -> None:
+        meeting.adopt(*await self._read(group))
 
     async def _consider(self, group: str, meeting: _Meeting) -> None:
-        key = PREFIX + group
         if meeting.needs_reading():
-            await self._load(key, meeting)
+            await self._load(group, meeting)
         now = meeting.tick()
         arrivals = [each for each in meeting.arrivals.values() if not meeting.admits(each.join)]
         record = meeting.record or next(
             (first_record(each.join) for each in arrivals if each.join.first_members), None
         )
         generation = record.membership.generation if record else -1
-        if any(each.join.generation > generation for each in arrivals):
+        own = (e.join for e in arrivals if not (record and record.has_outlived(e.join)))
+        if any(join.generation > generation for join in own):
             # Another leader has decided since the record was read, or the record was lost.
-            await self._load(key, meeting)
-            meeting.wait(Wait("the controllers have no record of this group: launch it again"))
+            await self._load(group, meeting)
+            meeting.wait(Wait(_NO_RECORD))
             return
         members = [each for each in arrivals if record and record.has_member(each.join)]
         signs = [s.join for s in meeting.signs.values() if record and record.has_member(s.join)]
@@ -312,9 +335,13 @@ class Rendezvous:
         )
         if meeting.is_new and meeting.waiting.missing:
             failed += self._cut_off_in_parents(group)
-        exited = self.deaths.exit_among(group, meeting.waiting.missing)
-        if (failed or exited) and not meeting.broken:
-            meeting.broken = _failure(failed[0]) if failed else exited
+        exits = await self._exits(group, record)
+        exited = min(meeting.waiting.missing.intersection(exits), default=None)
+        if failed and not meeting.broken:
+            meeting.broken = _failure(failed[0])
+            meeting.changed.notify()
+        elif exited is not None and not meeting.broken:
+            meeting.broken = f"rank {exited} on host {exits[exited]} has left: it has exited"
             meeting.changed.notify()
         contested = _contested(meeting, arrivals, now)
         joins = [
@@ -325,73 +352,43 @@ class Rendezvous:
         if not joins:
             return
         came_s = [each.first_s for each in members] or [now]
-        beyond = cut_off(failed)
-        alive = {rank for join in signs if join.host not in beyond for rank in join.ranks}
-        # One that is busy may have yet to hear that it is in this generation.
-        oldest = max(generation - 1 - (record.resumed if record else 0), 0)
-        here = {(join.host, join.ranks) for join in joins}
-        # With no root to tell them, some hosts learn of the end only from their own deadlines.
-        root = record.membership.members[0].ranks if record else ()
-        untold = now < min(came_s) + UNTOLD_S and all(set(root).isdisjoint(j.ranks) for j in failed)
-        blamed = {host for join in failed for host in join.unreachable}
-        alive.update(
-            rank
-            for each in self._sightings.awaiting_reform(group, SIGN_LIFE_S)
-            if each.seat.generation >= oldest
-            and (each.seat.ended or (untold and each.host not in blamed))
-            and each.host not in beyond
-            and (each.host, each.seat.ranks) not in here
-            for rank in each.seat.ranks
-        )
-        relaunch = record is not None and not members
-        running = relaunch and any(f"{each}/".startswith(f"{group}/") for each in self._running())
         quiet_s, waited_s = now - max(meeting.listening_s, *came_s), now - min(came_s)
+        alive: set[int] = set()
+        running = False
+        if record and members:
+            alive = self._attendance.awaited(record, joins, signs, failed, waited_s, meeting.is_new)
+            alive -= exits.keys()
+        elif record:
+            alive, running = self._attendance.still_running(record, joins, signs)
         outcome = decide(record, joins, alive, quiet_s, waited_s, running, meeting.gave_up)
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
             return
         formed = outcome.membership
-        if record:  # before the write, whose answer may be lost
-            new = (j.ranks for j in joins if j.generation < 0 and j.ticket in outcome.tickets)
-            self.deaths.note_replaced(group, chain(*new), formed.generation)
-        if await self._write(key, meeting, outcome):
+        self._attendance.note_forming(group)  # before the write, whose answer may be lost
+        if await self._write(group, meeting, outcome):
             details = {"group": formed.group, "generation": formed.generation}
             log.info("group formed", extra=details | {"hosts": len(formed.members)})
 
+    async def _exits(self, group: str, record: Record | None) -> dict[int, str]:
+        """Only the launch's own record says which processes have been replaced."""
+        if not (record and self.deaths.has_exits(group)):
+            return {}
+        if (launch := launch_name(group)) != group:
+            if launch not in self._launches:
+                self._launches[launch] = (await self._read(launch))[0]
+            record = self._launches.get(launch)
+        return self.deaths.exits(group, record.entered if record else {})
+
     def _cut_off_in_parents(self, group: str) -> list[Join]:
         """A rank whose data links are cut still looks alive from here, but its parents know."""
-        parents = (self._meetings.get(name) for name in _lineage(group)[:-1])
+        parents = (self._meetings.get(name) for name in lineage(group)[:-1])
         return [
             each.join
             for parent in filter(None, parents)
             for each in (*parent.signs.values(), *parent.arrivals.values())
             if each.join.unreachable and not parent.has_left_out(each.join)
         ][:1]
-
-    async def _forget_oldest(self) -> None:
-        """Launches do not say when they end, so now and then keep only the latest records.
-
-        A running group's is rewritten before it gets old, and not just spared, since it is needed
-        when the group has failed and no longer counts as running. So are those of its parents.
-        """
-        self._created += 1
-        if (self._created - 1) % FORGET_EVERY:
-            return
-        entries = sorted(await self._store.scan(PREFIX), key=lambda entry: entry.revision)
-        needed = {PREFIX + name for group in self._running() for name in _lineage(group)}
-        changes = dict.fromkeys((entry.key for entry in entries[:-KEPT_RECORDS]), None) | {
-            entry.key: entry.value for entry in entries[: -KEPT_RECORDS // 2] if entry.key in needed
-        }
-        if changes:
-            revisions = {entry.key: entry.revision for entry in entries}
-            for commit in in_commits(changes.items(), MAX_COMMIT_KEYS - len(self._fence)):
-                expected = {key: revisions[key] for key in commit}
-                await self._store.commit(commit, self._fence | expected)
-
-
-def _lineage(group: str) -> list[str]:
-    """Its parents' names, and then its own."""
-    return list(accumulate(group.split("/"), "{}/{}".format))
 
 
 def _failure(join: Join) -> str:
@@ -406,13 +403,13 @@ def _contested(meeting: _Meeting, arrivals: list[_Arrival], now: float) -> set[s
     Nothing tells whose the other ranks are, so all are refused.
     """
     new = [each for each in arrivals if each.join.generation < 0]
-    holders: dict[int, _Arrival] = {}
+    holders: dict[tuple[int, int], _Arrival] = {}  # by the launch's size, and rank
     contested = False
     for later in new:
         for rank in later.join.ranks:
-            earlier = holders.setdefault(rank, later)
+            earlier = holders.setdefault(place := (later.join.launch_size, rank), later)
             if earlier.join.process == later.join.process or now > earlier.last_s + RIVAL_LIFE_S:
-                holders[rank] = later
+                holders[place] = later
                 continue
             contested = True
             if earlier.last_s > later.first_s:
@@ -438,25 +435,31 @@ def _decode(body: bytes) -> Join:
         raise InputError(f"ranks {list(join.ranks)} on {join.host} are not among 0 to {size - 1}")
     if len(set(join.ranks)) < len(join.ranks):
         raise InputError(f"a process on {join.host} holds a rank twice")
-    if len(join.job + join.group + join.host + join.ticket) > MAX_NAME_LENGTH:
+    if len(join.job + join.group + join.host + join.ticket + join.launch) > MAX_NAME_LENGTH:
         raise InputError(f"a launch's names have over {MAX_NAME_LENGTH} characters")
     progress = join.progress
     numbers = join.incarnation, join.generation, progress.committed, progress.held, join.protocol
     first = [rank for ranks in join.first_members for rank in ranks]
-    messages = chain(*join.messages, *join.doubts)
+    messages = chain(*join.messages, *join.doubts, *join.state_messages, [join.state_step])
     if not all(-1 <= number < 1 << 62 for number in (*numbers, *first, *messages)):
         raise InputError("a number in the request to join a group is out of range")
     if not join.launch_size and (not first or join.generation < 0):
         raise InputError("a request to join names neither a launch nor a subgroup")
     if not all(join.first_members):
         raise InputError("a subgroup's host has no ranks")
+    if join.first_hosts and len(join.first_hosts) != len(join.first_members):
+        raise InputError("a subgroup's hosts and members differ in number")
     return join
 
 
-def _check_launch_size(meeting: _Meeting, join: Join) -> None:
-    other = next((each.join for each in meeting.arrivals.values()), join)
-    if other.launch_size != join.launch_size:
-        raise InputError(
-            f"{name_ranks(join.ranks)} was launched as one of {join.launch_size} ranks, "
-            f"but {name_ranks(other.ranks)} as one of {other.launch_size}"
-        )
+def _other_size(meeting: _Meeting, join: Join) -> str:
+    """Among new processes only. One with the size of the name's last launch may be its own."""
+    own_size = meeting.record.launch_size if meeting.record else 0
+    new = (each.join for each in meeting.arrivals.values() if each.join.generation < 0)
+    other = next(new, join)
+    if join.generation >= 0 or join.launch_size in (own_size, other.launch_size):
+        return ""
+    return (
+        f"{name_ranks(join.ranks)} was launched as one of {join.launch_size} ranks, "
+        f"but {name_ranks(other.ranks)} as one of {other.launch_size}"
+    )

@@ -1,0 +1,93 @@
+"""Keeps the number of stored group records bounded, since launches do not say when they end.
+
+A launch whose record goes leaves a trace of 20 bytes, so that its name is known to have been used.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable, Mapping
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from timeweave.control.groups.generations import Record
+from timeweave.control.storage.store import ABSENT, MAX_COMMIT_KEYS, Entry, Store, in_commits
+from timeweave.errors import Unavailable
+from timeweave.model.membership import Membership
+from timeweave.remote.rendezvous import launch_name, lineage
+
+PREFIX = "generations/"
+TRACES_PREFIX = "launches/"
+KEPT_RECORDS = 4096
+FORGET_EVERY = 256  # new groups, starting with the first of a term
+KEPT_BATCHES = 4096  # of traces, so up to a million launches
+FORGOTTEN = "forgotten"  # in place of a launch's id, so that none of its processes is a member
+
+Traces = dict[int, tuple[int, int]]  # by the hash of a name: its last generation and step
+
+
+class Archive:
+    def __init__(
+        self, store: Store, running: Callable[[], Iterable[str]], fence: Mapping[str, int]
+    ) -> None:
+        self._store, self._running, self._fence = store, running, dict(fence)
+        self._batches: dict[str, Traces] | None = None  # oldest first, once they have been read
+        self._created = 0
+
+    async def last_of(self, group: str) -> Record | None:
+        """What is left of a launch's record, if it has been forgotten."""
+        if group == launch_name(group):
+            key = xxh3_64_intdigest(group.encode())
+            for traces in reversed((await self._read()).values()):
+                if last := traces.get(key):
+                    return Record(Membership("", group, last[0], (), last[1], FORGOTTEN))
+        return None
+
+    async def note_new_record(self) -> None:
+        """Now and then, keep only the latest records.
+
+        A running group's is rewritten before it gets old, and not just spared, since it is needed
+        when the group has failed and no longer counts as running. So are those of its parents.
+        """
+        self._created += 1
+        if (self._created - 1) % FORGET_EVERY:
+            return
+        entries = sorted(await self._store.scan(PREFIX), key=lambda entry: entry.revision)
+        needed = {PREFIX + name for group in self._running() for name in lineage(group)}
+        old = [entry for entry in entries[:-KEPT_RECORDS] if entry.key not in needed]
+        await self._leave_traces(old)
+        changes = dict.fromkeys((entry.key for entry in old), None) | {
+            entry.key: entry.value for entry in entries[: -KEPT_RECORDS // 2] if entry.key in needed
+        }
+        if changes:
+            revisions = {entry.key: entry.revision for entry in entries}
+            for commit in in_commits(changes.items(), MAX_COMMIT_KEYS - len(self._fence)):
+                expected = {key: revisions[key] for key in commit}
+                await self._store.commit(commit, self._fence | expected)
+
+    async def _read(self) -> dict[str, Traces]:
+        if self._batches is None:
+            entries = sorted(await self._store.scan(TRACES_PREFIX), key=lambda entry: entry.key)
+            batches = {e.key: msgspec.msgpack.decode(e.value, type=Traces) for e in entries}
+            self._batches = self._batches or batches
+        return self._batches
+
+    async def _leave_traces(self, entries: list[Entry]) -> None:
+        launches = (entry for entry in entries if "/" not in entry.key.removeprefix(PREFIX))
+        lasts = (msgspec.msgpack.decode(e.value, type=Record).membership for e in launches)
+        traces = {
+            xxh3_64_intdigest(last.group.encode()): (last.generation, last.committed_step)
+            for last in lasts
+        }
+        if not traces:
+            return
+        batches = await self._read()
+        number = int(max(batches, default="0").removeprefix(TRACES_PREFIX)) + 1
+        key, oldest = f"{TRACES_PREFIX}{number:012}", list(batches)[: 1 - KEPT_BATCHES]
+        # Remembered first, since a trace does no harm while its record is there.
+        batches[key] = traces
+        changes = dict.fromkeys(oldest) | {key: msgspec.msgpack.encode(traces)}
+        if not await self._store.commit(changes, self._fence | {key: ABSENT}):
+            raise Unavailable("another controller leads")
+        for each in oldest:
+            del batches[each]

@@ -1,0 +1,122 @@
+"""Which of a generation's ranks are alive, though they have not come. Kept for one term.
+
+A reform waits for them, and a launch that wants their name waits for their end.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+from cachetools import TTLCache
+
+from timeweave.control.groups.blame import cut_off, turn_round
+from timeweave.control.groups.deaths import Deaths
+from timeweave.control.groups.generations import Record
+from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, Sightings
+from timeweave.model.membership import Member
+from timeweave.remote.rendezvous import POLL_S, Join, launch_name
+
+SIGN_LIFE_S = 2 * POLL_S
+UNTOLD_S = 7.5  # for ranks whose call is held up, and that nobody can tell of a failure
+ATTACHING_S = 1.0  # from a generation's forming until its agents know of it
+
+
+class Attendance:
+    def __init__(
+        self, sightings: Sightings, deaths: Deaths, running: Callable[[], Iterable[str]]
+    ) -> None:
+        self._sightings, self._deaths, self._running = sightings, deaths, running
+        self._term_s = time.monotonic()
+        self._formed_s: TTLCache[str, float]
+        self._formed_s = TTLCache(MAX_GROUPS, ATTACHING_S + HOLDING_LIFE_S, time.monotonic)
+
+    def note_forming(self, group: str) -> None:
+        self._formed_s[group] = time.monotonic()
+
+    def awaited(
+        self,
+        record: Record,
+        joins: Sequence[Join],
+        signs: Sequence[Join],
+        failed: Sequence[Join],
+        waited_s: float,
+        is_new: bool,
+    ) -> set[int]:
+        """The ranks that a reform should wait for. `failed` are those that have seen a failure.
+
+        The root tells every host that it can reach of a generation's end. So a rank that has not
+        heard is waited for only if the root has not come either, or if it has yet to make the
+        subgroup, which `is_new` allows.
+        """
+        old = record.membership
+        failed = turn_round(old, failed)
+        beyond = cut_off(failed)
+        blamed = beyond.union(*(join.unreachable for join in failed))
+        alive = {rank for join in signs if join.host not in beyond for rank in join.ranks}
+        # One that is busy may have yet to hear that it is in this generation.
+        oldest = max(old.generation - 1 - record.resumed, 0)
+        here = {(join.host, join.ranks) for join in joins if join.generation >= 0}
+        rootless = all(set(old.members[0].ranks).isdisjoint(join.ranks) for join in failed)
+        troubled: set[int] = set()
+        for _, host, seat in self._sightings.awaiting_reform(old.group, SIGN_LIFE_S):
+            if seat.generation < oldest or host in beyond or (host, seat.ranks) in here:
+                continue
+            if seat.ended or (rootless and waited_s < UNTOLD_S and host not in blamed):
+                alive.update(seat.ranks)
+            troubled.update(seat.ranks)
+        came = {rank for join in joins if record.has_member(join) for rank in join.ranks}
+        dead = self._deaths.agents(self._sightings.host_silent_s)
+        for member in old.members:
+            if member.host in blamed or came.issuperset(member.ranks):
+                continue
+            if self._deaths.is_restarting(member.host) and member.incarnation not in dead:
+                alive.update(member.ranks)
+            if rootless and member is not old.members[0]:
+                alive.update(set(self._holders(record, member)) - troubled)
+            if is_new:
+                alive.update(self._yet_to_make(old.group, member))
+        return alive
+
+    def _holders(self, record: Record, member: Member) -> Iterator[int]:
+        old = record.membership
+        for each in self._sightings.holdings(member.host, old.group) or ():
+            if (
+                each.alive
+                and not each.closed
+                and each.generation >= old.generation - record.resumed
+            ):
+                yield from each.ranks
+
+    def _yet_to_make(self, group: str, member: Member) -> set[int]:
+        holdings, host = self._sightings.holdings, member.host
+        in_launch = (each for each in holdings(host, launch_name(group)) or () if each.alive)
+        made = {rank for each in holdings(host, group) or () for rank in each.ranks}
+        alive = {rank for each in in_launch for rank in each.ranks}.intersection(member.ranks)
+        return alive.difference(made, self._sightings.seen_in(group))
+
+    def still_running(
+        self, record: Record, joins: Sequence[Join], signs: Sequence[Join]
+    ) -> tuple[set[int], bool]:
+        """The ranks that hold a launch's name, and whether it may be stepping out of earshot.
+
+        An agent that a new process has greeted has just answered for its own host.
+        """
+        old, answered = record.membership, {join.host for join in joins}
+        since_s = self._formed_s.get(old.group, self._term_s - ATTACHING_S) + ATTACHING_S
+        may_yet_speak = time.monotonic() < since_s + HOLDING_LIFE_S
+        holders, heard = (
+            {r for join in signs if join.host not in answered for r in join.ranks},
+            False,
+        )
+        for member in old.members:
+            if member.host in answered:
+                continue
+            holdings = self._sightings.holdings(member.host, old.group, since_s)
+            heard |= holdings is not None
+            present = (e.generation >= old.generation - record.resumed for e in holdings or ())
+            unknown = may_yet_speak or self._deaths.is_restarting(member.host)
+            if any(present) or (holdings is None and unknown):
+                holders.update(member.ranks)
+        listed = not heard and any(launch_name(each) == old.group for each in self._running())
+        return holders, listed
