@@ -93,7 +93,7 @@ class ScriptedService(Service):
         self.call("PUT", "/v1/topology", self.topology.to_json())
         self.report(range(2 * len(self.topology.links)), 1.0)
         status = self.status()
-        for target in status.drained_links + [h.name for h in status.hosts if h.state == "drained"]:
+        for target in status.drained_nodes + status.drained_links:
             self.call("POST", "/v1/drains", Drain(target, undo=True))
         assert not self.settle()
         self.call("POST", "/v1/schedules/collect", Collect())

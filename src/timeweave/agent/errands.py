@@ -38,6 +38,7 @@ from timeweave.remote.messages import (
 )
 from timeweave.remote.obstacles import Obstacle
 from timeweave.remote.release import RELEASE
+from timeweave.remote.rendezvous import launch_name
 from timeweave.remote.survey import Task
 from timeweave.remote.telemetry import (
     HEARTBEAT_EVERY_S,
@@ -222,7 +223,9 @@ class Errands:
         site = self.node.site
         now_s = site.world.now()
         calls = open_calls(self.node.groups.values(), now_s)
-        details = self.obstacles(), RELEASE, revoked, calls, self._stopping
+        groups = (group.context.roster.membership.group for group in self.node.groups.values())
+        launches = sorted(set(map(launch_name, groups)))
+        details = self.obstacles(), RELEASE, revoked, calls, self._stopping, launches
         beat = Heartbeat(self._registration, site.recent.report(now_s), now_s, *details)
         return await self._call(
             "POST", "/v1/agents/heartbeat", beat, into=HeartbeatAnswer, through=self._lifeline

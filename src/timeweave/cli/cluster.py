@@ -58,7 +58,7 @@ def drain(service: Service, target: str, undo: bool) -> None:
     A link is written A:B, or as its index in the topology's `links`.
     """
     now = service.call("POST", "/v1/drains", admin.Drain(target, undo), into=admin.Drained)
-    text = f"drained: {', '.join(now.hosts + now.links) or 'nothing'}"
+    text = f"drained: {', '.join(now.hosts + now.switches + now.links) or 'nothing'}"
     if now.jobs:
         text += f"\nstill have ranks on a drained host, until reshaped: {', '.join(now.jobs)}"
     service.show(now, text)
@@ -111,7 +111,7 @@ def status(service: Service) -> None:
     lines.append(f"hosts: {sum(h.state == 'live' for h in now.hosts)} live of {len(now.hosts)}")
     listed = {
         "silent": [host.name for host in now.hosts if host.state == "silent"],
-        "drained": [host.name for host in now.hosts if host.state == "drained"] + now.drained_links,
+        "drained": now.drained_nodes + now.drained_links,
         "slow links": [_rate_of(k) for k in now.links if k.measured_gbps < k.file_gbps]
         + [f"{name} lately at {left:.0%}" for name, left in now.slowing_links.items()],
         "faster links": [_rate_of(k) for k in now.links if k.measured_gbps > k.file_gbps],

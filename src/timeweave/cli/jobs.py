@@ -32,7 +32,9 @@ def _kind(plan: admin.PlanInfo) -> str:
 
 def _notes(job: admin.JobInfo, plan: admin.PlanInfo) -> str:
     flags = {"fallback": plan.fallback, "pinned": job.pinned, "replanning": not plan.current}
-    return ", ".join(filter(None, [*(word for word, holds in flags.items() if holds), plan.error]))
+    words = [word for word, holds in flags.items() if holds]
+    aside = job.pin_aside and f"its pin to {job.pin} is set aside: {job.pin_aside}"
+    return ", ".join(filter(None, [*words, aside, plan.error]))
 
 
 def jobs_table(jobs: Sequence[admin.JobInfo], alone: bool = False) -> str:
@@ -82,8 +84,7 @@ def submit(
     has_own = any((workload_dir / file).exists() for file in FILE_NAMES)
     topology = None if has_own else decode_topology(bytes(cluster.topology))
     workload = load_workload(workload_dir, topology)
-    stated = load_run(workload_dir, workload.topology).weight
-    weight = weight or (stated if stated != 1 else None)
+    weight = weight or load_run(workload_dir, workload.topology).weight
     request = msgspec.structs.replace(request_for(workload), weight=weight, wait=not no_wait)
     service.show_job(service.call("PUT", _job_path(name), request, into=admin.JobInfo))
 

@@ -55,7 +55,7 @@ def routes(
 ) -> None:
     """Print the addresses and static routes that a fabric needs, as input for `ip -batch`."""
     topology = load_topology(topology_file)
-    plan = AddressPlan(topology, address_base)
+    plan = AddressPlan(topology, address_base).kept_private()
     seen: Counter[int] = Counter()
     places = []  # of each link among those that leave its tail
     for tail in plan.table.tail:

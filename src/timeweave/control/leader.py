@@ -16,10 +16,13 @@ from timeweave.control.planning.loop import Planning
 from timeweave.control.planning.orders import Orders
 from timeweave.control.planning.versions import Versions
 from timeweave.control.state import drains
+from timeweave.control.state.address_space import addresses_for
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
+from timeweave.control.state.renaming import follow_cables
 from timeweave.control.workers.pool import Pool
 from timeweave.control.workers.slices import Slices
+from timeweave.model.recabling import InDoubt, Recabling
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS, Topology
 from timeweave.remote import admin
 from timeweave.remote.connection import Refused
@@ -74,12 +77,15 @@ class Leader:
                 await self.versions.trim()
 
     async def apply(self, topology: Topology, base: str | None, check_only: bool) -> admin.Applied:
-        chosen_base, _ = self.cluster.addresses_for(topology, base)
+        chosen_base, _ = addresses_for(topology, self.cluster.settings, base)
         self._check_jobs_fit(topology)
         if not check_only:
             async with self.catalog.stored(topology.to_json()) as file:
                 self._check_jobs_fit(topology)  # a job may have come while the file was stored
+                recabling = Recabling(self.cluster.topology, topology)
                 self.cluster.replace_topology(topology, file, base)
+                follow_cables(self.catalog, recabling)
+                self.planning.pins.review()
                 self.planning.poke()
                 self.planning.refresh()
         return admin.Applied(self.cluster.settings.revision, topology.wiring, chosen_base)
@@ -87,21 +93,21 @@ class Leader:
     def drain(self, request: admin.Drain) -> admin.Drained:
         cluster, assignments = self.cluster, self.planning.assignments
         cluster.require_topology()
-        self.planning.refresh()
-        reach_of = assignments.reaches.of
-        reaches = [(need, reach_of(need.demand)) for need in assignments.needs.values()]
+        reach_of, stakes = assignments.reaches.of, assignments.at_stake()
+        reaches = [reach_of(demand) for _, demand, _ in stakes]
         change = drains.changed_settings(cluster.topology, cluster.settings, request)
         before = {field: getattr(cluster.settings, field) for field in change}
         cluster.change(**change)
-        for need, reach in reaches:
-            if reach_of(need.demand).worse_connected_than(reach):
+        for (job, demand, silent), reach in zip(stakes, reaches, strict=True):
+            if reach_of(demand).worse_connected_than(reach):
                 cluster.change(**before)
-                raise Refused(f"that would disconnect the hosts of the job {need.job!r}", 409)
+                raise _refusal(f"that would disconnect the hosts of the job {job!r}", silent)
         log.info("drain", extra={"target": request.target, "undo": request.undo})
         self.planning.poke()
         hosts = set(cluster.settings.drained_hosts)
-        jobs = {n.job for n in assignments.needs.values() if hosts.intersection(n.demand.hosts)}
-        return admin.Drained(sorted(hosts), cluster.drained_cables(), sorted(jobs))
+        jobs = {job for job, demand, _ in stakes if hosts.intersection(demand.hosts)}
+        switches = list(cluster.settings.drained_switches)
+        return admin.Drained(sorted(hosts), cluster.drained_cables(), sorted(jobs), switches)
 
     async def roll_back(self, request: admin.Rollback) -> admin.JobInfo:
         """An old version is checked like an upload, since the topology may have changed."""
@@ -152,12 +158,28 @@ class Leader:
             obstacles=self.telemetry.obstacles(cluster.heard_hosts()),
             releases=self.telemetry.releases(cluster.heard_hosts()),
             revoked=sorted(cluster.revocations),
+            drained_nodes=list(cluster.settings.drained_nodes),
         )
 
     def _check_jobs_fit(self, topology: Topology) -> None:
-        self.planning.refresh()
+        try:
+            drains.carried_over(self.cluster.topology, topology, self.cluster.settings)
+        except InDoubt as doubt:
+            raise Refused(f"a drain names {doubt}; undo it first", 409) from None
         ranks = {host.name: host.ranks for host in topology.hosts}
-        for job, demand in self.planning.assignments.needs:
+        recabling = Recabling(self.cluster.topology, topology)
+        for job, demand, silent in self.planning.assignments.at_stake():
             for host in demand.hosts:
                 if not ranks.get(host):
-                    raise Refused(f"the job {job!r} has ranks on {host!r}; reshape it first", 409)
+                    advice = "" if silent else "; reshape it first"
+                    raise _refusal(f"the job {job!r} has ranks on {host!r}{advice}", silent)
+            try:
+                recabling.follow_all(demand.avoid_links)
+            except InDoubt as doubt:
+                advice = "submit it without that first"
+                raise Refused(f"the job {job!r} avoids {doubt}; {advice}", 409) from None
+
+
+def _refusal(cause: str, silent: bool) -> Refused:
+    advice = "; its root is silent, and may be paused: if it is over, `job remove` it"
+    return Refused(cause + advice * silent, 409)

@@ -10,7 +10,7 @@ far end of every directed link: the next hop of static routes, and all of a host
 from __future__ import annotations
 
 from bisect import bisect_right
-from ipaddress import AddressValueError, IPv4Address
+from ipaddress import AddressValueError, IPv4Address, IPv4Network
 
 from timeweave.errors import InputError
 from timeweave.model.routes import Route, RouteTable, Tree
@@ -18,6 +18,13 @@ from timeweave.model.topology import Topology
 
 DEFAULT_BASE = "10.128.0.0"
 CLASS_SLOTS = 256  # fixed, so that an agent can number its routes without building every tree
+PRIVATE_NETWORKS = tuple(
+    map(IPv4Network, ("10.0.0.0/8", "100.64.0.0/10", "172.16.0.0/12", "192.168.0.0/16"))
+)
+
+
+def private_network(address: IPv4Address) -> IPv4Network | None:
+    return next((network for network in PRIVATE_NETWORKS if address in network), None)
 
 
 def dotted(address: int) -> str:
@@ -48,6 +55,7 @@ class AddressPlan:
             cursor = int(IPv4Address(base))
         except AddressValueError as error:
             raise InputError(f"address base {base!r} is not an IPv4 address: {error}") from error
+        self._network = private_network(IPv4Address(base))
         self.block: dict[int, int] = {}  # switch -> its first address
         for switch in sorted(self.ports, key=self.class_size, reverse=True):
             self.block[switch] = cursor + -cursor % self.block_size(switch)
@@ -58,6 +66,15 @@ class AddressPlan:
         self.end = self._links_start + len(table.tail)
         if self.end > int(IPv4Address("224.0.0.0")):
             raise InputError(f"{self.end - self.start} unicast addresses do not fit after {base}")
+
+    def kept_private(self) -> AddressPlan:
+        """Raises InputError if it starts in a private network, and ends among others' addresses."""
+        if self._network and IPv4Address(self.end - 1) not in self._network:
+            raise InputError(
+                f"{self.end - self.start:,} addresses from {dotted(self.start)} would leave the "
+                f"private network {self._network}; give a lower --address-base"
+            )
+        return self
 
     @property
     def next_base(self) -> str:

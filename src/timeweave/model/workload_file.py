@@ -53,7 +53,7 @@ class _WorkloadFile(msgspec.Struct, forbid_unknown_fields=True):
     avoid_links: tuple[_Cable, ...] = ()
     no_relay: str | tuple[str, ...] = ()
     message_cost_us: float = 0.0
-    weight: float = 1.0
+    weight: float | None = None
     reshuffle: bool = False
     steps: int | None = None
     faults: tuple[Fault, ...] = ()
@@ -67,7 +67,7 @@ class Run:
     steps: int | None = None  # None where the file does not say
     reshuffle: bool = False
     faults: tuple[Fault, ...] = ()
-    weight: float = 1.0  # the job's share of links that it contends for
+    weight: float | None = None  # the job's share of links that it contends for, if it says
     combine: bool = False  # with experts: time the combine, not the dispatch
     side_by_side: tuple[tuple[int, ...], ...] = ()  # the hosts of groups that all run it at once
 
@@ -153,7 +153,9 @@ def _read(folder: PathLike) -> tuple[Path, _WorkloadFile]:
             unset = getattr(file, key) is None or getattr(file, key) is False
             require(unset, f"{key}: with groups, each entry of them describes its own call")
         require(file.steps is None or file.steps > 0, "steps: there must be at least one")
-        require(0 < file.weight < inf, "weight: it must be a positive number")
+        require(
+            file.weight is None or 0 < file.weight < inf, "weight: it must be a positive number"
+        )
     return path, file
 
 

@@ -39,11 +39,12 @@ class Steering(msgspec.Struct, array_like=True, frozen=True):
     wiring: str = ""
     closed: tuple[int, ...] = ()  # links that are drained
     silent: tuple[int, ...] = ()  # hosts that the controllers do not hear, and are poor relays
+    shapes: tuple[str, ...] = ()  # of the job's submitted workloads
 
     @classmethod
     def of(cls, orders: GroupOrders) -> Steering:
-        shunned = tuple(orders.drained_links), tuple(orders.silent_hosts)
-        return cls(tuple(orders.coordinators), orders.job, orders.weight, orders.wiring, *shunned)
+        lists = tuple(orders.drained_links), tuple(orders.silent_hosts), tuple(orders.shapes)
+        return cls(tuple(orders.coordinators), orders.job, orders.weight, orders.wiring, *lists)
 
 
 class Doing(msgspec.Struct, array_like=True):

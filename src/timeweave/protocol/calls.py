@@ -19,15 +19,17 @@ from timeweave.errors import InputError
 from timeweave.model.membership import Membership
 from timeweave.model.routing import TokenKind
 from timeweave.model.workload import Collective
-from timeweave.protocol.exchange.experts.call import TokenCall
+from timeweave.protocol.exchange.experts.call import LEAST_ROW_BYTES, TokenCall, experts_in
 from timeweave.protocol.exchange.library import native
 from timeweave.protocol.sums import Summation
 from timeweave.protocol.tuning import GOLDEN
 from timeweave.pump.pump import Buffers
+from timeweave.remote.messages import PlanKey
 from timeweave.remote.rendezvous import name_ranks
 
 VARYING_KEY = "all-to-all varying"
 MIN_BLOCK_BYTES = 16
+_WIDENED = " widened x"  # in the key of a reduction whose partial sums are wider than its elements
 _NO_FEEDS = (memoryview(b""),) * 2
 
 
@@ -77,6 +79,19 @@ def mismatch(signatures: Iterable[tuple[Iterable[int], str]]) -> str:
 def plan_size(size: int, ranks: int) -> int:
     """The size to plan for: a power of two for each block, so that few schedules serve all."""
     return ranks << (max(-(-size // ranks), MIN_BLOCK_BYTES) - 1).bit_length()
+
+
+def plan_key(key: str, size: int, ranks: int) -> PlanKey:
+    """What to ask the controllers for, given a call's `key` and its `plan_size`."""
+    collective: Collective = key.split()[0]  # type: ignore[assignment]
+    if experts := experts_in(key):  # the key fixes the size
+        size = experts.tokens * experts.token_bytes
+        least_row_bytes = experts.token_bytes // 2 * (experts.token_bytes > LEAST_ROW_BYTES) + 1
+        least = (experts.tokens // 2 + 1) * least_row_bytes
+        return PlanKey(collective, size, True, experts, calls=(least, size))
+    widening = int(key.partition(_WIDENED)[2] or 1)
+    least = size // 2 * (size > ranks * MIN_BLOCK_BYTES) // widening + 1
+    return PlanKey(collective, size, key == VARYING_KEY, calls=(least, size // widening))
 
 
 class Roster:
@@ -134,6 +149,8 @@ class HostCall:
         elif first.counts is None:
             self.size = self._check_sizes(first)
             self.key = f"{self.collective} {plan_size(self.size, roster.size)}"
+            if (sums := self.summation) and sums.width > sums.dtype.itemsize:
+                self.key += f"{_WIDENED}{sums.width // sums.dtype.itemsize}"
         else:
             self.packed_counts = self._check_counts(ranks)
             self.counts = np.ndarray((len(ranks), 2, roster.size), np.int64, self.packed_counts)

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import cached_property
 from itertools import pairwise
-from math import prod
+from math import inf, prod
 from random import Random
 from typing import NamedTuple
 
@@ -61,6 +61,7 @@ class Fabric:
         self.topology, self.mtu = topology, mtu
         self.table = RouteTable(topology)
         self.rate: list[float] = topology.rate.tolist()
+        self.capped = frozenset((topology.ceiling < inf).nonzero()[0].tolist())
         self.efficiency = (mtu - TCP_IP_BYTES) / (mtu + ETHERNET_BYTES)
         self.latency_s: list[float] = (topology.latency_ps / 1e12).tolist()
         self._lane_of = lane_of

@@ -81,13 +81,15 @@ class JobInfo(msgspec.Struct):
     fallback: bool
     submitted: bool  # False for a job that is known only from its running groups
     pending: bool  # its latest request has no schedule yet
-    pinned: bool  # an operator chose its version
+    pinned: bool  # an operator chose its version, and that is in force
     weight: float
     share: float  # of its most contended link
     groups: int  # that are running
     history: list[str]  # the versions that it was given by request, oldest first
     plans: list[PlanInfo]
     silent_hosts: list[str] = []  # those with no agent. Until it runs, it then costs others nothing
+    pin: str = ""  # the version that the operator chose, in force or not
+    pin_aside: str = ""  # why it is not in force
 
 
 class Rollback(msgspec.Struct, forbid_unknown_fields=True):
@@ -120,6 +122,7 @@ class Drained(msgspec.Struct):
     hosts: list[str]
     links: list[str]
     jobs: list[str]  # those that still have ranks on a drained host
+    switches: list[str] = []
 
 
 class HostInfo(msgspec.Struct):
@@ -177,3 +180,4 @@ class Status(msgspec.Struct):
     releases: dict[str, list[str]] = {}  # the hosts whose agents run each; "" is before 0.3
     waits: list[Wait] = []
     revoked: list[str] = []  # names
+    drained_nodes: list[str] = []  # hosts and switches, even those that the topology lacks

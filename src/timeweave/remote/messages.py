@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+from collections.abc import Sequence
 
 import msgspec
 
@@ -13,6 +14,17 @@ from timeweave.model.workload import Collective
 
 def digest(value: object) -> str:
     return hashlib.sha256(msgspec.msgpack.encode(value)).hexdigest()[:16]
+
+
+def seats_of(membership: Membership) -> tuple[tuple[str, ...], tuple[int, ...]]:
+    """Its hosts and their numbers of ranks, as a workload has them."""
+    members = membership.members
+    return tuple(it.host for it in members), tuple(len(it.ranks) for it in members)
+
+
+def shape_of(hosts: Sequence[str], ranks: Sequence[int]) -> str:
+    """What a group must have in common with a job's workload, to run its schedule."""
+    return digest([hosts, ranks])
 
 
 class Registration(msgspec.Struct, frozen=True):
@@ -43,6 +55,7 @@ class PlanKey(msgspec.Struct, frozen=True):
     varying: bool = False
     experts: Experts | None = None  # for a dispatch or a combine
     direct: bool = False  # a group's all-to-all for any short call, whatever its job has submitted
+    calls: tuple[int, int] | None = None  # their least and greatest `size` as a workload gives it
 
 
 class GroupReport(msgspec.Struct):
@@ -87,6 +100,7 @@ class GroupOrders(msgspec.Struct):
     job: str = ""  # the groups that have the same one share one `weight`
     submitted: bool = False  # its job has asked for a schedule on these hosts
     silent_hosts: list[int] = []  # outside the group, by number: as relays they are probably dead
+    shapes: list[str] = []  # of the workloads that its job has submitted, on any hosts
 
 
 class Poll(msgspec.Struct):

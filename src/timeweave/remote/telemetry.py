@@ -132,6 +132,7 @@ class Heartbeat(msgspec.Struct):
     revoked: str = ""  # the tag of the revocations that it holds
     open_calls: list[OpenCall] = []
     stopping: bool = False  # in order, so the end of this connection is no death
+    launches: list[str] = []  # that have a group on its host
 
 
 class TraceRequest(msgspec.Struct):

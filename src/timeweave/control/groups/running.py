@@ -1,4 +1,4 @@
-"""Running groups: which are alive, whose they are, and which demand serves each of their calls."""
+"""Running groups: which are alive, and whose they are."""
 
 from __future__ import annotations
 
@@ -8,7 +8,6 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from cachetools import LRUCache
-from msgspec.structs import replace
 
 from timeweave.control.groups.generations import GRACE_S
 from timeweave.control.state.catalog import Catalog
@@ -21,15 +20,16 @@ from timeweave.model.membership import Membership
 from timeweave.model.names import find_host
 from timeweave.remote.admin import DEFAULT_JOB
 from timeweave.remote.connection import Refused
-from timeweave.remote.messages import GroupReport, PlanKey
+from timeweave.remote.messages import GroupReport, PlanKey, seats_of, shape_of
 from timeweave.remote.quota import Quota
+from timeweave.remote.rendezvous import launch_name
+from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 LIVE_FOR_S = 8.0  # after its root's last request
 GONE_AFTER_S = 60.0  # if its root's agent is still heard from
 FORGOTTEN_AFTER_S = 24 * 3600.0  # if not: the group may be stepping on behind a partition
 MAX_GROUPS = 16384
 MAX_KEYS = 256
-SIMILAR_SIZES = 2
 
 
 class Groups:
@@ -41,6 +41,10 @@ class Groups:
         # These outlive their groups, since a late report may follow the last one.
         self._serials = {_reporter(n, g.membership): g.serial for n, g in catalog.groups.items()}
         self._hosts: LRUCache[tuple[str, str], set[str]] = LRUCache(MAX_GROUPS)  # by job and group
+        self._shapes: LRUCache[str, tuple[str, ...]] = LRUCache(MAX_GROUPS)  # as `Group.launch`
+        for group in sorted(catalog.groups.values(), key=lambda group: len(group.launch)):
+            self._shapes[launch_name(group.membership.group)] = group.launch
+        self._held: dict[str, tuple[float, frozenset[str]]] = {}  # each host's launches, and when
         self.live = dict(catalog.groups)
         self.changed = dict.fromkeys(self.live)  # the names whose entry in `live` has changed
         self.offered: dict[str, dict[PlanKey, str]] = {}  # the versions in each one's last orders
@@ -48,7 +52,7 @@ class Groups:
     def hear(self, report: GroupReport) -> None:
         name, table = report.name, self._catalog.groups
         keys, in_use = tuple(dict.fromkeys(report.keys)), tuple(sorted(report.in_use))
-        group = Group(report.membership, keys, in_use, report.serial)
+        group = Group(report.membership, keys, in_use, report.serial, self._launch_of(report))
         if table.get(name) != group:
             self._check(group)
         self.require_latest(report)
@@ -115,30 +119,44 @@ class Groups:
         held = {version for group in self._catalog.groups.values() for version in group.in_use}
         return held.union(*(versions.values() for versions in self.offered.values()))
 
-    def resolve(
-        self, membership: Membership, keys: Iterable[PlanKey]
-    ) -> tuple[str, dict[PlanKey, Demand]]:
-        """The job that a group belongs to, and the demand for each of its keys.
+    def note_launches(self, host: str, launches: Iterable[str]) -> None:
+        """An agent has said which launches have a group on its host."""
+        self._held[host] = time.monotonic(), frozenset(launches)
 
-        A launch that names no job belongs to a submitted one on the very same ranks, if any.
-        """
-        hosts = tuple(member.host for member in membership.members)
-        ranks = tuple(len(member.ranks) for member in membership.members)
-        jobs = self._catalog.jobs
+    def silent(self) -> list[Group]:
+        """Those whose root is not heard from, but which are not known to be over."""
+        groups = self._catalog.groups
+        latest: dict[str, int] = {}
+        for membership in (group.membership for group in groups.values()):
+            latest[membership.group] = max(latest.get(membership.group, 0), membership.generation)
+        return [
+            group
+            for name, group in groups.items()
+            if name not in self.live
+            and group.membership.generation == latest[group.membership.group]
+            and not self._is_over(group.membership, self._seen_s[name])
+        ]
 
-        def submitted(job: str) -> list[Demand]:
-            return [d for d in self.demands_of(job) if d.hosts == hosts and d.ranks == ranks]
+    def forget_silent(self, job: str) -> bool:
+        """True if it had any. One that is still running comes back with its next report."""
+        groups = self._catalog.groups
+        names = [n for n in groups if n not in self.live and self.job_of(groups[n]) == job]
+        for name in names:
+            self._forget(name)
+        return bool(names)
 
-        job = membership.job
-        if job == DEFAULT_JOB and not submitted(job):
-            job = max(filter(submitted, jobs), key=lambda j: jobs[j].submitted_at, default=job)
-        demands, offers = {}, submitted(job)
-        for key in keys:
-            block_bytes = max(1, -(-key.size // sum(ranks)))
-            own = Demand(key.collective, hosts, ranks, block_bytes * sum(ranks), "", key.varying)
-            own = replace(own, experts=key.experts)
-            demands[key] = next((d for d in offers if _serves(d, key)), own)
-        return job, demands
+    def shapes_of(self, group: Group) -> tuple[str, ...]:
+        """Its launch's, and then its own."""
+        launch = self._shapes.get(launch_name(group.membership.group), group.launch)
+        return tuple(dict.fromkeys((*launch, shape_of(*seats_of(group.membership)))))
+
+    def job_of(self, group: Group) -> str:
+        """A launch that names no job belongs to a submitted one on the very same ranks, if any."""
+        job, jobs = group.membership.job, self._catalog.jobs
+        for shape in self.shapes_of(group) if job == DEFAULT_JOB else ():
+            if names := [n for n in jobs if any(d.shape == shape for d in self.demands_of(n))]:
+                return job if job in names else max(names, key=lambda n: jobs[n].submitted_at)
+        return job
 
     def demands_of(self, job: str) -> list[Demand]:
         """What a submitted job has a version for, then what it has asked for since."""
@@ -158,6 +176,25 @@ class Groups:
             find_host(self._cluster.topology, member.host)
             require(0 < len(member.ranks) <= MAX_RANKS_PER_HOST, f"{member.host}: bad rank count")
         require(all(0 <= key.size < 2**62 for key in group.keys), "a size is out of range")
+
+    def _launch_of(self, report: GroupReport) -> tuple[str, ...]:
+        """A launch's subgroups and later generations belong to the job that it joined."""
+        membership = report.membership
+        launch = launch_name(membership.group)
+        shapes = before = self._shapes.get(launch, ())
+        if membership.group == launch and membership.job == DEFAULT_JOB:
+            shapes = tuple(dict.fromkeys((*before[:1], shape_of(*seats_of(membership)))))
+        if shapes != before:
+            self._shapes[launch] = shapes
+            kin = (n for n, it in self.live.items() if launch_name(it.membership.group) == launch)
+            self.changed.update(dict.fromkeys(kin))
+        return shapes
+
+    def _is_over(self, membership: Membership, seen_s: float) -> bool:
+        """Whether some of its hosts have spoken since its root did, and none holds its launch."""
+        said = (self._held.get(member.host, (0.0, frozenset())) for member in membership.members)
+        since = [launches for at_s, launches in said if at_s > seen_s + HEARTBEAT_EVERY_S]
+        return bool(since) and not any(launch_name(membership.group) in it for it in since)
 
     def _note_generation(self, membership: Membership) -> None:
         """Its first plan must not count on the hosts that the last one lost."""
@@ -181,15 +218,3 @@ class Groups:
 
 def _reporter(name: str, membership: Membership) -> tuple[str, int]:
     return name, membership.members[0].incarnation
-
-
-def _serves(demand: Demand, key: PlanKey) -> bool:
-    if key.direct or demand.collective != key.collective:
-        return False
-    if (demand.experts and demand.experts.top_k) != (key.experts and key.experts.top_k):
-        return False
-    if demand.size is None:
-        return key.varying and not demand.varying
-    if demand.collective == "reduce-scatter" and demand.size < key.size:
-        return False  # partial sums that are larger than planned could overflow a relay
-    return 0 < demand.size <= SIMILAR_SIZES * key.size <= SIMILAR_SIZES**2 * demand.size

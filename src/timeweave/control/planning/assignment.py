@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from timeweave.control.groups.coordinators import Coordinators, Footprint
 from timeweave.control.groups.running import Groups
 from timeweave.control.planning.conditions import Conditions
+from timeweave.control.planning.fitting import demand_for
 from timeweave.control.planning.needs import Need
 from timeweave.control.planning.queue import SETTLE_S, Queue
 from timeweave.control.planning.reach import Reaches
@@ -50,6 +51,7 @@ class Served:
     group: Group
     job: str
     needs: dict[PlanKey, Need]
+    shapes: tuple[str, ...] = ()  # by which it could join a job
     orders: GroupOrders | None = None  # None once they may have changed
 
     @property
@@ -79,7 +81,7 @@ class Assignments:
         self._plans_of: dict[Demand, dict[str, Plan]] = defaultdict(dict)
         self._known: dict[str, Plan] = {}
         self._keys_of: dict[str, set[str]] = defaultdict(set)  # plans, by version
-        self._groups_on: dict[tuple[str, ...], set[str]] = defaultdict(set)
+        self._shaped: dict[str, set[str]] = defaultdict(set)  # groups, by each of their `shapes`
 
         # What is still to be followed, each in the order of its coming.
         self._plans, self._jobs = catalog.plans.journal(), catalog.jobs.journal()
@@ -146,6 +148,22 @@ class Assignments:
     def alone(self, demand: Demand) -> Conditions:
         return self._conditions(demand, np.ones(len(self._cluster.factors)), False)
 
+    def demands_of(self, group: Group) -> tuple[str, dict[PlanKey, Demand]]:
+        """A group's job, and the demand for each of its keys; none if a host of it has gone."""
+        topology, membership = self._cluster.topology, group.membership
+        job, count = self._groups.job_of(group), len(topology.hosts)
+        if any(topology.index.get(it.host, count) >= count for it in membership.members):
+            return job, {}
+        submitted = self._groups.demands_of(job)
+        return job, {key: demand_for(key, membership, submitted) for key in group.keys}
+
+    def at_stake(self) -> list[tuple[str, Demand, bool]]:
+        """Each job's demands, and whether only a silent group has it, which may just be paused."""
+        self.update()
+        silent = map(self.demands_of, self._groups.silent())
+        paused = {(job, demand) for job, demands in silent for demand in demands.values()}
+        return [(*key, key not in self.needs) for key in (*self.needs, *paused)]
+
     def silent_hosts(self, job: str) -> list[str]:
         hosts = dict.fromkeys(h for demand in self.active[job].submitted for h in demand.hosts)
         return [host for host in hosts if not self._cluster.is_live(host)]
@@ -202,7 +220,8 @@ class Assignments:
             before and record and before.submitted_at != record.submitted_at
         ):
             for demand in (*job.submitted, *submitted):
-                self._groups.changed.update(dict.fromkeys(self._groups_on.get(demand.hosts, ())))
+                self._groups.changed.update(dict.fromkeys(self._shaped.get(demand.shape, ())))
+            self._groups.changed.update(dict.fromkeys(job.groups))
         if (before and before.weight) != (record and record.weight):
             for group in job.groups:
                 self._reissue(group)
@@ -215,24 +234,24 @@ class Assignments:
         if before := self.served.pop(name, None):
             self.active[before.job].groups.remove(name)
             self._moved[before.job] = None
-            _discard(self._groups_on, before.hosts, name)
+            for shape in before.shapes:
+                _discard(self._shaped, shape, name)
             _discard(self.rooted_at, before.root, name)
             self.orders_changed.notify(before.root)
             for need in before.needs.values():
                 need.groups.discard(name)
                 self._due[need] = None
         self._unplaced[name] = None
-        group, topology = self._groups.live.get(name), self._cluster.topology
+        group = self._groups.live.get(name)
         if group is None:
             return
-        count = len(topology.hosts)
-        fits = all(topology.index.get(m.host, count) < count for m in group.membership.members)
-        job, demands = self._groups.resolve(group.membership, group.keys if fits else ())
+        job, demands = self.demands_of(group)
         self.active.setdefault(job, ActiveJob()).groups.add(name)
         needs = {key: self._need(job, demand) for key, demand in demands.items()}
-        served = self.served[name] = Served(group, job, needs)
+        served = self.served[name] = Served(group, job, needs, self._groups.shapes_of(group))
         self._moved[job] = None
-        self._groups_on[served.hosts].add(name)
+        for shape in served.shapes:
+            self._shaped[shape].add(name)
         self.rooted_at[served.root].add(name)
         self.orders_changed.notify(served.root)
         for need in needs.values():

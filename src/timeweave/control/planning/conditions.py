@@ -93,6 +93,11 @@ class Conditions:
         facts = plan.facts
         return facts.wiring != self.topology.wiring or not self.factors[facts.used].all()
 
+    def broken_link(self, plan: Plan) -> str:
+        """Why a plan for this wiring is broken."""
+        link = int(plan.facts.used[self.factors[plan.facts.used].argmin()])
+        return f"it uses {self.topology.link_name(link)}, which is dead, drained or a silent host's"
+
     def same_rates(self, then: Yardstick) -> bool:
         """Whether the links are as they were, or so nearly that a replan would gain nothing."""
         claim = self.reach.claim
@@ -101,6 +106,12 @@ class Conditions:
             and bool(np.unpackbits(then.working)[claim].all())
             and then.gain(then.growth(self.factors), peaks=True) <= RATE_GAIN
         )
+
+    def slower_than(self, then: Yardstick) -> bool:
+        """Whether links have slowed, to below the file's rates, by enough to be worth a replan."""
+        growth = then.growth(self.factors)
+        growth = np.maximum(growth, self.factors[then.links]).clip(max=1)
+        return then.gain(growth, peaks=True) > RATE_GAIN
 
     def as_measured_for(self, then: Yardstick) -> bool:
         return bool((abs(then.growth(self.factors) - 1) <= RATE_GAIN - 1).all())

@@ -14,7 +14,7 @@ from timeweave.control.planning.loop import Planning
 from timeweave.control.planning.needs import Need
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
-from timeweave.control.state.demands import workload_of
+from timeweave.control.state.demands import matrix_size, workload_of
 from timeweave.control.state.records import MESSAGE_COST_S, Basis, Demand, Job, Pin, Plan
 from timeweave.control.storage.blobs import name_of
 from timeweave.control.workers import tasks
@@ -41,7 +41,7 @@ class Jobs:
         self, catalog: Catalog, cluster: ClusterState, planning: Planning, pool: Pool
     ) -> None:
         self._catalog, self._cluster, self._planning, self._pool = catalog, cluster, planning, pool
-        self._assignments = planning.assignments
+        self._assignments, self._groups = planning.assignments, planning.groups
         self._checks = 0
         self._checking = asyncio.Lock()  # one at a time, so that they never crowd out solves
 
@@ -63,8 +63,10 @@ class Jobs:
         return self.info(name, review=False)
 
     def remove(self, name: str) -> bool:
+        """Its silent groups are forgotten too: that is how an operator says that they are over."""
         self._planning.poke()
-        return self._catalog.jobs.pop(name, None) is not None
+        silent = self._groups.forget_silent(name)
+        return self._catalog.jobs.pop(name, None) is not None or silent
 
     async def publish(self, name: str, schedule: bytes) -> JobInfo:
         """Verify an uploaded schedule against the cluster, store it, and give it to a job."""
@@ -90,6 +92,8 @@ class Jobs:
     def info(self, name: str, review: bool = True) -> JobInfo:
         self._planning.refresh()
         if name not in self._assignments.active:
+            if any(self._groups.job_of(group) == name for group in self._groups.silent()):
+                return JobInfo(name, "", False, False, False, False, 1.0, 1.0, 0, [], [])
             raise Refused(str(unknown("job", name, self._assignments.active)), 404)
         if review:
             self._assignments.review_job(name)
@@ -111,6 +115,8 @@ class Jobs:
             history=list(job.history),
             plans=list(map(_plan_info, needs)),
             silent_hosts=self._assignments.silent_hosts(name),
+            pin=self._catalog.plans[job.pin.plan].version if job.pin else "",
+            pin_aside=max((need.pin_aside for need in needs), default=""),
         )
 
     def all(self) -> list[JobInfo]:
@@ -120,6 +126,8 @@ class Jobs:
     async def bounds(self, name: str) -> JobInfo:
         """`info`, with each schedule's bound for the job's present share, and if it ran alone."""
         job, assignments = self.info(name), self._assignments
+        if not job.plans:
+            return job
         bases = [
             (
                 need.demand,
@@ -141,7 +149,7 @@ class Jobs:
 
     async def _demand(self, request: JobRequest) -> Demand:
         self._cluster.require_topology()
-        topology, drained = self._cluster.topology, self._cluster.settings.drained_hosts
+        topology, drained = self._cluster.topology, self._cluster.drained_hosts
         with naming("hosts"):
             hosts = [topology.hosts[host] for host in find_hosts(topology, request.hosts)]
         hosts = hosts or [h for h in topology.hosts if h.ranks and h.name not in drained]
@@ -163,14 +171,12 @@ class Jobs:
             request.experts,
         )
 
-        def check() -> None:
-            check_workload(workload_of(demand, topology, matrix))
+        def checked() -> Demand:
+            workload = check_workload(workload_of(demand, topology, matrix))
+            return replace(demand, matrix_size=matrix_size(workload))
 
-        if matrix or len(topology.links) > CHECKED_AT_ONCE_LINKS:
-            await asyncio.to_thread(check)
-        else:
-            check()
-        return demand
+        slow = matrix or len(topology.links) > CHECKED_AT_ONCE_LINKS
+        return await asyncio.to_thread(checked) if slow else checked()
 
     def _check_name(self, name: str) -> None:
         require(
@@ -185,7 +191,7 @@ class Jobs:
         require(name in jobs or len(jobs) < MAX_JOBS, f"there are {MAX_JOBS} jobs; remove some")
         job = jobs.get(name, Job())
         had = self._catalog.plans[job.plan].demand.hosts if job.plan else ()
-        closed = set(self._cluster.settings.drained_hosts).difference(had)
+        closed = self._cluster.drained_hosts.difference(had)
         for host, ranks in zip(find_hosts(topology, demand.hosts), demand.ranks, strict=True):
             spec = topology.hosts[host]
             require(ranks <= spec.ranks, f"{spec.name!r} has {spec.ranks} ranks, not {ranks}")
@@ -220,9 +226,7 @@ class Jobs:
     def _pin(self, name: str, plan: Plan) -> None:
         job, now = self._admit(name, plan.demand), self._assignments.alone(plan.demand)
         if now.breaks(plan):
-            link = int(plan.facts.used[now.factors[plan.facts.used].argmin()])
-            crossed = self._cluster.topology.link_name(link)
-            raise Refused(f"it uses {crossed}, which is dead, drained or a silent host's", 409)
+            raise Refused(now.broken_link(plan), 409)
         self._catalog.jobs[name] = replace(job, submitted_at=time.time())
         self._assignments.give(name, plan)
         self._catalog.jobs[name] = replace(self._catalog.jobs[name], pin=Pin(plan.key, now.basis()))

@@ -15,6 +15,7 @@ from timeweave.control.groups.running import Groups
 from timeweave.control.planning.assignment import Assignments
 from timeweave.control.planning.conditions import ROUGH_RATIO
 from timeweave.control.planning.needs import Priority
+from timeweave.control.planning.pins import Pins
 from timeweave.control.planning.queue import Effort, Queue, Solving
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
@@ -43,10 +44,11 @@ class Planning:
         slices: Slices,
         solve_limit_s: float,
     ) -> None:
-        self._catalog, self._cluster, self._groups = catalog, cluster, groups
+        self._catalog, self._cluster, self.groups = catalog, cluster, groups
         self._pool, self._slices, self._solve_limit_s = pool, slices, solve_limit_s
         self.queue = Queue(pool.lanes)
         self.assignments = Assignments(catalog, cluster, groups, self.queue)
+        self.pins = Pins(catalog, cluster, pool, self.poke)
         self.submits: dict[asyncio.Future[TimeweaveError], tuple[str, Demand]] = {}
         self._tasks: dict[Solving, asyncio.Task[None]] = {}
         self._poked = asyncio.Event()
@@ -68,6 +70,7 @@ class Planning:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as solves:
+            solves.create_task(self.pins.run())
             while True:
                 self._poked.clear()
                 began_s = time.monotonic()
@@ -92,9 +95,9 @@ class Planning:
         self._looked_s = time.monotonic()
         self._cluster.notice_silence()
         if self._pool.warm:
-            self._groups.notice_silence()
+            self.groups.notice_silence()
         else:  # a controller that is not ready has no use for the shares that it would free
-            self._groups.excuse_silence()
+            self.groups.excuse_silence()
 
     def _dispatch(self, solves: asyncio.TaskGroup) -> None:
         now_s = time.monotonic()

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
 
@@ -48,6 +48,7 @@ class Need:
     problem: int = 0  # as `Conditions.problem`
     contended: bool = False
     pinned: bool = False
+    pin_aside: str = ""  # why its job's pin is not in force
     requested: bool = False  # a submit waits for it
     solved: bool = False  # a solve for it has finished since that submit
     hurried: bool = False  # a thorough solve for that submit had to give way
@@ -105,15 +106,9 @@ class Need:
         keys = {plan.key: plan for plan in plans}
         self._yardsticks = {key: it for key, it in self._yardsticks.items() if key in keys}
         self.plan = keys.get(self.plan.key) if self.plan else None
-        pinned = keys.get(pin.plan) if pin else None
-        self.pinned = bool(
-            pin
-            and pinned
-            and not now.breaks(pinned)
-            and pin.basis.topology == now.file
-            and now.same_rates(Yardstick(pinned.facts, pin.basis))
-        )
-        if self.pinned:
+        pinned = self._pinned(now, keys, pin)
+        self.pinned = pinned is not None
+        if pinned:
             self.plan, self.standing = pinned, Standing.CURRENT
         elif now.reach.cut_off and self.plan and not now.breaks(self.plan):
             self.standing = Standing.CURRENT
@@ -149,6 +144,26 @@ class Need:
         self.solved = True
         self._yardsticks[held.key] = Yardstick(facts, basis)
         return True
+
+    def _pinned(self, now: Conditions, plans: Mapping[str, Plan], pin: Pin | None) -> Plan | None:
+        """The plan that a pin puts in force now, if any. Otherwise it notes why none."""
+        self.pin_aside = ""
+        if pin is None or pin.plan not in plans:
+            return None
+        if (fit := pin.on(now.file)) is None:  # it stays as it is, until a worker has checked it
+            held = self.plan if self.pinned else None
+            if held and (held.facts.wiring != now.topology.wiring or not now.breaks(held)):
+                return held
+            self.pin_aside = "it is being verified on the new topology"
+        elif (plan := plans.get(fit.plan)) is None:
+            self.pin_aside = fit.problem
+        elif now.breaks(plan):
+            self.pin_aside = now.broken_link(plan)
+        elif now.slower_than(Yardstick(plan.facts, fit.basis)):
+            self.pin_aside = "a link that it uses is slow"
+        else:
+            return plan
+        return None
 
     def _standing_of(self, plan: Plan, now: Conditions) -> Standing:
         known = self._yardsticks.get(plan.key)

@@ -23,6 +23,7 @@ from timeweave.control.state.records import Place, Sparse
 from timeweave.model.topology import Topology
 
 WEIGHT_UNITS = 1_000_000  # weights are summed as integers, so that taking one out leaves no trace
+LEAST_SHARE = 1 / 1024  # steps use what is idle, and a timetable for less would only be absurd
 NO_LINKS = np.zeros(0, np.int64)
 
 
@@ -104,7 +105,7 @@ class Division:
         if job == self.largest(tenant.can_start):
             shares[total == 0] = 1
             shares[tenant.links] = (total[tenant.links] == _units(tenant)) > others[tenant.links]
-        shares[claim] = _units(tenant) / total[claim] / (1 + others[claim])
+        shares[claim] = (_units(tenant) / total[claim] / (1 + others[claim])).clip(LEAST_SHARE)
         return shares, bool(siblings and others[siblings.at].any())
 
     def has_company(self, job: str, place: Place) -> bool:

@@ -75,7 +75,8 @@ class Versions:
     def _in_use(self) -> set[str]:
         self._planning.catch_up()
         needs, catalog = self._planning.assignments.needs.values(), self._catalog
-        pinned = (catalog.plans[job.pin.plan] for job in catalog.jobs.values() if job.pin)
+        pins = (job.pin for job in catalog.jobs.values() if job.pin)
+        pinned = (catalog.plans[key] for pin in pins for key in pin.plans)
         held = (need.plan for need in needs if need.plan)
         return self._groups.versions_in_use() | {plan.version for plan in (*pinned, *held)}
 

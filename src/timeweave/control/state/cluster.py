@@ -8,16 +8,16 @@ import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from enum import IntEnum
-from ipaddress import IPv4Address
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from timeweave.control.state import drains
+from timeweave.control.state.address_space import addresses_for, first_base
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.records import ClusterSettings, Demand, Wiring
 from timeweave.errors import Unavailable
-from timeweave.model.addresses import AddressPlan
 from timeweave.model.documents import require
 from timeweave.model.names import find_host, named_links
 from timeweave.model.topology import Topology
@@ -77,24 +77,13 @@ class ClusterState:
     def change(self, **fields: Any) -> None:
         settings = msgspec.structs.replace(self.settings, **fields)
         self._catalog.settings["cluster"] = self.settings = settings
+        self._read_drains()
         self._derive()
-
-    def addresses_for(self, topology: Topology, base: str | None) -> tuple[str | None, str | None]:
-        """Where a topology's addresses start and end.
-
-        By default a known wiring keeps its own, and a new one takes the next, so that both work
-        while jobs move over.
-        """
-        wirings = self.settings.wirings
-        known = (wiring.address_base for wiring in wirings if wiring.name == topology.wiring)
-        ends = [wiring.next_base for wiring in wirings if wiring.next_base]
-        base = base or next(known, max(ends, key=IPv4Address, default=None))
-        return base, base and AddressPlan(topology, base).next_base
 
     def replace_topology(self, topology: Topology, file: str, base: str | None) -> None:
         """`file` is its JSON, already stored. Drains and measurements carry over by name."""
         settings = self.settings
-        wiring = Wiring(topology.wiring, file, *self.addresses_for(topology, base))
+        wiring = Wiring(topology.wiring, file, *addresses_for(topology, settings, base))
         if wiring in settings.wirings[-1:]:
             return
         earlier = [other for other in settings.wirings if other.name != wiring.name]
@@ -105,8 +94,8 @@ class ClusterState:
             settings,
             revision=settings.revision + 1,
             wirings=(*earlier[1 - KEPT_WIRINGS :], wiring),
-            drained_hosts=tuple(host for host in settings.drained_hosts if host in hosts),
-            drained_links=tuple(link for link in settings.drained_links if link in rate),
+            first_base=first_base(settings, wiring.address_base),
+            **drains.carried_over(self.topology, topology, settings),
         )
         # A factor is relative to the rate at which it was measured.
         for node, row in list(self._catalog.factors.items()):
@@ -147,7 +136,7 @@ class ClusterState:
         require(len(agent.address) < 256 and 0 < agent.port < 65536, "not an address and a port")
         self._catalog.agents[agent.host] = agent
         self._silent.discard(agent.host)
-        self._shunned[host] = agent.host in self.settings.drained_hosts
+        self._shunned[host] = agent.host in self.drained_hosts
         self.epoch += 1
         if known and known.incarnation != agent.incarnation:
             # Probes of a dead host's ports went unanswered, which says nothing about the ports.
@@ -196,7 +185,7 @@ class ClusterState:
         return sorted(self.topology.index[host] for host in self._silent.difference(members))
 
     def hosts(self) -> list[HostInfo]:
-        now_s, drained = time.monotonic(), set(self.settings.drained_hosts)
+        now_s, drained = time.monotonic(), self.drained_hosts
         return [
             HostInfo(
                 name,
@@ -233,7 +222,7 @@ class ClusterState:
 
     def closed_links(self, members: Iterable[str]) -> np.ndarray:
         """The drained links, and the ports of drained hosts that are not members."""
-        outside = set(self.settings.drained_hosts).difference(members)
+        outside = self.drained_hosts.difference(members)
         if not outside:
             return self._drained
         return self._drained | self.ports(self.topology.index[host] for host in outside)
@@ -246,7 +235,7 @@ class ClusterState:
             factors = np.where(self.factors == 0, self._open, factors)
         if hope >= Hope.SILENT_HOSTS:
             shunned[:] = False
-            shunned[[index[host] for host in self.settings.drained_hosts]] = True
+            shunned[[index[host] for host in self.drained_hosts]] = True
         shunned[[index[host] for host in demand.no_relay if host in index]] = True
         shunned[[index[host] for host in demand.hosts]] = False
         factors = np.where(shunned[topology.tail] | shunned[topology.head], 0.0, factors)
@@ -254,7 +243,10 @@ class ClusterState:
         return factors
 
     def drained_cables(self) -> list[str]:
-        return [self.topology.link_name(2 * k) for k in np.flatnonzero(self._drained[::2]).tolist()]
+        """With those of drained switches, and those that the topology lacks at present."""
+        entries = np.flatnonzero(self._drained[::2]).tolist()
+        present = [self.topology.link_name(2 * entry) for entry in entries]
+        return present + drains.absent(self.topology, self.settings)
 
     def _adopt(self, topology: Topology, text: bytes) -> None:
         self.topology, self.text = topology, text
@@ -262,6 +254,7 @@ class ClusterState:
         self.link_index = {name: link for link, name in enumerate(self.link_names)}
         self.port_rate = np.bincount(topology.head, topology.rate, len(topology.names))
         self._silent = set()
+        self._read_drains()
         self._lost &= topology.index.keys()
         self._read_factors()
         self.notice_silence()
@@ -289,14 +282,16 @@ class ClusterState:
         self.factors[list(self.measured)] = list(self.measured.values())
         self._derive()
 
+    def _read_drains(self) -> None:
+        index, count = self.topology.index, len(self.topology.hosts)
+        self.drained_hosts = {h for h in self.settings.drained_hosts if index.get(h, count) < count}
+        self._drained = drains.closed(self.link_names, self.settings)
+
     def _derive(self) -> None:
         self.revocations = dict(self.settings.revoked)
         self.epoch += 1
-        index, settings = self.topology.index, self.settings
-        self._drained = np.zeros(len(self.link_names), bool)
+        index = self.topology.index
         self._shunned = np.zeros(len(index), bool)  # by node: a host that relays for nobody
-        if self.text:
-            self._drained[[self.link_index[link] for link in settings.drained_links]] = True
-            self._shunned[[index[host] for host in (*self._silent, *settings.drained_hosts)]] = True
+        self._shunned[[index[host] for host in (*self._silent, *self.drained_hosts)]] = True
         self._open = ~self._drained & (self.topology.rate > 0)
         self.working = self.factors * self._open

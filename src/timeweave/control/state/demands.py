@@ -52,15 +52,21 @@ def demand_of(workload: Workload) -> tuple[Demand, bytes]:
         tuple(names[host] for host in workload.no_relay),
         workload.message_cost_s or MESSAGE_COST_S,
         workload.experts,
+        matrix_size(workload),
     )
     return demand, matrix
 
 
 def request_for(workload: Workload) -> JobRequest:
     demand, matrix = demand_of(workload)
-    request = JobRequest(**asdict(demand))
-    request.matrix = matrix or None  # the bytes, where a demand has their hash
-    return request
+    fields = asdict(demand)
+    fields["matrix"] = matrix or None  # the bytes, where a demand has their hash
+    del fields["matrix_size"]
+    return JobRequest(**fields)
+
+
+def matrix_size(workload: Workload) -> int:
+    return 0 if workload.matrix is None else int(workload.matrix.sum()) // len(workload.matrix)
 
 
 def _unpack_matrix(data: bytes, ranks: int) -> np.ndarray:

@@ -1,7 +1,12 @@
-"""What an operator's drain names, and what it changes."""
+"""Drains, kept as the operator named them. What they close is worked out for each topology.
+
+A drain ends only with an undo of the same target, even if a topology lacks that target for a while.
+Cables between two nodes count as one target that can be named whole or one by one.
+"""
 
 from __future__ import annotations
 
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,36 +15,142 @@ from timeweave.control.state.records import ClusterSettings
 from timeweave.errors import InputError
 from timeweave.model.documents import require, unknown
 from timeweave.model.names import find_cables, named_links
+from timeweave.model.recabling import Recabling
 from timeweave.model.topology import Topology
-from timeweave.remote.admin import Drain
+from timeweave.remote.admin import Drain, NamedLink
+
+
+def closed(links: Sequence[NamedLink], settings: ClusterSettings) -> np.ndarray:
+    """For each of these links, whether a drain of it or of a switch closes it."""
+    switches, pairs = set(settings.drained_switches), set(settings.drained_pairs)
+    cables = set(map(_cable, (*settings.drained_cables, *settings.drained_links)))
+    if not (switches or pairs or cables):
+        return np.zeros(len(links), bool)
+    named = map(_cable, links[::2])
+    shut = [k in cables or k[:2] in pairs or not switches.isdisjoint(k[:2]) for k in named]
+    return np.repeat(np.array(shut, bool), 2)
+
+
+def absent(topology: Topology, settings: ClusterSettings) -> list[str]:
+    """The drained cables that this topology lacks."""
+    cables = set(map(_cable, named_links(topology))) if _any_cable(settings) else set()
+    return sorted({f"{one}->{other}" for one, other, _ in _any_cable(settings) - cables})
 
 
 def changed_settings(topology: Topology, settings: ClusterSettings, drain: Drain) -> dict[str, Any]:
-    """The target is a host, a switch's links, `A->B`, or entry N of `links`."""
+    """The target is a host, a switch, all cables `A:B`, or entry N of `links`."""
     target, node = drain.target, topology.index.get(drain.target)
-    if node is not None and node < len(topology.hosts):
-        return {"drained_hosts": _toggled(settings.drained_hosts, [target], drain.undo)}
+    if drain.undo and (node is not None or target in settings.drained_nodes):
+        return {
+            "drained_hosts": _without(settings.drained_hosts, [target]),
+            "drained_switches": _without(settings.drained_switches, [target]),
+            "drained_links": _unlisted(topology, settings.drained_links, target),
+        }
     if node is not None:
-        entries = (np.flatnonzero(topology.tail == node) // 2).tolist()
-    elif target.isdecimal() and len(target) < 10:
+        field = "drained_hosts" if node < len(topology.hosts) else "drained_switches"
+        return {field: _with(getattr(settings, field), [target])}
+    if target.isdecimal() and len(target) < 10:
         require(int(target) < len(topology.links), f"`links` has no entry {target}")
-        entries = [int(target)]
-    else:
-        entries = find_cables(topology, *_two_nodes(topology, target))
+        return _change_cable(topology, settings, int(target), drain.undo)
+    return _change_pair(topology, settings, target, drain.undo)
+
+
+def carried_over(old: Topology, new: Topology, settings: ClusterSettings) -> dict[str, Any]:
+    """The drains of single cables, in a new topology's names. Raises as `follow_all` does."""
+    switches = _whole_switches(old, settings.drained_links)
+    followed = Recabling(old, new).follow_all
+    listed = followed([k for k in settings.drained_links if switches.isdisjoint(k[:2])])
+    of_switches = (k for k in settings.drained_links if not switches.isdisjoint(k[:2]))
+    return {
+        "drained_cables": followed(settings.drained_cables),
+        "drained_links": _with((*listed, *of_switches), _links_at(new, switches)),
+    }
+
+
+def _change_cable(
+    topology: Topology, settings: ClusterSettings, entry: int, undo: bool
+) -> dict[str, Any]:
     names = named_links(topology)
-    links = [names[2 * entry + back] for entry in entries for back in (0, 1)]
-    return {"drained_links": _toggled(settings.drained_links, links, drain.undo)}
+    cable, cables = _cable(names[2 * entry]), settings.drained_cables
+    if not undo:
+        return {"drained_cables": _with(cables, [cable])}
+    if cable[:2] in settings.drained_pairs:  # the others between these two stay drained
+        cables = _with(cables, (link for link in names if link[:2] == cable[:2]))
+    return {
+        "drained_pairs": _without(settings.drained_pairs, [cable[:2]]),
+        "drained_cables": _without(cables, [cable]),
+        "drained_links": tuple(k for k in settings.drained_links if _cable(k) != cable),
+    }
 
 
-def _two_nodes(topology: Topology, text: str) -> tuple[str, str]:
+def _change_pair(
+    topology: Topology, settings: ClusterSettings, target: str, undo: bool
+) -> dict[str, Any]:
+    drained = {cable[:2] for cable in _any_cable(settings)} if undo else set()
+    one, other = _two_nodes({*topology.names, *(end for ends in drained for end in ends)}, target)
+    pair = _cable((one, other, 0))[:2]
+    if pair not in drained:
+        find_cables(topology, one, other)
+    others = tuple(cable for cable in settings.drained_cables if cable[:2] != pair)
+    if not undo:
+        return {"drained_pairs": _with(settings.drained_pairs, [pair]), "drained_cables": others}
+    return {
+        "drained_pairs": _without(settings.drained_pairs, [pair]),
+        "drained_cables": others,
+        "drained_links": tuple(k for k in settings.drained_links if _cable(k)[:2] != pair),
+    }
+
+
+def _unlisted(
+    topology: Topology, listed: tuple[NamedLink, ...], switch: str
+) -> tuple[NamedLink, ...]:
+    """`drained_links`, less a switch that it stands for. The other switches keep all of theirs."""
+    if switch not in _whole_switches(topology, listed):
+        return listed
+    whole = _whole_switches(topology, listed) - {switch}
+    # One whose neighbours are all drained looks drained itself, and was most likely never named.
+    reached = {tail for tail, head, _ in _links_at(topology, whole) if head not in whole | {switch}}
+    kept = whole & reached
+    return tuple(k for k in listed if switch not in k[:2] or not kept.isdisjoint(k[:2]))
+
+
+def _whole_switches(topology: Topology, listed: Collection[NamedLink]) -> set[str]:
+    """Earlier releases stored a switch's drain as all of its links."""
+    if not listed:
+        return set()
+    unlisted = {tail for tail, _, _ in set(named_links(topology)).difference(listed)}
+    return {link[0] for link in listed} & {switch.name for switch in topology.switches} - unlisted
+
+
+def _links_at(topology: Topology, nodes: set[str]) -> list[NamedLink]:
+    return [k for k in named_links(topology) if not nodes.isdisjoint(k[:2])] if nodes else []
+
+
+def _any_cable(settings: ClusterSettings) -> set[NamedLink]:
+    """Each cable that is drained by its own name, and the first of each drained pair."""
+    firsts = ((*pair, 0) for pair in settings.drained_pairs)
+    return set(map(_cable, (*firsts, *settings.drained_cables, *settings.drained_links)))
+
+
+def _cable(link: NamedLink) -> NamedLink:
+    """The same for both of its directions."""
+    tail, head, place = link
+    return min(tail, head), max(tail, head), place
+
+
+def _two_nodes(names: Collection[str], text: str) -> tuple[str, str]:
     for joint in ("<->", "->", ":", ",", "-"):
         parts = text[:1024].split(joint)
         for cut in range(1, len(parts)):
             one, other = joint.join(parts[:cut]).strip(), joint.join(parts[cut:]).strip()
-            if one in topology.index and other in topology.index:
+            if one in names and other in names:
                 return one, other
-    raise InputError(f"{unknown('host or link', text, topology.index)}; a link is written A:B")
+    raise InputError(f"{unknown('host or link', text, sorted(names))}; a link is written A:B")
 
 
-def _toggled(present: tuple, items: list, remove: bool) -> tuple:
-    return tuple(sorted(set(present) - set(items) if remove else {*present, *items}))
+def _with(present: tuple, items: Iterable) -> tuple:
+    return tuple(sorted({*present, *items}))
+
+
+def _without(present: tuple, items: Iterable) -> tuple:
+    return tuple(sorted(set(present).difference(items)))

@@ -17,7 +17,7 @@ from timeweave.model.experts import Experts
 from timeweave.model.membership import Membership
 from timeweave.model.workload import Collective
 from timeweave.remote.admin import NamedLink
-from timeweave.remote.messages import PlanKey, digest
+from timeweave.remote.messages import PlanKey, digest, shape_of
 
 MESSAGE_COST_S = 1e-5  # what an agent spends on a frame
 
@@ -61,6 +61,11 @@ class Demand(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True, d
     no_relay: tuple[str, ...] = ()
     message_cost_s: float = MESSAGE_COST_S
     experts: Experts | None = None
+    matrix_size: int = 0  # the mean of its matrix's rows; 0 in the records of earlier releases
+
+    @cached_property
+    def shape(self) -> str:
+        return shape_of(self.hosts, self.ranks)
 
     @cached_property
     def place(self) -> Place:
@@ -141,11 +146,30 @@ class Plan(msgspec.Struct, frozen=True, dict=True):
         return f"{self.version}/{digest(self.demand)}"
 
 
+class Fit(msgspec.Struct, frozen=True):
+    """What a pin comes to on one topology."""
+
+    plan: str  # empty if its schedule cannot run there
+    basis: Basis  # the links as they were when it was pinned, in that topology's numbers
+    problem: str = ""
+    final: bool = True  # False if the check itself failed, and will be tried again
+
+
 class Pin(msgspec.Struct, frozen=True):
-    """An operator's choice of version. It holds while the job's links are as they were then."""
+    """An operator's choice of version. Only another choice, or a submit, ends it."""
 
     plan: str
     basis: Basis
+    fit: Fit | None = None  # on the latest other topology that it was checked on
+
+    def on(self, topology: str) -> Fit | None:
+        """None until it has been checked on the topology with this file."""
+        fits = (Fit(self.plan, self.basis), self.fit)
+        return next((fit for fit in fits if fit and fit.basis.topology == topology), None)
+
+    @property
+    def plans(self) -> list[str]:
+        return [self.plan] + ([self.fit.plan] if self.fit and self.fit.plan else [])
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -163,6 +187,7 @@ class Group(msgspec.Struct, frozen=True):
     keys: tuple[PlanKey, ...]
     in_use: tuple[str, ...]
     serial: int = 0  # of the report that this is from
+    launch: tuple[str, ...] = ()  # its launch's first and latest `Demand.shape`, if it names no job
 
 
 LinkFactors = tuple[tuple[NamedLink, float], ...]  # measured rates over the file's, where not 1
@@ -181,7 +206,15 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     slowdown: float = 1.0
     mtu: int = 9000
     drained_hosts: tuple[str, ...] = ()
-    drained_links: tuple[NamedLink, ...] = ()
+    drained_links: tuple[NamedLink, ...] = ()  # earlier releases' cables, and switches' links
     factors: LinkFactors = ()  # an earlier release's; now a table
     revoked: tuple[tuple[str, int], ...] = ()  # as credentials.Revocations
     revoked_under: str = ""  # a hash of the secret of that time
+    drained_switches: tuple[str, ...] = ()
+    drained_pairs: tuple[tuple[str, str], ...] = ()  # every cable between two nodes, in order
+    drained_cables: tuple[NamedLink, ...] = ()  # single ones, with their nodes in order
+    first_base: str = ""  # where addresses start again at the end of their network
+
+    @property
+    def drained_nodes(self) -> tuple[str, ...]:
+        return (*self.drained_hosts, *self.drained_switches)

@@ -46,6 +46,14 @@ class Check(msgspec.Struct, tag=True):
     topology: bytes
 
 
+class Carry(msgspec.Struct, tag=True):
+    """Verify a pinned schedule against a later topology. The answer is Carried."""
+
+    schedule: bytes
+    topology: bytes
+    basis: Basis  # the pin's
+
+
 class Cut(msgspec.Struct, tag=True):
     """The answer maps host names to their slices, each compressed with Zstandard."""
 
@@ -75,10 +83,16 @@ class Checked(msgspec.Struct):
     matrix: bytes
 
 
+class Carried(msgspec.Struct):
+    schedule: bytes  # in that topology's numbers; empty if it serves as it is
+    facts: Facts
+    basis: Basis
+
+
 class Reply(msgspec.Struct):
     answer: msgspec.Raw = msgspec.Raw(b"\xc0")
     error: str = ""
     bad_input: bool = False  # the task itself is at fault, so trying again would not help
 
 
-Task = Solve | Bound | Check | Cut | Prepare
+Task = Solve | Bound | Check | Carry | Cut | Prepare

@@ -10,17 +10,20 @@ import logging
 import os
 import sys
 import time
+from collections.abc import Callable
 from dataclasses import replace
 from functools import lru_cache
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 import zstandard
 
-from timeweave.control.planning.sharing import with_buffer_shares
+from timeweave.control.planning.sharing import buffer_shares, with_buffer_shares
 from timeweave.control.state.demands import demand_of, workload_of
 from timeweave.control.state.records import Basis, Demand, Facts, pack_by_link, pack_roughly
 from timeweave.control.workers import nursery, tasks
+from timeweave.control.workers.moving import link_numbers, moved, renumbered
 from timeweave.errors import InputError, InvalidSchedule
 from timeweave.logs import set_up_logs
 from timeweave.model.documents import require
@@ -38,16 +41,33 @@ from timeweave.verify import Verdict, verify
 
 log = logging.getLogger("timeweave.control.workers.worker")
 
+WIDER_SHARES = (1 / 8, 1.0)  # the least of every link, for a job that has no schedule on its own
+
+T = TypeVar("T")
+
 
 @lru_cache(maxsize=2)
 def _topology(text: bytes, slowdown: float = 1.0) -> Topology:
     return decode_topology(text).slowed(slowdown) if slowdown != 1 else decode_topology(text)
 
 
-def _workload(problem: tasks.Problem) -> Workload:
+def _on_enough(problem: tasks.Problem, find: Callable[[Workload], T]) -> T:
+    """Shares are only a forecast, so a job that can be planned alone is never refused for them."""
+    basis, least = problem.basis, 0.0
+    for wider in WIDER_SHARES:
+        try:
+            return find(_workload(problem, least))
+        except (InputError, InvalidSchedule):
+            if (basis.shares[basis.factors > 0] >= 1).all():
+                raise
+            least = wider
+    return find(_workload(problem, least))
+
+
+def _workload(problem: tasks.Problem, least_share: float = 0.0) -> Workload:
     """The demand on the rates and relay buffers that are really the job's."""
     topology, basis = _topology(problem.topology, problem.slowdown), problem.basis
-    shares = basis.shares
+    shares = np.maximum(basis.shares, least_share)
     topology = with_buffer_shares(topology, shares)
     part = basis.factors * shares
     closed = part == 0
@@ -72,7 +92,7 @@ def _workload(problem: tasks.Problem) -> Workload:
     )
 
 
-def _facts(schedule: Schedule, verdict: Verdict) -> Facts:
+def _facts(schedule: Schedule, verdict: Verdict, buffers: np.ndarray) -> Facts:
     topology = schedule.workload.topology
     routes, links = len(schedule.route_offsets) - 1, len(topology.rate)
     route_bytes = np.bincount(
@@ -93,7 +113,7 @@ def _facts(schedule: Schedule, verdict: Verdict) -> Facts:
         int(np.count_nonzero(route_bytes)),
         pack_roughly(link_bytes / np.where(used, topology.rate, 1)),
         pack_roughly(_prices(schedule) * schedule.workload.rate),
-        pack_by_link(topology.relay_buffer * entered * (verdict.relay_peak_bytes > 0)),
+        pack_by_link(buffers * entered * (verdict.relay_peak_bytes > 0)),
     )
 
 
@@ -111,27 +131,30 @@ def _prices(schedule: Schedule) -> np.ndarray:
 def solve(task: tasks.Solve) -> tasks.Verified:
     if task.idle:
         os.nice(10)
-    deadline = time.monotonic() + task.budget_s
-    workload = _workload(task.problem)
-    if task.fallback:
-        schedule, verdict = api.plan_fallback(workload, streamed=True)
-    else:
-        previous = decode_schedule(task.previous) if task.previous else None
-        options = Options(deadline=deadline, previous=previous, streamed=True, thrifty=task.thrifty)
-        workload = api.ruled(workload, options)
-        contest = api.Contest(workload, options)
-        if task.hasty and not workload.moves_nothing:
-            contest.enter(lambda: api.plan_on_grid(workload, options))
-        schedule, verdict = contest.best or api.plan(workload, options)
+    deadline, problem = time.monotonic() + task.budget_s, task.problem
+    schedule, verdict = _on_enough(problem, lambda workload: _plan(workload, task, deadline))
+    # It is judged by the buffers of its own share, even if it had to be given more.
+    own = buffer_shares(_topology(problem.topology, problem.slowdown), problem.basis.shares)
     data = encode_schedule(schedule)
-    verified = tasks.Verified(data, _facts(schedule, verdict))
+    verified = tasks.Verified(data, _facts(schedule, verdict, own))
     if task.cut and len(data) < tasks.PART_BYTES:
         verified.slices = _slices(schedule, tasks.Cut(data, version_of(data)))
     return verified
 
 
+def _plan(workload: Workload, task: tasks.Solve, deadline: float) -> tuple[Schedule, Verdict]:
+    if task.fallback:
+        return api.plan_fallback(workload, streamed=True)
+    previous = decode_schedule(task.previous) if task.previous else None
+    options = Options(deadline=deadline, previous=previous, streamed=True, thrifty=task.thrifty)
+    workload = api.ruled(workload, options)
+    contest = api.Contest(workload, options)
+    if task.hasty and not workload.moves_nothing:
+        contest.enter(lambda: api.plan_on_grid(workload, options))
+    return contest.best or api.plan(workload, options)
+
+
 def check(task: tasks.Check) -> tasks.Checked:
-    """A file carries its own topology, and could claim any rates; so the cluster's is put in."""
     schedule, topology = decode_schedule(task.schedule), _topology(task.topology)
     workload = schedule.workload
     require(
@@ -139,16 +162,45 @@ def check(task: tasks.Check) -> tasks.Checked:
         "the schedule was planned for other hosts, switches or links than this cluster's",
     )
     require(
-        (workload.topology.relay_buffer <= topology.relay_buffer).all(),
+        _has_buffers(schedule, topology),
         "the schedule was planned for larger relay buffers than this cluster's",
     )
+    facts = _verified_on(schedule, topology)
+    # Links that were merely closed when it was planned are not its job's to avoid.
+    avoided = (k for k in workload.avoid_links if workload.topology.rate[k] > DEAD_BYTES_PER_S)
+    return tasks.Checked(facts, *demand_of(replace(workload, avoid_links=tuple(avoided))))
+
+
+def carry(task: tasks.Carry) -> tasks.Carried:
+    schedule, topology = decode_schedule(task.schedule), _topology(task.topology)
+    before, count = schedule.workload.topology, len(topology.rate)
+    numbers = link_numbers(before, topology)
+    in_place = before.wiring == topology.wiring and (np.diff(numbers[numbers >= 0]) > 0).all()
+    if in_place and _has_buffers(schedule, topology):
+        return tasks.Carried(b"", _verified_on(schedule, topology), task.basis)
+    schedule = moved(schedule, topology)
+    facts = _verified_on(schedule, topology)
+    factors = renumbered(task.basis.factors, numbers, count, 1.0)
+    basis = Basis("", pack_by_link(factors), pack_by_link(np.ones(count)))
+    return tasks.Carried(encode_schedule(schedule), facts, basis)
+
+
+def _has_buffers(schedule: Schedule, cluster: Topology) -> bool:
+    """On the hosts that it reaches, whose agents would fill what the schedule says they have."""
+    larger = np.flatnonzero(schedule.workload.topology.relay_buffer > cluster.relay_buffer)
+    links = schedule.route_links[schedule.route_links < len(cluster.head)]
+    return not len(larger) or not np.isin(larger, cluster.head[links.clip(0)]).any()
+
+
+def _verified_on(schedule: Schedule, cluster: Topology) -> Facts:
+    """A file carries its own topology, and could claim any rates; so the cluster's is put in."""
     try:
         verdict = verify(schedule)
-        verify(replace(schedule, workload=replace(workload, topology=topology)))
+        verify(replace(schedule, workload=replace(schedule.workload, topology=cluster)))
     except InvalidSchedule as error:
         raise InputError(f"the schedule is not valid on this cluster: {error}") from None
     as_agents_run_it(schedule)
-    return tasks.Checked(_facts(schedule, verdict), *demand_of(workload))
+    return _facts(schedule, verdict, schedule.workload.topology.relay_buffer)
 
 
 def _slices(schedule: Schedule, task: tasks.Cut) -> dict[str, bytes]:
@@ -178,13 +230,15 @@ def perform(task: tasks.Task) -> object:
             return solve(task)
         case tasks.Check():
             return check(task)
+        case tasks.Carry():
+            return carry(task)
         case tasks.Cut():
             return _slices(decode_schedule(task.schedule), task)
         case tasks.Prepare():
             prepare(task)
             return None
         case tasks.Bound():
-            return float(api.bound_s(_workload(task.problem)))
+            return float(_on_enough(task.problem, api.bound_s))
 
 
 def _reply_to(request: bytes) -> tasks.Reply:

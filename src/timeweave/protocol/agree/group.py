@@ -28,7 +28,7 @@ from timeweave.protocol.agree.messages import (
     Vote,
 )
 from timeweave.protocol.agree.root import Phase, Root
-from timeweave.protocol.agree.versions import DIRECT_KEY
+from timeweave.protocol.agree.versions import bequest
 from timeweave.protocol.calls import RankCall, Roster
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness.processes import launch_of
@@ -80,7 +80,7 @@ class Group:
         own, member = self.context.roster, self.member
         same_launch = self.context.launch == launch_of(roster.membership)
         fits = same_launch and member.state is not State.ENDED and {*roster.hosts} <= {*own.hosts}
-        return member.table.active.get(DIRECT_KEY, "") if fits else ""
+        return bequest(member.table, roster) if fits else ""
 
     # For its clients
 

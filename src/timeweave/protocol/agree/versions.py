@@ -13,19 +13,28 @@ from __future__ import annotations
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from timeweave.model.workload import Collective
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Table
-from timeweave.protocol.calls import VARYING_KEY, Roster, plan_size
+from timeweave.protocol.calls import Roster, plan_key, plan_size
 from timeweave.protocol.exchange.direct import origin, summarize, use_of
-from timeweave.protocol.exchange.experts.call import experts_in
 from timeweave.protocol.exchange.passes import can_carry, passes_needed
 from timeweave.protocol.slices import Slice, Summary
-from timeweave.remote.messages import Assignment, PlanKey
+from timeweave.remote.messages import Assignment, PlanKey, seats_of, shape_of
 
 DIRECT_KEY = "direct"
 REGROWTH = 8  # a schedule suits calls of up to this many times its size
+_SUBMITTED = "@submitted"
+
+
+def bequest(table: Table, roster: Roster) -> str:
+    """The direct schedule of a group that has all of a new one's hosts, if it has any.
+
+    It is marked if the new group's calls may fit their job, so that none takes it unasked.
+    """
+    direct = origin(table.active.get(DIRECT_KEY, ""))
+    submitted = direct and shape_of(*seats_of(roster.membership)) in table.steering.shapes
+    return direct + _SUBMITTED * bool(submitted)
 
 
 @dataclass
@@ -37,12 +46,12 @@ class Kind:
 
 class Versions:
     def __init__(self, roster: Roster, slices: Mapping[str, Slice], inherited: str = "") -> None:
-        """`inherited` is a direct schedule that has all of this group's hosts."""
+        """`inherited` is from `bequest`."""
         self._roster, self._slices = roster, slices
         self.table = Table()
         self._steering = self.table.steering
         self._kinds: dict[str, Kind] = {}  # the one that ran latest is last
-        self._submitted = False
+        self._submitted = inherited.endswith(_SUBMITTED)
         self._unanswered = False  # a call has waited in vain, and no controller has spoken since
         self.errors: dict[str, str] = {}
         self._coming: dict[str, tuple[str, int]] = {}  # the version, and the revision that named it
@@ -81,17 +90,14 @@ class Versions:
             return False
         if kind and key in active and size <= kind.key.size:
             return False
-        collective: Collective = key.split()[0]  # type: ignore[assignment]
-        plan_key = PlanKey(collective, size, key == VARYING_KEY)
-        if experts := experts_in(key):  # the key fixes the size
-            plan_key = PlanKey(collective, experts.tokens * experts.token_bytes, True, experts)
-        kind = self._kinds.setdefault(key, Kind(plan_key))
-        kind.key = plan_key
+        wanted = plan_key(key, size, self._roster.size)
+        kind = self._kinds.setdefault(key, Kind(wanted))
+        kind.key = wanted
         if DIRECT_KEY in self._coming and DIRECT_KEY not in active and not kind.asked:
             return True  # it takes only a round trip
-        kind.asked = kind.asked or self._submitted or not self._is_short(plan_key)
+        kind.asked = kind.asked or self._submitted or not self._is_short(wanted)
         if not kind.asked and key not in active:
-            self._revise({key: use_of(active[DIRECT_KEY], self._roster, collective)})
+            self._revise({key: use_of(active[DIRECT_KEY], self._roster, wanted.collective)})
         elif self._unanswered and key not in active:
             self.borrow(key)
         return True

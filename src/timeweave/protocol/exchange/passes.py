@@ -23,7 +23,7 @@ def can_carry(summary: Summary, size: int) -> bool:
 
 def in_passes(part: Slice, size: int, me: int) -> tuple[np.ndarray, np.ndarray]:
     """The sends and receives of the host at position `me`, for a call of this size."""
-    passes = min(passes_needed(part.summary, size), part.summary.most_passes)
+    passes = passes_needed(part.summary, size)
     if passes == 1:
         return part.sends.rows, part.receives.rows
 

@@ -46,6 +46,7 @@ class Choices:
         index, summary = self.fabric.topology.index, part.summary
         self.nodes = [index[host] for host in summary.hosts]
         self.forbidden = dict.fromkeys(summary.avoid_links, FORBIDDEN)
+        self.capped = self.fabric.capped
         self.listed: list[Path] = list(part.sends.paths)
         peers = np.zeros(len(self.listed), int)
         peers[part.sends.rows["path"]] = part.sends.rows["peer"]
@@ -109,7 +110,8 @@ class Choices:
         if not self._spares or self._spares[0] != dead:
             spares = np.full((self.fabric.table.host_count, SPARES), -1, np.int32)
             for peer, known in self._of_peer.items():
-                paths = [*self._routes(peer), *known] if self._routes(peer) else list(known)
+                # A link with a ceiling has no queue, so reflexes would only ever send it more.
+                paths = [*filter(self.capped.isdisjoint, self._routes(peer)), *known]
                 paths = list(dict.fromkeys(filter(dead.isdisjoint, paths)))
                 for place in range(SPARES * bool(paths)):
                     stripe, turn = divmod(place, len(paths))

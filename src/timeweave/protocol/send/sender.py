@@ -12,6 +12,7 @@ import numpy as np
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Advice, Counted, Deal, Echo, Frames, Message, Report, Steering
 from timeweave.protocol.fabric import Way
+from timeweave.protocol.send.ceilings import Debts
 from timeweave.protocol.send.choices import Choices
 from timeweave.protocol.send.line import Line
 from timeweave.protocol.send.paths import Paths
@@ -35,6 +36,7 @@ class Sender:
     ) -> None:
         self._world, self.now, self.paths, self._post = world, world.now, paths, post
         self.line = Line(paths.fabric, paths.me)
+        self.debts = Debts()
         self._repair = Repair(paths)
         self._rehash = None if paths.fabric.knows_routes else Rehash(world, paths, self._revive)
         self._choices: dict[str, Choices] = {}

@@ -1,0 +1,77 @@
+"""Carries each pin over to a new topology, by verifying its schedule there."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from timeweave.control.state.catalog import Catalog
+from timeweave.control.state.cluster import ClusterState
+from timeweave.control.state.records import Basis, Fit, Pin
+from timeweave.control.workers import tasks
+from timeweave.control.workers.pool import Pool
+from timeweave.errors import InputError, TimeweaveError
+
+log = logging.getLogger(__name__)
+
+CARRY_LIMIT_S = 300.0
+RETRY_S = 5.0
+
+
+class Pins:
+    def __init__(
+        self, catalog: Catalog, cluster: ClusterState, pool: Pool, on_change: Callable[[], None]
+    ) -> None:
+        self._catalog, self._cluster, self._pool = catalog, cluster, pool
+        self._on_change, self._due = on_change, asyncio.Event()
+
+    def review(self) -> None:
+        """Say that the topology has changed."""
+        self._due.set()
+
+    async def run(self) -> None:
+        while True:
+            self._due.clear()
+            for name in list(self._catalog.jobs):
+                if pin := self._unsettled(name):
+                    await self._carry(name, pin)
+                    self._on_change()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(RETRY_S):
+                    await self._due.wait()
+
+    def _unsettled(self, name: str) -> Pin | None:
+        if not (job := self._catalog.jobs.get(name)) or not job.pin:
+            return None
+        fit = job.pin.on(self._cluster.file)
+        return None if fit and fit.final else job.pin
+
+    async def _carry(self, name: str, pin: Pin) -> None:
+        catalog, file, text = self._catalog, self._cluster.file, self._cluster.text
+        pinned = catalog.plans[pin.plan]
+        try:
+            task = tasks.Carry(await catalog.blobs.get(pinned.version), text, pin.basis)
+            carried = await self._pool.run(task, tasks.Carried, CARRY_LIMIT_S)
+            basis = replace(carried.basis, topology=file)
+            if not carried.schedule:
+                self._record(name, pin, Fit(pin.plan, basis))
+                return
+            async with catalog.stored(carried.schedule) as version:
+                size_bytes = len(carried.schedule)
+                plan = replace(pinned, version=version, basis=None, facts=carried.facts)
+                if self._unsettled(name) == pin:
+                    catalog.plans[plan.key] = replace(plan, size_bytes=size_bytes)
+                    self._record(name, pin, Fit(plan.key, basis))
+        except TimeweaveError as error:
+            log.warning("pin set aside", extra={"job": name, "error": str(error)})
+            final = isinstance(error, InputError)
+            self._record(name, pin, Fit("", Basis(file, b"", b""), str(error), final))
+
+    def _record(self, name: str, pin: Pin, fit: Fit) -> None:
+        """Unless the operator has chosen again meanwhile."""
+        if (job := self._catalog.jobs.get(name)) and job.pin == pin:
+            self._catalog.jobs[name] = replace(job, pin=replace(pin, fit=fit))

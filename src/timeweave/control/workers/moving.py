@@ -1,0 +1,97 @@
+"""The same sends on the same cables, in the numbers of a topology with other hosts or links."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+
+from timeweave.errors import InputError
+from timeweave.model.documents import require
+from timeweave.model.names import named_links
+from timeweave.model.recabling import Recabling
+from timeweave.model.schedule import Schedule
+from timeweave.model.topology import Topology
+from timeweave.protocol.cutter import DEAD_BYTES_PER_S
+
+
+def link_numbers(old: Topology, new: Topology) -> np.ndarray:
+    """For each link of `old`, its number in `new`, or -1."""
+    index = {name: link for link, name in enumerate(named_links(new)) if new.rate[link]}
+    follow = Recabling(old, new).follow
+    numbers = [index.get(follow(name) or name, -1) for name in named_links(old)]
+    return np.where(old.rate > 0, np.array(numbers, np.int64), -1)
+
+
+def renumbered(values: np.ndarray, numbers: np.ndarray, count: int, rest: float) -> np.ndarray:
+    """Each value at its new number, and `rest` at the others."""
+    placed = np.full(count, rest, values.dtype)
+    placed[numbers[numbers >= 0]] = values[numbers >= 0]
+    return placed
+
+
+def moved(schedule: Schedule, cluster: Topology) -> Schedule:
+    """Not yet verified. Raises InputError if the cluster lacks something that it uses."""
+    workload, old = schedule.workload, schedule.workload.topology
+    link, node = link_numbers(old, cluster), _node_numbers(old, cluster)
+    routes, send_route = np.unique(schedule.send_route, return_inverse=True)
+    hops = np.diff(schedule.route_offsets)
+    used = schedule.route_links[np.repeat(np.isin(np.arange(len(hops)), routes), hops)]
+    if len(gone := used[link[used] < 0]):
+        raise InputError(f"it uses {old.link_name(int(gone[0]))}, which the cluster lacks")
+    hosts = node[list(workload.hosts)]
+    require((hosts >= 0).all(), "it has ranks on a host that the cluster lacks")
+
+    # Links that are new to it count as closed, so that its certificate proves what it did.
+    rate = renumbered(old.rate, link, len(cluster.rate), 0.0)
+    unknown = np.flatnonzero((rate == 0) & (cluster.rate > 0))
+    rate[unknown] = DEAD_BYTES_PER_S / 2
+    rule = workload.rule
+    workload = replace(
+        workload,
+        topology=_as_planned(cluster.with_rates(rate), old, link),
+        hosts=tuple(hosts.tolist()),
+        avoid_links=tuple(sorted({*_kept(link, workload.avoid_links), *unknown.tolist()})),
+        no_relay=_kept(node, workload.no_relay),
+        rule=rule and msgspec.structs.replace(rule, cut=_kept(node, rule.cut)),
+    )
+    by = (link, len(rate)) if workload.collective == "all-to-all" else (node, len(cluster.names))
+    host_or_none = np.append(node, -1)
+    return replace(
+        schedule,
+        workload=workload,
+        chunk_origin=host_or_none[schedule.chunk_origin],
+        chunk_target=host_or_none[schedule.chunk_target],
+        route_offsets=np.cumsum([0, *hops[routes].tolist()]),
+        route_links=link[used],
+        send_route=send_route,
+        certificate=renumbered(schedule.certificate, *by, 0),
+    )
+
+
+def _node_numbers(old: Topology, new: Topology) -> np.ndarray:
+    """-1 for a node that has gone, or is of the other kind now."""
+    node = np.array([new.index.get(name, -1) for name in old.names])
+    same_kind = (node < len(new.hosts)) == (np.arange(len(node)) < len(old.hosts))
+    return np.where(same_kind, node, -1)
+
+
+def _kept(numbers: np.ndarray, chosen: tuple[int, ...]) -> tuple[int, ...]:
+    return tuple(sorted(number for number in numbers[list(chosen)].tolist() if number >= 0))
+
+
+def _as_planned(cluster: Topology, old: Topology, link: np.ndarray) -> Topology:
+    """With the latencies that the schedule was timed for, and no larger buffers than it had."""
+    change = msgspec.structs.replace
+    latency_us = {int(new) // 2: old.links[k // 2].latency_us for k, new in enumerate(link)}
+    room = {host.name: host.relay_buffer_bytes for host in old.hosts}
+    hosts = (
+        change(host, relay_buffer_bytes=min(own, room.get(host.name, own)))
+        for host, own in zip(cluster.hosts, cluster.relay_buffer.tolist(), strict=True)
+    )
+    links = (
+        change(cable, latency_us=latency_us.get(entry, cable.latency_us))
+        for entry, cable in enumerate(cluster.links)
+    )
+    return replace(cluster, hosts=tuple(hosts), links=tuple(links))
