@@ -38,7 +38,7 @@ from timeweave.remote.messages import (
 )
 from timeweave.remote.obstacles import Obstacle
 from timeweave.remote.release import RELEASE
-from timeweave.remote.rendezvous import launch_name
+from timeweave.remote.rendezvous import Holding, launch_name
 from timeweave.remote.survey import Task
 from timeweave.remote.telemetry import (
     HEARTBEAT_EVERY_S,
@@ -81,6 +81,7 @@ class Errands:
         self.directory = Directory(registration.port)
         self.on_locations: Callable[[Locations], None] = lambda newest: None
         self.obstacles: Callable[[], list[Obstacle]] = list
+        self.holdings: Callable[[], list[Holding]] = list
         self.on_revocations: Callable[[Revocations], None] = lambda revocations: None
         self._cluster: Cluster | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
@@ -226,7 +227,9 @@ class Errands:
         groups = (group.context.roster.membership.group for group in self.node.groups.values())
         launches = sorted(set(map(launch_name, groups)))
         details = self.obstacles(), RELEASE, revoked, calls, self._stopping, launches
-        beat = Heartbeat(self._registration, site.recent.report(now_s), now_s, *details)
+        beat = Heartbeat(
+            self._registration, site.recent.report(now_s), now_s, *details, self.holdings()
+        )
         return await self._call(
             "POST", "/v1/agents/heartbeat", beat, into=HeartbeatAnswer, through=self._lifeline
         )

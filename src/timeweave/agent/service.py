@@ -105,7 +105,7 @@ async def _serve(
     dialer = transport.hashed
     dialer.is_paused = lambda: errands.surveyor.busy
     errands.on_locations, errands.obstacles = dialer.use, dialer.obstacles
-    errands.on_revocations = door.revoke
+    errands.on_revocations, errands.holdings = door.revoke, door.reporter.holdings
     transport.on_survey = errands.surveyor.on_connection
     packets.listen(lambda data, _: errands.surveyor.hears(data))  # a survey may come first
     fabric = await errands.join()

@@ -10,7 +10,7 @@ from timeweave.model.hostlist import compress
 from timeweave.model.membership import Membership
 from timeweave.remote.messages import Registration
 from timeweave.remote.obstacles import Obstacle
-from timeweave.remote.rendezvous import name_ranks
+from timeweave.remote.rendezvous import Holding, name_ranks
 
 HEARTBEAT_EVERY_S = 3.0
 ENDED_S = 15.0  # for which the late ranks of a group that has ended are still shown
@@ -133,6 +133,7 @@ class Heartbeat(msgspec.Struct):
     open_calls: list[OpenCall] = []
     stopping: bool = False  # in order, so the end of this connection is no death
     launches: list[str] = []  # that have a group on its host
+    holdings: list[Holding] = []
 
 
 class TraceRequest(msgspec.Struct):

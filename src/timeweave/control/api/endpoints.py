@@ -102,6 +102,7 @@ async def hear_agent(leader: Leader, request: web.Request) -> object:
     heartbeat = await _body(request, telemetry.Heartbeat)
     await _register(leader, request, heartbeat.agent, heartbeat.stopping)
     leader.groups.note_launches(heartbeat.agent.host, heartbeat.launches)
+    leader.rendezvous.note_holdings(heartbeat.agent.host, heartbeat.holdings)
     traces = leader.telemetry.hear(heartbeat)
     settings = leader.cluster.settings
     answer = telemetry.HeartbeatAnswer(traces, leader.surveys.running, settings.revision)

@@ -47,7 +47,8 @@ class Attendance:
 
         The root tells every host that it can reach of a generation's end. So a rank that has not
         heard is waited for only if the root has not come either, or if it has yet to make the
-        subgroup, which `is_new` allows.
+        subgroup, which `is_new` allows. But those who came may be the smaller side of a split, and
+        then they wait for all, whomever they blame.
         """
         old = record.membership
         failed = turn_round(old, failed)
@@ -68,7 +69,11 @@ class Attendance:
         came = {rank for join in joins if record.has_member(join) for rank in join.ranks}
         dead = self._deaths.agents(self._sightings.host_silent_s)
         for member in old.members:
-            if member.host in blamed or came.issuperset(member.ranks):
+            if member.host in beyond or came.issuperset(member.ranks):
+                continue
+            if 2 * len(came) <= old.size:
+                alive.update(self._holders(record, member))
+            if member.host in blamed:
                 continue
             if self._deaths.is_restarting(member.host) and member.incarnation not in dead:
                 alive.update(member.ranks)
