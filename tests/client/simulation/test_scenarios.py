@@ -373,6 +373,7 @@ def nothing(*_):
 
 
 no_reports = planting(presence.Reporter, "_send", nothing)
+no_holdings = planting(Sightings, "note_holdings", nothing)
 no_stand_in = planting(clients.Connection, "stand_in", nothing)
 endless_patience = planting(Sightings, "silent_s", lambda *_: 0.0)
 calls_never_start = planting(ledger.Ledger, "step_since", lambda *_: inf)
@@ -381,7 +382,7 @@ BUGS = {
     agents_restart_one_right_after_another: planting(door, "RECOVERY_S", 0),
     a_rank_is_busy_through_a_restart: no_reports,
     a_rank_is_busy_while_its_own_agent_restarts: planting(presence.Reporter, "bequeath", nothing),
-    a_rank_is_busy_while_the_rest_reform: no_reports,
+    a_rank_is_busy_while_the_rest_reform: together(no_reports, no_holdings),
     a_rank_turns_busy_inside_a_reform: planting(clients.Connection, "_await_admission", nothing),
     a_rank_turns_busy_as_it_connects: planting(clients.Connection, "_await_admission", nothing),
     a_replacement_turns_busy_as_it_is_admitted: planting(clients.Connection, "_ask_later", nothing),
