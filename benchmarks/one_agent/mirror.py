@@ -15,7 +15,7 @@ import timeweave.pump
 
 FRAME = np.dtype([("due", "f8"), *((name, "i8") for name in ("key", "length", "line", "next"))])
 _SIGNATURES = {
-    "start": (c_int, c_void_p, c_uint64, c_uint64, c_int),
+    "start": (c_int, c_void_p, c_uint64, c_uint64, c_int, c_int),
     "add": (None, c_int, c_int, c_int, c_int),
     "arm": (None, c_int64, c_uint32, c_void_p, c_int64, c_int64, c_double, c_double, c_double),
     "position": (c_double,),

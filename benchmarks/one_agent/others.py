@@ -57,7 +57,7 @@ class Others:
         self.serials, self._assembly = count(1), datagrams.Assembly()
         self._timers: list[tuple[float, int, Callable[[], object]]] = []
         seed, threads = int.from_bytes(state.key("checksum")[:8]), len(os.sched_getaffinity(0))
-        self._bell = self.library.mirror_start(HASH, seed, self.group, threads)
+        self._bell = self.library.mirror_start(HASH, seed, self.group, scene.real, threads)
         self._listener = socket.create_server(("", OTHERS_PORT), backlog=4096)
         sockets.tune(self._listener)
         self._udp = socket.socket(type=socket.SOCK_DGRAM)

@@ -45,7 +45,7 @@ class Host:
         net = Net(self.pump, 1, len(self.hosts), POLICY)
         for peer in range(len(self.hosts)):
             net.add_path(peer, [0], bytes([peer + 1]).ljust(LANE_BYTES, b"\0"), 0, 1)
-        self.pump.open_group(1, 0)
+        self.pump.open_group(1, 0, self.index)
         route = Route(program.sends["peer"], np.zeros(1), np.array([np.inf]))
         buffers = Buffers([array.reshape(-1).view(np.uint8).data for array in arrays])
         name, pace = (1, 0, tag, self.index), (1, 1, np.inf)

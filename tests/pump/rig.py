@@ -27,7 +27,7 @@ class Host:
         self.rig, self.number = rig, number
         self.pump = Pump(1, threads)
         self.net = Net(self.pump, count, count, POLICY)
-        self.pump.open_group(GROUP, 0)
+        self.pump.open_group(GROUP, 0, number)
         self.pump.relay_room(1 << 30)
         self.far_ends = {}  # of connections in memory, by handle
         self.breaks = 0

@@ -282,3 +282,16 @@ def test_lent_sockets_go_back_to_the_threads_if_their_borrower_stalls():
         transfer.sender.pace(1)
         rig.until(transfer.acknowledged)
         assert np.array_equal(transfer.out, transfer.data)
+
+
+@pytest.mark.parametrize("early", [False, True])
+@pytest.mark.parametrize("via", [(), (3,)])
+def test_a_frame_that_reaches_another_host_than_its_own_is_refused(rig, via, early):
+    """As when two hosts have swapped addresses. Both expect as many bytes from the sender."""
+    data, out, shape = noise(1000), np.zeros(1000, np.uint8), (1000, 1000)
+    sender = rig.hosts[0].start(stream(SEND, 1, *shape), [data], [rig.hosts[0].path(*via, 2)])
+    if early:
+        rig.linger()
+    stranger = rig.hosts[2].start(stream(RECEIVE, 0, *shape), [out], [])
+    rig.until(lambda: sender.lost or stranger.whole)
+    assert not stranger.whole and not out.any()

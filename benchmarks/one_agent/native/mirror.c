@@ -47,6 +47,7 @@ static int threads, bell, epolls[MOST_THREADS], kicks[MOST_THREADS];
 static const Frame *frames;
 static int64_t frame_count, expected_bytes;
 static uint32_t tag;
+static uint16_t real; /* the real host's position */
 static _Atomic int64_t step = -1, started = -1, got_bytes;
 static _Atomic int64_t arrived_in[MOST_ROWS]; /* the step plus 1, so that a repeat counts once */
 static _Atomic double origin_s, lead, speed, limit;
@@ -85,7 +86,7 @@ static void send_due(Line *line) {
     const Frame *frame = &frames[line->head];
     const uint8_t *payload = stream(line->peer, step, frame->key);
     Header header = {.kind = DATA, .length = (uint32_t)frame->length, .key = frame->key, .tag = tag,
-                     .source = (uint32_t)line->peer, .group = group, .step = (uint64_t)step,
+                     .source = (uint16_t)line->peer, .target = real, .group = group, .step = (uint64_t)step,
                      .checksum = hash(payload, (size_t)frame->length, seed), .sent_s = now_s()};
     line->head = frame->next, line->due--, line->flying = true;
     post_frame(line, header, payload);
@@ -214,7 +215,8 @@ __attribute__((constructor)) static void make_table(void) {
 }
 
 /* Returns a descriptor that is readable when `first_s` or `whole_s` has been set. */
-API int mirror_start(Hash its_hash, uint64_t its_seed, uint64_t its_group, int count) {
+API int mirror_start(Hash its_hash, uint64_t its_seed, uint64_t its_group, int its_real, int count) {
+    real = (uint16_t)its_real;
     hash = its_hash, seed = its_seed, group = its_group, threads = LESSER(count, MOST_THREADS);
     for (intptr_t i = 0; i < threads; i++) {
         pthread_t thread;

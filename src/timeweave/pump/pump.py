@@ -147,8 +147,8 @@ class Pump(_Handle):
         """Set how much it may hold for other hosts, if given. Returns how much it holds."""
         return native.pump_relay_room(self.address, room_bytes)
 
-    def open_group(self, group: int, first_step: int) -> None:
-        native.pump_group(self.address, group, first_step)
+    def open_group(self, group: int, first_step: int, position: int) -> None:
+        native.pump_group(self.address, group, first_step, position)
 
     def close_group(self, group: int) -> None:
         if not self.closed:

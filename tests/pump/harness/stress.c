@@ -253,7 +253,7 @@ int main(int count, char **arguments) {
         nets[host] = pump_net(pumps[host], HOSTS, HOSTS, &policy);
         pump_net_ports(pumps[host], nets[host], (uint8_t[HOSTS]){1, 1, 1}, HOSTS);
         lay_paths(host);
-        for (int group = 0; group < GROUPS; group++) pump_group(pumps[host], (uint64_t)group, 0);
+        for (int group = 0; group < GROUPS; group++) pump_group(pumps[host], (uint64_t)group, 0, host);
     }
     for (int group = 0; group < GROUPS; group++) begin(group);
     for (int left = atoi(arguments[2]); left > 0;) {

@@ -33,7 +33,7 @@ class Exchange:
         self._steps: list[ref[AnyStep]] = []  # an open one is kept alive by its run
         self._counts_seen: LRUCache[int | None, None] = LRUCache(MAX_COUNTS_SEEN)
         self._tokens = TokenTables(site.world)
-        site.world.pump.open_group(roster.id, roster.membership.committed_step + 1)
+        site.world.pump.open_group(roster.id, roster.membership.committed_step + 1, roster.me)
 
     def is_ready(self, call: HostCall, version: str, on_ready: Callable[[], None]) -> bool:
         """Whether its step can start without holding this thread. If not, it calls back."""

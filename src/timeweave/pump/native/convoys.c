@@ -270,6 +270,13 @@ static int relay(Pump *pump, Arrival from, const uint8_t *convoy) {
     return 0;
 }
 
+bool convoy_is_for(const uint8_t *convoy, int position) {
+    EACH_RIDER(rider, convoy) {
+        if (header_of(rider).target != position) return false;
+    }
+    return true;
+}
+
 static Task *receiver(Run *run, const uint8_t *rider) {
     Header header = header_of(rider);
     int index = receiver_of(run->program, header.source, header.key);

@@ -177,6 +177,8 @@ int frame_deliver(Pump *pump, const uint8_t *frame) {
     Header header = header_of(frame);
     Group *group = group_of(pump, header.group);
     if (!group) return NO_ROOM;
+    if (header.kind == CONVOY ? !convoy_is_for(frame, group->position) : header.target != group->position)
+        return CUT; /* this way does not lead to its host */
     if (header.step < group->floor) return 0;
     EACH(node, &group->runs) {
         Run *run = OWNER(node, Run, in_group);

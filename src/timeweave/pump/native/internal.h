@@ -70,7 +70,7 @@ typedef struct {
     union { uint64_t checksum; double received_s; uint32_t relay; };
     union { int64_t key; double answered_s; };
     union { uint32_t tag; uint32_t cause; };
-    union { uint32_t source; uint32_t answered_length; };
+    union { struct { uint16_t source, target; }; uint32_t answered_length; }; /* positions in the group */
     uint64_t group, step;
     double sent_s;
     uint32_t run, row;
@@ -209,6 +209,7 @@ typedef struct {
     Node node, runs;
     Node early; /* Buffers */
     uint64_t id, floor;
+    int position; /* of this host */
 } Group;
 
 struct Run {
@@ -360,6 +361,7 @@ bool relay_makes_room(Pump *pump, size_t length);
 /* convoys.c */
 size_t rider_bytes(int hops, bool is_term);
 void convoy_receive(Pump *pump, Connection *from, const uint8_t *convoy, double arrived_s);
+bool convoy_is_for(const uint8_t *convoy, int position);
 void convoy_place(Pump *pump, Run *run, const uint8_t *convoy);
 void convoy_return(Pump *pump, const uint8_t *convoy, int cause);
 bool convoy_evict(Pump *pump);

@@ -234,8 +234,10 @@ API void pump_totals(const Program *program, Totals *totals);
 API int pump_program_ties(Program *program, const Tie *ties, const Span *spans, int span_count);
 API void pump_program_free(Program *program);
 
-/* Frames of steps from `floor` on are kept until their run starts. Close it after its runs. */
-API void pump_group(Pump *pump, uint64_t group, uint64_t floor);
+/* Frames of steps from `floor` on are kept until their run starts, if they are meant for the host at
+ * this position: an address may have passed to another host. Close it after its runs.
+ */
+API void pump_group(Pump *pump, uint64_t group, uint64_t floor, int position);
 API void pump_group_close(Pump *pump, uint64_t group);
 
 /* NULL if a buffer is too short or a path unknown.
