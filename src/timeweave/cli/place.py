@@ -61,7 +61,7 @@ def place_command(
     from timeweave.model.mix import Mix
     from timeweave.model.names import find_hosts
     from timeweave.model.topology_file import load_topology
-    from timeweave.model.workload_file import load_calls
+    from timeweave.model.workload_file import load_calls, load_run
     from timeweave.plan.mix.placement import place_mix
     from timeweave.plan.place.search import place
 
@@ -101,16 +101,18 @@ def place_command(
         if output:
             _save_groups(job, names, source, output)
     else:
-        before, after = place(job, spare, regroup)
+        beside = () if shapes else load_run(source, topology).side_by_side[1:]
+        others = [host for group in beside for host in group]  # only the first group moves
+        before, after = place(job, [host for host in spare if host not in others], regroup)
         before_s, after_s = before.bound_s, after.bound_s
         start_hosts, names = (
             before.workload.hosts,
-            [topology.names[host] for host in after.workload.hosts],
+            [topology.names[host] for host in (*after.workload.hosts, *others)],
         )
         if output:
             _save(after, job, names, None if shapes else source, regroup, output)
     if hostfile:
-        lines = (f"{name}\n" * count for name, count in zip(names, job.ranks, strict=True))
+        lines = (f"{name}\n" * topology.hosts[topology.index[name]].ranks for name in names)
         write_atomically(hostfile, "".join(lines).encode())
     if as_json:
         bounds = {"bound_before_s": before_s, "bound_s": after_s}
@@ -186,9 +188,9 @@ def _save(
     from timeweave.model.topology_file import save_topology
 
     keys = parse_json(read_bytes(source / "workload.json")) if source else {}
-    keys |= {"collective": job.collective, "hosts": names}
+    keys = (keys or {"collective": job.collective}) | {"hosts": names}
     if job.matrix is None:
-        keys["size"] = job.size
+        keys |= {} if job.experts else {"size": job.size}
     else:
         keys["matrix"] = "matrix.npy"
         np.save(matrix := io.BytesIO(), job.matrix[np.ix_(placement.roles, placement.roles)])

@@ -58,9 +58,17 @@ def mix_of(job: Workload, entries: Sequence[GroupsEntry], folder: Path) -> Mix:
                 skew = _skew(entry, workload, seed=len(calls))
                 ranks = tuple(sorted(members.tolist()))
                 calls.append(Call(kind, f"{kind}/{position}", ranks, workload, skew))
-    moved = sum(call.workload.traffic.sum(dtype=float) * len(call.workload.hosts) for call in calls)
+    moved = sum(_bytes_between_hosts(call.workload) * len(call.workload.hosts) for call in calls)
     require(moved <= MAX_TOTAL_BYTES, "groups: together they pass the limit of 2^60 bytes")
     return Mix(job.hosts, job.ranks, tuple(calls))
+
+
+def _bytes_between_hosts(workload: Workload) -> float:
+    """The sum of its `traffic`, which for very many hosts would be slow to list."""
+    if workload.size is None or workload.collective != "all-to-all":
+        return float(workload.traffic.sum(dtype=float))
+    total = sum(workload.ranks)
+    return workload.size / total * (total**2 - sum(ranks**2 for ranks in workload.ranks))
 
 
 def _groups(entry: GroupsEntry, job: Workload, host_of: np.ndarray) -> Iterator[np.ndarray]:

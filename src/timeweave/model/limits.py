@@ -10,6 +10,7 @@ MIN_GBPS, MAX_GBPS = 1e-9, 1e9
 MAX_LATENCY_US = 1e9
 MAX_TOTAL_BYTES = 2**60  # all ranks' buffers together, so that no sum of bytes overflows
 MAX_SENDS = 100_000_000  # also chunks, and links of all routes
+MAX_GATHER_SENDS = 2**25  # of an all-gather or a reduce-scatter
 MAX_TIME_PS = 2**62
 MAX_TEXT_BYTES = 64 << 20  # a topology, workload or imported file
 MAX_MATRIX_TEXT_BYTES = 512 << 20

@@ -14,11 +14,9 @@ from timeweave.model.documents import first_repeat, require
 from timeweave.model.limits import MAX_NAME_LENGTH
 
 _WORD = re.compile(r"[^\W_]+")
-_RANK = re.compile(
-    r"(?:(?:r|rank|gpu|p|proc|src|dst|source|dest|from|to|sender|receiver|row|col)[ _:=-]*){0,2}"
-    r"(\d{1,18})",
-    re.I | re.ASCII,
-)
+_SENDER, _RECEIVER = "src|source|from|sender", "dst|dest|destination|to|receiver"
+RANK_WORDS = f"r|rank|gpu|p|proc|row|col|{_SENDER}|{_RECEIVER}"
+_RANK = re.compile(rf"(?:(?:{RANK_WORDS})[ _:=#-]*){{0,2}}(\d{{1,18}})", re.I | re.ASCII)
 _ADVICE = "label each with its host's name or its rank's number, or leave the labels out"
 
 
@@ -30,6 +28,59 @@ class Seating(NamedTuple):
 UNSEATED = Seating()
 
 
+class Labeller:
+    """Tells what might be a label, before it is known to be one."""
+
+    def __init__(self, hosts: Sequence[str]) -> None:
+        self._names = _spellings(hosts)
+
+    def host(self, label: str) -> str:
+        return (_host_in(label, self._names) or ("",))[0]
+
+    def are_numbers(self, cells: Sequence[str]) -> bool:
+        """Whether these are plain numbers that can be labels: ranks in any order, or hosts."""
+        cells = [cell.strip() for cell in cells]
+        if not all(cell.isdecimal() and len(cell) < 19 for cell in cells):
+            return False
+        return _counts_ranks(list(map(int, cells))) or all(cell in self._names for cell in cells)
+
+    def marks(self, text: str, count: int) -> list[str]:
+        """The words of a line that could each name one of so many ranks, or its host."""
+        words = re.findall(r"[^\s,;\"']+", text)
+        return [word for word in words if _could_number(word, count) or self.host(word)]
+
+    def may_be_in(self, text: str, count: int) -> bool:
+        marks = self.marks(text, count)
+        return len(marks) > max(count / 2, 1) or sum(word in self._names for word in marks) > 1
+
+
+def _could_number(word: str, count: int) -> bool:
+    if number := re.fullmatch(r"\W*(\d{1,18})\W*", word):
+        return int(number[1]) <= count
+    return bool(re.search(r"[^\W\d_].*\d", word[: 2 * MAX_NAME_LENGTH]))
+
+
+def require_senders_in_rows(
+    corner: Sequence[str], rows: Sequence[str], columns: Sequence[str], seating: Seating
+) -> None:
+    """Refuses a table that says itself that it is the other way round."""
+
+    def all_say(side: str, labels: Sequence[str]) -> bool:
+        words = re.compile(rf"\s*({side})(?![a-z])", re.I)
+        return bool(labels) and all(words.match(it) and it not in hosts for it in labels)
+
+    hosts = set(seating.known_hosts)
+    turned = re.match(rf"\s*({_RECEIVER})s?[\W_]+({_SENDER})", " ".join(corner), re.I)
+    require(
+        not (turned or all_say(_RECEIVER, rows) or all_say(_SENDER, columns)),
+        "its labels say that rows receive and columns send, but a row must be a sender; turn it",
+    )
+
+
+def _counts_ranks(numbers: Sequence[int]) -> bool:
+    return sorted(numbers) in ([*range(len(numbers))], [*range(1, len(numbers) + 1)])
+
+
 def rank_order(labels: Sequence[str], seating: Seating) -> np.ndarray:
     """For each rank, the position of its label. Labels that do not settle that are refused."""
     labels = [label.strip() for label in labels]
@@ -37,7 +88,7 @@ def rank_order(labels: Sequence[str], seating: Seating) -> np.ndarray:
     found = [_host_in(label, names) for label in labels]
     seats = [seat for seat in found if seat]
     numbers = [int(match[1]) for label in labels if (match := _RANK.fullmatch(label))]
-    counts_ranks = sorted(numbers) in ([*range(len(labels))], [*range(1, len(labels) + 1)])
+    counts_ranks = len(numbers) == len(labels) and _counts_ranks(numbers)
     if len(seats) == len(labels):
         order = _by_host(seats, seating.host_of_rank)
         if counts_ranks and all(map(str.isdecimal, labels)):

@@ -57,7 +57,15 @@ class Workload:
     @cached_property
     def moves_nothing(self) -> bool:
         """Whether the collective is over without a byte crossing between hosts."""
-        return len(self.hosts) == 1 or not self.traffic.any()
+        return len(self.hosts) == 1 or not self.streams
+
+    @cached_property
+    def streams(self) -> int:
+        """How many shards, or pairs of hosts, have bytes. Only a matrix must be summed for that."""
+        if self.matrix is not None:
+            return int(np.count_nonzero(self.traffic))
+        count = len(self.hosts) * bool(self.size)
+        return count * (count - 1) if self.collective == "all-to-all" else count
 
     @cached_property
     def rate(self) -> np.ndarray:

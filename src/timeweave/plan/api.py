@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from timeweave.errors import InputError, InvalidSchedule
-from timeweave.model.limits import MAX_SENDS, MAX_TIME_PS
+from timeweave.model.limits import MAX_GATHER_SENDS, MAX_SENDS, MAX_TIME_PS
 from timeweave.model.schedule import USUAL_SUMS_BYTES, Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
@@ -104,7 +104,7 @@ def plan(workload: Workload, options: Options = NO_OPTIONS) -> tuple[Schedule, V
     if workload.moves_nothing:
         schedule = empty_schedule(workload)
         return schedule, verify(schedule)
-    _refuse_too_many_sends(workload, options)
+    require_memory(workload.collective, count_sends(workload, options))
     workload = ruled(workload, options)
     options = options.leaving(CLOSING_S_PER_SEND * deliveries(workload) * (options.chunks or 1))
     if not is_small(workload):
@@ -197,7 +197,13 @@ def certificate(workload: Workload, options: Options = NO_OPTIONS) -> np.ndarray
 
 def bound_s(workload: Workload) -> float:
     """Seconds that no schedule for this workload can beat."""
-    return 0.0 if workload.moves_nothing else lower_bound(workload, certificate(workload))
+    if workload.moves_nothing:
+        return 0.0
+    if workload.experts:  # its bytes depend on the rule, so only its tokens bound it
+        from timeweave.plan.experts import tokens_bound_s
+
+        return tokens_bound_s(workload)
+    return lower_bound(workload, certificate(workload))
 
 
 def warm_up() -> None:
@@ -225,28 +231,33 @@ def _quickly(workload: Workload, options: Options) -> Schedule:
     return quick_gather(workload, options.streamed)
 
 
-def _refuse_too_many_sends(workload: Workload, options: Options) -> None:
-    sends = deliveries(workload) * min(options.chunks or 1, int(workload.traffic.max()))
-    if sends > MAX_SENDS:
-        raise InputError(f"this plan needs {sends:,} sends, and the limit is {MAX_SENDS:,}")
+def count_sends(workload: Workload, options: Options = NO_OPTIONS) -> int:
+    """The fewest that its plan has. Raises InputError, and quickly, if that is past a limit."""
+    sends = deliveries(workload)
+    most = MAX_SENDS if workload.collective == "all-to-all" else MAX_GATHER_SENDS
+    if options.chunks and sends <= most:
+        sends, most = sends * min(options.chunks, int(workload.traffic.max())), MAX_SENDS
+    if sends > most:
+        raise InputError(f"this plan needs {sends:,} sends, and the limit is {most:,}")
     if workload.collective == "all-to-all" and deliveries(workload) * LONG_ROUTE_LINKS > MAX_SENDS:
         links = _direct_route_links(workload)
         if links > MAX_SENDS:  # found out now, not after many minutes
             raise InputError(
                 f"this plan's routes need {links:,} links in all, and the limit is {MAX_SENDS:,}"
             )
-    require_memory(workload.collective, sends)
+    return sends
 
 
 def _direct_route_links(workload: Workload) -> int:
     """The links of the shortest route, summed over the pairs that talk and have one."""
     direct = replace(workload, no_relay=tuple(range(len(workload.in_job))))
     batches = distances(direct, np.ones(len(workload.rate)), np.array(workload.hosts))
-    return sum(
-        int(own.sum(where=(workload.traffic[workload.position[sources]].T > 0) & (own < np.inf)))
-        for sources, hops in batches
-        for own in [hops[list(workload.hosts)]]
-    )
+    links = 0
+    for sources, hops in batches:
+        own = hops[list(workload.hosts)]
+        talks = workload.matrix is None or workload.traffic[workload.position[sources]].T > 0
+        links += int(own.sum(where=talks & (own < np.inf)))
+    return links
 
 
 def _suits_a_period(best: Schedule, verdict: Verdict, options: Options) -> bool:

@@ -135,5 +135,5 @@ def empty_schedule(workload: Workload) -> Schedule:
 
 def deliveries(workload: Workload) -> int:
     """The fewest sends that the workload needs."""
-    streams = int(np.count_nonzero(workload.traffic))
+    streams = workload.streams
     return streams if workload.collective == "all-to-all" else streams * (len(workload.hosts) - 1)

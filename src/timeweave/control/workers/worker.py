@@ -143,6 +143,7 @@ def solve(task: tasks.Solve) -> tasks.Verified:
 
 
 def _plan(workload: Workload, task: tasks.Solve, deadline: float) -> tuple[Schedule, Verdict]:
+    api.count_sends(workload)
     if task.fallback:
         return api.plan_fallback(workload, streamed=True)
     previous = decode_schedule(task.previous) if task.previous else None

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import click
+
 from timeweave.errors import InputError
 from timeweave.model.documents import PathLike, naming, read_text, require
 from timeweave.model.importers import ibnetdiscover, slurm, slurm_yaml
@@ -10,7 +12,7 @@ from timeweave.model.importers.survey import Survey
 
 def read_survey(path: PathLike, keep_unnamed: bool = False, topology: str | None = None) -> Survey:
     with naming(path):
-        text = "\n".join(read_text(path).splitlines())
+        text = "\n".join(click.unstyle(read_text(path)).splitlines())
         is_yaml, is_conf = slurm_yaml.SIGNATURE.search(text), slurm.SIGNATURE.search(text)
         is_scan = ibnetdiscover.SIGNATURE.search(text)
         require(is_yaml or topology is None, "--topology goes only with Slurm's topology.yaml")

@@ -13,7 +13,7 @@ from timeweave.plan.experts.cuts import cuts_around
 from timeweave.plan.experts.domains import candidates
 from timeweave.plan.options import Options
 from timeweave.verify.bound import flight_bound, transfer_bound
-from timeweave.verify.experts import expected_s
+from timeweave.verify.experts import expected_bound, expected_s
 
 LEAST_GAIN = 1.05  # below it a second stage is not worth its longer tail
 MOST_LOSS = 1.1  # on idle links, for a gain on busy ones
@@ -51,6 +51,13 @@ def with_rule(workload: Workload, options: Options) -> Workload:
 def likely_cuts(workload: Workload) -> list[np.ndarray]:
     """The cuts to bound a routing with."""
     return cuts_around(workload, _divisions(workload, bound_prices(workload, Options())))
+
+
+def tokens_bound_s(workload: Workload) -> float:
+    """Seconds that no rule can beat on average."""
+    return max(
+        [expected_bound(workload), *(expected_s(workload, c) for c in likely_cuts(workload))]
+    )
 
 
 def _divisions(workload: Workload, congestion: np.ndarray) -> list[tuple[int, ...]]:

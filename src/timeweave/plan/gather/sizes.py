@@ -7,12 +7,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from timeweave.errors import InputError
+from timeweave.model.limits import MAX_GATHER_SENDS
 from timeweave.plan.frames import LEAST_CHUNK_BYTES
 from timeweave.plan.gather.draft import Chunks
 from timeweave.plan.gather.network import Network
 from timeweave.plan.gather.relays import ROOMY_CHUNKS
 
-MOST_SENDS = 2**25  # a workload that needs more is refused
 USUAL_SENDS = 2**21  # the planner chooses no more, unless one chunk a shard or a buffer forces it
 USUAL_CHUNKS = 2**13
 CHUNKS_IN_A_BUFFER, MOST_CHUNKS_IN_A_BUFFER = 32, 128
@@ -91,9 +91,10 @@ class Sizes:
         shard = self.network.shard
         pieces = np.minimum(min(self.chunks or 0, self.total) or -(-shard // size), shard)
         sends = int(pieces.sum()) * (self.network.host_count - 1)
-        if sends > MOST_SENDS:
+        if sends > MAX_GATHER_SENDS:
             cause = f"{pieces.sum()} chunks among {self.network.host_count} hosts"
             if not self.chunks and size < shard.max():
                 cause += f", to fit a relay buffer of {size} bytes,"
-            raise InputError(f"{cause} could take {sends} sends, and the limit is {MOST_SENDS}")
+            limit = f"the limit is {MAX_GATHER_SENDS}"
+            raise InputError(f"{cause} could take {sends} sends, and {limit}")
         return Chunks.cut(shard, pieces)

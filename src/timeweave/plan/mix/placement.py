@@ -11,7 +11,7 @@ from timeweave.model.documents import require
 from timeweave.model.limits import MAX_MATRIX_RANKS
 from timeweave.model.mix import Mix
 from timeweave.plan.mix.prices import mix_bound_s, price_mix
-from timeweave.plan.place.search import place
+from timeweave.plan.place.search import place, searched_hosts
 
 
 def place_mix(mix: Mix, free: Sequence[int]) -> tuple[tuple[Mix, float], tuple[Mix, float]]:
@@ -22,10 +22,11 @@ def place_mix(mix: Mix, free: Sequence[int]) -> tuple[tuple[Mix, float], tuple[M
     """
     total = sum(mix.ranks)
     require(total <= MAX_MATRIX_RANKS, f"groups can be placed for up to {MAX_MATRIX_RANKS:,} ranks")
+    searched_hosts(mix.calls[0].workload, free)
     first_rank = np.zeros(len(mix.topology.hosts), np.int64)
     first_rank[list(mix.hosts)] = np.cumsum((0, *mix.ranks[:-1]))
     job = replace(mix.calls[0].workload, collective="all-to-all", varying=False, size=None)
-    pairs = price_mix(mix).pairs
+    pairs = price_mix(mix).pairs or [it for it in mix.workloads if it.traffic.ndim == 2]
     direct = [each for each in mix.workloads if each.collective == "all-to-all"]
     found: dict[tuple[int, ...], float] = {}
     for workloads in [pairs] + [direct] * (0 < len(direct) < len(pairs)):

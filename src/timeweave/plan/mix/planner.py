@@ -6,14 +6,18 @@ when the busiest link does, and links with room to spare leave each of them some
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import replace
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from timeweave.model.documents import naming
-from timeweave.model.limits import MIN_GBPS
+from timeweave.errors import InputError
+from timeweave.model.documents import naming, require
+from timeweave.model.limits import MAX_SENDS, MIN_GBPS
 from timeweave.model.mix import Mix, MixSchedule
 from timeweave.model.part import Part
 from timeweave.model.schedule import Schedule
@@ -21,20 +25,50 @@ from timeweave.model.topology import BYTES_PER_S_PER_GBPS
 from timeweave.model.workload import Workload
 from timeweave.plan import api
 from timeweave.plan.alltoall.flow import best_flow
+from timeweave.plan.memory import require_memory
 from timeweave.plan.mix.prices import merged, price_mix
 from timeweave.plan.nearby import serving_part
 from timeweave.plan.options import Options
 from timeweave.verify.mix import MixVerdict, verify_mix
 
 LEAST_SHARE = 1e-4  # of a link that a call uses at all, over the number of calls
+EVEN_PARTS = 0.0, 0.25, 1.0  # tried in turn, until every call has a schedule
 GOOD_ENOUGH = 1.02  # of the joint flow's time; a call that ends by then gets no further search
 
 
+class _Loads(NamedTuple):
+    """By workload, its bytes on each link and in each relay, in the joint flow."""
+
+    carried: np.ndarray
+    held: np.ndarray
+    time_s: float
+
+
 def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, MixVerdict]:
+    _refuse_too_many_sends(mix, options)
     price, pairs = price_mix(mix, options.leaving(0, share=0.25))
-    shares, time_s = (
-        _shares(mix, pairs, options.leaving(0, share=0.25)) if pairs else (iter(()), 0.0)
-    )
+    loads = _loads(mix, pairs, options.leaving(0, share=0.25))
+    # The flow is a guess at each call's trees, which may need links or relays that it left idle.
+    for even in EVEN_PARTS[:-1] if pairs else ():
+        with suppress(InputError):
+            return _plan_shares(mix, _shares(mix, loads, even), price, loads.time_s, options)
+    return _plan_shares(mix, _shares(mix, loads, EVEN_PARTS[-1]), price, loads.time_s, options)
+
+
+def _refuse_too_many_sends(mix: Mix, options: Options) -> None:
+    sends: Counter[str] = Counter()
+    for call in mix.calls:
+        with naming(call.name):
+            sends[call.workload.collective] += api.count_sends(call.workload, options)
+        total = f"these groups need over {sends.total():,} sends"
+        require(sends.total() <= MAX_SENDS, f"{total}, and the limit is {MAX_SENDS:,}")
+    for collective, count in sends.items():
+        require_memory(collective, count)
+
+
+def _plan_shares(
+    mix: Mix, shares: Iterator[Workload], price: np.ndarray, time_s: float, options: Options
+) -> tuple[MixSchedule, MixVerdict]:
     schedules = []
     for done, call in enumerate(mix.calls):
         options.progress("groups", done / len(mix.calls))
@@ -57,17 +91,16 @@ def _plan_call(workload: Workload, options: Options, time_s: float) -> Schedule:
     return contest.winner()[0]
 
 
-def _shares(mix: Mix, pairs: list[Workload], options: Options) -> tuple[Iterator[Workload], float]:
-    """Each of the mix's workloads on its share of the topology, and the joint flow's time."""
-    topology, together = mix.topology, serving_part(merged(pairs))
+def _loads(mix: Mix, pairs: list[Workload], options: Options) -> _Loads:
+    topology, calls = mix.topology, len(mix.workloads)
+    carried, held = np.zeros((calls, len(mix.rate))), np.zeros((calls, len(topology.hosts)))
+    if not pairs:
+        return _Loads(carried, held, 0.0)
+    together = serving_part(merged(pairs))
     part, count = together.topology, len(together.in_job)
     nodes = np.array(part.nodes[:count]) if isinstance(part, Part) else np.arange(count)
     links = part.whole_link if isinstance(part, Part) else np.arange(len(mix.rate))
     flow, _ = best_flow(together, options)
-    carried, held = (
-        np.zeros((len(pairs), len(mix.rate))),
-        np.zeros((len(pairs), len(topology.hosts))),
-    )
     for row, (each, workload) in enumerate(zip(pairs, mix.workloads, strict=True)):
         demand, seats = np.zeros((count, count), np.int64), np.searchsorted(nodes, each.hosts)
         demand[np.ix_(seats, seats)] = each.traffic
@@ -76,14 +109,20 @@ def _shares(mix: Mix, pairs: list[Workload], options: Options) -> tuple[Iterator
         )
         if workload.collective == "reduce-scatter":  # its own hosts hold partial sums
             held[row, list(each.hosts)] += each.traffic.sum(axis=0)
-    rates = _divided(carried) * mix.rate
-    rooms = _divided(held + ~held.any(axis=0)) * topology.relay_buffer * (1 - 1e-9)
-    return map(_on_share, mix.workloads, rates, rooms.astype(np.int64)), flow.time_s
+    return _Loads(carried, held, flow.time_s)
+
+
+def _shares(mix: Mix, loads: _Loads, even: float) -> Iterator[Workload]:
+    """Each workload on its share of the topology. An `even` part of it all goes to all alike."""
+    carried, held = _divided(loads.carried), _divided(loads.held + ~loads.held.any(axis=0))
+    rates, rooms = ((1 - even) * it + even / max(len(it), 1) for it in (carried, held))
+    rooms = rooms * mix.topology.relay_buffer * (1 - 1e-9)
+    return map(_on_share, mix.workloads, rates * mix.rate, rooms.astype(np.int64))
 
 
 def _divided(load: np.ndarray) -> np.ndarray:
     """Each row's share of each column."""
-    weight = load + (load > 0) * load.sum(axis=0) * LEAST_SHARE / len(load)
+    weight = load + (load > 0) * load.sum(axis=0) * LEAST_SHARE / max(len(load), 1)
     return weight / np.where(weight.any(axis=0), weight.sum(axis=0), 1)
 
 

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from timeweave.errors import InputError
 from timeweave.model.mix import Mix
 from timeweave.model.workload import Workload
 from timeweave.plan import api
@@ -30,7 +31,7 @@ THRESHOLDS = (0.5, 0.1)  # prices are also tried as 0 or 1, which removes the so
 
 class Priced(NamedTuple):
     price: np.ndarray
-    pairs: list[Workload]  # each of the mix's workloads, as an all-to-all between its hosts
+    pairs: list[Workload]  # each of the mix's workloads, as an all-to-all; none if that failed
 
 
 def mix_bound_s(mix: Mix) -> float:
@@ -43,7 +44,8 @@ def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:
     workloads, rate = mix.workloads, mix.rate
     if not workloads:
         return Priced(np.zeros(len(rate)), [])
-    best_price, best_pairs, bound_s, least_s = np.zeros(len(rate)), workloads, 0.0, np.inf
+    best_price, bound_s, least_s = np.zeros(len(rate)), 0.0, np.inf
+    best_pairs: list[Workload] = []
 
     def consider(*trials: np.ndarray) -> None:
         nonlocal best_price, bound_s
@@ -59,7 +61,10 @@ def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:
     for _ in range(ROUNDS if any(each.traffic.ndim == 1 for each in workloads) else 1):
         pairs = [_as_pairs(workload, length) for workload in workloads]
         together = merged(pairs)
-        price = api.certificate(together, options)
+        try:
+            price = api.certificate(together, options)
+        except InputError:  # a chain may need a relay that trees can do without
+            break
         if (time_s := lower_bound(together, price)) < least_s:
             best_pairs, least_s = pairs, time_s
         consider(price, *((price > level * price.max()) * 1.0 for level in THRESHOLDS))
@@ -128,6 +133,9 @@ def _as_pairs(workload: Workload, length: np.ndarray) -> Workload:
     rng, every = np.random.default_rng(0), np.arange(chains)
     here = np.searchsorted(np.cumsum(shard), (every + 0.5) * (shard.sum() / chains))
     barred, pairs = np.zeros((chains, count)), np.zeros((count, count))
+    # A host that starts no chain must still get its shard out: to the start of its neighbours' one.
+    idle = np.setdiff1d(np.arange(count), here)
+    pairs[idle, here[np.searchsorted(here, idle).clip(max=chains - 1)]] = shard[idle]
     for _ in range(count - 1):
         barred[every, here] = np.inf
         there = (far[here] * rng.uniform(1, 1.2, barred.shape) + barred).argmin(axis=1)

@@ -15,7 +15,7 @@ from timeweave.machine import cores
 from timeweave.model.documents import require
 from timeweave.model.workload import Workload
 from timeweave.model.workload_checks import check_workload
-from timeweave.plan.api import certificate
+from timeweave.plan.api import bound_s, certificate
 from timeweave.plan.options import Options
 from timeweave.plan.place.anneal import Problem, anneal
 from timeweave.plan.place.bottlenecks import Bottlenecks, label_islands
@@ -49,6 +49,12 @@ def usable_hosts(job: Workload, free: Sequence[int]) -> list[int]:
     return [host for host, label in zip(free, island, strict=True) if label == largest]
 
 
+def searched_hosts(job: Workload, free: Sequence[int]) -> list[int]:
+    hosts = usable_hosts(job, free)
+    require(len(hosts) <= MAX_FREE_HOSTS, f"at most {MAX_FREE_HOSTS:,} hosts may be free")
+    return hosts
+
+
 def place(
     job: Workload, free: Sequence[int], regroup: bool = False, time_limit_s: float = 6.0
 ) -> tuple[Placement, Placement]:
@@ -58,9 +64,7 @@ def place(
     matrix move too. The answer is deterministic unless the time limit cuts the search short.
     """
     deadline = time.monotonic() + time_limit_s
-    hosts = np.array(usable_hosts(job, free))
-    require(len(hosts) <= MAX_FREE_HOSTS, f"at most {MAX_FREE_HOSTS:,} hosts may be free")
-    ranks = sum(job.ranks)
+    hosts, ranks, matrix = np.array(searched_hosts(job, free)), sum(job.ranks), job.matrix
     require(not regroup or job.matrix is not None, "only a job with a matrix can be regrouped")
     require(
         not regroup or ranks <= MAX_REGROUPED_RANKS,
@@ -75,7 +79,26 @@ def place(
         if regroup:
             search.move_ranks()
         search.move_hosts()
+    if job.experts or job.matrix is not matrix:
+        return _truly_bounded(before, search.best, matrix)
     return before, search.best
+
+
+def _truly_bounded(
+    before: Placement, after: Placement, matrix: np.ndarray | None
+) -> tuple[Placement, Placement]:
+    """The search went by bytes that need not be sent: evened out, or a copy for each host."""
+
+    def true_s(found: Placement) -> float:
+        own = None if matrix is None else matrix[np.ix_(found.roles, found.roles)]
+        return min(found.bound_s, bound_s(replace(found.workload, matrix=own)))
+
+    first = replace(before, bound_s=true_s(before))
+    if after is before:
+        return first, first
+    if (after_s := true_s(after)) > first.bound_s * (1 + MODEL_GAP) and matrix is None:
+        return first, first
+    return first, replace(after, bound_s=min(after_s, first.bound_s))
 
 
 def _on_free_hosts(job: Workload, free: list[int]) -> Workload:
