@@ -41,12 +41,12 @@ class Calls:
     def reduce_scatter(
         self, out: Arrays, data: Arrays, op: str = "sum", reproducible: bool = False
     ) -> Pending:
-        return self._start(Compiler.reduce_scatter, out, data, op, reproducible)
+        return self._start(Compiler.reduce_scatter, out, data, _plain(op), reproducible)
 
     def all_reduce(
         self, out: Arrays, data: Arrays, op: str = "sum", reproducible: bool = False
     ) -> Pending:
-        return self._start(Compiler.all_reduce, out, data, op, reproducible)
+        return self._start(Compiler.all_reduce, out, data, _plain(op), reproducible)
 
     def broadcast(self, buffer: Arrays, root: int = 0) -> Pending:
         return self._start(Compiler.broadcast, (), buffer, root)
@@ -111,6 +111,11 @@ class Calls:
         raise error
 
 
+def _plain(op: Any) -> Any:
+    """A subclass of str, such as an enumeration's, may print as something other than its value."""
+    return str.__str__(op) if type(op) is not str and isinstance(op, str) else op
+
+
 def _describe(option: Any) -> Hashable:
     """Equal only for options that compile alike."""
     if option is None or type(option) in (str, bool, int):
@@ -121,4 +126,5 @@ def _describe(option: Any) -> Hashable:
         array = np.asarray(option)
     except ValueError:
         return object()
-    return object() if array.dtype.hasobject else (array.dtype, array.shape, array.tobytes())
+    is_exact = array.dtype.kind in "biu"  # numpy may cut a text short
+    return (array.dtype, array.shape, array.tobytes()) if is_exact else object()

@@ -27,7 +27,7 @@ from timeweave.client.environment import Identity, identify
 from timeweave.client.errors_met import Entry, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
-from timeweave.client.hazards import Hazards
+from timeweave.client.hazards import own_hazards
 from timeweave.client.joining import Admission, Joiner, Seat
 from timeweave.client.memory import allocate
 from timeweave.client.newcomer import Newcomer, Standing
@@ -159,7 +159,9 @@ class Group:
         self._identity = identity
         self._request = request
         self._joiner = Joiner(identity)
-        self._hazards: Hazards = parent._hazards if parent else Hazards()
+        self._hazards = own_hazards()
+        if not parent:
+            self._hazards.start_afresh()
         self._subgroups: list[Group] = []
         # A route's calls are not the program's, which sees only their messages.
         kin = None if family_of(request.group) else parent

@@ -1,4 +1,4 @@
-"""Keeps calls that share memory in order, in a group and all of its subgroups.
+"""Keeps calls that share memory in order, in all of a process's groups.
 
 Two rules make any chain of calls safe to repeat from the first that failed. A call that shares
 written bytes with an earlier one starts only once that has succeeded. And the marking of a failed
@@ -6,6 +6,9 @@ call's output spares every byte that a call which has yet to succeed would read.
 """
 
 from __future__ import annotations
+
+import os
+from functools import cache
 
 import numpy as np
 
@@ -24,12 +27,12 @@ class Hazards:
     def wait(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> None:
         """Let calls end if they write what a new one uses, or read what it writes.
 
-        Raises CollectiveError if one fails, unless the program has seen that and goes on anyway.
+        Raises CollectiveError if one fails, unless the thread that started it has caught that.
         """
         used = outs + datas
         for call in self.calls.copy():
             earlier, pending = call.operation, call.pending
-            if not pending.failure_seen and (
+            if not pending.has_raised and (
                 overlap(earlier.outs, used) or overlap(earlier.datas, outs)
             ):
                 pending.let_end()
@@ -51,9 +54,23 @@ class Hazards:
             kept += earlier.datas + (earlier.outs if call.delivered else [])
         poison(outs, kept)
 
+    def start_afresh(self) -> None:
+        """A program that connects again after a failure repeats what failed, as after a reform."""
+        for call in self.calls.copy():
+            if isinstance(call.pending.outcome, CollectiveError):
+                self.calls.pop(call, None)
+
     def forget(self, group: object) -> None:
         """It has reformed or closed."""
         self._spared.pop(group, None)
         for call, owner in self.calls.copy().items():
             if owner is group:
                 self.calls.pop(call, None)
+
+
+@cache
+def own_hazards() -> Hazards:
+    return Hazards()
+
+
+os.register_at_fork(after_in_child=own_hazards.cache_clear)

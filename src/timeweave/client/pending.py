@@ -18,7 +18,12 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-_callbacks_lock = threading.RLock()
+
+class _ThreadState(threading.local):
+    is_calling_back = False
+
+
+_callbacks_lock, _thread_state = threading.RLock(), _ThreadState()
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,8 +47,6 @@ def when_done(future: Future, action: Callable[[], object]) -> None:
 class Notifier:
     """An outcome that is set once, and the callbacks that wait for it."""
 
-    _calling_back = 0  # the thread that runs them
-
     def __init__(self) -> None:
         # These two are for the group's own use.
         self.outcome: Receipt | CollectiveError | None = None
@@ -58,7 +61,15 @@ class Notifier:
             if self.outcome is None:
                 self.callbacks.append(callback)
                 return
-        callback(self)
+        self._call_back(callback)
+
+    def _call_back(self, callback: Callable[[Self], object]) -> None:
+        outer = _thread_state.is_calling_back
+        try:
+            _thread_state.is_calling_back = True
+            callback(self)
+        finally:
+            _thread_state.is_calling_back = outer
 
     def run_callbacks(self, on_own_thread: bool) -> None:
         """For the group's own use, once `outcome` is set."""
@@ -66,28 +77,25 @@ class Notifier:
             callbacks, self.callbacks = self.callbacks, []
         for callback in callbacks:
             try:
-                self._calling_back = threading.get_ident()
-                callback(self)
+                self._call_back(callback)
             except BaseException as error:
                 if not on_own_thread and not isinstance(error, Exception):
                     raise
                 log.exception("a call's callback failed")
-            finally:
-                self._calling_back = 0
 
     @property
     def _way_of_looking(self) -> Way:
-        return Way.IN_CALLBACK if self._calling_back == threading.get_ident() else Way.POLLED
+        return Way.IN_CALLBACK if _thread_state.is_calling_back else Way.POLLED
 
 
 class Pending(Notifier):
     """A call in flight. Until it is done, leave its buffers alone."""
 
     def __init__(self, channel: Channel) -> None:
-        self._channel = channel
+        self._channel, self._starter = channel, threading.get_ident()
         self.outcome, self.callbacks = None, []  # in place of a call, on every call's path
         # These two are for the group's own use.
-        self.failure_seen = False
+        self.has_raised = False  # to the thread that started it, which then decides what follows
         self.step: float = inf  # the call counts if this does
 
     def done(self) -> bool:
@@ -104,7 +112,6 @@ class Pending(Notifier):
         """Why the call failed; None if it succeeded or is still running."""
         if not isinstance(outcome := self.outcome, CollectiveError):
             return None
-        self.failure_seen = True
         self._note_look()
         return outcome
 
@@ -115,8 +122,10 @@ class Pending(Notifier):
                 self._channel.wait_for(self, None)
             if type(outcome := self.outcome) is Receipt:
                 return outcome
-            assert self.error
-            raise self.error
+            assert isinstance(outcome, CollectiveError)
+            if threading.get_ident() == self._starter and not _thread_state.is_calling_back:
+                self.has_raised = True
+            raise outcome
         except BaseException:
             self._channel.ledger.note_raised(self.step)
             raise

@@ -29,6 +29,7 @@ from timeweave.client import (
     route,
     transfer,
 )
+from timeweave.client.hazards import Hazards
 from timeweave.control.groups import attendance, deaths, rendezvous
 from timeweave.control.groups import presence as sightings
 from timeweave.control.storage.store import Entry
@@ -258,6 +259,7 @@ def simulated(seed: object, hosts: int):
             (door, "Controllers", lambda _: Controllers(cluster)),
             (joining, "Controllers", lambda _: Controllers(cluster)),
             (joining, "os", SimpleNamespace(getpid=lambda: OWNER.get().pid)),
+            (group, "own_hazards", lambda: vars(OWNER.get()).setdefault("hazards", Hazards())),
             (presence, "Watch", lambda _, name: Beacon(kernel.processes[int(name) - 1])),
             (group, "_open_groups", SimpleNamespace(copy=set, add=id, discard=id)),
         ]:

@@ -1,0 +1,82 @@
+"""Calls that share a buffer, in any of a process's groups; and the programs that calls share."""
+
+import contextlib
+import enum
+import threading
+
+import numpy as np
+import pytest
+
+from tests.client.ranks import Job, succeed
+from tests.client.scripted import ScriptedAgent
+from timeweave import CollectiveError
+from timeweave.agent import ipc
+from timeweave.remote.statedir import StateDir
+
+
+@pytest.fixture
+def agents(tmp_path):
+    """Of two groups that `connect()` made in one process."""
+    state = StateDir.create(tmp_path, ["127.0.0.1:1"])
+    both = ScriptedAgent(state), ScriptedAgent(state, name="other")
+    yield both
+    for agent in both:
+        agent.socket.close()
+        agent.group.close()
+
+
+def catch(pending):
+    with contextlib.suppress(CollectiveError):
+        pending.wait()
+
+
+def on_another_thread(pending):
+    (thread := threading.Thread(target=catch, args=[pending])).start()
+    thread.join()
+
+
+LOOKS = {
+    "nobody": lambda pending: None,
+    "reading": lambda pending: pending.error,
+    "a late callback that reads": lambda pending: pending.add_done_callback(lambda p: p.error),
+    "a late callback that waits": lambda pending: pending.add_done_callback(catch),
+    "another thread": on_another_thread,
+}
+
+
+@pytest.mark.parametrize("look", LOOKS)
+def test_a_later_call_fails_whoever_has_looked_at_the_earlier_ones_error(agents, look):
+    first, second = agents
+    out, data = np.zeros(8, np.uint8), np.ones(8, np.uint8)
+    pending = first.group.start.all_to_all(out, data)
+    pending.add_done_callback(catch)
+    first.send(ipc.Failed("host b is dead"))
+    pending.join()
+    LOOKS[look](pending)
+    with pytest.raises(CollectiveError, match="earlier call on the same buffer failed"):
+        second.group.start.all_to_all(np.zeros(8, np.uint8), out)
+
+
+def test_a_call_waits_for_one_of_another_connection(agents):
+    first, second = agents
+    middle = np.zeros(8, np.uint8)
+    first.group.start.all_to_all(middle, np.ones(8, np.uint8))
+    (timer := threading.Timer(0.2, first.commit, [7])).start()
+    second.group.start.all_to_all(np.zeros(8, np.uint8), middle)
+    timer.join()
+    assert second.view(second.commit().buffers[0].data).tolist() == [7] * 8
+
+
+@pytest.mark.cluster
+def test_ops_from_an_enumeration_are_told_apart(bed):
+    ops = enum.Enum("Op", {"SUM": "sum", "MAX": "max", "MIN": "min"}, type=str)
+
+    def work(group):
+        out, data, found = np.zeros(2), np.full(2, group.rank + 1.0), []
+        for op in ops.SUM, ops.SUM, ops.SUM, ops.MAX, ops.MIN:
+            group.all_reduce(out, data, op.value if group.rank else op)
+            found.append(out[0])
+        return found
+
+    with Job(bed, [1, 1]).groups() as groups:
+        assert succeed(work, groups) == [[3, 3, 3, 2, 1]] * 2
