@@ -65,6 +65,15 @@ def test_a_line_that_may_hold_labels_is_never_taken_for_a_title(tmp_path, above,
         read(tmp_path, *above, "9 0 0 0", ZEROS, ZEROS, ZEROS)
 
 
+def test_a_row_with_words_in_it_is_named(tmp_path):
+    with pytest.raises(InputError, match="line 2: 'n/a' is not a number"):
+        read(tmp_path, ",r0,r1,r2", "r0,n/a,n/a,5", "r1,0,0,0", "r2,0,0,0")
+
+
+def test_quotes_do_not_hide_a_blocks_nodes(run):
+    assert "holds another key" in run('BlockName="b Nodes=n[1-2]"\nBlockName=c Nodes=n3')[1]
+
+
 def test_a_second_array_in_a_file_is_not_passed_over(tmp_path):
     with (tmp_path / "m.npy").open("wb") as file:
         for _ in range(2):

@@ -66,6 +66,10 @@ def parse_table(text: str, seating: Seating) -> Table:
         with naming(f"line {number}"):
             require(len(cells) == width, f"{len(cells)} entries, but the first row has {width}")
             rows.append(_parse_cells(cells[bool(labels) :]))
+    if len(rows) < width - bool(labels) and above and len(above[-1].cells) == width:
+        with naming(f"line {above[-1].number}"):  # a row that was taken for a title
+            if any(map(_is_number, above[-1].cells[1:])):
+                _parse_cells(above[-1].cells[bool(labels) :])
     if len(rows) != width - bool(labels) or len(rows) == 1:
         return Table(np.stack(rows), [], [])
     corner, columns = _heading(above, len(rows), labeller)
@@ -84,7 +88,10 @@ def _past_numbered_heading(table: Sequence[_Line], first: int, labeller: Labelle
         numbered = len(cells) >= count and labeller.are_numbers(cells[-count:])
         if numbered and not any(map(_is_number, cells[:-count])):
             return second
-    return first
+    corner, *numbers = table[first].cells
+    numbered_rows = second < len(table) and _is_number(table[second].cells[0])
+    numbered = numbered_rows and not _is_number(corner) and labeller.are_numbers(numbers)
+    return second if numbered else first
 
 
 def _heading(above: Sequence[_Line], count: int, labeller: Labeller) -> tuple[list[str], list[str]]:

@@ -109,6 +109,7 @@ def _settings(line: str) -> dict[str, str]:
         key, value, position = match[1].lower(), match[2].strip('"'), match.end()
         if key not in map(str.lower, KEYS):
             raise unknown("key", match[1], KEYS)
+        require("=" not in value, f"the value of {match[1]} holds another key; see to its quotes")
         require(key not in settings, f"{match[1]} appears twice")
         if value not in ("", "(null)"):
             settings[key] = value

@@ -43,13 +43,20 @@ class _Loads(NamedTuple):
     held: np.ndarray
     time_s: float
 
+    @classmethod
+    def none(cls, mix: Mix) -> _Loads:
+        calls = len(mix.workloads)
+        return cls(np.zeros((calls, len(mix.rate))), np.zeros((calls, len(mix.topology.hosts))), 0)
+
 
 def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, MixVerdict]:
     _refuse_too_many_sends(mix, options)
     price, pairs = price_mix(mix, options.leaving(0, share=0.25))
-    loads = _loads(mix, pairs, options.leaving(0, share=0.25))
+    loads = _Loads.none(mix)
+    with suppress(InputError):  # a chain may need a relay that trees can do without
+        loads = _loads(mix, pairs, options.leaving(0, share=0.25)) if pairs else loads
     # The flow is a guess at each call's trees, which may need links or relays that it left idle.
-    for even in EVEN_PARTS[:-1] if pairs else ():
+    for even in EVEN_PARTS[:-1] if loads.time_s else ():
         with suppress(InputError):
             return _plan_shares(mix, _shares(mix, loads, even), price, loads.time_s, options)
     return _plan_shares(mix, _shares(mix, loads, EVEN_PARTS[-1]), price, loads.time_s, options)
@@ -92,10 +99,7 @@ def _plan_call(workload: Workload, options: Options, time_s: float) -> Schedule:
 
 
 def _loads(mix: Mix, pairs: list[Workload], options: Options) -> _Loads:
-    topology, calls = mix.topology, len(mix.workloads)
-    carried, held = np.zeros((calls, len(mix.rate))), np.zeros((calls, len(topology.hosts)))
-    if not pairs:
-        return _Loads(carried, held, 0.0)
+    carried, held, _ = _Loads.none(mix)
     together = serving_part(merged(pairs))
     part, count = together.topology, len(together.in_job)
     nodes = np.array(part.nodes[:count]) if isinstance(part, Part) else np.arange(count)
