@@ -245,6 +245,8 @@ def usual_combine(group, old):
         (usual, lambda g, _: g.dispatch(X, IDS, num_experts=9), "do not match.*9 experts"),
         (usual, lambda g, _: g.dispatch(X[:, :3], IDS, num_experts=6), "do not match.*3 float16"),
         (usual, lambda g, _: g.dispatch(X, np.int8(IDS), num_experts=6), "do not match.*2 int8"),
+        (usual, lambda g, _: g.dispatch(X, IDS, num_experts=6, by_expert=True), "match.*by expert"),
+        (usual_combine, lambda g, old: g.combine(old[0], old[3], np.ones(3)), "match.*weighted"),
         (usual, usual_combine, "do not match.*combine"),
         (usual_combine, lambda g, old: g.combine(old[0][1:], old[3]), "results has 2 rows"),
         (usual_combine, lambda g, old: g.combine(old[0], old), "not what dispatch returned"),

@@ -25,8 +25,9 @@ from timeweave.client.programs import Compiler, TokenStep
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.documents import require
 from timeweave.model.routing import MAX_ROW_BYTES, ROUTED_AT, TokenKind
+from timeweave.protocol.sums import StandardFloats
 
-MAX_LABEL = 110  # characters for the rows; the agents take 200 in all
+MAX_LABEL = 100  # characters for the rows; the agents take 200 in all
 _NO_SIDES = np.zeros((0, 0), np.uint8)
 
 T = TypeVar("T")
@@ -80,7 +81,10 @@ class TokenCalls:
         by_expert: bool,
         handle: Handle | None,
         take: Take = _taken,
+        flags: int = 0,
+        purpose: str = "",
     ) -> tuple[Any, Any, Any, Handle]:
+        """The last three are for a layer above. Calls that differ in `purpose` never pair."""
         count = len(self._ranks)
         if handle is not None:
             self._check(handle)
@@ -112,24 +116,28 @@ class TokenCalls:
         earlier: list[Receipt] = []
         if handle is None:
             routed = f"dispatch: {label}, to {describe(ids[0])} of {table.name}"
-            routing, row_counts, earlier = self._router.route(sides["ids"], table, routed)
+            routed += ", by expert" if by_expert else ""
+            found = self._router.route(sides["ids"], table, routed, flags)
+            routing, row_counts, earlier, flags = found
             # The rows' own ids will replace these, in the type that the caller uses.
             blank = np.empty((0, top_k), ids[0].dtype if ids[0].dtype.kind == "i" else int)
             form = self._ranks, isinstance(x, list | tuple), bool(by_expert), lengths, row_counts
             handle = Handle(
-                earlier[0], self, earlier[0].step, routing, table, *form, [blank] * count
+                earlier[0], self, earlier[0].step, routing, table, *form, [blank] * count, flags
             )
         packed, datas = packing.sides(), [each.reshape(-1).view(np.uint8) for each in rows]
         staging.finish()
         outs = self._leases.take([each * packing.whole_bytes for each in handle.row_counts])
         finish = partial(_received, handle, packing, outs, take)
         result = self._move(
-            handle, "dispatch", outs, datas, packing.row_bytes, packed, label, finish
+            handle, "dispatch", outs, datas, packing.row_bytes, packed, label, purpose, finish
         )
         handle.receipt = reduce(_joined, [*earlier, handle.receipt])
         return result
 
-    def combine(self, results: Any, handle: Handle, weights: Any, wide: bool) -> Any:
+    def combine(
+        self, results: Any, handle: Handle, weights: Any, wide: bool, purpose: str = ""
+    ) -> Any:
         self._check(handle)
         count = len(self._ranks)
         rows = arguments.read_rows("results", results, count, handle.result_counts)
@@ -145,15 +153,15 @@ class TokenCalls:
             for index, (term, own) in enumerate(zip(terms, rows, strict=True)):
                 contribute(term, own, factors[index] if factors else None, handle.groupings[index])
         outs = self._lease_rows(handle.token_counts, like)
-        widened = "wide " * (like.dtype != dtype)
-        label = f"{widened}rows of {describe(rows[0])}"
+        manner = "wide " * (like.dtype != dtype) + "weighted " * (factors is not None)
+        label = f"{manner}rows of {describe(rows[0])}"
 
         def finish() -> Any:
-            with np.errstate(all="ignore"):
+            with StandardFloats():
                 return handle.given([out.astype(dtype, copy=False) for out in outs])
 
         return self._move(
-            handle, "combine", outs, terms, row_bytes, [_NO_SIDES] * count, label, finish
+            handle, "combine", outs, terms, row_bytes, [_NO_SIDES] * count, label, purpose, finish
         )
 
     def _check(self, handle: Any) -> None:
@@ -171,6 +179,7 @@ class TokenCalls:
         row_bytes: int,
         sides: Arrays,
         label: str,
+        purpose: str,
         finish: Callable[[], T],
     ) -> T:
         """`finish` makes the result as soon as the rows are held, while the hosts commit."""
@@ -179,9 +188,8 @@ class TokenCalls:
         made: list[T] = []
         if (channel := self._calls._channel).seat.identity.can_reform:
             self.unreturned[channel.ledger.numbered + 1] = made
-        step = TokenStep(
-            kind, routing, sides, f"{label}{ROUTED_AT}{handle.step}", lambda: made.append(finish())
-        )
+        label += f"{ROUTED_AT}{handle.step}{purpose and ', '}{purpose}"
+        step = TokenStep(kind, routing, sides, label, lambda: made.append(finish()))
         try:
             handle.receipt = self._calls._start(Compiler.move_tokens, outs, datas, step).wait()
         except OutcomeUnknown as unknown:

@@ -33,6 +33,7 @@ class Handle:
     token_counts: list[int]
     row_counts: list[int]
     ids: list[np.ndarray]  # of the received rows
+    flags: int  # of a layer above: those that any rank passed to the dispatch
 
     def __repr__(self) -> str:
         return f"<Handle of the dispatch at step {self.step}>"

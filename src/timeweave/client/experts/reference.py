@@ -12,6 +12,7 @@ from timeweave.client.experts.rows import Grouping, sum_type
 from timeweave.model.documents import require
 from timeweave.model.experts import trees
 from timeweave.model.schedule import Schedule
+from timeweave.protocol.sums import StandardFloats
 
 
 def reference_combine(
@@ -56,7 +57,7 @@ def reference_combine(
         sums[at] = np.where(begun[at, None], sums[at] + terms, terms)
         begun[at] = True
 
-    with np.errstate(all="ignore"):
+    with StandardFloats():
         for rank, own in enumerate(results):
             rows = np.flatnonzero((targets == rank).any(axis=1))
             grouping = Grouping.of(np.where(targets == rank, ids, -1)[rows]) if by_expert else None

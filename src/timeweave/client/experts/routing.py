@@ -26,6 +26,7 @@ from timeweave.model.routing import MAX_TOKENS, NO_TOKEN, TARGET, Routing, busie
 GATHERED_BYTES = 512 << 10  # of all ranks' targets; more would cost more than a further step
 LEAST_ROOM_BYTES = 256
 REMEMBERED_CALLS = 16  # a block shrinks once this many in a row would have fitted in less
+FLAGS_SHIFT = 29  # three flags travel above a rank's count of its own tokens
 
 _native = ctypes.CDLL(str(Path(__file__).with_name("native.so")))
 _P, _N = ctypes.c_void_p, ctypes.c_int64
@@ -38,6 +39,7 @@ class Routed(NamedTuple):
     routing: Routing | None  # in the process that holds its host's first rank
     row_counts: list[int]  # of each of the process's ranks
     receipts: list[Receipt]
+    flags: int  # those that any rank set
 
 
 class _Owners:
@@ -66,11 +68,14 @@ class Router:
         self._leads_host = ranks[0] == self._firsts[self._me]
         self._needs_bytes = deque([LEAST_ROOM_BYTES], maxlen=REMEMBERED_CALLS)
 
-    def route(self, ids: list[np.ndarray], table: Placement, label: str) -> Routed:
+    def route(self, ids: list[np.ndarray], table: Placement, label: str, flags: int) -> Routed:
         own = [np.ascontiguousarray(table.ranks[each]) for each in ids]
         top_k, room_bytes = ids[0].shape[1], max(self._needs_bytes)
-        wants, gathered, receipt = self._gather(own, room_bytes, label)
-        tokens = wants[np.arange(self._size), self._hosts.of_rank[:-1]]
+        wants, gathered, receipt = self._gather(own, room_bytes, label, flags)
+        at_home = np.arange(self._size), self._hosts.of_rank[:-1]
+        tokens = wants[at_home]
+        if flags := int(np.bitwise_or.reduce(tokens.view(np.uint32))) >> FLAGS_SHIFT:
+            tokens = wants[at_home] = tokens & (1 << FLAGS_SHIFT) - 1
         counts, busiest = tokens.tolist(), busiest_host(wants, self._firsts)
         require(sum(counts) <= MAX_TOKENS, f"the limit is {MAX_TOKENS:,} tokens in all")
         most = max(counts)
@@ -86,7 +91,8 @@ class Router:
             targets = targets.reshape(-1, top_k)
             if self._leads_host:
                 routing = Routing.whole(table.count, busiest, counts, targets)
-            return Routed(routing, self._ranks.wants(targets)[list(self._own)].tolist(), [receipt])
+            row_counts = self._ranks.wants(targets)[list(self._own)].tolist()
+            return Routed(routing, row_counts, [receipt], flags)
 
         # A block between two ranks starts with a record that holds how many rows will follow it.
         kind, lengths = record_type(top_k), np.ones((2, len(own), self._size), np.int64)
@@ -106,10 +112,10 @@ class Router:
             int((out["number"][got.cumsum() - got] - NO_TOKEN).sum())
             for out, got in zip(outs, lengths[0], strict=True)
         ]
-        return Routed(routing, row_counts, [receipt, later])
+        return Routed(routing, row_counts, [receipt, later], flags)
 
     def _gather(
-        self, own: list[np.ndarray], room_bytes: int, label: str
+        self, own: list[np.ndarray], room_bytes: int, label: str, flags: int
     ) -> tuple[np.ndarray, np.ndarray, Receipt]:
         """Each rank's tokens for each host, where its own gets all, and the targets that fit."""
         hosts = self._hosts.count
@@ -117,7 +123,7 @@ class Router:
         for data, targets in zip(datas, own, strict=True):
             require(len(targets) <= MAX_TOKENS, f"the limit is {MAX_TOKENS:,} tokens in all")
             data[:hosts] = self._hosts.wants(targets)
-            data[self._me] = len(targets)
+            data.view(np.uint32)[self._me] = len(targets) | flags << FLAGS_SHIFT
             if targets.nbytes <= room_bytes:
                 data[hosts:].view(TARGET)[: targets.size] = targets.reshape(-1)
         outs = [np.empty((self._size, len(data)), np.int32) for data in datas]

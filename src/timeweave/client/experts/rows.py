@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from timeweave.client.arguments import dtype_name
+from timeweave.protocol.sums import StandardFloats
 from timeweave.pump.library import native
 from timeweave.pump.tables import TYPES
 
@@ -71,20 +72,20 @@ def contribute(
         places[:-1] += np.diff(grouping.row[order]) == 0
     if results.strides[1] != results.itemsize:
         results = np.ascontiguousarray(results)
-    if weights is not None:
-        with np.errstate(all="ignore"):
+    with StandardFloats():
+        if weights is not None:
             weights = np.ascontiguousarray(weights, sum_type(results.dtype))
-    native.pump_weigh(
-        TYPES.index(dtype_name(results.dtype)),
-        out.dtype != results.dtype,
-        results.shape[1],
-        places.ctypes.data,
-        len(places),
-        results.ctypes.data,
-        results.strides[0],
-        None if weights is None else weights.ctypes.data,
-        out.ctypes.data,
-    )
+        native.pump_weigh(
+            TYPES.index(dtype_name(results.dtype)),
+            out.dtype != results.dtype,
+            results.shape[1],
+            places.ctypes.data,
+            len(places),
+            results.ctypes.data,
+            results.strides[0],
+            None if weights is None else weights.ctypes.data,
+            out.ctypes.data,
+        )
 
 
 def as_rows(flat: np.ndarray, count: int, like: np.ndarray) -> np.ndarray:

@@ -7,6 +7,7 @@
 #include "internal.h"
 
 #include <errno.h>
+#include <fenv.h>
 #include <signal.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -269,6 +270,8 @@ static bool watch(int epoll, int fd, uint32_t events) {
 }
 
 Pump *pump_new(Hash hash, uint64_t seed, int threads, Limits limits) {
+    /* Loading a library can switch subnormal numbers off. Workers inherit this thread's mode. */
+    fesetenv(FE_DFL_ENV);
     Pump *pump = zeroed(sizeof(Pump));
     pump->hash = hash;
     pump->seed = seed;
