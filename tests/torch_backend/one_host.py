@@ -5,6 +5,7 @@ import os
 import random
 import sys
 import time
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -60,6 +61,36 @@ def closed_while_away(rank):
     neighbours.PATIENCE_S = 60
 
 
+def paused_while_reading(rank):
+    """Rank 1 stops in the second meeting of a call, until rank 0's next call has failed."""
+    group, failed = new_group(), FOLDER / "failed"
+    carry_out, meetings = neighbours.LocalCall._carry_out, itertools.count(1)
+
+    def slowly(*given):
+        while next(meetings) >= 2 and not failed.exists():
+            time.sleep(0.01)
+        return carry_out(*given)
+
+    def step(value, **options):
+        tensors, opts = [torch.tensor([value]), torch.tensor([float(value)])], dist.ReduceOptions()
+        opts.timeout = timedelta(**options)
+        group.allreduce_coalesced(tensors, opts).wait()
+        return [tensor.item() for tensor in tensors]
+
+    neighbours.LocalCall._carry_out = slowly if rank == 1 else carry_out
+    assert step(1, minutes=5) == [4, 4]
+    neighbours.LocalCall._carry_out, neighbours.PATIENCE_S = carry_out, 0.1
+    if rank == 0:
+        while len(list(FOLDER.glob("returned*"))) < 2:
+            time.sleep(0.01)
+        with pytest.raises(RuntimeError, match="timeout"):
+            step(100, milliseconds=300)
+        failed.touch()
+    (FOLDER / f"returned{rank}").touch()
+    neighbours.PATIENCE_S = 60
+    dist.barrier()
+
+
 def mistakes(rank):
     with pytest.raises(RuntimeError, match="calls do not match: rank 2 called"):
         dist.all_reduce(total := torch.ones(4 + (rank == 2)), group=new_group())
@@ -110,7 +141,7 @@ def step_until_failure(rank):
 if __name__ == "__main__":
     torch.set_num_threads(1)
     dist.init_process_group("timeweave")
-    checks = racing, closed_while_away, mistakes, out_of_reach, idle_memory
+    checks = racing, closed_while_away, paused_while_reading, mistakes, out_of_reach, idle_memory
     for check in [step_until_failure] if sys.argv[2:] else checks:
         check(dist.get_rank())
     dist.destroy_process_group()

@@ -28,13 +28,23 @@ def never_compiled(kind: T) -> T:
 
 @cache
 def register_kernels() -> torch.library.Library:
-    """Compiled graphs gather into their own buffers by an op whose C++ kernel cannot call Python.
+    """Compiled graphs use two ops whose C++ kernels cannot call Python.
 
-    The new kernel lasts as long as the library, which the cache keeps.
+    The new kernels last as long as the library, which the cache keeps.
     """
     library = torch.library.Library("_c10d_functional", "IMPL")
     library.impl("all_gather_into_tensor_out", _all_gather_into, "CPU")
+    library.impl("batch_p2p_ops", _send_and_receive, "CPU")
     return library
+
+
+def _send_and_receive(
+    kinds: list[str], peers: list[int], tags: list[int], tensors: list[torch.Tensor], group: Any
+) -> list[torch.Tensor]:
+    """No backend for CPU tensors coalesces messages."""
+    ops = {"isend": torch.ops._c10d_functional.isend, "irecv": torch.ops._c10d_functional.irecv}
+    batch = zip(kinds, tensors, peers, tags, strict=True)
+    return [ops[kind](tensor, peer, tag, group) for kind, tensor, peer, tag in batch]
 
 
 def _all_gather_into(

@@ -12,7 +12,7 @@ from timeweave.client.arguments import RefusedCall
 from timeweave.client.group import connect
 from timeweave.client.torch.runner import Runner
 from timeweave.errors import CollectiveError, InputError
-from timeweave.remote.rendezvous import name_ranks
+from timeweave.remote.rendezvous import name_ranks, renumber
 
 CONNECT_S = 30.0  # the ranks have just met, so this is time for the agents and the controllers
 SHORTEST_POLL_S, LONGEST_POLL_S = 1e-4, 0.02
@@ -23,15 +23,17 @@ def launch(
 ) -> tuple[Runner, dist.Store]:
     """Its ids are the process group's ranks. Blocks until all have come."""
     size = len(global_ranks)
-    name = agree_on_launch(store, rank, size, timeout)
+    name = agree_on_launch(store, rank, global_ranks, timeout)
     try:
         group = connect(CONNECT_S, launch=name, ranks=[rank], size=size, can_reform=False)
     except InputError as error:
         raise RefusedCall(str(error)) from None
+    except CollectiveError as error:
+        raise CollectiveError(renumber(str(error), global_ranks)) from None
     return Runner(group, group.members, global_ranks, timeout), dist.PrefixStore(name, store)
 
 
-def agree_on_launch(store: dist.Store, rank: int, size: int, timeout: timedelta) -> str:
+def agree_on_launch(store: dist.Store, rank: int, names: list[int], timeout: timedelta) -> str:
     """A new random name, the same on all ranks. Blocks until all have come, or `timeout` is over.
 
     A store outlives torchrun's attempts and `destroy_process_group`, so any fixed key may be stale.
@@ -48,13 +50,13 @@ def agree_on_launch(store: dist.Store, rank: int, size: int, timeout: timedelta)
         return name
 
     name, deadline_s = secrets.token_hex(8), time.monotonic() + timeout.total_seconds()
-    absent, pause_s = list(range(1, size)), SHORTEST_POLL_S
+    absent, pause_s = list(range(1, len(names))), SHORTEST_POLL_S
     answered: set[bytes] = set()
     while absent := [other for other in absent if not store.check([f"{name}/confirmed/{other}"])]:
         if time.monotonic() > deadline_s:
             raise CollectiveError(
-                f"late: {name_ranks(absent)} did not join the process group "
-                f"within its timeout of {timeout.total_seconds():g} s"
+                f"late: {name_ranks(names[other] for other in absent)} did not join the process "
+                f"group within its timeout of {timeout.total_seconds():g} s"
             )
         keys = [f"token/{other}" for other in absent if store.check([f"token/{other}"])]
         for fresh in set(store.multi_get(keys) if keys else ()) - answered:

@@ -27,32 +27,33 @@ def monitored_barrier(
     name_all: bool,
 ) -> None:
     """Blocks. Raises CollectiveError in the words that programs know from PyTorch."""
-    rank, turn = runner.rank, runner.log.collectives
+    rank, turn, names = runner.rank, runner.log.collectives, runner.log.ranks
     if rank:
         store.set(f"monitored/{rank}", str(turn))
         try:
             start_barrier(max(timeout, runner.timeout) + SPARE).wait()
         except CollectiveError as error:
             raise CollectiveError(
-                f"Rank {rank} successfully reached monitoredBarrier, but received errors while "
-                f"waiting for send/recv from rank 0: {error}"
+                f"Rank {names[rank]} successfully reached monitoredBarrier, but received errors "
+                f"while waiting for send/recv from rank {names[0]}: {error}"
             ) from error
         return
 
     work = start_barrier(timeout + SPARE)
-    if not work.ends_within(timeout.total_seconds()):
+    if not work.waits_within(timeout.total_seconds()):
         keys = {other: f"monitored/{other}" for other in range(1, runner.group.size)}
         absent = [
-            str(other)
+            str(names[other])
             for other, key in keys.items()
             if not store.check([key]) or int(store.get(key)) < turn
         ]
         if absent:  # otherwise all have come, and the barrier is about to end
             who = f"Ranks {', '.join(absent)}" if name_all else f"Rank {absent[0]}"
             reason = (
-                f"Rank 0 timed out in monitoredBarrier after {timeout.total_seconds():g} s: "
-                f"{who} failed to pass monitoredBarrier"
+                f"Rank {names[0]} timed out in monitoredBarrier after "
+                f"{timeout.total_seconds():g} s: {who} failed to pass monitoredBarrier"
             )
             runner.group.abort(reason)
+            runner.excuse()
             raise CollectiveError(reason)
     work.wait()

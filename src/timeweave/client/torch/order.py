@@ -1,56 +1,70 @@
 """Starts calls in the order in which they were made, without blocking the caller.
 
-A call that shares written memory with an earlier one starts only once that has succeeded. This
-holds across all of a process's groups, for collectives and messages alike. Most calls start at
-once. One that must wait, or that takes several stages, joins a backlog that a thread works through,
-and so do all that follow it in its *lane*: its group's collectives, or its messages with one tag.
+1. A call that shares a written byte with an earlier one starts only once that has succeeded. This
+   holds across all of a process's groups, for collectives and messages alike.
+2. It fails if that one does, unless that one was *excused* beforehand: the thread that made it had
+   been told that its group is broken, so what the program then does with the tensors is meant.
+3. A failed call marks its outputs, but no byte that a call which can still succeed uses.
+
+Most calls start at once. One that must wait, or that takes several stages, joins a backlog that a
+thread works through, and so do all that follow it in its *lane*: its group's collectives, or its
+sends to one rank with one tag.
 """
 
 from __future__ import annotations
 
+import os
 import threading
+import time
 from collections import deque
-from collections.abc import Callable, Hashable, Iterable, Sequence
-from functools import cached_property
+from collections.abc import Callable, Hashable, Sequence
+from functools import partial
 
-from torch import Tensor
-
+from timeweave.client.arguments import overlap, poison
+from timeweave.client.torch import entering
 from timeweave.client.torch.collectives import Part
+from timeweave.client.torch.operands import Footprint
 from timeweave.client.torch.work import Obstacles, Work
+from timeweave.errors import CollectiveError, InputError
 
 MAX_OPEN_WORKS = 48  # fewer than a group takes before it blocks
+MAX_FAILED_CALLS = 1024
 
 Start = Callable[[], Sequence[Part]]
-Bounds = list[tuple[int, int]]  # where in memory each tensor starts and ends
+Backlog = deque[tuple[Work, Start, Obstacles]]
+
+# The calls that are open, and those that failed and are not excused, oldest first.
+_unfinished: dict[Work, None] = {}
+os.register_at_fork(after_in_child=_unfinished.clear)  # they never end in the child
 
 
-class Footprint:
-    """The memory of one call. It is worked out only if another call is open."""
-
-    def __init__(self, outs: Sequence[Tensor], datas: Sequence[Tensor]) -> None:
-        self._outs, self._datas = outs, datas
-
-    @cached_property
-    def bounds(self) -> tuple[Bounds, Bounds]:
-        """Of what it writes, and of all that it uses."""
-        written = _bounds(self._outs)
-        return written, written if self._datas is self._outs else written + _bounds(self._datas)
-
-    def clashes(self, other: Footprint) -> bool:
-        (written, used), (other_written, other_used) = self.bounds, other.bounds
-        return _overlap(written, other_used) or _overlap(used, other_written)
-
-
-# The calls that are open, and those that failed in a group which has yet to tell the program so.
-_unfinished: dict[Work, tuple[Footprint, Order]] = {}
-
-
-def obstacles(footprint: Footprint) -> Obstacles:
-    return [
-        (work, order.untold is not None)
-        for work, (earlier, order) in _unfinished.copy().items()
-        if earlier.clashes(footprint) and not work.is_success()
-    ]
+def admit(work: Work) -> Obstacles:
+    """Note a new call. Returns those that it must follow. It takes no lock of the call's group."""
+    operands, earlier = work.operands, {}
+    results, operands.unawaited = operands.unawaited, []
+    for result in results:
+        # PyTorch's wait would block the caller, or on another thread be lost to the program.
+        place = Footprint([result.elem])
+        makers = [each for each in _unfinished.copy() if Footprint(each.outs).meets(place)]
+        earlier.update(dict.fromkeys(makers))
+        if makers:
+            operands.unawaited.append(result)
+        else:  # it has ended, or is another backend's
+            try:
+                result.trigger_wait()
+            except CollectiveError as error:
+                work.runner.break_after(error)
+    if _unfinished:
+        clashing = (each for each in _unfinished.copy() if each.operands.clashes(operands))
+        earlier.update(dict.fromkeys(clashing))
+    _unfinished[work] = None
+    obstacles = [(each, not each.excused) for each in earlier if not each.is_success()]
+    for each, _ in obstacles:
+        if each.runner is not work.runner and not entering.may_enter(each.runner):
+            raise InputError(
+                "a signal's handler cannot use a tensor of the call that it interrupted"
+            )
+    return obstacles
 
 
 class Order:
@@ -60,33 +74,33 @@ class Order:
         self._most_open = most_open
         self._lock = threading.Lock()
         self._open: dict[Work, None] = {}  # the collectives that have started, oldest first
-        self._backlogs: dict[Hashable, deque[tuple[Work, Start, Obstacles]]] = {}
-        self.untold: list[Work] | None = []  # failed calls; None once the program knows of one
+        self._backlogs: dict[Hashable, Backlog] = {}
+        self._failed_inputs: deque[Footprint] = deque(maxlen=MAX_FAILED_CALLS)
+        self.progress_s = 0.0  # when a collective last ended
 
-    def submit(self, work: Work, start: Start, blocks: bool, lane: Hashable = None) -> None:
+    def submit(
+        self, work: Work, start: Start, earlier: Obstacles, blocks: bool, lane: Hashable = None
+    ) -> None:
         """`lane` is None for a collective. Raises what `start` raises, if it is called here."""
         with self._lock:
-            footprint, earlier = Footprint(work.written, work.datas), []
-            if _unfinished:
-                self._drop_finished()
-                earlier = obstacles(footprint)
-            _unfinished[work] = footprint, self
             crowded = lane is None and len(self._open) >= self._most_open
             if not (blocks or earlier or crowded or lane in self._backlogs):
-                self._begin(work, start, lane)
+                self._begin(work, start, earlier, lane)
                 return
             work.defer()
-            backlog = self._backlogs.setdefault(lane, deque())
-            backlog.append((work, start, earlier))
-            if len(backlog) == 1:
-                name = "timeweave-torch"
-                threading.Thread(target=self._drain, args=[lane], name=name, daemon=True).start()
+            if lane in self._backlogs:
+                self._backlogs[lane].append((work, start, earlier))
+                return
+            backlog = deque([(work, start, earlier)])
+            drain = partial(self._drain, lane, backlog)
+            threading.Thread(target=drain, name="timeweave-torch", daemon=True).start()
+            self._backlogs[lane] = backlog
 
     def join(self) -> None:
         """Block until every collective has ended."""
         with self._lock:
-            works = [*self._open.copy(), *(work for work, _, _ in self._backlogs.get(None, ()))]
-        for work in works:
+            queued = [work for work, _, _ in self._backlogs.get(None, ())]
+        for work in [*self._open.copy(), *queued]:
             work.join()
 
     def settle_before(self, work: Work) -> None:
@@ -96,75 +110,68 @@ class Order:
                 break
             earlier.settle(earlier_too=False)
 
-    def forget(self, work: Work, failed: bool) -> None:
-        self._open.pop(work, None)
-        if failed and (untold := self.untold) is not None:
-            untold.append(work)
-        if not failed or self.untold is None:
-            _unfinished.pop(work, None)
-
-    def forget_failures(self) -> None:
-        """The program knows that the group is broken, so what it does with the tensors is meant."""
-        failed, self.untold = self.untold, None
-        for work in failed or ():
-            _unfinished.pop(work, None)
-
-    def _drop_finished(self) -> None:
+    def drop_finished(self) -> None:
         """Nobody need ever wait for them."""
-        for work in self._open.copy():
-            if not work.is_completed():
+        for work in self._open.copy() if self._open else ():
+            if not work.poll():
                 return
 
-    def _begin(self, work: Work, start: Start, lane: Hashable) -> None:
+    def forget(self, work: Work, failed: bool) -> None:
+        if self._open.pop(work, True) is None:
+            self.progress_s = time.monotonic()
+        if not failed or work.excused:
+            _unfinished.pop(work, None)
+
+    def excuse(self, any_thread: bool) -> None:
+        """Rule 2, for the calls that this group has had so far."""
+        thread = threading.current_thread()
+        for work in _unfinished.copy():
+            if work.runner.order is self and (any_thread or work.thread is thread):
+                work.excused = True
+                if work.has_ended:
+                    _unfinished.pop(work, None)
+
+    def mark_failed(self, work: Work, holds_result: bool) -> None:
+        """Rule 3. It also spares what failed calls were to read, so that they can be repeated."""
+        inputs = Footprint(work.operands.datas)
+        spared, busy = list(self._failed_inputs), []
+        for other in _unfinished.copy():
+            if other is work and not work.excused:
+                break  # later calls on its bytes fail with it
+            if other.error:
+                spared.append(Footprint(other.operands.datas))
+            elif other is not work:
+                busy += other.operands.used.arrays
+        self._failed_inputs.append(inputs)
+        kept = [array for each in spared for array in each.arrays]
+        for out in () if holds_result else Footprint(work.outs).arrays:
+            # Inputs inside an output are overwritten, and then put back whole.
+            inner = [data for data in inputs.arrays if overlap([data], [out])]
+            is_input = any(each.__array_interface__ == out.__array_interface__ for each in inner)
+            if not (is_input or overlap([out], kept) or overlap([out, *inner], busy)):
+                poison([out], inner)
+
+    def _begin(self, work: Work, start: Start, earlier: Obstacles, lane: Hashable) -> None:
+        if work.operands.unawaited and all(each.error is None for each, _ in earlier):
+            for result in work.operands.unawaited:
+                result.trigger_wait()  # it is there, and PyTorch keeps its call until this
         parts = start()
         if lane is None:
             self._open[work] = None
         work.begin(parts)
 
-    def _drain(self, lane: Hashable) -> None:
-        backlog = self._backlogs[lane]
+    def _drain(self, lane: Hashable, backlog: Backlog) -> None:
         while True:
             work, start, earlier = backlog[0]
             try:
                 while lane is None and len(started := list(self._open)) >= self._most_open:
                     started[0].join()
                 work.follow(earlier)
-                self._begin(work, start, lane)
+                self._begin(work, start, earlier, lane)
             except Exception as error:
                 work.refuse(error)
             with self._lock:
                 backlog.popleft()
                 if not backlog:
-                    del self._backlogs[lane]
+                    self._backlogs.pop(lane, None)
                     return
-
-
-def _bounds(tensors: Iterable[Tensor]) -> Bounds:
-    bounds = []
-    for tensor in tensors:
-        if not tensor.is_sparse and (reach := tensor.numel()):
-            if not tensor.is_contiguous():
-                axes = zip(tensor.shape, tensor.stride(), strict=True)
-                reach = 1 + sum((length - 1) * stride for length, stride in axes)
-            if start := tensor.data_ptr():
-                bounds.append((start, start + reach * tensor.itemsize))
-        elif tensor.is_sparse:  # its memory is replaced, so the object stands for it
-            bounds.append((id(tensor), id(tensor) + 1))
-    return bounds
-
-
-def _overlap(first: Bounds, second: Bounds) -> bool:
-    """One sweep, since an all-to-all's lists have a tensor for each rank."""
-    if len(first) == 1:
-        ((start, end),) = first
-        for low, high in second:  # noqa: SIM110, as this is on every call's path
-            if low < end and start < high:
-                return True
-        return False
-    reach = [0, 0]
-    tagged = [(*bounds, side) for side, each in enumerate((first, second)) for bounds in each]
-    for start, end, side in sorted(tagged):
-        if start < reach[1 - side]:
-            return True
-        reach[side] = max(reach[side], end)
-    return False

@@ -7,8 +7,11 @@ single tensors with the options spelled out.
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import timedelta
+from functools import wraps
+from itertools import islice
+from operator import index
 from typing import Any
 
 import torch
@@ -21,17 +24,38 @@ from timeweave.client.torch.collectives import Collectives, Part, Row
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.launching import launch
 from timeweave.client.torch.monitored import monitored_barrier
+from timeweave.client.torch.operands import Tensors
 from timeweave.client.torch.runner import Runner
-from timeweave.client.torch.tensors import Reduction, is_bitwise, split_counts, view, views
+from timeweave.client.torch.tensors import Op, Reduction, split_counts, view, views
 from timeweave.client.torch.terms import describe
 from timeweave.client.torch.work import Work
-from timeweave.errors import InputError
+from timeweave.errors import CollectiveError, InputError
 
-Tensors = Sequence[Tensor]
 Parts = Iterator[Part]
+Method = Callable[..., Work]
 
 _DEFAULTS = dist.ReduceOptions()
 _FIELDS = {"op": "reduceOp", "root": "rootRank"}
+
+
+def _call(**synonyms: str) -> Callable[[Method], Method]:
+    """`synonyms` are the keywords of its other form. Any wrong argument breaks the group."""
+
+    def decorate(method: Method) -> Method:
+        @wraps(method)
+        def call(self: TimeweaveProcessGroup, *given: Any, **named: Any) -> Work:
+            if named:
+                named = {synonyms.get(name, name): value for name, value in named.items()}
+            try:
+                return method(self, *given, **named)
+            except CollectiveError:
+                raise
+            except Exception as error:
+                self._runner.refuse_arguments(error)
+
+        return call
+
+    return decorate
 
 
 @never_compiled
@@ -46,6 +70,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         # This declares the device. Only C++ can implement a `Backend`, so this object stands in.
         self._register_backend(torch.device("cpu"), self.CUSTOM, None)
 
+    @_call()
     def all_to_all_single(
         self,
         output: Tensor,
@@ -55,177 +80,181 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         *given: Any,
         **named: Any,
     ) -> Work:
-        splits = list(output_split_sizes), list(input_split_sizes)
+        splits = list(map(index, output_split_sizes)), list(map(index, input_split_sizes))
 
-        def start(calls: Collectives) -> Parts:
-            out, data = view(output), view(input)
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
+            out, data = view(outs[0]), view(datas[0])
             counts = split_counts(splits[0], out), split_counts(splits[1], data)
             yield calls.all_to_all_single(out, data, *counts)
 
         agreed = describe("all_to_all", ((None, input.dtype),))
         return self._run("all_to_all", [output], [input], _options(given, named), start, agreed)
 
+    @_call()
     def alltoall(
         self, output_tensors: Tensors, input_tensors: Tensors, *given: Any, **named: Any
     ) -> Work:
-        outs, datas = list(output_tensors), list(input_tensors)
-
-        def start(calls: Collectives) -> Parts:
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
             yield calls.all_to_all(_rows(outs), _rows(datas))
 
+        outs, datas = list(output_tensors), list(input_tensors)
         agreed = describe("all_to_all", terms.of_any_length(datas + outs))
         return self._run("all_to_all", outs, datas, _options(given, named), start, agreed)
 
+    @_call()
     def all_gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Work:
-        def start(calls: Collectives) -> Parts:
-            yield calls.all_gather_single(view(output), view(input))
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
+            yield calls.all_gather_single(view(outs[0]), view(datas[0]))
 
         agreed = describe("all_gather", ((output.numel(), input.dtype),))
         return self._run("all_gather", [output], [input], opts or _DEFAULTS, start, agreed)
 
+    @_call(input_tensor="input_tensors")
     def allgather(self, output_tensors: Any, input_tensors: Any, *given: Any, **named: Any) -> Work:
         """Each list of outputs receives all of every rank's inputs."""
+
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
+            (first, *others), width = _nested(outs, lists), len(datas)
+            rows = [views(first[at : at + width]) for at in range(0, len(first), width)]
+            yield _copied(calls.all_gather(rows, views(datas)), first, others)
+
         lists, datas = _lists(output_tensors), _list(input_tensors)
-
-        def start(calls: Collectives) -> Parts:
-            first, width = lists[0], len(datas)
-            rows = [views(first[index : index + width]) for index in range(0, len(first), width)]
-            yield _copied(calls.all_gather(rows, views(datas)), first, lists[1:])
-
         agreed = describe("all_gather", terms.joined(_flat(lists[:1])))
         return self._run("all_gather", _flat(lists), datas, _options(given, named), start, agreed)
 
+    @_call()
     def allgather_coalesced(
         self, output_lists: Sequence[Tensors], input_list: Tensors, opts: Any = None
     ) -> Work:
-        by_rank, datas = _lists(output_lists), list(input_list)
-
-        def start(calls: Collectives) -> Parts:
-            for own, *rows in _by_dtype(datas, *by_rank):
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
+            for own, *rows in _by_dtype(datas, *_nested(outs, by_rank)):
                 yield calls.all_gather([views(row) for row in rows], views(own))
 
-        outs = _flat(by_rank)
+        outs = _flat(by_rank := _lists(output_lists))
         agreed = describe("all_gather", terms.each(outs))
-        return self._run("all_gather", outs, datas, opts or _DEFAULTS, start, agreed)
+        return self._run("all_gather", outs, list(input_list), opts or _DEFAULTS, start, agreed)
 
+    @_call()
     def all_gather_single_coalesced(
         self, outputs: Tensors, inputs: Tensors, opts: Any = None
     ) -> Work:
-        outs, datas = list(outputs), list(inputs)
-
-        def start(calls: Collectives) -> Parts:
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
             for shards, wholes in _by_dtype(datas, outs):
                 yield calls.all_gather_several(views(wholes), views(shards))
 
+        outs, datas = list(outputs), list(inputs)
         agreed = describe("all_gather", terms.each(outs))
         return self._run("all_gather", outs, datas, opts or _DEFAULTS, start, agreed)
 
+    @_call(outputTensor="output", inputTensor="input")
     def reduce_scatter_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Work:
         return self.reduce_scatter_single_coalesced([output], [input], opts)
 
+    @_call(output="output_tensors", input="input_tensors")
     def reduce_scatter(
         self, output_tensors: Any, input_tensors: Any, *given: Any, **named: Any
     ) -> Work:
-        outs, lists = _list(output_tensors), _lists(input_tensors)
-        opts = _options(given, named, "op")
-        op = opts.reduceOp
-
-        def start(calls: Collectives) -> Parts:
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
             by = Reduction(op, outs[0].dtype)
-            rows = [by.operands(row) for row in zip(*lists, strict=True)]
+            rows = [by.operands(row) for row in zip(*_nested(datas, lists), strict=True)]
             yield calls.reduce_scatter(views(outs), rows, by.name)
 
-        datas = _flat(lists)
-        agreed = describe("reduce_scatter", terms.joined(datas), op)
-        return self._run("reduce_scatter", outs, datas, opts, start, agreed)
+        lists, opts = _lists(input_tensors), _options(given, named, "op")
+        datas, op = _flat(lists), Op.of(opts.reduceOp)
+        agreed = describe("reduce_scatter", terms.joined(datas), op.kind)
+        return self._run("reduce_scatter", _list(output_tensors), datas, opts, start, agreed)
 
+    @_call()
     def reduce_scatter_single_coalesced(
         self, outputs: Tensors, inputs: Tensors, opts: Any = None
     ) -> Work:
-        outs, datas, opts = list(outputs), list(inputs), opts or _DEFAULTS
-        op = opts.reduceOp
-
-        def start(calls: Collectives) -> Parts:
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
             for shards, wholes in _by_dtype(outs, datas):
                 by = Reduction(op, shards[0].dtype)
                 yield calls.reduce_scatter_several(views(shards), by.operands(wholes), by.name)
 
-        agreed = describe("reduce_scatter", terms.each(datas), op)
+        outs, datas, opts = list(outputs), list(inputs), opts or _DEFAULTS
+        op = Op.of(opts.reduceOp)
+        agreed = describe("reduce_scatter", terms.each(datas), op.kind)
         return self._run("reduce_scatter", outs, datas, opts, start, agreed)
 
+    @_call(tensor="tensors")
     def allreduce(self, tensors: Any, *given: Any, **named: Any) -> Work:
         """Each of `tensors` becomes the reduction of them all, over all ranks."""
         outs, opts = _list(tensors), _options(given, named, "op")
         if not (outs and outs[0].is_sparse):
             return self._reduce("all_reduce", outs, outs, opts)
-        op = opts.reduceOp
+        op = Op.of(opts.reduceOp)
 
-        def start(calls: Collectives) -> Iterable[Part]:
+        def start(calls: Collectives, outs: Tensors, _: Tensors) -> Iterable[Part]:
             return sparse.all_reduce(calls, outs, Reduction(op, outs[0].dtype).name)
 
-        form = f"{list(outs[0].shape)} with {outs[0].sparse_dim()} sparse"
-        agreed = describe(f"all_reduce of {terms.abridge(form)}", terms.of_any_length(outs), op)
+        form = terms.abridge(f"{list(outs[0].shape)} with {outs[0].sparse_dim()} sparse")
+        agreed = describe(f"all_reduce of {form}", terms.of_any_length(outs), op.kind)
         return self._run("sparse_all_reduce", outs, outs, opts, start, agreed, blocks=True)
 
+    @_call()
     def allreduce_coalesced(self, tensors: Tensors, opts: Any = None) -> Work:
-        outs, opts = list(tensors), opts or _DEFAULTS
-        op = opts.reduceOp
-
-        def start(calls: Collectives) -> Parts:
+        def start(calls: Collectives, outs: Tensors, _: Tensors) -> Parts:
             for (alike,) in _by_dtype(outs):
                 by = Reduction(op, alike[0].dtype)
                 yield calls.all_reduce(views(alike), by.operands(alike), by.name)
 
-        agreed = describe("all_reduce", terms.each(outs), op)
-        return self._run("all_reduce", outs, outs, opts, start, agreed, is_bitwise(op))
+        outs, opts = list(tensors), opts or _DEFAULTS
+        op = Op.of(opts.reduceOp)
+        agreed = describe("all_reduce", terms.each(outs), op.kind)
+        return self._run("all_reduce", outs, outs, opts, start, agreed, op.is_bitwise)
 
+    @_call(tensor="tensors")
     def reduce(self, tensors: Any, *given: Any, **named: Any) -> Work:
         datas, opts = _list(tensors), _options(given, named, "root", "op")
         outs = datas[opts.rootTensor :][:1] if opts.rootRank == self._runner.rank else []
         return self._reduce("reduce", outs, datas, opts, opts.rootRank)
 
+    @_call(tensor="tensors")
     def broadcast(self, tensors: Any, *given: Any, **named: Any) -> Work:
+        def start(calls: Collectives, outs: Tensors, _: Tensors) -> Parts:
+            others = [[out] for out in outs if out is not outs[first]]
+            yield _copied(calls.broadcast(view(outs[first]), root), [outs[first]], others)
+
         outs, opts = _list(tensors), _options(given, named, "root")
-        root, index = opts.rootRank, opts.rootTensor
-
-        def start(calls: Collectives) -> Parts:
-            others = [[out] for out in outs if out is not outs[index]]
-            yield _copied(calls.broadcast(view(outs[index]), root), [outs[index]], others)
-
+        root, first = opts.rootRank, opts.rootTensor
         agreed = describe("broadcast", terms.each(outs[:1]), root=root)
-        sent = outs[index:][:1] if root == self._runner.rank else ()
+        sent = outs[first:][:1] if root == self._runner.rank else ()
         return self._run("broadcast", outs, outs, opts, start, agreed, sent=sent)
 
+    @_call(input_tensor="input_tensors")
     def gather(self, output_tensors: Any, input_tensors: Any, *given: Any, **named: Any) -> Work:
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
+            yield calls.gather(_rows(outs), views(datas), root)
+
         outs, datas = _flat(_lists(output_tensors)), _list(input_tensors)
         opts = _options(given, named, "root")
         root = opts.rootRank
-
-        def start(calls: Collectives) -> Parts:
-            yield calls.gather(_rows(outs), views(datas), root)
-
         agreed = describe("gather", terms.of_any_length(datas + outs), root=root)
         return self._run("gather", outs, datas, opts, start, agreed)
 
+    @_call()
     def gather_single(self, output: Tensor, input: Tensor, *given: Any, **named: Any) -> Work:
         opts = _options(given, named, "root")
         blocks = output.view(self.size(), -1) if opts.rootRank == self._runner.rank else ()
         return self.gather([list(blocks)], [input], opts)
 
+    @_call(output_tensor="output_tensors")
     def scatter(self, output_tensors: Any, input_tensors: Any, *given: Any, **named: Any) -> Work:
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
+            yield calls.scatter(views(outs), _rows(datas), root)
+
         outs, datas = _list(output_tensors), _flat(_lists(input_tensors))
         opts = _options(given, named, "root")
         root = opts.rootRank
-
-        def start(calls: Collectives) -> Parts:
-            yield calls.scatter(views(outs), _rows(datas), root)
-
         agreed = describe("scatter", terms.of_any_length(datas + outs), root=root)
         return self._run("scatter", outs, datas, opts, start, agreed)
 
+    @_call()
     def barrier(self, *given: Any, **named: Any) -> Work:
         opts = _options(given, named)
-        return self._run("barrier", [], [], opts, lambda calls: [calls.barrier()], "barrier")
+        return self._run("barrier", [], [], opts, lambda calls, *_: [calls.barrier()], "barrier")
 
     def monitored_barrier(
         self, timeout: timedelta | None = None, wait_all_ranks: bool = False
@@ -233,14 +262,17 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         timeout = self._runner.timeout if timeout is None else timeout
         monitored_barrier(self._runner, self._store, self.barrier, timeout, wait_all_ranks)
 
+    @_call()
     def send(self, tensors: Tensors, dstRank: int, tag: int) -> Work:
-        return self._runner.message(tensors, dstRank, tag, incoming=False)
+        return self._runner.message(tensors, index(dstRank), index(tag), incoming=False)
 
+    @_call()
     def recv(self, tensors: Tensors, srcRank: int, tag: int) -> Work:
-        return self._runner.message(tensors, srcRank, tag, incoming=True)
+        return self._runner.message(tensors, index(srcRank), index(tag), incoming=True)
 
+    @_call()
     def recv_anysource(self, tensors: Tensors, tag: int) -> Work:
-        return self._runner.message(tensors, None, tag, incoming=True)
+        return self._runner.message(tensors, None, index(tag), incoming=True)
 
     alltoall_base = all_to_all_single
     _allgather_base = all_gather_single
@@ -250,16 +282,13 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     reduce_scatter_tensor_coalesced = reduce_scatter_single_coalesced
 
     def set_timeout(self, timeout: timedelta) -> None:
-        self._runner.set_timeout(timeout)
+        self._runner.timeouts.set(timeout)
 
     def abort(self) -> None:
-        self._runner.order.forget_failures()
-        self.timeweave.abort("PyTorch aborted the process group")
+        self._runner.abort()
 
     def shutdown(self) -> None:
-        self._runner.order.join()
-        self._runner.order.forget_failures()
-        self.timeweave.close()
+        self._runner.shutdown()
 
     def split_group(
         self,
@@ -332,17 +361,17 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         return Backend.Options(NAME, self._runner.timeout)
 
     def _reduce(self, name: str, outs: Tensors, datas: Tensors, opts: Any, root: int = -1) -> Work:
-        op = opts.reduceOp
+        op = Op.of(opts.reduceOp)
 
-        def start(calls: Collectives) -> Parts:
+        def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
             if name == "reduce":
                 calls.place(root)
             by = Reduction(op, datas[0].dtype)
             part = calls.all_reduce(views(outs[:1]), [by.combined(datas)], by.name)
             yield _copied(part, outs[:1], [[out] for out in outs[1:]])
 
-        agreed = describe(name, terms.each(datas[:1]), op, root)
-        return self._run(name, outs, datas, opts, start, agreed, is_bitwise(op))
+        agreed = describe(name, terms.each(datas[:1]), op.kind, root)
+        return self._run(name, outs, datas, opts, start, agreed, op.is_bitwise, results=datas)
 
 
 TENSOR_CALLS = [
@@ -380,6 +409,11 @@ def _lists(tensors: Any) -> list[list[Tensor]]:
 
 def _flat(lists: Sequence[Sequence[Any]]) -> list[Any]:
     return [item for each in lists for item in each]
+
+
+def _nested(flat: Tensors, like: Sequence[Tensors]) -> list[list[Tensor]]:
+    rest = iter(flat)
+    return [list(islice(rest, len(each))) for each in like]
 
 
 def _rows(tensors: Tensors) -> list[Row]:

@@ -32,6 +32,7 @@ ANALYSED_AS = {"recvAnySource": "recv", "sparse_all_reduce": "all_reduce"}
 ANALYSED_AS |= {"dispatch": "all_to_all", "combine": "all_to_all"}
 ANALYSED_BACKEND = "gloo"
 
+_OWN_FOLDER = os.path.dirname(__file__)
 _capacity = os.environ.get("TORCH_FR_BUFFER_SIZE") or os.environ.get("TORCH_NCCL_TRACE_BUFFER_SIZE")
 _entries: deque[Entry] = deque(maxlen=max(int(_capacity or 2000), 0))
 _record_ids, _group_ids = itertools.count(), itertools.count(FIRST_GROUP_ID)
@@ -135,7 +136,7 @@ class Log:
             [(tensor.shape, tensor.dtype) for tensor in datas],
             timeout,
             threading.current_thread(),
-            _stack(sys._getframe(3)) if _entries.maxlen else [],
+            _stack(sys._getframe(2)) if _entries.maxlen else [],
             time.time_ns(),
             _span(name, datas or outs) if profiler._is_profiler_enabled else None,
         )
@@ -169,6 +170,9 @@ def _span(name: str, tensors: Sequence[Tensor]) -> torch.futures.Future:
 
 
 def _stack(frame: FrameType | None) -> list[tuple[CodeType, int]]:
+    """From the program's own frames on."""
+    while frame and frame.f_code.co_filename.startswith(_OWN_FOLDER):
+        frame = frame.f_back
     stack = []
     for _ in range(MAX_FRAMES):
         if frame is None:

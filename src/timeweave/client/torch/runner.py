@@ -4,33 +4,39 @@ from __future__ import annotations
 
 import contextlib
 import os
-from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from copy import copy
 from datetime import timedelta
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar
 
+import numpy as np
 import torch
-from torch import Tensor
 
-from timeweave.client.arguments import RefusedCall, poison
+from timeweave.client.arguments import RefusedCall
 from timeweave.client.group import Group
 from timeweave.client.route import without_reform
-from timeweave.client.torch import terms
+from timeweave.client.torch import entering, terms
 from timeweave.client.torch.collectives import Collectives, Part
+from timeweave.client.torch.entering import enters
 from timeweave.client.torch.local.neighbours import Neighbours
-from timeweave.client.torch.order import Footprint, Order, obstacles
+from timeweave.client.torch.operands import Operands, Tensors
+from timeweave.client.torch.order import Order, admit
 from timeweave.client.torch.recorder import Log
-from timeweave.client.torch.tensors import view, views
+from timeweave.client.torch.tensors import view
+from timeweave.client.torch.timeouts import Timeouts
 from timeweave.client.torch.work import Work
+from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError
-from timeweave.remote.rendezvous import renumber
+from timeweave.remote.rendezvous import name_ranks, renumber
 
-# Agents give up this much before an arrival timeout is over, and PyTorch's must be waited out.
-EARLY_S = 0.5
-LONGEST_S = 1e9
-MAX_FAILED_CALLS = 1024
 UNSET = timedelta(milliseconds=-1)
+EARLIER_CALL = "an earlier call on the same tensor"  # an error has global ranks from here on
+PROBE_TAG, PROBE_S = 1 << 62, 5.0  # PyTorch's own tags have 32 bits
+
+T = TypeVar("T")
+Start = Callable[[Collectives, Tensors, Tensors], Iterable[Part]]  # given outputs and inputs
 
 
 class Runner:
@@ -38,7 +44,7 @@ class Runner:
         self, group: Group, ranks: Sequence[int], global_ranks: list[int], timeout: timedelta
     ) -> None:
         """`ranks` has PyTorch's number for each of the group's; it indexes `global_ranks`."""
-        self.group = group
+        self.group, self.pid = group, os.getpid()
         self._local = local = Neighbours(group) if len(set(group.hosts)) == 1 else None
         self.order = Order(most_open=1) if local else Order()
         self.calls = Collectives(group, local or copy(group.start), ranks)  # a copy, to label
@@ -49,9 +55,16 @@ class Runner:
         in_order = global_ranks == sorted(global_ranks)
         self._among = "" if in_order else f" among {terms.abridge(str(global_ranks))}"
         self._refuses_nan = os.environ.get("TORCH_DIST_NAN_CHECK") == "1"
-        self._own_timeouts: dict[Work, timedelta] = {}  # of open calls
-        self._failed_inputs: deque[Sequence[Tensor]] = deque(maxlen=MAX_FAILED_CALLS)
-        self.set_timeout(timeout)
+        self.timeouts = Timeouts(group, self.order, timeout)
+
+    @property
+    def runner(self) -> Runner:
+        """For `enters`."""
+        return self
+
+    @property
+    def timeout(self) -> timedelta:
+        return self.timeouts.of_group
 
     def part(self, ranks: Sequence[int], name: str, timeout: timedelta) -> Runner | None:
         """For a subgroup of these ranks, in this order; None if this is not among them."""
@@ -65,50 +78,48 @@ class Runner:
         names = [self._names[place] for place in places]
         return Runner(group, [numbers[member] for member in group.members], names, timeout)
 
-    def set_timeout(self, timeout: timedelta) -> None:
-        self.timeout = timeout
-        longest = max([timeout, *self._own_timeouts.copy().values()])
-        self.group.arrival_timeout_s = min(max(longest.total_seconds(), 0) + EARLY_S, LONGEST_S)
-
+    @enters
     def collective(
         self,
         name: str,
-        outs: Sequence[Tensor],
-        datas: Sequence[Tensor],
+        outs: Tensors,
+        datas: Tensors,
         opts: Any,
-        start: Callable[[Collectives], Iterable[Part]],
+        start: Start,
         agreed: str,
         blocks: bool = False,
-        sent: Sequence[Tensor] | None = None,
+        sent: Tensors | None = None,
+        results: Tensors | None = None,
     ) -> Work:
-        """`start` is called in its turn; on another thread, if it `blocks`.
+        """`start` is called in its turn, maybe on another thread, and always there if it `blocks`.
 
+        So it must use only the tensors that it is given, and nothing that the caller can change.
         The call fails unless `agreed` is the same on all ranks. In a broadcast, `sent` is what this
-        rank only reads.
+        rank only reads. `results` are the value of its future, if `outs` are not.
         """
-        work, timeout, awaited = Work(self, outs, datas), opts.timeout, not opts.asyncOp
-        if sent:
-            work.written = [out for out in outs if out is not sent[0]]
-        if timeout > UNSET:
-            self._limit(work, timeout)
-            awaited = False
-
+        operands = Operands(outs, datas, sent[0] if sent else None)
+        work = Work(self, operands, outs if results is None else results)
+        timeout = opts.timeout
+        awaited = not opts.asyncOp and timeout <= UNSET
         if self._local and len(datas) > 1 and len({data.dtype for data in datas}) > 1:
             blocks = True  # each dtype has a call, which waits for the one before
+        checked = operands.datas if sent is None else Operands((), sent).datas
 
         def begin() -> list[Part]:
             # The group would poison the outputs, and it does not know what packed calls read.
             if reason := self.group.failure:
                 raise CollectiveError(f"{reason} (the group is broken)")
-            if self._refuses_nan:
-                _refuse_nan(datas if sent is None else sent)
+            self._check_values(checked)
             calls = self._awaited if awaited else self.calls
             calls.start.label = agreed + self._among
-            return list(start(calls))
+            return operands.apply(lambda outs, datas: start(calls, outs, datas))
 
         try:
+            if timeout > UNSET:
+                self.timeouts.limit(work, timeout)
             work.entry = self.log.record(name, outs, datas, work.timeout or self.timeout)
-            self.order.submit(work, begin, blocks)
+            self.order.drop_finished()
+            self.order.submit(work, begin, admit(work), blocks)
         except BaseException as error:
             self._refuse(work, error)
         if not awaited and (work.entry.span or work.is_packed):
@@ -117,44 +128,105 @@ class Runner:
             self._local.watch()
         return work
 
-    def message(
-        self, tensors: Sequence[Tensor], peer: int | None, tag: int, incoming: bool
-    ) -> Work:
+    @enters
+    def message(self, tensors: Tensors, peer: int | None, tag: int, incoming: bool) -> Work:
         """A send or a receive, which waits for no call on other tensors."""
         outs, datas = (list(tensors), []) if incoming else ([], list(tensors))
         name = "recvAnySource" if peer is None else "recv" if incoming else "send"
         peers = f"{self.rank}{'<-' if incoming else '->'}{-1 if peer is None else peer}"
-        work = Work(self, outs, datas)
-
-        def begin() -> list[Part]:
-            if self._refuses_nan:
-                _refuse_nan(datas)
-            start: Any = self.group.irecv if incoming else self.group.isend
-            return [Part(start(view(tensors[0]), place, tag))]
-
+        work = Work(self, Operands(outs, datas), outs)
         try:
             work.entry = self.log.record(name, outs, datas, self.timeout, peers)
             if len(tensors) != 1:
                 raise InputError(f"a message is one tensor, not {len(tensors)}")
-            place = None if peer is None else self.calls.place(peer)
-            self.order.submit(work, begin, False, lane=(None if incoming else peer, tag))
+            self.order.drop_finished()
+            if peer is None or incoming:
+                self._receive(work, None if peer is None else self.calls.place(peer), tag)
+            else:
+                self._send(work, self.calls.place(peer), tag)
         except BaseException as error:
             self._refuse(work, error)
         work.when_done(_nothing)  # so that it lets go of its tensor, even if nobody waits
         return work
 
-    def wait_for_turn(self, datas: Sequence[Tensor]) -> None:
-        """Block until a call that reads these may be made directly. Raises CollectiveError."""
-        self.order.join()
-        Work(self, (), datas).follow(obstacles(Footprint((), datas)))
+    @enters
+    def call_directly(self, name: str, datas: Tensors, call: Callable[[Group], T]) -> T:
+        """Make a blocking call that only reads `datas`, after those that it must follow."""
+        work = Work(self, Operands((), datas), ())
+        try:
+            work.entry = self.log.record(name, (), datas[:1], self.timeout)
+            self.order.join()
+            work.follow(admit(work))
+            self._check_values(datas)
+            result = call(self.group)
+        except BaseException as error:
+            self._refuse(work, error)
+        work.settle()
+        return result
 
-    def break_after(self, error: Exception, inputs: Sequence[Tensor]) -> NoReturn:
-        """A call with these inputs has failed, and the next one here shares its memory."""
-        self._failed_inputs.append(inputs)
-        reason = f"an earlier call on the same tensor failed: {error}"
+    @contextlib.contextmanager
+    def refusing(self) -> Iterator[None]:
+        """For a look at a call's arguments: what is wrong with them is an error as in any call."""
+        try:
+            yield
+        except CollectiveError:
+            raise
+        except Exception as error:
+            self.refuse_arguments(error)
+
+    def refuse_arguments(self, error: Exception) -> NoReturn:
+        if not entering.may_enter(self):
+            self.refuse_entry()
+        self.tell_others(error)
+        self.excuse()
+        raise self.explain(error) from error
+
+    def refuse_entry(self) -> NoReturn:
+        if self.pid != os.getpid():
+            raise CollectiveError("a group cannot be used in a process forked from its own")
+        error = InputError("a signal's handler cannot use the group whose call it has interrupted")
+        _aside(lambda: self.tell_others(error))
+        raise self.explain(error)
+
+    def abort(self) -> None:
+        self.excuse()
+        reason = "PyTorch aborted the process group"
+        if entering.is_inside_any():
+            _aside(lambda: self.group.abort(reason))
+        else:
+            self.group.abort(reason)
+
+    def shutdown(self) -> None:
+        """It lets open collectives end, unless a signal's handler is keeping one from going on."""
+
+        def abandon() -> None:
+            self.group.abort("a signal's handler destroyed the process group")
+            self.shutdown()
+
+        if self.pid != os.getpid():
+            self.group.close()
+        elif entering.is_inside_any():
+            _aside(abandon)
+        else:
+            self._close()
+
+    def excuse(self, any_thread: bool = False) -> None:
+        """The program knows that the group is broken, so what it does with the tensors is meant."""
+        self.order.excuse(any_thread)
+        self.group._hazards.forget(self.group._channel)
+
+    def break_for(self, reason: str) -> NoReturn:
+        """A call that others may be waiting in will never start."""
         if not self.group.failure:
             self.group.abort(reason)
-        raise CollectiveError(self.group.failure or reason)
+        raise CollectiveError(reason)
+
+    def break_after(self, error: Exception) -> NoReturn:
+        self.break_for(self.group.failure or f"{EARLIER_CALL} failed: {error}")
+
+    def break_behind(self, other: Runner, timeout_s: float) -> NoReturn:
+        among = name_ranks(other._names)
+        self.break_for(f"late: {EARLIER_CALL}, among {among}, did not end within {timeout_s:g} s")
 
     def tell_others(self, error: Exception) -> None:
         """A mistake on this rank alone breaks the group for all."""
@@ -167,42 +239,86 @@ class Runner:
             return RefusedCall(
                 f"rank {self._names[self.group.rank]} cannot make this call: {error}"
             )
-        text = renumber(without_reform(str(error)), self._names)
+        own_words, mark, quoted = without_reform(str(error)).partition(EARLIER_CALL)
+        text = renumber(own_words, self._names) + mark + quoted
         if text.startswith("late"):
             text += f"; the process group's timeout is {self.timeout.total_seconds():g} s"
         return type(error)(text)
 
-    def mark_failed(self, outs: Sequence[Tensor], datas: Sequence[Tensor]) -> None:
-        """Poison a failed call's outputs, but nothing that it or an earlier one was to read."""
-        self._failed_inputs.append(datas)
-        inputs = {id(data): data for each in self._failed_inputs.copy() for data in each}
-        outs = [out for out in outs if id(out) not in inputs]
-        with contextlib.suppress(Exception):  # the tensors may be what was wrong with the call
-            poison(views(outs), views(data for data in inputs.values() if not data.is_sparse))
+    def _send(self, work: Work, place: int, tag: int) -> None:
+        operands, group = work.operands, self.group
+        work.doom = _Probe(group, place)
+
+        def begin() -> list[Part]:
+            self._check_values(operands.datas)
+            return operands.apply(lambda _, datas: [Part(group.isend(view(datas[0]), place, tag))])
+
+        self.order.submit(work, begin, admit(work), False, lane=(place, tag))
+
+    def _receive(self, work: Work, place: int | None, tag: int) -> None:
+        """If its tensor is in use, it goes ahead on other memory, and holds up no other message."""
+        operands, irecv = work.operands, self.group.irecv
+        work.doom = _nothing
+
+        def start(outs: Tensors, _: Tensors) -> list[Part]:
+            return [Part(irecv(view(outs[0]), place, tag))]
+
+        def start_copy(outs: Tensors, _: Tensors) -> list[Part]:
+            return [Part(transfer, lambda: np.copyto(view(outs[0]), spare))]
+
+        if earlier := admit(work):
+            like = view(operands.outs[0].resolve_conj().resolve_neg())
+            transfer = irecv(spare := np.empty(like.shape, like.dtype), place, tag)
+            work.doom = lambda: transfer.done() and transfer.error
+        begin = start_copy if earlier else start
+        self.order.submit(work, lambda: operands.apply(begin), earlier, False, lane=object())
+
+    @enters
+    def _close(self) -> None:
+        self.order.join()
+        self.excuse(any_thread=True)
+        self.group.close()
+
+    def _check_values(self, tensors: Tensors) -> None:
+        for tensor in tensors if self._refuses_nan else ():
+            if bool(torch.isnan(tensor).any()):
+                raise InputError("its input holds a NaN, and TORCH_DIST_NAN_CHECK is set")
 
     def _refuse(self, work: Work, error: BaseException) -> NoReturn:
-        self.order.forget_failures()
-        if isinstance(error, Exception):
-            raise work.refuse(error) from error
-        work.refuse(InputError(f"it was interrupted by {type(error).__name__}"))
-        raise error
-
-    def _limit(self, work: Work, timeout: timedelta) -> None:
-        work.timeout = max(timeout, timedelta.resolution)
-        if timeout > self.timeout:
-            self._own_timeouts[work] = timeout
-            self.set_timeout(self.timeout)
-            work.when_done(lambda: self._unlimit(work))
-
-    def _unlimit(self, work: Work) -> None:
-        del self._own_timeouts[work]
-        self.set_timeout(self.timeout)
+        try:
+            if isinstance(error, Exception):
+                raise work.refuse(error) from error
+            work.refuse(InputError(f"it was interrupted by {type(error).__name__}"))
+            raise error
+        finally:
+            work.tell()
 
 
-def _refuse_nan(tensors: Iterable[Tensor]) -> None:
-    for tensor in tensors:
-        if tensor.is_floating_point() and bool(torch.isnan(tensor).any()):
-            raise InputError("its input holds a NaN, and TORCH_DIST_NAN_CHECK is set")
+class _Probe:
+    """Says why a send that is still queued cannot succeed, if so.
+
+    The group tells only of the first rank to leave. From then on, empty messages go ahead of the
+    send, for no receive, and fail as it would.
+    """
+
+    def __init__(self, group: Group, place: int) -> None:
+        self._group, self._place = group, place
+        self._latest: Transfer | None = None
+
+    def __call__(self) -> CollectiveError | None:
+        if not self._group.failure:
+            return None
+        if (latest := self._latest) and (
+            not latest.done() or latest.error or time.monotonic() < latest.started_s + PROBE_S
+        ):
+            return latest.error
+        self._latest = self._group.isend(np.empty(0, np.uint8), self._place, PROBE_TAG)
+        return None
+
+
+def _aside(action: Callable[[], object]) -> None:
+    """For a signal's handler, whose own thread may hold what `action` needs."""
+    threading.Thread(target=action, name="timeweave-leaving", daemon=True).start()
 
 
 def _nothing() -> None:

@@ -11,12 +11,19 @@ from torch import Tensor
 from timeweave.client.torch.collectives import Collectives, Part
 from timeweave.client.torch.tensors import view
 from timeweave.errors import InputError
+from timeweave.protocol.sums import StandardFloats
 
 
 def all_reduce(calls: Collectives, tensors: Sequence[Tensor], op: str) -> list[Part]:
     """Blocks until each of `tensors` holds the sum of them all, over all ranks."""
     if op not in ("sum", "avg"):
         raise InputError("sparse tensors can only be summed or averaged")
+    # Its results become parts of the tensors, and the caller's modes are not this thread's.
+    with torch.inference_mode(tensors[0].is_inference()), torch.no_grad(), StandardFloats():
+        return _all_reduce(calls, tensors, op)
+
+
+def _all_reduce(calls: Collectives, tensors: Sequence[Tensor], op: str) -> list[Part]:
     own = sum(tensors[1:], tensors[0].detach()).coalesce()
     entries = np.empty(calls.size, np.int64)
     first = calls.all_gather_single(entries, np.array([own._nnz()], np.int64)).finish()
@@ -29,9 +36,8 @@ def all_reduce(calls: Collectives, tensors: Sequence[Tensor], op: str) -> list[P
 
     total = torch.sparse_coo_tensor(indices.t(), values, own.shape, check_invariants=False)
     total = total.coalesce() / calls.size if op == "avg" else total.coalesce()
-    with torch.no_grad():
-        for tensor in tensors:
-            tensor.copy_(total)
+    for tensor in tensors:
+        tensor.copy_(total)
     return [first, second]
 
 

@@ -5,26 +5,20 @@ from __future__ import annotations
 import math
 from collections.abc import Iterable, Sequence
 from functools import cache, reduce
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch.distributed import ReduceOp
 
 from timeweave.errors import InputError
+from timeweave.protocol.sums import StandardFloats
 
 BITWISE = {"band": np.bitwise_and, "bor": np.bitwise_or, "bxor": np.bitwise_xor}
 
-_OPS = {
-    ReduceOp.SUM: "sum",
-    ReduceOp.PREMUL_SUM: "sum",
-    ReduceOp.AVG: "avg",
-    ReduceOp.MIN: "min",
-    ReduceOp.MAX: "max",
-    ReduceOp.PRODUCT: "prod",
-    ReduceOp.BAND: "band",
-    ReduceOp.BOR: "bor",
-    ReduceOp.BXOR: "bxor",
-}
+_KINDS = {int(kind): name for name, kind in ReduceOp.RedOpType.__members__.items()}
+_OPS = {name.upper(): name for name in ("sum", "avg", "min", "max", *BITWISE)}
+_OPS |= {"PREMUL_SUM": "sum", "PRODUCT": "prod"}
 _UFUNCS = {"sum": np.add, "prod": np.multiply, "min": np.minimum, "max": np.maximum, **BITWISE}
 _BOOLEAN_OPS = {"sum": "max", "bor": "max", "prod": "min", "band": "min"}
 _TYPES = {
@@ -58,17 +52,18 @@ class _Memory:
         }
 
 
-def view(tensor: torch.Tensor) -> np.ndarray:
-    """A complex number becomes two real ones, along a further axis."""
-    if type(tensor) is not torch.Tensor and hasattr(tensor, "trigger_wait"):
-        tensor = tensor.trigger_wait()  # the result of a functional collective
+def memory_of(tensor: torch.Tensor) -> np.ndarray:
+    """Its elements as they are stored, whatever they mean."""
     if not tensor.is_cpu or tensor.layout is not torch.strided:
         raise InputError(f"it takes dense CPU tensors, not {tensor.layout} on {tensor.device}")
-    if tensor.is_neg():
-        raise InputError("its tensor is a negated view: call resolve_neg() first")
+    return np.asarray(_Memory(tensor))
+
+
+def view(tensor: torch.Tensor) -> np.ndarray:
+    """Of a tensor that is no lazy view. A complex number becomes two real ones, on a new axis."""
+    array = memory_of(tensor)
     if tensor.is_complex():
         return view(torch.view_as_real(tensor))
-    array = np.asarray(_Memory(tensor))
     return array if tensor.dtype in _TYPES else array.view(_rare_type(tensor.dtype))
 
 
@@ -87,13 +82,30 @@ def views(tensors: Iterable[torch.Tensor]) -> list[np.ndarray]:
     return [view(tensor) for tensor in tensors]
 
 
+class Op(NamedTuple):
+    """A copy of a ReduceOp. That is part of its options object, which the caller may change."""
+
+    kind: str
+    factor: Any = None
+
+    @staticmethod
+    def of(op: ReduceOp) -> Op:
+        if (kind := _KINDS[int(op.op)]) != "PREMUL_SUM":
+            return Op(kind)
+        factor = op.factor
+        return Op(kind, factor.detach().clone() if isinstance(factor, torch.Tensor) else factor)
+
+    @property
+    def is_bitwise(self) -> bool:
+        return _OPS.get(self.kind) in BITWISE
+
+
 class Reduction:
     """One of PyTorch's ops, on tensors of one dtype."""
 
-    def __init__(self, op: ReduceOp, dtype: torch.dtype) -> None:
-        kind = op.op
+    def __init__(self, op: Op, dtype: torch.dtype) -> None:
+        kind, self._factor = op
         self.name = name = _OPS.get(kind, "")
-        self._factor = op.factor if kind == ReduceOp.PREMUL_SUM else None
         if dtype == torch.bool:
             self.name, allowed = _BOOLEAN_OPS.get(name, name), name != "avg"
         elif dtype.is_complex:
@@ -101,23 +113,23 @@ class Reduction:
         else:
             allowed = not (name in BITWISE and dtype.is_floating_point)
         if not name or not allowed:
-            raise InputError(f"it cannot reduce {dtype} by {kind.name}")
+            raise InputError(f"it cannot reduce {dtype} by {kind}")
 
     def operands(self, tensors: Sequence[torch.Tensor]) -> list[np.ndarray]:
         if self._factor is None:
             return views(tensors)
-        return views((tensor * self._factor).to(tensor.dtype) for tensor in tensors)
+        with StandardFloats():
+            return views((tensor * self._factor).to(tensor.dtype) for tensor in tensors)
 
     def combined(self, tensors: Sequence[torch.Tensor]) -> np.ndarray:
         """One operand that stands for them all."""
         first, *rest = self.operands(tensors)
-        if rest and self.name not in _UFUNCS:
+        if not rest:
+            return first
+        if self.name not in _UFUNCS:
             raise InputError("it cannot average a list of tensors")
-        return reduce(_UFUNCS[self.name], rest, first) if rest else first
-
-
-def is_bitwise(op: ReduceOp) -> bool:
-    return _OPS.get(op.op) in BITWISE
+        with StandardFloats():
+            return np.asarray(reduce(_UFUNCS[self.name], rest, first))
 
 
 def split_counts(splits: Sequence[int], array: np.ndarray) -> list[int] | None:

@@ -12,7 +12,6 @@ from functools import lru_cache
 
 import torch
 from torch import Tensor
-from torch.distributed import ReduceOp
 
 MAX_LISTED = 60  # characters; the agents take 200 in all
 
@@ -36,10 +35,6 @@ def of_any_length(tensors: Iterable[Tensor]) -> Contents:
     return tuple({(None, tensor.dtype): None for tensor in tensors})
 
 
-def describe(name: str, contents: Contents, op: ReduceOp | None = None, root: int = -1) -> str:
-    return _describe(name, contents, None if op is None else op.op, root)
-
-
 def abridge(text: str) -> str:
     if len(text) <= MAX_LISTED:
         return text
@@ -47,10 +42,10 @@ def abridge(text: str) -> str:
 
 
 @lru_cache(4096)
-def _describe(name: str, contents: Contents, op: ReduceOp.RedOpType | None, root: int) -> str:
+def describe(name: str, contents: Contents, op: str = "", root: int = -1) -> str:
     listed = ", ".join(
         f"{'' if count is None else count} {str(dtype).removeprefix('torch.')}".lstrip()
         for count, dtype in contents
     )
-    by, at = "" if op is None else f" by {op.name}", "" if root < 0 else f" with root {root}"
+    by, at = op and f" by {op}", "" if root < 0 else f" with root {root}"
     return f"{name}{by} of {abridge(listed)}{at}"

@@ -5,7 +5,6 @@ from __future__ import annotations
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any
 
@@ -17,6 +16,8 @@ from timeweave.client.bell import Bell
 from timeweave.client.pending import Receipt
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.compiling import never_compiled
+from timeweave.client.torch.entering import enters, may_enter
+from timeweave.client.torch.operands import Operands
 from timeweave.client.torch.recorder import Entry
 from timeweave.errors import OutcomeUnknown
 
@@ -26,9 +27,6 @@ if TYPE_CHECKING:
 POLL_S = 0.25
 
 Obstacles = list[tuple["Work", bool]]  # earlier calls on its memory, and whether each must succeed
-
-# A DDP hook's callback may wait for another collective, so each future needs a thread to itself.
-_future_threads = ThreadPoolExecutor(1 << 12, "timeweave-future")
 
 
 @never_compiled
@@ -41,51 +39,52 @@ class Work(dist.Work):  # type: ignore[misc]
     parts: Sequence[Part] = ()
     timeout: timedelta | None = None  # the call's own, in place of the process group's
     entry: Entry | None = None
+    has_ended = excused = False
+    error: Exception | None = None
+    # Only a message has this. It says why it can no longer succeed, which the group's failure
+    # need not: one rank's exit leaves the others their messages.
+    doom: Callable[[], object] | None = None
     _begun: Bell | None = None  # only if it waits in a backlog
-    _settled = False
-    _error: Exception | None = None
+    _cause: Runner | None = None  # of an earlier call, with which it failed
 
-    def __init__(self, runner: Runner, outs: Sequence[Tensor], datas: Sequence[Tensor]) -> None:
+    def __init__(self, runner: Runner, operands: Operands, results: Sequence[Tensor]) -> None:
         super().__init__()
-        self.outs, self.datas, self.written = outs, datas, outs
+        self.runner, self.operands, self.outs = runner, operands, operands.outs
+        self.thread = threading.current_thread()
         self.receipts: list[Receipt] = []
-        self._runner = runner
+        self._results = results
         self._lock = threading.RLock()
         self._actions: list[Callable[[], object]] = []
 
     def wait(self, timeout: timedelta | None = None) -> bool:
         """Raises CollectiveError. Running out of `timeout`, where given, breaks the group."""
-        limit = timeout or self.timeout
-        if limit and not self.ends_within(limit.total_seconds()):
-            self._runner.group.abort(f"its timeout of {limit.total_seconds():g} s ran out")
-        self.join()
-        if self._error:
-            self._runner.order.forget_failures()
-            raise self._error
+        if not self.has_ended:
+            self._wait(timeout)
+        if self.error:
+            self.tell()
+            raise self.error
         return True
 
     def is_completed(self) -> bool:
-        if not self._settled and self.parts and self.parts[-1].pending.done():
-            self.settle()
-        return self._settled
+        return self._look() if not self.has_ended and may_enter(self.runner) else self.has_ended
 
     def is_success(self) -> bool:
-        return self.is_completed() and self._error is None
+        return self.is_completed() and self.error is None
 
     def exception(self) -> Exception | None:
-        if not self.is_completed() or not self._error:
+        if not self.is_completed() or not self.error:
             return None
-        self._runner.order.forget_failures()
-        return self._error
+        self.tell()
+        return self.error
 
     def result(self) -> list[Tensor]:
         self.wait()
-        return list(self.outs)
+        return list(self._results)
 
     def _source_rank(self) -> int:
         self.wait()
         transfer: Any = self.parts[-1].pending
-        return self._runner.calls.ranks[transfer.peer]
+        return self.runner.calls.ranks[transfer.peer]
 
     source_rank = _source_rank
 
@@ -93,45 +92,62 @@ class Work(dist.Work):  # type: ignore[misc]
         inner = torch.futures.Future()
 
         def complete() -> None:
-            if error := self.exception():
-                inner.set_exception(error)
+            if self.error:
+                inner.set_exception(self.error)
             else:
-                inner.set_result(list(self.outs))
+                inner.set_result(list(self._results))
 
         # C++ takes `set_exception` for a value, and DDP crashes on it. Raising in `then` is an
         # error on both sides.
         outer = inner.then(lambda completed: completed.value())
-        if self._settled:  # else a rank that came last would run its callbacks out of turn
+        if self.has_ended:  # else a rank that came last would run its callbacks out of turn
             complete()
         else:
-            self.when_done(lambda: _future_threads.submit(complete))
+            self._complete_later(complete)
         return outer
 
+    # The rest is for the backend's own use.
     @property
     def is_packed(self) -> bool:
         """Whether settling it has results to write."""
         return any(part.deliver for part in self.parts)
 
+    def poll(self) -> bool:
+        """Whether it has ended."""
+        if not self.has_ended and self.parts and self.parts[-1].pending.done():
+            self.settle()
+        return self.has_ended
+
+    _look = enters(poll)
+
     def join(self) -> None:
         """Block until the call has ended, well or badly."""
         if self._begun:
-            self._block(self._begun, lambda: self.parts or self._settled)
-        if not self._settled:
+            self._block(self._begun, lambda: self.parts or self.has_ended)
+        if not self.has_ended:
             if self.parts:
                 self.parts[-1].pending.join()
             self.settle()
 
-    def ends_within(self, timeout_s: float) -> bool:
+    def ends_within(self, timeout_s: float, check: Callable[[], object] | None = None) -> bool:
+        """`check` is called now and then, and may raise."""
         ended, deadline_s = Bell(), time.monotonic() + timeout_s
         self.when_done(ended.ring)
-        while not self.is_completed() and (left_s := deadline_s - time.monotonic()) > 0:
-            self._block(ended, lambda: self._settled, min(left_s, POLL_S))
-        return self.is_completed()
+        while not self.poll() and (left_s := deadline_s - time.monotonic()) > 0:
+            if check:
+                check()
+            self._block(ended, lambda: self.has_ended, min(left_s, POLL_S))
+        return self.has_ended
+
+    waits_within = enters(ends_within)
+
+    def time_out(self, timeout: timedelta) -> None:
+        self.runner.group.abort(f"its timeout of {timeout.total_seconds():g} s ran out")
 
     def when_done(self, action: Callable[[], object]) -> None:
         """`action` must not block."""
         with self._lock:
-            waiting = not self._settled
+            waiting = not self.has_ended
             if waiting:
                 self._actions.append(action)
             watch = len(self._actions) == 1 and self.parts
@@ -144,11 +160,28 @@ class Work(dist.Work):  # type: ignore[misc]
         self._begun = Bell()
 
     def follow(self, earlier: Obstacles) -> None:
-        """Block until these calls have ended. If this one depends on a failure, it fails too."""
-        for work, must_succeed in earlier:
-            work.join()
-            if must_succeed and work._error:
-                self._runner.break_after(work._error, work.datas)
+        """Block until these calls have ended. Raises CollectiveError once this one has no hope."""
+        runner = self.runner
+
+        def check() -> None:
+            for work, must_succeed in earlier:
+                if must_succeed and work.error:
+                    self._cause = work.runner
+                    runner.break_after(work.error)
+            if reason := self.doom() if self.doom else runner.group.failure:
+                runner.break_for(str(reason))
+
+        for work, _ in earlier:
+            if work.has_ended:
+                continue
+            if work.runner is runner and not (work.doom or self.doom):
+                work.join()  # it has this one's peers and timeout
+                continue
+            timeout_s = (self.timeout or runner.timeout).total_seconds()
+            if not work.ends_within(timeout_s, check):
+                runner.break_behind(work.runner, timeout_s)
+        if earlier:
+            check()
 
     def begin(self, parts: Sequence[Part]) -> None:
         with self._lock:
@@ -161,21 +194,23 @@ class Work(dist.Work):  # type: ignore[misc]
 
     def refuse(self, error: Exception) -> Exception:
         """The call could not start. Returns the error that its caller must get."""
-        self._runner.tell_others(error)
+        self.runner.tell_others(error)
+        explained = self.runner.explain(error)
         with self._lock:
-            self._error = self._runner.explain(error)
-            self._end()
+            if not self.has_ended:
+                self.error = explained
+                self._end()
         if self._begun:
             self._begun.ring()
-        return self._error
+        return explained
 
     def settle(self, earlier_too: bool = True) -> None:
         """Its parts have ended."""
         if earlier_too:
-            self._runner.order.settle_before(self)
+            self.runner.order.settle_before(self)
         failure = None
         with self._lock:
-            if self._settled:
+            if self.has_ended:
                 return
             try:
                 self.receipts = [part.pending.wait() for part in self.parts]
@@ -183,20 +218,38 @@ class Work(dist.Work):  # type: ignore[misc]
                     if part.deliver:
                         part.deliver()
             except Exception as error:
-                failure, self._error = error, self._runner.explain(error)
+                failure, self.error = error, self.runner.explain(error)
             self._end()
         if failure:  # this waits for the group's thread, which may want the lock
-            self._runner.tell_others(failure)
+            self.runner.tell_others(failure)
+
+    @enters
+    def _wait(self, timeout: timedelta | None) -> None:
+        if timeout and not self.ends_within(timeout.total_seconds()):
+            self.time_out(timeout)
+        self.join()
+
+    @enters
+    def _complete_later(self, complete: Callable[[], None]) -> None:
+        self.when_done(lambda: _on_own_thread(complete))
+        if self.doom:  # a message's timeout runs only while something waits for it
+            threading.Thread(target=self.join, name="timeweave-message", daemon=True).start()
+
+    def tell(self) -> None:
+        """This thread is about to see the error."""
+        self.runner.excuse()
+        if self._cause:
+            self._cause.excuse()
 
     def _end(self) -> None:
         """With the lock held."""
-        if self._error:
-            holds_result = isinstance(self._error, OutcomeUnknown) and not self.is_packed
-            self._runner.mark_failed(() if holds_result else self.outs, self.datas)
+        order = self.runner.order
+        if self.error:
+            order.mark_failed(self, isinstance(self.error, OutcomeUnknown) and not self.is_packed)
         if self.entry:
-            self.entry.end(failed=self._error is not None)
-        actions, self._actions, self._settled = self._actions, [], True
-        self._runner.order.forget(self, failed=self._error is not None)
+            self.entry.end(failed=self.error is not None)
+        actions, self._actions, self.has_ended = self._actions, [], True
+        order.forget(self, failed=self.error is not None)
         for action in actions:
             action()
 
@@ -207,5 +260,17 @@ class Work(dist.Work):  # type: ignore[misc]
         try:
             bell.until(until, for_s)
         except BaseException as interruption:
-            self._runner.group.abort(f"interrupted by {type(interruption).__name__}")
+            self.runner.group.abort(f"interrupted by {type(interruption).__name__}")
             raise
+
+
+def _on_own_thread(complete: Callable[[], None]) -> None:
+    """A DDP hook's callback may wait for another collective, so each future needs a thread.
+
+    A pool would not do: it takes no work once the main thread has ended, and runs none after a
+    fork. The thread is no daemon, since one that is inside PyTorch at the exit aborts the process.
+    """
+    try:
+        threading.Thread(target=complete, name="timeweave-future", daemon=False).start()
+    except RuntimeError:  # there is no thread to be had
+        complete()

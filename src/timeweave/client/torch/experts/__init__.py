@@ -10,11 +10,18 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor
+from torch.fx.experimental.symbolic_shapes import statically_known_true
 
 from timeweave.client.experts.arguments import read_placement
 from timeweave.client.experts.handle import Handle
 from timeweave.client.torch.experts import operators
+from timeweave.client.torch.experts.keys import find
+from timeweave.client.torch.experts.operators import BY_WEIGHTS, BY_X, RECORDING
 from timeweave.errors import InputError
+
+# It puts a call in the graph of a rank that needs no gradient, for the sake of those that do.
+with torch.inference_mode(False):
+    _ANCHOR = torch.empty(0, device="cpu", requires_grad=True)
 
 
 class Route(NamedTuple):
@@ -28,7 +35,7 @@ class Route(NamedTuple):
 
     @property
     def handle(self) -> Handle:
-        return operators.find(self.key).handle
+        return find(self.key).handle
 
 
 def dispatch(
@@ -41,7 +48,7 @@ def dispatch(
     by_expert: bool = False,
     group: dist.ProcessGroup | None = None,
 ) -> tuple[Tensor, Tensor, Tensor, Route]:
-    """As `Group.dispatch`. Gradients reach `x` and `weights`, on all ranks or on none."""
+    """As `Group.dispatch`. Gradients reach `x` and `weights`."""
     outputs = _dispatch(x, expert_ids, weights, num_experts, placement, by_expert, group)
     rows, ids, row_weights, *route = outputs
     return rows, ids, row_weights, Route(*route)
@@ -51,10 +58,20 @@ def combine(
     results: Tensor, route: Route, weights: Tensor | None = None, wide: bool = False
 ) -> Tensor:
     """As `Group.combine`. Gradients reach `results` and `weights`."""
-    if not torch.compiler.is_compiling():
-        with operators.refusing(operators.find(route.key).runner):
+    eager, link = not torch.compiler.is_compiling(), route.link
+    if eager:
+        with find(route.key).runner.refusing():
             _check_tensors(results=results, weights=results if weights is None else weights)
-    return operators.combine(results, weights, route.key, route.link, bool(wide))
+    recording = torch.is_grad_enabled()
+    trains = recording and (
+        results.requires_grad or (weights is not None and weights.requires_grad)
+    )
+    # A graph cannot wait to hear whether others train. There, an idle rank supposes so.
+    joins = recording and not trains and (eager or statically_known_true(results.shape[0] == 0))
+    if joins and not link.requires_grad:
+        link = link + _ANCHOR
+    sums, ticket = operators.combine(results, weights, route.key, link, bool(wide), trains)
+    return sums.detach() if eager and operators.step_of(ticket) < 0 else sums
 
 
 class TokenDispatcher(torch.nn.Module):  # type: ignore[misc]
@@ -107,8 +124,8 @@ def _dispatch(
 ) -> tuple[Tensor, ...]:
     """An operator refuses arguments of a wrong type before it runs, and so tells no other rank."""
     group = dist.group.WORLD if group is None else group
-    if not torch.compiler.is_compiling():
-        with operators.refusing(operators.runner_of(group)):
+    if eager := not torch.compiler.is_compiling():
+        with operators.runner_of(group).refusing():
             _check_tensors(x=x, expert_ids=ids, weights=weights)
             table = read_placement(num_experts, placement, group.size())
         num_experts, placement = (
@@ -116,7 +133,18 @@ def _dispatch(
             None if placement is None else table.ranks[:-1].tolist(),
         )
     count = len(placement) if num_experts is None else num_experts
-    return operators.dispatch(x, ids, weights, count, placement, bool(by_expert), group.group_name)
+    own = count // group.size() if placement is None else list(placement).count(group.rank())
+    flags = 0
+    if torch.is_grad_enabled():
+        flags = RECORDING | BY_X * x.requires_grad | BY_WEIGHTS * weights.requires_grad
+    anchor = _ANCHOR if eager and flags == RECORDING else None
+    options = count, own, placement, bool(by_expert), flags, flags != 0 and not eager
+    rows, row_ids, row_weights, *route = operators.dispatch(
+        x, ids, weights, anchor, *options, group.group_name
+    )
+    if anchor is not None and find(route[1]).handle.flags == RECORDING:
+        rows, row_weights = rows.detach(), row_weights.detach()
+    return rows, row_ids, row_weights, *route
 
 
 def _check_tensors(**given: object) -> None:

@@ -1,16 +1,15 @@
 """The calls as PyTorch operators, which the compiler traces and recomputation can replay.
 
-Operators pass only tensors, so a dispatch's handle is named by a *key*, which keeps it alive.
 Results are in PyTorch's own memory, which a schedule may free by resizing.
+
+A backward pass is collective, but each rank builds its own graph. So the ranks agree, going
+forward, on the gradients that any of them needs, and going backward they move exactly those.
 """
 
 from __future__ import annotations
 
-import itertools
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from typing import Any
-from weakref import WeakValueDictionary
 
 import numpy as np
 import torch
@@ -21,27 +20,15 @@ from torch.library import custom_op
 from timeweave.client.experts.arguments import read_placement
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
+from timeweave.client.group import Group
+from timeweave.client.torch.experts.keys import Dispatched, find, make_key
+from timeweave.client.torch.experts.ordering import keep_in_order
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.tensors import view
-from timeweave.errors import CollectiveError, InputError
+from timeweave.errors import InputError
 
-_numbers = itertools.count()
-_dispatched: WeakValueDictionary[int, Dispatched] = WeakValueDictionary()
-
-
-class Dispatched:
-    """It is the memory of its key."""
-
-    def __init__(self, runner: Runner, handle: Handle) -> None:
-        self.runner, self.handle, self._number = runner, handle, np.array([next(_numbers)])
-        self.__array_interface__ = self._number.__array_interface__
-        _dispatched[self._number.item()] = self
-
-
-def find(key: Tensor) -> Dispatched:
-    if (found := _dispatched.get(view(key).item())) is None:
-        raise InputError("the route is a copy, and its original has been freed")
-    return found
+# A dispatch's flags: which inputs need a gradient, and whether autograd is recording at all.
+BY_X, BY_WEIGHTS, RECORDING = 1, 2, 4
 
 
 def runner_of(group: Any) -> Runner:
@@ -50,34 +37,20 @@ def runner_of(group: Any) -> Runner:
     return runner
 
 
-@contextmanager
-def refusing(runner: Runner) -> Iterator[None]:
-    """Errors are as for the process group's other calls."""
-    try:
-        yield
-    except (CollectiveError, InputError) as error:
-        runner.tell_others(error)
-        raise runner.explain(error) from None
-
-
-@contextmanager
-def _turn(runner: Runner, name: str, *datas: Tensor) -> Iterator[Any]:
-    """The group, once the calls that this one must follow have ended. The call is recorded."""
-    entry, failed = runner.log.record(name, (), datas[:1], runner.timeout), True
-    try:
-        with refusing(runner):
-            runner.wait_for_turn(datas)
-            yield runner.group
-        failed = False
-    finally:
-        entry.end(failed)
+def _rows(tensor: Tensor) -> np.ndarray:
+    """A row of complex numbers is twice as many real ones."""
+    array = view(tensor)
+    if tensor.is_complex():
+        return array.reshape(*tensor.shape[:-1], 2 * tensor.shape[-1])
+    return array
 
 
 def _copied(rows: np.ndarray, like: Tensor, chosen: np.ndarray | None = None) -> Tensor:
     """PyTorch takes neither bfloat16 nor 8-bit floats from numpy."""
     source = torch.from_numpy(rows.view(f"i{rows.itemsize}"))
     count = len(source if chosen is None else chosen)
-    result = torch.empty((count, *source.shape[1:]), dtype=like.dtype, device="cpu")
+    widths = [width * rows.itemsize // like.itemsize for width in rows.shape[1:]]
+    result = torch.empty((count, *widths), dtype=like.dtype, device="cpu")
     if chosen is None:
         result.view(source.dtype).copy_(source)
     else:
@@ -85,15 +58,26 @@ def _copied(rows: np.ndarray, like: Tensor, chosen: np.ndarray | None = None) ->
     return result
 
 
-def _send(group: Any, x: Tensor, *options: Any) -> tuple[Any, Any, Any, Handle]:
+def _send(group: Group, x: Tensor, *options: Any) -> tuple[Any, Any, Any, Handle]:
     """`Group.dispatch`, with rows that are grouped and copied in one pass."""
-    ids, weights, placement, by_expert, handle = options
+    ids, weights, placement, by_expert, handle, flags, purpose = options
 
     def take(rows: np.ndarray, chosen: np.ndarray | None) -> Tensor:
         return _copied(rows, x, chosen)
 
-    given = view(x), ids, weights, None, placement, None, by_expert, handle, take
+    given = _rows(x), ids, weights, None, placement, None, by_expert, handle, take, flags, purpose
     return group._tokens.call(TokenCalls.dispatch, *given)
+
+
+def _sum(group: Group, handle: Handle, results: Tensor, *options: Any) -> Tensor:
+    """`Group.combine`."""
+    weights, wide, purpose = options
+    given = _rows(results), handle, None if weights is None else view(weights), wide, purpose
+    return _copied(group._tokens.call(TokenCalls.combine, *given), results)
+
+
+def _link(x: Tensor) -> Tensor:
+    return x.new_empty((x.shape[0], 0), dtype=torch.float32)
 
 
 @custom_op("timeweave::dispatch", mutates_args=())
@@ -101,51 +85,63 @@ def dispatch(
     x: Tensor,
     ids: Tensor,
     weights: Tensor,
+    anchor: Tensor | None,
     num_experts: int,
+    own_experts: int,
     placement: Sequence[int] | None,
     by_expert: bool,
+    flags: int,
+    portable: bool,
     group_name: str,
-) -> tuple[Tensor, Tensor, Tensor, Tensor, Tensor, Tensor]:
-    """Rows, their ids and weights, and the fields of a Route."""
+) -> list[Tensor]:
+    """Rows, their ids and weights, and the fields of a Route.
+
+    The compiler's caches know only the arguments, so `own_experts` is one, for the results' shapes.
+    Inductor follows new sizes through an operator with an effect only if it has one result.
+    """
     runner = runner_of(_resolve_process_group(group_name))
-    with _turn(runner, "dispatch", x, ids, weights) as group:
+
+    def call(group: Group) -> Any:
         # The group numbers its ranks host by host, which PyTorch need not.
         ranks = read_placement(num_experts, placement, group.size).ranks[:-1]
-        options = view(ids), view(weights), np.argsort(runner.calls.ranks)[ranks], by_expert, None
-        rows, row_ids, row_weights, handle = _send(group, x, *options)
-    key = torch.from_numpy(np.asarray(Dispatched(runner, handle)))
+        places = np.argsort(runner.calls.ranks)[ranks]
+        return _send(group, x, view(ids), view(weights), places, by_expert, None, flags, "")
+
+    rows, row_ids, row_weights, handle = runner.call_directly("dispatch", (x, ids, weights), call)
     counts = torch.from_numpy(handle.expert_counts).clone()
     sides = torch.from_numpy(row_ids).clone(), _copied(row_weights, weights)
-    return rows, *sides, counts, key, _link(x)
-
-
-def _link(x: Tensor) -> Tensor:
-    return x.new_empty((x.shape[0], 0), dtype=torch.float32)
+    return [rows, *sides, counts, make_key(runner, handle, portable), _link(x)]
 
 
 @dispatch.register_fake
-def _(x: Tensor, ids: Tensor, weights: Tensor, *options: Any) -> tuple[Tensor, ...]:
-    (num_experts, placement, by_expert, name), count = (
-        options,
-        torch.library.get_ctx().new_dynamic_size(),
-    )
-    group, side = _resolve_process_group(name), (count,) if by_expert else (count, ids.shape[1])
-    own = num_experts // group.size() if placement is None else list(placement).count(group.rank())
+def _(x: Tensor, ids: Tensor, weights: Tensor, *options: Any) -> list[Tensor]:
+    _, _, own_experts, _, by_expert, _, portable, _ = options
+    new_size = torch.library.get_ctx().new_dynamic_size
+    count = new_size()
+    side = (count,) if by_expert else (count, ids.shape[1])
     row_ids = ids.new_empty(side, dtype=ids.dtype if ids.is_signed() else torch.int64)
-    counts, key = (ids.new_empty(length, dtype=torch.int64) for length in (own, 1))
-    return x.new_empty((count, x.shape[1])), row_ids, weights.new_empty(side), counts, key, _link(x)
+    lengths = own_experts, new_size(min=2) if portable else 1
+    counts, key = (ids.new_empty(length, dtype=torch.int64) for length in lengths)
+    rows = x.new_empty((count, x.shape[1]))
+    return [rows, row_ids, weights.new_empty(side), counts, key, _link(x)]
 
 
 @custom_op("timeweave::dispatch_backward", mutates_args=())
 def _dispatch_backward(
     rows: Tensor, weights: Tensor, key: Tensor, tokens: int, top_k: int
 ) -> tuple[Tensor, Tensor]:
-    """Both gradients, so that ranks which need different ones still make the same calls."""
     found = find(key)
+    if found.handle.flags & BY_X:
+        by_x = _sum_back(found, _summable(rows), "gradient of x").to(rows.dtype)
+    else:
+        by_x = rows.new_zeros(tokens, rows.shape[1])
+    if not found.handle.flags & BY_WEIGHTS:
+        return by_x, weights.new_zeros(tokens, top_k)
+    terms = _summable(weights)
     if (grouping := found.handle.groupings[0]) is not None:
         choices = torch.from_numpy(grouping.choice)[:, None]
-        weights = weights.new_zeros(len(weights), top_k).scatter_(1, choices, weights[:, None])
-    return _sum(found, rows, None, False), _sum(found, weights, None, False)
+        terms = terms.new_zeros(len(terms), top_k).scatter_(1, choices, terms[:, None])
+    return by_x, _sum_back(found, terms, "gradient of weights").to(weights.dtype)
 
 
 @_dispatch_backward.register_fake
@@ -153,63 +149,98 @@ def _(rows: Tensor, weights: Tensor, key: Tensor, tokens: int, top_k: int) -> tu
     return rows.new_empty((tokens, rows.shape[1])), weights.new_empty((tokens, top_k))
 
 
-def _sum(found: Dispatched, results: Tensor, weights: Tensor | None, wide: bool) -> Tensor:
-    datas = (results,) if weights is None else (results, weights)
-    with _turn(found.runner, "combine", *datas) as group:
-        factors = None if weights is None else view(weights)
-        return _copied(group.combine(view(results), found.handle, factors, wide=wide), results)
+def _summable(gradient: Tensor) -> Tensor:
+    return gradient.float() if gradient.itemsize == 1 else gradient
+
+
+def _sum_back(found: Dispatched, terms: Tensor, purpose: str) -> Tensor:
+    def call(group: Group) -> Tensor:
+        return _sum(group, found.handle, terms, None, False, purpose)
+
+    return found.runner.call_directly("combine", (terms,), call)
 
 
 @custom_op("timeweave::combine", mutates_args=())
 def combine(
-    results: Tensor, weights: Tensor | None, key: Tensor, link: Tensor, wide: bool
-) -> Tensor:
-    return _sum(find(key), results, weights, wide)
+    results: Tensor, weights: Tensor | None, key: Tensor, link: Tensor, wide: bool, trains: bool
+) -> tuple[Tensor, Tensor]:
+    """The sums, and a *ticket* for going backward: the call's step, or -1 if no rank `trains`."""
+    found = find(key)
+
+    def call(group: Group) -> tuple[Tensor, Tensor]:
+        anyone, asking = np.ones(1, np.uint8), None
+        if found.handle.flags == RECORDING:  # only then does the dispatch leave it open
+            asking = group.start.all_reduce(anyone, np.array([trains], np.uint8), "max")
+        sums = _sum(group, found.handle, results, weights, wide, "")
+        if asking:
+            asking.wait()
+        return sums, torch.tensor([found.handle.receipt.step if anyone[0] else -1], device="cpu")
+
+    datas = (results,) if weights is None else (results, weights)
+    return found.runner.call_directly("combine", datas, call)
 
 
 @combine.register_fake
-def _(results: Tensor, weights: Tensor | None, key: Tensor, link: Tensor, wide: bool) -> Tensor:
-    return results.new_empty((link.shape[0], results.shape[1]))
+def _(results: Tensor, weights: Tensor | None, key: Tensor, link: Tensor, *_: Any) -> Any:
+    return results.new_empty((link.shape[0], results.shape[1])), key.new_empty(1)
+
+
+def step_of(ticket: Tensor) -> int:
+    return int(view(ticket)[0])
 
 
 @custom_op("timeweave::combine_backward", mutates_args=())
-def _combine_backward(gradient: Tensor, key: Tensor, count: int) -> Tensor:
-    found = find(key)
-    with _turn(found.runner, "dispatch", gradient) as group:
-        return _send(group, gradient, None, None, None, False, found.handle)[0]
+def _combine_backward(gradient: Tensor, key: Tensor, ticket: Tensor, count: int) -> Tensor:
+    if (step := step_of(ticket)) < 0:
+        return gradient.new_zeros(count, gradient.shape[1])
+    found, purpose = find(key), f"gradient of step {step}"
+
+    def call(group: Group) -> Tensor:
+        return _send(group, gradient, None, None, None, False, found.handle, 0, purpose)[0]
+
+    return found.runner.call_directly("dispatch", (gradient,), call)
 
 
 @_combine_backward.register_fake
-def _(gradient: Tensor, key: Tensor, count: int) -> Tensor:
+def _(gradient: Tensor, key: Tensor, ticket: Tensor, count: int) -> Tensor:
     return gradient.new_empty((count, gradient.shape[1]))
 
 
-# A key is not among the saved tensors: to read one of those may recompute, which other ranks'
-# backward passes must do at the same point.
-def _keep_dispatch(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...]) -> None:
+# Reading a saved tensor may recompute a region, with its calls. Each backward step therefore reads
+# the link first, so that no rank does that later than the others, whatever else it has saved. Keys
+# and tickets are not saved, since the recomputed ones are other calls'.
+def _keep_dispatch(ctx: Any, inputs: tuple[Any, ...], output: list[Tensor]) -> None:
     ctx.key, ctx.shape = output[4], inputs[1].shape
+    ctx.save_for_backward(output[5])
 
 
-def _dispatch_gradients(ctx: Any, rows: Tensor, _ids: Any, weights: Tensor, *_: Any) -> Any:
+def _dispatch_gradients(ctx: Any, given: list[Any]) -> Any:
+    (link,), (rows, _, weights, *_) = ctx.saved_tensors, given
+    rows, weights = (link.detach() if each is None else each for each in (rows, weights))  # ints
     by_x, by_weights = _dispatch_backward(rows, weights, ctx.key, *ctx.shape)
-    return by_x, None, by_weights, None, None, None, None
+    needs_x, _, needs_weights, *others = ctx.needs_input_grad
+    gradients = by_x if needs_x else None, None, by_weights if needs_weights else None
+    return *gradients, *[None] * len(others)
 
 
-def _keep_combine(ctx: Any, inputs: tuple[Any, ...], output: Tensor) -> None:
-    results, weights, ctx.key, _, _ = inputs
-    ctx.count = results.shape[0]
-    ctx.save_for_backward(results if ctx.needs_input_grad[1] else None, weights)
+def _keep_combine(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, Tensor]) -> None:
+    results, weights, ctx.key, link, *_ = inputs
+    ctx.count, ctx.ticket = results.shape[0], output[1]
+    ctx.save_for_backward(link, results if ctx.needs_input_grad[1] else None, weights)
 
 
-def _combine_gradients(ctx: Any, gradient: Tensor) -> Any:
-    results, weights = ctx.saved_tensors
-    rows, by_weight = _combine_backward(gradient, ctx.key, ctx.count), None
+def _combine_gradients(ctx: Any, gradient: Tensor, _ticket: Any) -> Any:
+    _, results, weights = ctx.saved_tensors
+    rows, by_weight = _combine_backward(gradient, ctx.key, ctx.ticket, ctx.count), None
     if weights is not None:
         wide = rows.to(torch.promote_types(rows.dtype, torch.float32))
-        by_weight = None if results is None else (wide * results).sum(dim=1).to(weights.dtype)
+        if results is not None:
+            by_weight = (wide * results.conj()).sum(dim=1).real.to(weights.dtype)
         rows = (wide * weights[:, None]).to(rows.dtype)
-    return rows, by_weight, None, _link(gradient), None
+    return rows, by_weight, None, _link(gradient), None, None
 
 
 dispatch.register_autograd(_dispatch_gradients, setup_context=_keep_dispatch)
 combine.register_autograd(_combine_gradients, setup_context=_keep_combine)
+for _operator in dispatch, _dispatch_backward, combine, _combine_backward:
+    keep_in_order(_operator)

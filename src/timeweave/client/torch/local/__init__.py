@@ -8,6 +8,6 @@ Each call has a *meeting*. A rank puts its input in its own slot, and then *arri
    make this call here. Arrivals and closing change one word, so no meeting has both outcomes.
 3. If a meeting is closed, or its ranks' calls differ, every rank makes the call through the agent.
    So the agent alone ever fails a call, with the same errors and deadlines as in any group.
-4. A rank has one call open at a time, so nobody is two meetings ahead. Meetings alternate between
-   two sets of slots.
+4. A rank comes to a meeting only once its last call has succeeded, so nobody is two meetings ahead,
+   however long another is paused. Meetings alternate between two sets of slots.
 """

@@ -231,8 +231,9 @@ class Neighbours:
 
         if os.getpid() != self._pid:
             return fall_back()  # which refuses a forked child
-        if self._latest is not None and not self._latest.done():
-            self._latest.join()
+        if self._number and not _succeeds(self._latest):
+            return fall_back()  # which refuses a broken group
+        self._latest = None
         self._number += 1
         if not self._is_whole and not self._look_for_commons():
             self._latest = fall_back()
@@ -303,6 +304,17 @@ class Neighbours:
 
 
 _NOTHING = np.empty(0, np.uint8)
+
+
+def _succeeds(call: LocalCall | Pending | None) -> bool:
+    """Only that shows that every rank is done with the meeting before it: rule 4."""
+    if call is None:  # it could not start
+        return False
+    try:
+        call.wait()
+    except CollectiveError:
+        return False
+    return True
 
 
 @lru_cache(4096)
