@@ -1,4 +1,4 @@
-"""Calls that wait in line, against scripted agents: they are fixed when made, and hear of faults."""
+"""Calls that wait in line, against scripted agents: what is fixed, and what they hear of."""
 
 import os
 import signal
