@@ -276,7 +276,7 @@ def test_only_holders_of_the_secret_get_in(running, tmp_path):
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         if state:
-            credentials = Credentials(state, tmp_path / "tls")
+            credentials = Credentials(state)
             context.load_cert_chain(credentials.cert_file, credentials.key_file)
         try:
             with context.wrap_socket(socket.create_connection((host, port + offset), 5)) as tls:

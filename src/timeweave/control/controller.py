@@ -7,6 +7,7 @@ import contextlib
 import logging
 from collections.abc import AsyncIterator
 
+from timeweave.control.callers import Callers
 from timeweave.control.leader import Leader, Seed
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.storage.opening import Storage
@@ -34,6 +35,7 @@ class Controller:
         self._store_status = StoreStatus(False, None, "starting")
         self._trouble = "taking the lead"
         self._requests: set[asyncio.Timeout] = set()
+        self._callers = Callers()
 
     def health(self) -> Health:
         store = self._store_status
@@ -53,8 +55,12 @@ class Controller:
         return await self.slices.get(version, host)
 
     @contextlib.asynccontextmanager
-    async def leading(self) -> AsyncIterator[Leader]:
+    async def leading(self, caller: str) -> AsyncIterator[Leader]:
         """The present term. If it ends, the block is interrupted and raises Unavailable."""
+        if self._store_status.leader == self.index:
+            self._callers.hear(caller)
+        elif self._store_status.leader is not None:
+            self._callers.turn_away(caller)
         if self.leader is None:
             health = self.health()
             raise Unavailable(health.detail or f"controller {health.leader} leads")
@@ -72,7 +78,12 @@ class Controller:
         async with asyncio.TaskGroup() as tasks:
             term: asyncio.Task[None] | None = None
             while True:
-                self._store_status = status = await self._storage.store.status()
+                store = self._storage.store
+                status = await store.status()
+                if status.leader != self._store_status.leader:
+                    self._callers = Callers()
+                self._store_status = status
+                store.note_callers(len(self._callers.heard), len(self._callers.stranded))
                 if term and not term.done():
                     # A store that is merely slow names no leader; the term then checks for itself.
                     if status.leader not in (self.index, None):

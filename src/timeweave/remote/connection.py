@@ -42,6 +42,15 @@ class Refused(TimeweaveError):
         self.status = status
 
 
+class _PatientResponse(http.client.HTTPResponse):
+    """Takes any number of heartbeats. Recent releases of every Python stop at 100."""
+
+    def _read_status(self) -> tuple[str, int, str]:
+        while (line := super()._read_status())[1] == http.client.CONTINUE:  # type: ignore[misc]
+            http.client.parse_headers(self.fp)
+        return line
+
+
 class Controllers:
     """A thread-safe client.
 
@@ -202,6 +211,7 @@ class Controllers:
             if self._tls
             else http.client.HTTPConnection(host, port, timeout_s)
         )
+        connection.response_class = _PatientResponse
         try:
             if self._by_socket:
                 connection.sock = socket.socket(socket.AF_UNIX)

@@ -24,7 +24,7 @@ from timeweave.control.api import metrics
 from timeweave.control.api.endpoints import ENDPOINTS, Endpoint, token_of
 from timeweave.control.controller import Controller
 from timeweave.control.leader import Seed
-from timeweave.control.storage.blobs import NoSuchBlob
+from timeweave.control.storage.files import NoSuchBlob
 from timeweave.control.storage.opening import open_storage
 from timeweave.control.workers.pool import WORKER_COMMAND, OverLimit, Pool
 from timeweave.errors import InputError, TimeweaveError, Unavailable
@@ -140,7 +140,7 @@ class _Api:
             raise Refused(f"the credential {owner!r} may launch and look, but not do this", 403)
 
     async def _as_leader(self, entry: Endpoint, request: web.Request) -> web.Response:
-        async with self._controller.leading() as leader:
+        async with self._controller.leading(request.remote or "") as leader:
             try:
                 if refusal := revoked(token_of(request), leader.cluster.revocations):
                     raise Refused(refusal, 403)

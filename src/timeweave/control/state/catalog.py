@@ -21,10 +21,15 @@ from typing import Any, TypeVar
 import msgspec
 
 from timeweave.control.state.records import ClusterSettings, Group, Job, LinkFactors, Plan
-from timeweave.control.storage.blobs import PREFIX as BLOB_PREFIX
 from timeweave.control.storage.blobs import blob_key, name_of
 from timeweave.control.storage.opening import Storage
-from timeweave.control.storage.store import ABSENT, LEADER_KEY, MAX_COMMIT_BYTES, in_commits
+from timeweave.control.storage.store import (
+    ABSENT,
+    BAR_KEY,
+    BLOB_PREFIX,
+    MAX_COMMIT_BYTES,
+    in_commits,
+)
 from timeweave.errors import InputError, Unavailable
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import Registration
@@ -52,8 +57,9 @@ class Table(MutableMapping[str, T]):
 
     async def load(self) -> None:
         for entry in await self._catalog.store.scan(self._prefix):
-            name = entry.key.removeprefix(self._prefix)
-            self._rows[name] = msgspec.msgpack.decode(entry.value, type=self._kind)
+            if entry.key != BAR_KEY:
+                name = entry.key.removeprefix(self._prefix)
+                self._rows[name] = msgspec.msgpack.decode(entry.value, type=self._kind)
 
     def __getitem__(self, name: str) -> T:
         return self._rows[name]
@@ -101,7 +107,7 @@ class Catalog:
     async def open(self, index: int = 0) -> None:
         """Depose every earlier leader, then read what they left."""
         token = secrets.token_bytes(16)
-        await self.store.commit({TERM_KEY: token, LEADER_KEY: b"%d" % index})
+        await self.store.take_lead(index, {TERM_KEY: token})
         entry = await self.store.get(TERM_KEY)
         if entry is None or entry.value != token:
             raise Unavailable("another controller took the lead")

@@ -6,7 +6,8 @@ The store lists them under `blob_key(name)`. The order that makes a file durable
 2. Write and fsync it on a majority.
 3. List it as stored, provided that its listing has not changed since step 1.
 
-Each controller then fetches the stored files that it lacks, and deletes the unlisted ones.
+A controller that missed the file fetches it before it copies step 3, so every disk has what it
+lists. Each also replaces the copies that rot, and deletes the unlisted ones.
 """
 
 from __future__ import annotations
@@ -14,35 +15,22 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import os
-import re
-import threading
 import time
-from collections.abc import Iterator, Sequence
-from pathlib import Path
-from typing import Protocol
+from collections.abc import Iterable, Sequence
 
 from timeweave.control.storage.batching import Swapper
-from timeweave.control.storage.disk import PARTIAL_SUFFIX, make_folder, write_durably
-from timeweave.control.storage.store import ABSENT, Store
-from timeweave.errors import InputError, Unavailable
-from timeweave.model.schedule_file import version_of
+from timeweave.control.storage.files import Disk, Fetcher, LocalDisk, Lost, NoSuchBlob, name_of
+from timeweave.control.storage.store import ABSENT, Entry, Store
+from timeweave.control.storage.store import BLOB_PREFIX as PREFIX
+from timeweave.errors import Unavailable
+
+__all__ = ["Blobs", "LocalDisk", "NoSuchBlob", "blob_key", "name_of", "stored_names"]
 
 log = logging.getLogger(__name__)
 
-PREFIX = "blobs/"
-_NAME = re.compile(r"[0-9a-f]{8,128}")
 _PENDING, _STORED = b"pending", b"stored"
 _ABANDONED_AFTER_S = 600.0
 _REPAIR_EVERY_S = 5.0
-_HASHED_AT_ONCE_BYTES = 256 << 10
-_COPIES_AT_ONCE = 8
-_ASK_ANOTHER_AFTER_S = 0.5
-_RECHECK_AFTER_S = 3600.0  # how long a copy's last good hash is trusted without a reader
-
-
-class NoSuchBlob(InputError):
-    """No such file was ever stored, or it has been deleted."""
 
 
 def blob_key(name: str) -> str:
@@ -50,82 +38,22 @@ def blob_key(name: str) -> str:
     return PREFIX + name
 
 
-async def name_of(data: bytes) -> str:
-    """A small file is hashed in less time than a thread takes to wake."""
-    if len(data) < _HASHED_AT_ONCE_BYTES:
-        return version_of(data)
-    return await asyncio.to_thread(version_of, data)
-
-
-class Disk(Protocol):
-    """One controller's copies. Both methods may raise Unavailable."""
-
-    async def write(self, name: str, data: bytes) -> None: ...
-
-    async def read(self, name: str) -> bytes | None: ...
-
-
-class LocalDisk:
-    def __init__(self, folder: Path) -> None:
-        make_folder(folder)
-        for partial in folder.glob(f"*{PARTIAL_SUFFIX}"):
-            partial.unlink()
-        self._folder = folder
-        self._lock = threading.Lock()  # orders a sweep against the writes that it must spare
-        self._written_s: dict[str, float] = {}
-        self._checked_s: dict[str, float] = {}
-
-    async def write(self, name: str, data: bytes) -> None:
-        try:
-            await asyncio.to_thread(self._write, name, data)
-        except OSError as error:
-            raise Unavailable(f"cannot write to {self._folder}: {error.strerror}") from error
-
-    async def read(self, name: str) -> bytes | None:
-        """The file, or None if it is missing or damaged."""
-        return await asyncio.to_thread(self._read, name)
-
-    def lacking(self, names: list[str]) -> list[str]:
-        """Those that are missing, or that fail a hash check which has come due."""
-        present, due_s = set(os.listdir(self._folder)), time.monotonic() - _RECHECK_AFTER_S
-        good = present & {name for name, at_s in self._checked_s.copy().items() if at_s > due_s}
-        return [name for name in names if name not in good and self._read(name) is None]
-
-    def sweep(self, keep: set[str], listed_s: float) -> None:
-        """Delete the files not in `keep`, but for those written since that list was asked for."""
-        for name in filter(_NAME.fullmatch, set(os.listdir(self._folder)) - keep):
-            with self._lock:
-                if self._written_s.get(name, 0.0) < listed_s:
-                    self._path(name).unlink(missing_ok=True)
-                    self._written_s.pop(name, None)
-                    self._checked_s.pop(name, None)
-
-    def _path(self, name: str) -> Path:
-        if not _NAME.fullmatch(name):
-            raise NoSuchBlob(f"{name!r} is not a version")
-        return self._folder / name
-
-    def _write(self, name: str, data: bytes) -> None:
-        if version_of(data) != name:
-            raise Unavailable(f"file {name} was damaged on its way")
-        with self._lock:
-            self._written_s[name] = time.monotonic()
-        write_durably(self._path(name), data)
-        self._checked_s[name] = time.monotonic()
-
-    def _read(self, name: str) -> bytes | None:
-        with contextlib.suppress(OSError):
-            data = self._path(name).read_bytes()
-            if version_of(data) == name:
-                self._checked_s[name] = time.monotonic()
-                return data
-        self._checked_s.pop(name, None)
-        return None
+def stored_names(entries: Iterable[Entry]) -> list[str]:
+    listings = (entry for entry in entries if entry.key.startswith(PREFIX))
+    return [entry.key.removeprefix(PREFIX) for entry in listings if entry.value == _STORED]
 
 
 class Blobs:
-    def __init__(self, store: Store, local: LocalDisk, peers: Sequence[Disk] = ()) -> None:
+    def __init__(
+        self,
+        store: Store,
+        local: LocalDisk,
+        peers: Sequence[Disk] = (),
+        fetcher: Fetcher | None = None,
+    ) -> None:
         self._store, self._local, self._peers = store, local, list(peers)
+        self._fetcher = fetcher or Fetcher(local, peers)
+        self.lost: set[str] = set()  # listed, but on no disk when last looked for
         self._swap = Swapper(store).swap
         self._repairing = asyncio.Lock()
         self._writes: set[asyncio.Task[None]] = set()
@@ -146,6 +74,7 @@ class Blobs:
             else:
                 unchanged = await self._store.commit({}, {key: listed.revision})
             if unchanged:
+                self.lost.discard(name)
                 return name
 
     async def guard(self, name: str) -> dict[str, int]:
@@ -157,12 +86,16 @@ class Blobs:
 
     async def get(self, name: str) -> bytes:
         """The file, checked against its name. A missing or damaged copy is replaced by a peer's."""
-        if (data := await self._local.read(name)) is not None:
-            return data
-        await self.guard(name)
-        data = await self._fetch(name)
-        with contextlib.suppress(Unavailable):  # a full disk need not stop a reader
-            await self._local.write(name, data)
+        if (data := await self._local.read(name)) is None:
+            await self.guard(name)
+            try:
+                data = await self._fetcher.fetch(name)
+            except Lost:
+                self.lost.add(name)
+                raise
+            with contextlib.suppress(Unavailable):  # a full disk need not stop a reader
+                await self._local.write(name, data)
+        self.lost.discard(name)
         return data
 
     async def repair(self) -> dict[str, str]:
@@ -175,17 +108,15 @@ class Blobs:
         listed = {entry.key.removeprefix(PREFIX): entry for entry in await self._store.scan(PREFIX)}
         await asyncio.to_thread(self._local.sweep, set(listed), listed_s)
 
-        failures: dict[str, str] = {}
-        stored = [name for name, entry in listed.items() if entry.value == _STORED]
-        lacking = iter(await asyncio.to_thread(self._local.lacking, stored))
-        await asyncio.gather(*(self._restore(lacking, failures) for _ in range(_COPIES_AT_ONCE)))
+        failures = await self._fetcher.restore(stored_names(listed.values()))
+        self.lost = {name for name, error in failures.items() if isinstance(error, Lost)}
 
         pending = [(e.key, e.revision) for e in listed.values() if e.value == _PENDING]
         self._pending_since_s = {put: self._pending_since_s.get(put, listed_s) for put in pending}
         for (key, revision), since_s in self._pending_since_s.items():
             if listed_s - since_s > _ABANDONED_AFTER_S:
                 await self._store.commit({key: None}, {key: revision})
-        return failures
+        return {name: str(error) for name, error in failures.items()}
 
     async def keep_repaired(self) -> None:
         seen = 0
@@ -223,40 +154,3 @@ class Blobs:
         self._writes.discard(write)
         if not write.cancelled():
             write.exception()
-
-    async def _restore(self, names: Iterator[str], failures: dict[str, str]) -> None:
-        for name in names:
-            try:
-                await self._local.write(name, await self._fetch(name))
-            except Unavailable as error:
-                failures[name] = str(error)
-
-    async def _fetch(self, name: str) -> bytes:
-        """The first good copy. The next peer is asked as soon as one fails or is slow."""
-        unasked = list(self._peers)
-        reads: dict[asyncio.Task[bytes | None], Disk] = {}
-        try:
-            while unasked or reads:
-                if unasked:
-                    peer = unasked.pop(0)
-                    reads[asyncio.create_task(_good_copy(peer, name))] = peer
-                done, _ = await asyncio.wait(
-                    reads, timeout=_ASK_ANOTHER_AFTER_S, return_when=asyncio.FIRST_COMPLETED
-                )
-                for read in done:
-                    peer = reads.pop(read)
-                    if (data := read.result()) is not None:
-                        self._peers.sort(key=lambda other: other is not peer)  # ask it first next
-                        return data
-        finally:
-            for read in reads:
-                read.cancel()
-        raise Unavailable(f"no controller within reach has an undamaged copy of version {name}")
-
-
-async def _good_copy(disk: Disk, name: str) -> bytes | None:
-    with contextlib.suppress(Unavailable):
-        data = await disk.read(name)
-        if data is not None and await name_of(data) == name:
-            return data
-    return None

@@ -5,13 +5,37 @@ from __future__ import annotations
 import fcntl
 import os
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from timeweave.errors import InputError
 
+FILES_FOLDER = "blobs"
 PARTIAL_SUFFIX = ".partial"
+STALL_S = 5.0
+SLOWEST_BYTES_PER_S = 2e6  # of a disk, or of the way to another controller's
+
+
+class Watchdog:
+    """Tells whether a disk hangs, from the calls on it that threads are waiting in."""
+
+    def __init__(self) -> None:
+        self._due_s: dict[object, float] = {}
+
+    @property
+    def stalled(self) -> bool:
+        return time.monotonic() > min(self._due_s.copy().values(), default=float("inf"))
+
+    @contextmanager
+    def timing(self, size_bytes: int = 0) -> Iterator[None]:
+        call = object()
+        self._due_s[call] = time.monotonic() + STALL_S + size_bytes / SLOWEST_BYTES_PER_S
+        try:
+            yield
+        finally:
+            del self._due_s[call]
 
 
 def sync_folder(folder: Path) -> None:

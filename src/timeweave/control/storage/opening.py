@@ -2,21 +2,23 @@
 
 from __future__ import annotations
 
-import logging
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from timeweave.control.lifetimes import run_until_closed
-from timeweave.control.storage.blobs import Blobs, LocalDisk
-from timeweave.control.storage.disk import exclusive, sync_folder
-from timeweave.control.storage.replicated.store import open_replica
-from timeweave.control.storage.sqlite_store import DamagedStore, SqliteStore
-from timeweave.control.storage.store import Store
-from timeweave.remote.statedir import StateDir
+import msgspec
 
-log = logging.getLogger(__name__)
+from timeweave.control.lifetimes import run_until_closed
+from timeweave.control.storage.blobs import Blobs
+from timeweave.control.storage.disk import FILES_FOLDER, exclusive
+from timeweave.control.storage.files import LocalDisk
+from timeweave.control.storage.lineage import LINEAGE_KEY, cluster_of
+from timeweave.control.storage.replicated.store import open_replica
+from timeweave.control.storage.sqlite_store import SqliteStore
+from timeweave.control.storage.store import FORMAT_KEY, Store, why_unreadable
+from timeweave.errors import TimeweaveError, Unavailable
+from timeweave.remote.statedir import StateDir
 
 
 @dataclass(frozen=True)
@@ -38,28 +40,24 @@ async def open_storage(
     count = len(state.controllers)
     async with AsyncExitStack() as stack:
         stack.enter_context(exclusive(data))
-        local = _open_local(data / "store.sqlite", replicated=count > 1)
+        local = SqliteStore(data / "store.sqlite", has_peers=count > 1)
         stack.callback(local.close)
-        sync_folder(data)
-        disk = LocalDisk(data / "blobs")
+        disk = LocalDisk(data / FILES_FOLDER, local.watchdog)
         store: Store = local
         if count == 1:
-            await store.check_format()
+            await _begin_alone(local, cluster_of(state))
             blobs = Blobs(store, disk)
         else:
             store, blobs = await open_replica(stack, state, index, data, listen, local, disk)
         run_until_closed(stack, blobs.keep_repaired())
+        run_until_closed(stack, local.keep_checked())
         yield Storage(store, blobs)
 
 
-def _open_local(path: Path, replicated: bool) -> SqliteStore:
-    """Among several controllers a damaged file is one more empty disk, which the others refill."""
-    try:
-        return SqliteStore(path)
-    except DamagedStore as error:
-        if not replicated:
-            raise
-        log.warning("setting a damaged store aside", extra={"cause": str(error)})
-        for file in path.parent.glob(f"{path.name}*"):
-            file.replace(file.with_name(f"damaged-{file.name}"))
-        return SqliteStore(path)
+async def _begin_alone(store: SqliteStore, cluster: str) -> None:
+    """Each start is an era, so that this disk's backups can be told apart if the cluster grows."""
+    if refusal := why_unreadable(store.value(FORMAT_KEY)):
+        raise TimeweaveError(refusal)
+    lineage = store.describe().position.continued(cluster)
+    with suppress(Unavailable):  # on a full disk it can still give agents their schedules
+        await store.commit({LINEAGE_KEY: msgspec.msgpack.encode(lineage)})

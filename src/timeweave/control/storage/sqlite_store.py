@@ -1,64 +1,92 @@
-"""One SQLite file: a lone controller's store, or one controller's copy of a replicated store."""
+"""A lone controller's store, or one controller's copy of a replicated store.
+
+The records are checked as they are read from the disk, once, and all answers come from memory. So
+a disk that rots or hangs under a running controller changes no answer, and is written anew.
+"""
 
 from __future__ import annotations
 
 import asyncio
-import sqlite3
-from collections.abc import Callable, Mapping
+import contextlib
+import logging
+import threading
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
 
-from timeweave.control.storage.store import ABSENT, Entry, Store, StoreStatus
+import msgspec
+
+from timeweave.control.storage import aside
+from timeweave.control.storage.disk import Watchdog
+from timeweave.control.storage.lineage import LINEAGE_KEY, Copy, Lineage, Position
+from timeweave.control.storage.sealed_file import (
+    Contents,
+    DamagedStore,
+    Head,
+    SealedFile,
+    digest_of,
+)
+from timeweave.control.storage.store import ABSENT, BLOB_PREFIX, Entry, Store, StoreStatus
 from timeweave.errors import TimeweaveError, Unavailable
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_SCHEMA = """
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = FULL;
-CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB, revision INTEGER);
-CREATE TABLE IF NOT EXISTS clock (id INTEGER PRIMARY KEY, revision INTEGER);
-INSERT OR IGNORE INTO clock VALUES (0, 0);
-"""
-_LAST_CHARACTER = chr(0x10FFFF)
-
-
-class DamagedStore(TimeweaveError):
-    """The file is not a sound database."""
+CHECK_EVERY_S = 300.0  # so that disks which rot one after the other never make a majority
 
 
 class SqliteStore(Store):
-    """One thread runs every statement, which orders them and keeps fsync off the event loop."""
+    """One thread makes every change, which orders them and keeps fsync off the event loop."""
 
-    def __init__(self, path: Path | str) -> None:
+    def __init__(self, path: Path | str, has_peers: bool = False) -> None:
+        """With peers to refill it, a damaged file counts as empty. Otherwise DamagedStore."""
         super().__init__()
+        self.watchdog = Watchdog()
+        self._file, self._on_disk = SealedFile(path), path != ":memory:"
+        self._data = self._file.path.parent
+        self._lock = threading.Lock()  # over the contents, which are changed only by the thread
+        self._contents = Contents()
+        self._damaged = self._unwritten = False  # the file is still to be set aside; to be filled
         try:
-            self._database = sqlite3.connect(path, check_same_thread=False)
-            self._database.executescript(_SCHEMA)
-            (verdict,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
-            if verdict != "ok":
-                raise sqlite3.DatabaseError(verdict)
-            self._announce(self._read_revision(), None)
-        except sqlite3.OperationalError as error:
-            raise TimeweaveError(f"cannot open the controller's store {path}: {error}") from error
-        except sqlite3.DatabaseError as error:
-            self._database.close()
-            raise DamagedStore(f"the controller's store {path} is damaged: {error}") from error
+            self._contents = self._file.read()
+        except OSError as error:
+            raise TimeweaveError(f"cannot open the controller's store {error}") from error
+        except DamagedStore as error:
+            self._file.close()
+            if not has_peers:
+                raise DamagedStore(f"{error}. Restore a backup") from error
+            self._note_damage(error)
+        self._orphans = aside.files_in(self._data) if self._on_disk and not self.latest else set()
+        if self._orphans and not has_peers:
+            self._file.close()
+            raise DamagedStore(
+                f"the controller's store {path} is empty, but it has schedules: restore a "
+                f"backup, or empty {self._data} to start afresh"
+            )
+        self._announce(self.latest, None)
         self._thread = ThreadPoolExecutor(1, "store")
 
     def close(self) -> None:
+        """What a controller leaves when it stops in order is a backup, so it is checked."""
         self._thread.shutdown()
-        self._database.close()
+        with contextlib.suppress(OSError, DamagedStore):
+            self._check()
+        self._file.close()
 
     async def get(self, key: str) -> Entry | None:
-        return next(iter(await self._between(key, key)), None)
+        with self._lock:
+            return self._contents.entries.get(key)
 
     async def scan(self, prefix: str) -> list[Entry]:
-        return await self._between(prefix, prefix + _LAST_CHARACTER)
+        with self._lock:
+            entries = self._contents.entries
+            return [entries[key] for key in sorted(k for k in entries if k.startswith(prefix))]
 
     async def revision(self) -> int:
-        return await self._run(self._read_revision)
+        return self.latest
 
     async def status(self) -> StoreStatus:
         return StoreStatus(ready=True, leader=0)
@@ -66,62 +94,130 @@ class SqliteStore(Store):
     @property
     def latest(self) -> int:
         """The last revision that is on this disk."""
-        return self._latest
+        with self._lock:
+            return self._contents.head.revision
+
+    def value(self, key: str) -> bytes | None:
+        with self._lock:
+            entry = self._contents.entries.get(key)
+        return entry.value if entry else None
+
+    def describe(self) -> Copy:
+        with self._lock:
+            head, lineage = self._contents.head, self._contents.entries.get(LINEAGE_KEY)
+        return Copy(
+            Position.of(lineage.value if lineage else None, head.revision),
+            Position.of(head.promise, 0).lineage,
+            head.digest,
+            self._damaged and not head.revision,
+            bool(self._orphans),
+        )
 
     async def copy(self, revision: int, entries: list[Entry], deleted: list[str] | None) -> None:
         """Follow another store to `revision`. With no `deleted`, `entries` replace everything."""
         loop = asyncio.get_running_loop()
-        await self._run(lambda: self._write(loop, revision, entries, deleted))
+
+        def follow() -> None:
+            if deleted is None and self._on_disk:
+                self._keep_what_would_be_lost(revision, entries)
+            self._apply(loop, revision, entries, deleted)
+
+        await self._run(follow)
+
+    async def promise(self, lineage: Lineage) -> None:
+        """Record which era is about to begin, until the next commit."""
+        promise = msgspec.msgpack.encode(lineage)
+        await self._run(lambda: self._write(replace(self._contents.head, promise=promise), [], []))
+
+    async def keep_checked(self) -> None:
+        while True:
+            await asyncio.sleep(CHECK_EVERY_S)
+            with contextlib.suppress(Unavailable):
+                await self._run(self._check)
 
     async def _commit(self, changes: Mapping[str, bytes | None], expect: Mapping[str, int]) -> bool:
         loop = asyncio.get_running_loop()
 
         def commit() -> bool:
-            if any(self._revision_of(key) != revision for key, revision in expect.items()):
-                return False
+            for key, revision in expect.items():
+                entry = self._contents.entries.get(key)
+                if (entry.revision if entry else ABSENT) != revision:
+                    return False
             if changes:
-                revision = self._read_revision() + 1
+                revision = self.latest + 1
                 entries = [Entry(k, v, revision) for k, v in changes.items() if v is not None]
-                self._write(loop, revision, entries, [k for k, v in changes.items() if v is None])
+                self._apply(loop, revision, entries, [k for k, v in changes.items() if v is None])
             return True
 
         return await self._run(commit)
 
-    def _write(
+    def _apply(
         self,
         loop: asyncio.AbstractEventLoop,
         revision: int,
         entries: list[Entry],
         deleted: list[str] | None,
     ) -> None:
-        rows = [(entry.key, entry.value, entry.revision) for entry in entries]
-        with self._database as database:
-            database.execute("UPDATE clock SET revision = ?", (revision,))
-            if deleted is None:
-                database.execute("DELETE FROM entries")
-            database.executemany("DELETE FROM entries WHERE key = ?", zip(deleted or ()))
-            database.executemany("REPLACE INTO entries VALUES (?, ?, ?)", rows)
-        # From this thread, so that waiters hear even if the caller has been cancelled.
+        old, digest = self._contents.entries, digest_of(entries)
         keys = None if deleted is None else [*deleted, *(entry.key for entry in entries)]
+        if keys is not None:
+            digest ^= self._contents.head.digest ^ digest_of(old[k] for k in keys if k in old)
+        self._write(Head(revision, digest), entries, deleted)
+        # From this thread, so that waiters hear even if the caller has been cancelled.
         loop.call_soon_threadsafe(self._announce, revision, keys)
 
-    def _read_revision(self) -> int:
-        return self._database.execute("SELECT revision FROM clock").fetchone()[0]
+    def _write(self, head: Head, entries: Sequence[Entry], deleted: Sequence[str] | None) -> None:
+        with self.watchdog.timing(sum(len(entry.value) for entry in entries)):
+            try:
+                self._mend()
+                self._file.write(self._contents.head, head, entries, deleted)
+            except DamagedStore as error:
+                self._note_damage(error)
+                self._mend()
+                self._file.write(self._contents.head, head, entries, deleted)
+        with self._lock:
+            self._contents.head, held = head, self._contents.entries
+            for key in list(held) if deleted is None else deleted:
+                held.pop(key, None)
+            held.update((entry.key, entry) for entry in entries)
 
-    def _revision_of(self, key: str) -> int:
-        row = self._database.execute(
-            "SELECT revision FROM entries WHERE key = ?", (key,)
-        ).fetchone()
-        return row[0] if row else ABSENT
+    def _check(self) -> None:
+        if self._on_disk and self.latest:
+            try:
+                if not self._unwritten and self._file.read().head != self._contents.head:
+                    raise DamagedStore(f"the controller's store {self._file.path} was changed")
+            except DamagedStore as error:
+                self._note_damage(error)
+            self._mend()
 
-    async def _between(self, first: str, last: str) -> list[Entry]:
-        query = "SELECT key, value, revision FROM entries WHERE key BETWEEN ? AND ? ORDER BY key"
-        return await self._run(
-            lambda: [Entry(*row) for row in self._database.execute(query, (first, last))]
-        )
+    def _note_damage(self, error: DamagedStore) -> None:
+        log.warning("the store is damaged", extra={"cause": str(error)})
+        self._damaged = self._unwritten = True
+
+    def _mend(self) -> None:
+        if self._damaged:
+            self._file.close()
+            aside.move(self._file.path)
+            self._damaged = False
+        if self._unwritten:
+            self._write_all(self._file)
+            self._unwritten = False
+
+    def _write_all(self, file: SealedFile) -> None:
+        file.write(file.read().head, self._contents.head, self._contents.entries.values(), None)
+
+    def _keep_what_would_be_lost(self, revision: int, entries: list[Entry]) -> None:
+        values = {entry.key: entry.value for entry in entries}
+        if not self.describe().position.leads_to(Position.of(values.get(LINEAGE_KEY), revision)):
+            folder = aside.make(self._data, f"other-history-{self._contents.head.checksum}")
+            with contextlib.closing(SealedFile(folder / self._file.path.name)) as file:
+                self._write_all(file)
+        elif not self._damaged and any(BLOB_PREFIX + name not in values for name in self._orphans):
+            aside.make(self._data, "unlisted-files")
+        self._orphans = set()
 
     async def _run(self, work: Callable[[], T]) -> T:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._thread, work)
-        except sqlite3.OperationalError as error:
+        except (OSError, DamagedStore) as error:
             raise Unavailable(f"the controller's disk refused: {error}") from error

@@ -16,8 +16,12 @@ from dataclasses import dataclass
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 FORMAT_KEY = "format"
+# Releases up to 0.3 look at the format only as they start. None can read this as a record, so none
+# can lead and write records back without the fields that it does not know.
+BAR_KEY = "settings/"
+BLOB_PREFIX = "blobs/"
 LEADER_KEY = "leader"  # the index of a controller, which is named the leader while it is ready
 MAX_COMMIT_BYTES = 1 << 20  # etcd takes 1.5 MiB a request; anything larger belongs in a blob
 MAX_COMMIT_KEYS = 1024
@@ -52,6 +56,19 @@ def in_commits(
         commit[key] = value
         size_bytes += change_bytes
     yield commit
+
+
+def format_in(stamp: bytes | None) -> int:
+    return int(stamp or 1)
+
+
+def why_unreadable(stamp: bytes | None) -> str:
+    if (found := format_in(stamp)) <= FORMAT_VERSION:
+        return ""
+    return (
+        f"the controllers' data has format {found}, and this release reads up to "
+        f"{FORMAT_VERSION}: upgrade Timeweave"
+    )
 
 
 def _size_bytes(key: str, value: bytes | None) -> int:
@@ -120,18 +137,22 @@ class Store(ABC):
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while not self._changed_since(prefix, after):
-                    after = max(after, self._latest)
+                    after = self._latest
                     await self._changed.wait()
-        return max(after, self._latest)
+        return self._latest
 
-    async def check_format(self) -> None:
-        """Stamp an empty store with this release's format, and refuse a later release's."""
-        stamp = await self.update(FORMAT_KEY, lambda old: old or b"%d" % FORMAT_VERSION)
-        if (found := int(stamp or 0)) > FORMAT_VERSION:
-            raise TimeweaveError(
-                f"the controllers' data has format {found}, and this release reads up to "
-                f"{FORMAT_VERSION}: upgrade Timeweave"
-            )
+    async def take_lead(self, index: int, changes: Mapping[str, bytes]) -> bool:
+        """Make these changes as the new leader, and stamp the store with this release's format."""
+        stamp = await self.get(FORMAT_KEY)
+        if refusal := why_unreadable(stamp.value if stamp else None):
+            raise TimeweaveError(refusal)
+        marks = {FORMAT_KEY: b"%d" % FORMAT_VERSION, BAR_KEY: b"0", LEADER_KEY: b"%d" % index}
+        return await self.commit(
+            {**changes, **marks}, {FORMAT_KEY: stamp.revision if stamp else ABSENT}
+        )
+
+    def note_callers(self, heard: int, stranded: int) -> None:  # noqa: B027
+        """How many callers this controller has served lately, and keeps turning away."""
 
     def _changed_since(self, prefix: str, after: int) -> bool:
         for revision, key in reversed(self._changes):
@@ -139,15 +160,16 @@ class Store(ABC):
                 break
             if key.startswith(prefix):
                 return True
-        return after < self._forgotten
+        return not self._forgotten <= after <= self._latest
 
     def _announce(self, revision: int, keys: Iterable[str] | None) -> None:
         """Wake waiters for a commit. With no `keys`, anything may have changed up to it."""
         if keys is None:
-            self._forgotten = max(self._forgotten, revision)
+            self._changes.clear()
+            self._forgotten = revision  # it falls if a disk from another history is refilled
         for key in keys or ():
             if len(self._changes) == self._changes.maxlen:
                 self._forgotten = max(self._forgotten, self._changes[0][0])
             self._changes.append((revision, key))
-        self._latest = max(self._latest, revision)
+        self._latest = revision
         self._changed.notify()

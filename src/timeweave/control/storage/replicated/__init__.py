@@ -6,6 +6,6 @@ etcd member here ever outlives its process, and its files are never opened twice
 - Each controller copies etcd's commits, in order, into its own SQLite file, its *mirror*. Nothing
   is acknowledged, or shown to a reader, until a majority of the mirrors have fsynced it.
 - A controller that starts joins the running etcd cluster as a new learner with an empty log.
-- If no cluster is running, all the controllers stop their members, and the one with the most
-  advanced mirror founds a new cluster from it: the next *generation*.
+- If no cluster is running, all the controllers stop their members, and one founds a new cluster
+  from the mirror that is in force: the next *generation*.
 """

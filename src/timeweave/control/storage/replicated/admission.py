@@ -74,9 +74,19 @@ class Sponsors:
         self._neighbours, self._mirror = neighbours, mirror
 
     def latest(self) -> list[Report]:
-        """Those of the latest generation that has a quorum, unless the mirror's is later still."""
-        able = [report for report in self._neighbours.reports.values() if report.quorum]
-        number = max([generation_of(self._mirror.latest), *(r.generation for r in able)])
+        """Those of the latest generation that has a quorum.
+
+        A founder is a quorum by itself, and may be one that an operator has gone on without. So it
+        is passed over if the mirror is later. A generation that a majority votes in is in force
+        whatever the mirror says, which may be from another history.
+        """
+        least = generation_of(self._mirror.latest)
+        able = [
+            report
+            for report in self._neighbours.reports.values()
+            if report.quorum and (report.backed or report.ready or report.generation >= least)
+        ]
+        number = max((report.generation for report in able), default=0)
         return [report for report in able if report.generation == number]
 
     async def admission(self, candidate: Candidate) -> Admission:

@@ -2,26 +2,33 @@
 
 from __future__ import annotations
 
+import os
 import ssl
-from pathlib import Path
 
-from timeweave.control.storage.disk import make_folder, write_durably
+from timeweave.machine import memory_file
 from timeweave.remote.certificates import make_certificates
 from timeweave.remote.statedir import StateDir, split_address
 
 
 class Credentials:
-    """Each controller derives the same authority from the secret, and signs its own certificate."""
+    """Each controller derives the same authority from the secret, and signs its own certificate.
 
-    def __init__(self, state: StateDir, folder: Path) -> None:
+    The files are in memory, so that a controller whose disk is full can still talk to the others.
+    """
+
+    def __init__(self, state: StateDir) -> None:
         hosts = [split_address(address)[0] for address in state.controllers]
-        self.ca_file, self.cert_file, self.key_file = files = [
-            folder / name for name in ("ca.pem", "cert.pem", "key.pem")
-        ]
-        make_folder(folder)
-        pems = make_certificates(hosts, state.key("replication"))
-        for path, pem in zip(files, pems, strict=True):
-            write_durably(path, pem)
+        self.descriptors = []
+        for pem in make_certificates(hosts, state.key("replication")):
+            self.descriptors.append(memory_file("pem"))
+            os.write(self.descriptors[-1], pem)
+        self.ca_file, self.cert_file, self.key_file = (
+            f"/proc/self/fd/{descriptor}" for descriptor in self.descriptors
+        )
+
+    def close(self) -> None:
+        while self.descriptors:
+            os.close(self.descriptors.pop())
 
     def context(self, purpose: ssl.Purpose) -> ssl.SSLContext:
         context = ssl.create_default_context(purpose, cafile=self.ca_file)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncGenerator, Iterator, Mapping
 from typing import Any, TypeVar
 
 import aiohttp
@@ -130,8 +130,8 @@ class EtcdClient:
         success = operations or [{"request_range": _PROBE}]
         return await self._call("kv/txn", {"compare": compare, "success": success}, timeout_s)
 
-    async def watch(self, first_revision: int) -> AsyncIterator[list[Event]]:
-        """Batches of whole commits, in order. Ends if etcd has compacted the next one away."""
+    async def watch(self, first_revision: int) -> AsyncGenerator[list[Event], None]:
+        """Batches of events, in order, though not always all of them. It may end at any time."""
         request = {"create_request": {**_ALL_KEYS, "start_revision": first_revision}}
         with _as_unavailable():
             async with self._post("watch", request, None) as response:

@@ -81,9 +81,9 @@ class EtcdSetup:
             "listen-peer-urls": self.listen_url,
             "listen-client-urls": f"unix://{_SOCKET}",
             "advertise-client-urls": f"unix://{_SOCKET}",
-            "peer-trusted-ca-file": self.credentials.ca_file.absolute(),
-            "peer-cert-file": self.credentials.cert_file.absolute(),
-            "peer-key-file": self.credentials.key_file.absolute(),
+            "peer-trusted-ca-file": self.credentials.ca_file,
+            "peer-cert-file": self.credentials.cert_file,
+            "peer-key-file": self.credentials.key_file,
             "peer-client-cert-auth": "true",
             # A machine with several ports may call from an address that its certificate lacks.
             f"{experimental}peer-skip-client-san-verification": "true",
@@ -118,6 +118,7 @@ async def run_etcd(
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
+            pass_fds=setup.credentials.descriptors,
             preexec_fn=partial(die_with_parent, os.getpid()),
         )
         # Neither can be cancelled, so whoever leaves this block knows that the member is gone.

@@ -4,21 +4,29 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import logging
 import time
-from collections.abc import Mapping
+from collections import deque
+from collections.abc import Iterable, Mapping
 
+from timeweave.control.storage.blobs import stored_names
+from timeweave.control.storage.files import Fetcher
+from timeweave.control.storage.replicated.commits import MANIFEST_KEY, changes_in, with_manifest
 from timeweave.control.storage.replicated.etcd_client import EtcdClient, Pair
 from timeweave.control.storage.replicated.neighbours import Neighbours
 from timeweave.control.storage.replicated.peers import GENERATION_SHIFT, generation_of
 from timeweave.control.storage.sqlite_store import SqliteStore
-from timeweave.control.storage.store import ABSENT, LEADER_KEY, Entry, in_commits
-from timeweave.control.waking import Signal
+from timeweave.control.storage.store import ABSENT, Entry, in_commits
 from timeweave.errors import Unavailable
+
+log = logging.getLogger(__name__)
 
 ANSWER_WITHIN_S = 4.0  # outlasts one election
 PROBE_TIMEOUT_S = 1.0
 KEPT_REVISIONS = 256
 CATCH_UP_S = 30.0
+SILENT_WATCH_S = 2.0
+SNAPSHOTS = 3  # under steady deletions, each may list a file that has just gone
 
 
 class Generation:
@@ -30,37 +38,85 @@ class Generation:
         etcd: EtcdClient,
         mirror: SqliteStore,
         neighbours: Neighbours,
-        changed: Signal,
+        fetcher: Fetcher,
     ) -> None:
         self.number, self.etcd = number, etcd
-        self._mirror, self._neighbours, self._changed = mirror, neighbours, changed
+        self._mirror, self._neighbours, self._fetcher = mirror, neighbours, fetcher
+        self._changed = neighbours.changed
         self._base = number << GENERATION_SHIFT
-        self.incumbent: int | None = None  # the controller that last took the lead
-        self._durable = 0
+        self._durable, self._ended = 0, False
         self._compacted, self._due_s = 0, time.monotonic()
+        self._current_s = 0.0  # the mirror has everything that was committed before this time
+        self._probes: deque[tuple[int, float]] = deque()  # revisions that it lacks, and their times
+        self._listening: tuple[asyncio.Timeout, float] | None = None  # to the watch, and since when
 
-    async def load(self) -> None:
-        """Fill a new etcd cluster from the mirror."""
-        for changes in in_commits((e.key, e.value) for e in await self._mirror.scan("")):
+    def end(self) -> None:
+        """A write that lands later must not count, since the next generation may lack it."""
+        self._ended = True
+
+    async def load(self, values: Mapping[str, bytes]) -> None:
+        """Fill a new etcd cluster."""
+        for changes in in_commits(values.items()):
             await self.etcd.commit(changes, {}, 30.0)
 
     async def replace_mirror(self) -> None:
         """One transaction, so the mirror is at every moment a whole state of some generation."""
-        reply = await self.etcd.everything()
-        entries = [self._entry(pair) for pair in reply.kvs]
+        lost = set[str]()
+        for _ in range(SNAPSHOTS):
+            asked_s, reply = time.monotonic(), await self.etcd.everything()
+            entries = self._entries(reply.kvs)
+            known, lost = lost, await self._fetcher.insist(stored_names(entries))
+            if lost <= known:
+                break
         await self._copy(reply.header.revision, entries, None)
+        self._current_s = max(self._current_s, asked_s)
 
     async def follow(self) -> None:
         """Keep the mirror up with etcd. Raises if the disk refuses."""
         while True:
-            async for events in self.etcd.watch(self._mirror.latest - self._base + 1):
-                last = {event.kv.name: event for event in events}
-                await self._copy(
-                    events[-1].kv.mod_revision,
-                    [self._entry(event.kv) for event in last.values() if event.type == "PUT"],
-                    [name for name, event in last.items() if event.type == "DELETE"],
-                )
+            with contextlib.suppress(TimeoutError):
+                await self._follow_watch()
+            log.info("reading the whole store again", extra={"after": self._mirror.latest})
             await self.replace_mirror()
+
+    async def _follow_watch(self) -> None:
+        """Until it ends, skips something, falls silent, or names a file that is gone."""
+        after = self._mirror.latest - self._base
+        async with contextlib.aclosing(self.etcd.watch(after + 1)) as batches:
+            while True:
+                async with asyncio.timeout(None) as timeout:
+                    self._listening = timeout, time.monotonic()
+                    try:
+                        events = await anext(batches, None)
+                    finally:
+                        self._listening = None
+                mixed = any(report.is_earlier for report in self._neighbours.reports.values())
+                if not events or (changes := changes_in(events, after, mixed)) is None:
+                    return
+                entries = self._entries(filter(None, changes.values()))
+                if await self._fetcher.insist(stored_names(entries)):
+                    return
+                after = events[-1].kv.mod_revision
+                await self._copy(after, entries, [k for k, pair in changes.items() if not pair])
+
+    async def probe(self) -> None:
+        """Ask a quorum for the latest revision, by which the mirror is then judged."""
+        asked_s, revision = time.monotonic(), await self.etcd.revision(PROBE_TIMEOUT_S)
+        if self._probes and self._probes[-1][0] == self._base + revision:
+            asked_s = self._probes.pop()[1]
+        self._probes.append((self._base + revision, asked_s))
+        self.is_behind()
+        if self._probes and self._listening:
+            timeout, since_s = self._listening
+            if time.monotonic() > max(since_s, self._probes[0][1]) + SILENT_WATCH_S:
+                self._listening = None
+                timeout.reschedule(0)
+
+    def is_behind(self) -> bool:
+        """Whatever the cause: a pause, a slow disk, or a large file to fetch."""
+        while self._probes and self._probes[0][0] <= self._mirror.latest:
+            self._current_s = max(self._current_s, self._probes.popleft()[1])
+        return time.monotonic() > self._current_s + ANSWER_WITHIN_S
 
     async def compact(self) -> None:
         """Drop etcd's history, which only a mirror that is behind has any use for.
@@ -96,7 +152,7 @@ class Generation:
     async def commit(self, changes: Mapping[str, bytes | None], expect: Mapping[str, int]) -> bool:
         # An earlier generation's revision becomes negative, and matches nothing.
         own = {key: ABSENT if at == ABSENT else at - self._base for key, at in expect.items()}
-        reply = await self.etcd.commit(changes, own, ANSWER_WITHIN_S)
+        reply = await self.etcd.commit(with_manifest(changes), own, ANSWER_WITHIN_S)
         await self.wait_durable(self._base + reply.header.revision)
         return reply.succeeded
 
@@ -109,18 +165,18 @@ class Generation:
 
     def durable(self) -> int:
         """The highest revision known to have reached a majority of the mirrors."""
-        positions = [self._mirror.latest, *(r.mirrored for r in self._neighbours.reports.values())]
-        here = sorted((at for at in positions if generation_of(at) == self.number), reverse=True)
+        reports = self._neighbours.reports.values()
+        # A disk that has yet to join may have these very numbers from another history.
+        others = [report.mirrored for report in reports if report.generation == self.number]
+        here = [] if self._ended else sorted([self._mirror.latest, *others], reverse=True)
         if len(here) >= self._neighbours.majority:
             self._durable = max(self._durable, here[self._neighbours.majority - 1])
         return self._durable
 
     async def _copy(self, revision: int, entries: list[Entry], deleted: list[str] | None) -> None:
-        for entry in entries:
-            if entry.key == LEADER_KEY:
-                self.incumbent = int(entry.value)
         await self._mirror.copy(self._base + revision, entries, deleted)
         self._changed.notify()
 
-    def _entry(self, pair: Pair) -> Entry:
-        return Entry(pair.name, pair.value, self._base + pair.mod_revision)
+    def _entries(self, pairs: Iterable[Pair]) -> list[Entry]:
+        entries = (Entry(pair.name, pair.value, self._base + pair.mod_revision) for pair in pairs)
+        return [entry for entry in entries if entry.key != MANIFEST_KEY]

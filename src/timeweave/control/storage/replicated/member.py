@@ -9,8 +9,12 @@ import secrets
 import time
 from pathlib import Path
 
+import msgspec
+
 from timeweave.control.lifetimes import Work, race, stop
-from timeweave.control.storage.disk import write_durably
+from timeweave.control.storage.disk import STALL_S, write_durably
+from timeweave.control.storage.files import Fetcher
+from timeweave.control.storage.lineage import LINEAGE_KEY, Copy, Position
 from timeweave.control.storage.replicated import admission, recovery
 from timeweave.control.storage.replicated.admission import (
     JOIN_WITHIN_S,
@@ -18,68 +22,65 @@ from timeweave.control.storage.replicated.admission import (
     controller_of,
     member_url,
 )
+from timeweave.control.storage.replicated.candidacy import Candidacy
 from timeweave.control.storage.replicated.etcd_client import EtcdClient
 from timeweave.control.storage.replicated.etcd_process import EtcdSetup, run_etcd
-from timeweave.control.storage.replicated.generation import PROBE_TIMEOUT_S, Generation
+from timeweave.control.storage.replicated.generation import Generation
 from timeweave.control.storage.replicated.neighbours import MISSES_TO_SUSPECT, RETRY_S, Neighbours
 from timeweave.control.storage.replicated.peers import (
+    GENERATION_SHIFT,
     REPORT_EVERY_S,
     Admission,
     Candidate,
     Order,
-    Peer,
     Phase,
+    Records,
     Report,
     generation_of,
 )
 from timeweave.control.storage.sqlite_store import SqliteStore
-from timeweave.control.waking import Signal
+from timeweave.control.storage.store import ABSENT, FORMAT_KEY, FORMAT_VERSION, why_unreadable
 from timeweave.errors import Unavailable
 
 log = logging.getLogger(__name__)
 
 BACK_OFF_S = 1.0
+MAX_GENERATION = 1 << (62 - GENERATION_SHIFT)
 COORDINATOR = 0  # recovery needs every controller anyway, so a fixed one can run it
 
 
 class Member:
     def __init__(
         self,
-        index: int,
-        peers: list[Peer],
+        neighbours: Neighbours,
         etcd_address: str,
         setup: EtcdSetup,
         mirror: SqliteStore,
+        fetcher: Fetcher,
         promise_file: Path,
+        cluster: str,
     ) -> None:
-        self.index = index
-        self.changed = Signal()
-        self.neighbours = Neighbours(peers, index, self.changed)
+        self.index, self.changed = neighbours.own_index, neighbours.changed
+        self.neighbours = neighbours
+        self.candidacy = Candidacy(neighbours, mirror)
         self.generation: Generation | None = None  # while voting
-        self.restored: Generation | None = None  # the last one whose files were fetched
-        self.trouble = ""
+        self.trouble = self._obstacle = ""
         self._etcd_address, self._setup, self._mirror = etcd_address, setup, mirror
-        self._sponsors = Sponsors(self.neighbours, mirror)
+        self._fetcher, self._cluster = fetcher, cluster
+        self._sponsors = Sponsors(neighbours, mirror)
         self._promise_file = promise_file
         self._promised = 0
-        with contextlib.suppress(FileNotFoundError, ValueError):  # damaged is no worse than empty
-            self._promised = int(promise_file.read_bytes())
+        with contextlib.suppress(OSError, ValueError):  # damaged is no worse than empty
+            self._promised = int(promise_file.read_bytes()) % MAX_GENERATION
         self._phase = Phase.WAITING
         self._life = secrets.token_hex(8)
         self._quorum = False
-        self._claimants: list[int] = []  # the ready controllers, in order of their claim to lead
         self._running: asyncio.Task[None] | None = None
         self._not_before_s = 0.0
         self._admitting = asyncio.Lock()
 
-    @property
-    def leader(self) -> int | None:
-        """A change of leader loses the solves under way, so a ready one is never replaced."""
-        if self.generation and self.generation.incumbent in self._claimants:
-            return self.generation.incumbent
-        return next(iter(self._claimants), None)
-
     def report(self) -> Report:
+        serving = not self.why_not_ready()
         return Report(
             index=self.index,
             life=self._life,
@@ -88,8 +89,14 @@ class Member:
             promised=max(self._promised, generation_of(self._mirror.latest)),
             generation=self.generation.number if self.generation else 0,
             quorum=self._quorum,
-            ready=not self.why_not_ready(),
-            hears=self.neighbours.ready(),
+            ready=serving and self.candidacy.stands(),
+            hears=self.candidacy.rivals(),
+            format=FORMAT_VERSION,
+            backed=self._is_backed(),
+            serving=serving,
+            stalled=self._mirror.watchdog.stalled,
+            stranded=self.candidacy.stranded,
+            obstacle=self._obstacle,
         )
 
     def why_not_ready(self) -> str:
@@ -99,15 +106,24 @@ class Member:
             can_recover = len(self.neighbours.silent) < self.neighbours.majority
             advice = f". If lost for good, run `timeweave recover {lost}`" if can_recover else ""
             return f"waiting for every controller, as any may have later data ({silent}){advice}"
+        if self._mirror.watchdog.stalled:
+            return "its disk does not answer"
         if self.generation is None:
-            return f"{self._phase}: {self.trouble or 'catching up'}"
+            coordinator = self.neighbours.reports.get(COORDINATOR)
+            obstacle = coordinator.obstacle if coordinator else self._obstacle
+            return f"{self._phase}: {obstacle or self.trouble or 'catching up'}"
+        if not self._is_backed():
+            return f"not in touch with a majority of the controllers ({silent or 'not all vote'})"
+        if self.generation.is_behind():
+            return "catching up"
+        return why_unreadable(self._mirror.value(FORMAT_KEY))
+
+    def _is_backed(self) -> bool:
+        if self.generation is None or not self._quorum:
+            return False
         number = self.generation.number
         with_us = 1 + sum(r.generation == number for r in self.neighbours.reports.values())
-        if not self._quorum or with_us < self.neighbours.majority:
-            return f"not in touch with a majority of the controllers ({silent or 'not all vote'})"
-        if self.restored is not self.generation:
-            return self.trouble or "restoring schedules"
-        return ""
+        return with_us >= self.neighbours.majority
 
     async def next_report(self, last: Report | None) -> Report:
         await self.changed.until(lambda: self.report() != last, REPORT_EVERY_S)
@@ -118,19 +134,38 @@ class Member:
         self._life = life = secrets.token_hex(8)
         self._not_before_s = time.monotonic() + RETRY_S
         await self._stop()
-        await self._mirror.revision()  # queues behind any write under way, so the mirror is final
-        if order.generation > self._promised:
-            with contextlib.suppress(OSError):  # the coordinator needs only a majority's promises
-                await asyncio.to_thread(write_durably, self._promise_file, b"%d" % order.generation)
+        if order.generation > self._promised and not self._mirror.watchdog.stalled:
+            # The coordinator needs only a majority's promises.
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(STALL_S):
+                    await asyncio.to_thread(self._write_promised, order.generation)
                 self._promised = order.generation
         self._check_life(Order(life, order.generation))
         return self.report()
 
+    async def describe(self, _: None) -> Copy:
+        return self._mirror.describe()
+
+    async def promise(self, order: Order) -> bool:
+        self._check_waiting(order)
+        if not self._mirror.watchdog.stalled:
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(STALL_S):
+                    await self._mirror.promise(order.lineage)
+                    self._check_waiting(order)
+                    self._setup.make_room()
+                    return True
+        return False
+
+    async def records(self, _: None = None) -> Records:
+        while True:  # a write that was under way at the halt may end in between
+            position, entries = self._mirror.describe().position, await self._mirror.scan("")
+            if position == self._mirror.describe().position:
+                return Records(position, {entry.key: entry.value for entry in entries})
+
     async def found(self, order: Order) -> Report:
-        self._check_life(order)
-        if self._phase is not Phase.WAITING:
-            raise Unavailable("it is already running")
-        self._start(Phase.FOUNDING, self._found(order.generation))
+        self._check_waiting(order)
+        self._start(Phase.FOUNDING, self._found(order))
         return self.report()
 
     async def admit(self, candidate: Candidate) -> Admission:
@@ -156,6 +191,8 @@ class Member:
                 reports = [self.report(), *self.neighbours.reports.values()]
                 if self.neighbours.silent or not recovery.leaderless(reports):
                     leaderless_since_s = now_s
+                if not recovery.leaderless(reports):
+                    self._obstacle = ""
                 sponsors = self._sponsors.latest()
                 if self.generation and sponsors and sponsors[0].generation > self.generation.number:
                     await self._stop()  # an operator has recovered the others without this one
@@ -173,9 +210,20 @@ class Member:
             if recovery.needs_recovery(reports, leaderless_s):
                 reports = await recovery.survey(self.neighbours.peers)
                 if recovery.needs_recovery(reports, leaderless_s):
-                    await recovery.recover(self.neighbours.peers, reports)
+                    await recovery.recover(self.neighbours.peers, reports, self._cluster)
+                    self._obstacle = ""
         except Unavailable as error:
+            self._obstacle = str(error)
             self._fail(error)
+
+    def _write_promised(self, generation: int) -> None:
+        with self._mirror.watchdog.timing():
+            write_durably(self._promise_file, b"%d" % generation)
+
+    def _check_waiting(self, order: Order) -> None:
+        self._check_life(order)
+        if self._phase is not Phase.WAITING:
+            raise Unavailable("it is already running")
 
     def _check_life(self, order: Order) -> None:
         if order.life != self._life:
@@ -204,14 +252,23 @@ class Member:
         if self._running:
             await stop(self._running)
 
-    async def _found(self, number: int) -> None:
+    async def _found(self, order: Order) -> None:
+        """A coordinator in the middle of an upgrade from 0.3 names no source."""
+        if order.source is None or order.position == self._mirror.describe().position:
+            records = await self.records()
+        else:
+            records = await self.neighbours.peers[order.source].records()
+        if order.position not in (None, records.position):
+            raise Unavailable("the copy to found from has changed")
+        lineage = order.lineage or records.position.continued(self._cluster)
+        values = records.values | {LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
         url = member_url(self.index, self._etcd_address)
         async with run_etcd(self._setup, url, [url]) as (etcd, ended):
-            await race(ended, self._load_and_vote(self._generation(number, etcd)))
+            await race(ended, self._load_and_vote(self._generation(order.generation, etcd), values))
 
-    async def _load_and_vote(self, generation: Generation) -> None:
+    async def _load_and_vote(self, generation: Generation, values: dict[str, bytes]) -> None:
         await generation.read_revision(JOIN_WITHIN_S)
-        await generation.load()
+        await generation.load(values)
         await self._vote(generation)
 
     async def _join(self) -> None:
@@ -228,7 +285,7 @@ class Member:
         await self._vote(generation)
 
     def _generation(self, number: int, etcd: EtcdClient) -> Generation:
-        return Generation(number, etcd, self._mirror, self.neighbours, self.changed)
+        return Generation(number, etcd, self._mirror, self.neighbours, self._fetcher)
 
     async def _vote(self, generation: Generation) -> None:
         await generation.replace_mirror()
@@ -237,28 +294,40 @@ class Member:
         self.changed.notify()
         log.info("voting", extra={"generation": generation.number})
         try:
-            await race(generation.follow(), self._probe(generation))
+            await race(generation.follow(), self._probe(generation), self._adopt(generation))
         finally:
-            self.generation, self._quorum, self._claimants = None, False, []
+            generation.end()
+            self.generation, self._quorum = None, False
+            self.candidacy.rank(set(), None)
+
+    async def _adopt(self, generation: Generation) -> None:
+        """Give a generation that an earlier release founded an era, which takes all of it over."""
+        while self._mirror.value(LINEAGE_KEY) is None:
+            end = Position((), ((generation.number + 1) << GENERATION_SHIFT) - 1)
+            lineage = msgspec.msgpack.encode(end.continued(self._cluster))
+            with contextlib.suppress(Unavailable):
+                await generation.commit({LINEAGE_KEY: lineage}, {LINEAGE_KEY: ABSENT})
+            await asyncio.sleep(BACK_OFF_S)
+        await asyncio.Event().wait()
 
     async def _probe(self, generation: Generation) -> None:
-        """Track the quorum, and who could lead: first the controller of etcd's leader."""
+        """Track the quorum, and who could lead."""
         misses = 0
         while True:
-            ready = self.neighbours.ready_by_hearsay()  # before the read, which a dead leader fails
+            ready = self.candidacy.rivals_by_hearsay()  # before the read, which a dead leader fails
             try:
-                await generation.etcd.revision(PROBE_TIMEOUT_S)
+                await generation.probe()
                 member = await generation.etcd.leader()
                 misses = 0
             except Unavailable:
                 misses += 1
             self._quorum = misses < MISSES_TO_SUSPECT
             if not misses:
-                if not self.why_not_ready():
+                ready.discard(self.index)
+                if self.report().ready:
                     ready.add(self.index)
-                first = controller_of(member.urls[0]) if member else None
-                self._claimants = sorted(ready, key=lambda index: (index != first, index))
-            if self.leader == self.index and not misses:
+                self.candidacy.rank(ready, controller_of(member.urls[0]) if member else None)
+            if self.candidacy.leader == self.index and not misses:
                 await generation.compact()
             self.changed.notify()
             await asyncio.sleep(RETRY_S if misses else REPORT_EVERY_S)

@@ -16,22 +16,29 @@ RETRY_S = 0.1
 
 class Neighbours:
     def __init__(self, peers: Sequence[Peer], own_index: int, changed: Signal) -> None:
+        self.own_index = own_index
         self.peers = peers  # with this controller
         self.others = [peer for peer in peers if peer.index != own_index]
         self.majority = len(peers) // 2 + 1
         self.reports: dict[int, Report] = {}  # of those that answer
         self.silent = {peer.index: f"controller {peer.index} is not heard" for peer in self.others}
-        self._changed = changed
+        self.changed = changed
 
     async def listen(self) -> None:
         await asyncio.gather(*(self._listen_to(peer) for peer in self.others))
 
-    def ready(self) -> list[int]:
-        return sorted(index for index, report in self.reports.items() if report.ready)
+    def works(self, peer: object) -> bool:
+        """Whether it is heard, and its disk answers."""
+        return any(self.peers[i] is peer and not r.stalled for i, r in self.reports.items())
 
-    def ready_by_hearsay(self) -> set[int]:
+    def ready(self, stored_format: int) -> list[int]:
+        """Those that could lead a store of this format."""
+        return sorted(i for i, r in self.reports.items() if r.ready and r.format >= stored_format)
+
+    def ready_by_hearsay(self, stored_format: int) -> set[int]:
         """One cut link between two controllers must not make them choose different leaders."""
-        return {*self.ready(), *(i for report in self.reports.values() for i in report.hears)}
+        heard = (i for r in self.reports.values() if r.format >= stored_format for i in r.hears)
+        return {*self.ready(stored_format), *heard}
 
     async def _listen_to(self, peer: Peer) -> None:
         misses = 0
@@ -45,6 +52,6 @@ class Neighbours:
                 if misses >= MISSES_TO_SUSPECT:
                     self.reports.pop(peer.index, None)
                     self.silent[peer.index] = str(error)
-            self._changed.notify()
+            self.changed.notify()
             if misses:
                 await asyncio.sleep(RETRY_S)

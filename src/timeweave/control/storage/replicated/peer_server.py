@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from timeweave.control.storage.blobs import LocalDisk
+from timeweave.control.storage.files import LocalDisk
 from timeweave.control.storage.replicated.member import Member
 from timeweave.control.storage.replicated.peers import Candidate, Order, Report
 from timeweave.errors import TimeweaveError
@@ -52,6 +52,9 @@ async def serve_peers(
         [
             _json("report", member.next_report, Report | None),
             _json("halt", member.halt, Order),
+            _json("describe", member.describe, None),
+            _json("promise", member.promise, Order),
+            _json("records", member.records, None),
             _json("found", member.found, Order),
             _json("admit", member.admit, Candidate),
             _json("promote", member.promote, Candidate),

@@ -11,6 +11,8 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
+from timeweave.control.storage.disk import SLOWEST_BYTES_PER_S
+from timeweave.control.storage.lineage import Copy, Lineage, Position
 from timeweave.errors import InputError, Unavailable
 from timeweave.remote.statedir import split_address
 
@@ -20,7 +22,6 @@ PEER_PORT_OFFSET = 1
 ETCD_PORT_OFFSET = 2
 REPORT_EVERY_S = 0.25
 GENERATION_SHIFT = 36  # a revision is its generation, then this many bits of etcd's own revision
-_SLOWEST_COPY_BYTES_PER_S = 2e6
 
 
 def generation_of(revision: int) -> int:
@@ -49,6 +50,10 @@ def check_addresses(addresses: Sequence[str]) -> None:
         )
 
 
+class _NotFound(Unavailable):
+    pass
+
+
 class Phase(StrEnum):
     WAITING = "waiting"  # runs no etcd member
     FOUNDING = "founding"
@@ -66,15 +71,34 @@ class Report(msgspec.Struct, frozen=True):
     promised: int  # the highest generation that it has heard proposed
     generation: int  # of its etcd member, or 0
     quorum: bool  # its member's last linearizable reads succeeded
-    ready: bool
+    ready: bool  # to lead
     hears: list[int]  # the ready controllers that answer it
+    # Releases up to 0.3 send none of these.
+    format: int = 1  # the latest that it reads
+    backed: bool = False  # a majority votes in its generation
+    serving: bool = False  # it is current, whether or not it would lead
+    stalled: bool = False  # its disk hangs
+    stranded: int = 0  # callers that it keeps sending to the leader
+    obstacle: str = ""  # why its last try at a recovery failed
+
+    @property
+    def is_earlier(self) -> bool:
+        return self.format == 1
 
 
 class Order(msgspec.Struct, frozen=True):
-    """Halt, or found. Ignored unless the controller is still in this life."""
+    """Halt, promise or found. Ignored unless the controller is still in this life."""
 
     life: str
     generation: int
+    lineage: Lineage = ()  # with the new era
+    source: int | None = None  # the controller whose copy to found from
+    position: Position | None = None  # of that copy
+
+
+class Records(msgspec.Struct, frozen=True):
+    position: Position
+    values: dict[str, bytes]
 
 
 class Candidate(msgspec.Struct, frozen=True):
@@ -111,6 +135,16 @@ class Peer:
     async def halt(self, order: Order) -> Report:
         return await self._ask("halt", order, Report, 10.0)
 
+    async def describe(self) -> Copy:
+        return await self._ask("describe", None, Copy, 5.0)
+
+    async def promise(self, order: Order) -> bool:
+        """Raises unless it is on the disk. Returns whether the controller could be the founder."""
+        return await self._ask("promise", order, bool, 10.0)
+
+    async def records(self) -> Records:
+        return await self._ask("records", None, Records, 120.0)
+
     async def found(self, order: Order) -> Report:
         return await self._ask("found", order, Report, 5.0)
 
@@ -122,12 +156,15 @@ class Peer:
         return await self._ask("promote", candidate, bool, 2.0)
 
     async def write(self, name: str, data: bytes) -> None:
-        timeout = aiohttp.ClientTimeout(total=10.0 + len(data) / _SLOWEST_COPY_BYTES_PER_S)
+        timeout = aiohttp.ClientTimeout(total=10.0 + len(data) / SLOWEST_BYTES_PER_S)
         await self._request("PUT", f"blobs/{name}", io.BytesIO(data), timeout)
 
     async def read(self, name: str) -> bytes | None:
         timeout = aiohttp.ClientTimeout(connect=3.0, sock_read=5.0)
-        return await self._request("GET", f"blobs/{name}", None, timeout)
+        try:
+            return await self._request("GET", f"blobs/{name}", None, timeout)
+        except _NotFound:
+            return None
 
     async def _ask(self, path: str, request: object, into: type[T], timeout_s: float) -> T:
         timeout = aiohttp.ClientTimeout(total=timeout_s)
@@ -145,5 +182,6 @@ class Peer:
             cause = str(error) or "timed out"
             raise Unavailable(f"controller {self.index} does not answer: {cause}") from error
         if response.status != 200:
-            raise Unavailable(f"controller {self.index}: {body.decode(errors='replace')}")
+            kind = _NotFound if response.status == 404 else Unavailable
+            raise kind(f"controller {self.index}: {body.decode(errors='replace')}")
         return body

@@ -1,13 +1,14 @@
 """Founding a generation: at the first start, after power loss, or whenever the quorum is gone.
 
-Whatever was acknowledged is in a majority of the mirrors, so it is in the most advanced one even if
-a minority of the disks came back old or empty. With one mirror unseen that no longer follows, so
-only an operator may leave a controller out.
+Whatever was acknowledged is in a majority of the mirrors, so it is in the one that `in_force` picks
+even if a minority of the disks came back old, empty, damaged or from another history. With one
+mirror unseen that no longer follows, so only an operator may leave a controller out.
 
 1. Halt every controller's etcd member. Each controller begins a new life.
 2. Ask them all again. If all are still in those lives, then at one moment no member ran anywhere.
-   Members never restart, so every earlier generation is over and the mirrors are final.
-3. Order the controller with the most advanced mirror to found the next one, if still in that life.
+   Members never restart, so every earlier generation is over and nothing more is acknowledged.
+3. Choose the mirror in force, and have the disks promise themselves to an era that follows it.
+4. Order one of those to found the next generation from that mirror, if still in that life.
 """
 
 from __future__ import annotations
@@ -16,11 +17,10 @@ import asyncio
 import contextlib
 import logging
 import ssl
-import tempfile
 import time
 from collections.abc import Collection, Sequence
-from pathlib import Path
 
+from timeweave.control.storage.lineage import Copy, Position, cluster_of, in_force
 from timeweave.control.storage.replicated.credentials import Credentials
 from timeweave.control.storage.replicated.peers import Order, Peer, Phase, Report, peer_session
 from timeweave.errors import InputError, Unavailable
@@ -34,7 +34,7 @@ _SKIPPED_GENERATIONS = 1024
 
 
 def leaderless(reports: Collection[Report]) -> bool:
-    return not any(report.quorum or report.phase is Phase.FOUNDING for report in reports)
+    return not any(r.quorum or (r.phase is Phase.FOUNDING and not r.stalled) for r in reports)
 
 
 def needs_recovery(reports: Collection[Report], leaderless_s: float) -> bool:
@@ -47,8 +47,15 @@ async def survey(peers: Sequence[Peer]) -> list[Report]:
     return await asyncio.gather(*(peer.report() for peer in peers))
 
 
-async def recover(peers: Sequence[Peer], reports: Sequence[Report], skip: int = 0) -> Report:
-    """Found a generation among `peers`, whose survey gave `reports`. Returns the founder's."""
+async def recover(
+    peers: Sequence[Peer], reports: Sequence[Report], cluster: str, skip: int = 0
+) -> int:
+    """Found a generation among `peers`, whose survey gave `reports`.
+
+    Returns the controller whose copy it begins with.
+    """
+    if not any(report.is_earlier for report in reports):
+        in_force(await _copies(peers, reports), cluster)  # so that a refusal uses up no numbers
     generation = max(report.promised for report in reports) + 1 + skip
     halted = await asyncio.gather(
         *(peer.halt(Order(r.life, generation)) for peer, r in zip(peers, reports, strict=True))
@@ -59,16 +66,44 @@ async def recover(peers: Sequence[Peer], reports: Sequence[Report], skip: int = 
     if [report.life for report in final] != [report.life for report in halted]:
         raise Unavailable("a controller restarted during recovery")
 
-    # Equals take turns, so that one with a full disk cannot hold the others up.
-    furthest = max(report.mirrored for report in final)
-    equals = [(peer, r) for peer, r in zip(peers, final, strict=True) if r.mirrored == furthest]
-    founder, report = equals[(generation - 1) % len(equals)]
-    log.info("founding", extra={"generation": generation, "founder": founder.index})
-    return await founder.found(Order(report.life, generation))
+    copies = await _copies(peers, final)
+    source = in_force(copies, cluster)
+    position = copies[source].position
+    mixed = any(report.is_earlier for report in final)
+    if mixed:  # each copy's own founder knows its lineage
+        orders = {r.index: Order(r.life, generation) for r in final}
+        able = [peer for peer in peers if copies[peer.index].position == position]
+    else:
+        lineage = position.continued(cluster)
+        orders = {r.index: Order(r.life, generation, lineage, source, position) for r in final}
+        answers = await asyncio.gather(*(_promise(peer, orders[peer.index]) for peer in peers))
+        able = [peer for peer, has_room in zip(peers, answers, strict=True) if has_room]
+        if 2 * len(able) <= len(peers):
+            raise Unavailable("a majority of the controllers' disks are full, or do not answer")
+    founder = able[(generation - 1) % len(able)]  # in turns, so that none holds the others up
+    log.info(
+        "founding", extra={"generation": generation, "founder": founder.index, "source": source}
+    )
+    await founder.found(orders[founder.index])
+    return source
+
+
+async def _copies(peers: Sequence[Peer], reports: Sequence[Report]) -> dict[int, Copy]:
+    """In the middle of an upgrade from 0.3, some can tell only their revision."""
+    if any(report.is_earlier for report in reports):
+        return {report.index: Copy(Position((), report.mirrored)) for report in reports}
+    copies = await asyncio.gather(*(peer.describe() for peer in peers))
+    return {peer.index: copy for peer, copy in zip(peers, copies, strict=True)}
+
+
+async def _promise(peer: Peer, order: Order) -> bool:
+    with contextlib.suppress(Unavailable):
+        return await peer.promise(order)
+    return False
 
 
 async def recover_without(state: StateDir, lost: Collection[int], timeout_s: float = 30.0) -> int:
-    """The operator's way on when some controllers will not return. Returns the founder's index."""
+    """The operator's way on when some controllers will not return. Returns as `recover`."""
     for index in lost:
         state.address_of(index)
     if 2 * len(set(lost)) >= len(state.controllers):
@@ -76,8 +111,8 @@ async def recover_without(state: StateDir, lost: Collection[int], timeout_s: flo
             "a majority of the controllers must be running: start new ones with empty disks at "
             "the lost ones' addresses"
         )
-    with tempfile.TemporaryDirectory() as folder:
-        tls = Credentials(state, Path(folder)).context(ssl.Purpose.SERVER_AUTH)
+    with contextlib.closing(Credentials(state)) as credentials:
+        tls = credentials.context(ssl.Purpose.SERVER_AUTH)
     async with peer_session(tls) as session:
         everyone = [Peer(session, *numbered) for numbered in enumerate(state.controllers)]
         for index in lost:
@@ -86,16 +121,16 @@ async def recover_without(state: StateDir, lost: Collection[int], timeout_s: flo
                 raise InputError(f"controller {index} is running, so it cannot be left out")
         peers = [peer for peer in everyone if peer.index not in lost]
         reports = await survey(peers)
-        if any(report.ready for report in reports):
+        if any(report.ready or report.serving for report in reports):
             raise InputError("the controllers are working and need no recovery")
         if not any(report.mirrored for report in reports):
             raise InputError(
                 "every remaining disk is empty. To start afresh, run all the controllers"
             )
-        founder = await recover(peers, reports, _SKIPPED_GENERATIONS)
+        source = await recover(peers, reports, cluster_of(state), _SKIPPED_GENERATIONS)
         deadline_s = time.monotonic() + timeout_s
-        while not all(report.ready for report in await survey(peers)):
+        while not all(report.ready or report.serving for report in await survey(peers)):
             if time.monotonic() > deadline_s:
                 raise Unavailable("the controllers are still not ready: see their logs")
             await asyncio.sleep(0.2)
-        return founder.index
+        return source

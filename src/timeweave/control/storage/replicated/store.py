@@ -2,30 +2,29 @@
 
 from __future__ import annotations
 
-import asyncio
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, closing
 from pathlib import Path
 from typing import TypeVar
 
 from timeweave.control.lifetimes import run_until_closed
-from timeweave.control.storage.blobs import Blobs, LocalDisk
+from timeweave.control.storage.blobs import Blobs
+from timeweave.control.storage.files import Fetcher, LocalDisk
+from timeweave.control.storage.lineage import cluster_of
 from timeweave.control.storage.replicated import peers
 from timeweave.control.storage.replicated.credentials import Credentials
 from timeweave.control.storage.replicated.etcd_process import EtcdSetup, find_etcd
 from timeweave.control.storage.replicated.member import Member
-from timeweave.control.storage.replicated.neighbours import RETRY_S
+from timeweave.control.storage.replicated.neighbours import Neighbours
 from timeweave.control.storage.replicated.peer_server import serve_peers
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import Entry, Store, StoreStatus
-from timeweave.errors import TimeweaveError
+from timeweave.control.waking import Signal
 from timeweave.remote.statedir import StateDir
 
 T = TypeVar("T")
-
-RESTORE_ATTEMPTS = 3  # a file that nobody has must not keep every controller unready for ever
 
 
 class ReplicatedStore(Store):
@@ -44,10 +43,13 @@ class ReplicatedStore(Store):
 
     async def status(self) -> StoreStatus:
         detail = self._member.why_not_ready()
-        return StoreStatus(not detail, None if detail else self._member.leader, detail)
+        return StoreStatus(not detail, None if detail else self._member.candidacy.leader, detail)
 
     async def wait(self, prefix: str, after: int, timeout_s: float) -> int:
         return await self._mirror.wait(prefix, after, timeout_s)
+
+    def note_callers(self, heard: int, stranded: int) -> None:
+        self._member.candidacy.note_callers(heard, stranded)
 
     async def _commit(self, changes: Mapping[str, bytes | None], expect: Mapping[str, int]) -> bool:
         return await self._member.voting().commit(changes, expect)
@@ -75,38 +77,24 @@ async def open_replica(
     host, port = state.address_of(index)
     bind_ip = str(socket.getaddrinfo(listen or host, None)[0][4][0])  # etcd binds no names
     listen_url = f"https://{peers.host_and_port(bind_ip, port + peers.ETCD_PORT_OFFSET)}"
-    credentials = Credentials(state, data / "tls")
+    credentials = stack.enter_context(closing(Credentials(state)))
     setup = EtcdSetup(find_etcd(), data / "etcd", listen_url, credentials)
 
     session = peers.peer_session(credentials.context(ssl.Purpose.SERVER_AUTH))
     await stack.enter_async_context(session)
     everyone = [peers.Peer(session, *numbered) for numbered in enumerate(state.controllers)]
     etcd_address = peers.host_and_port(host, port + peers.ETCD_PORT_OFFSET)
-    member = Member(index, everyone, etcd_address, setup, mirror, data / "promised")
+    neighbours = Neighbours(everyone, index, Signal())
+    fetcher = Fetcher(disk, neighbours.others, neighbours.works)
+    member = Member(
+        neighbours, etcd_address, setup, mirror, fetcher, data / "promised", cluster_of(state)
+    )
     tls = credentials.context(ssl.Purpose.CLIENT_AUTH)
     await stack.enter_async_context(
         serve_peers(member, disk, bind_ip, port + peers.PEER_PORT_OFFSET, tls)
     )
 
     store = ReplicatedStore(member, mirror)
-    blobs = Blobs(store, disk, member.neighbours.others)
-    for work in (member.neighbours.listen(), member.run(), _restore(member, store, blobs)):
+    for work in (neighbours.listen(), member.run()):
         run_until_closed(stack, work)
-    return store, blobs
-
-
-async def _restore(member: Member, store: Store, blobs: Blobs) -> None:
-    """After each join, fetch the files that this disk lacks. Only then is the controller ready."""
-    while True:
-        await member.changed.until(lambda: member.generation not in (None, member.restored), None)
-        generation = member.generation
-        try:
-            await store.check_format()
-            for _ in range(RESTORE_ATTEMPTS):
-                if not await blobs.repair():
-                    break
-            member.restored, member.trouble = generation, ""
-            member.changed.notify()
-        except (TimeweaveError, OSError) as error:
-            member.trouble = str(error)
-            await asyncio.sleep(RETRY_S)
+    return store, Blobs(store, disk, neighbours.others, fetcher)

@@ -1,0 +1,128 @@
+"""Where a copy of the store stands in history, and which of several copies is in force.
+
+A revision alone says little: a restore uses numbers again, and every cluster counts from 1. So
+whoever starts writing from a copy first adds a random *era* to the store's own list of eras. Two
+copies are then on one line of history, or provably not.
+"""
+
+from __future__ import annotations
+
+import secrets
+from collections import Counter
+from collections.abc import Mapping
+
+import msgspec
+
+from timeweave.errors import Unavailable
+from timeweave.remote.statedir import StateDir
+
+LINEAGE_KEY = "lineage"
+KEPT_ERAS = 128  # a disk that has missed more is taken for a stranger's
+
+
+class Era(msgspec.Struct, frozen=True, array_like=True):
+    token: str
+    after: int  # the last revision of the era before it that it took over
+    cluster: str  # a hash of the secret under which it began
+
+
+Lineage = tuple[Era, ...]  # oldest first. What releases up to 0.3 wrote comes before them all
+
+
+def cluster_of(state: StateDir) -> str:
+    return state.key("identity").hex()[:16]
+
+
+class Position(msgspec.Struct, frozen=True):
+    lineage: Lineage = ()
+    revision: int = 0
+
+    @classmethod
+    def of(cls, lineage: bytes | None, revision: int) -> Position:
+        return cls(msgspec.msgpack.decode(lineage, type=Lineage) if lineage else (), revision)
+
+    @property
+    def token(self) -> str:
+        return self.lineage[-1].token if self.lineage else ""
+
+    def continued(self, cluster: str) -> Lineage:
+        """With a new era, which begins here."""
+        return (*self.lineage[1 - KEPT_ERAS :], Era(secrets.token_hex(8), self.revision, cluster))
+
+    def leads_to(self, other: Position) -> bool:
+        """Whether the other has seen every commit that this one has."""
+        tokens = ["", *(era.token for era in other.lineage)]
+        ends = [*(era.after for era in other.lineage), other.revision]
+        return self.revision <= dict(zip(tokens, ends, strict=True)).get(self.token, -1)
+
+    def in_line_with(self, other: Position) -> bool:
+        return self.leads_to(other) or other.leads_to(self)
+
+
+class Copy(msgspec.Struct, frozen=True):
+    """What one disk holds."""
+
+    position: Position
+    promise: Lineage = ()  # of the era that was about to begin, if the disk has yet to join it
+    digest: int = 0  # of its records
+    damaged: bool = False  # its records failed their checks, so it counts as empty
+    has_files: bool = False
+
+    @property
+    def view(self) -> Position:
+        """The latest history that it knows of."""
+        return Position(self.promise) if self.promise else self.position
+
+    @property
+    def was_used(self) -> bool:
+        return self.damaged or self.has_files or any(era.after for era in self.promise)
+
+
+def in_force(copies: Mapping[int, Copy], cluster: str) -> int:
+    """The controller whose copy to go on from. Raises Unavailable rather than guess.
+
+    Every controller promises itself to an era before that begins. So if only a minority of the
+    disks is bad, whatever they hold, a majority is in line with the copy that has it all.
+    """
+    damaged = [index for index, copy in copies.items() if copy.damaged]
+    if 2 * len(damaged) > len(copies):
+        raise Unavailable(
+            f"the stores of controllers {damaged} are damaged: restore a backup, or empty their "
+            "--data to go on from the others, which may lack the latest changes"
+        )
+    filled = {index: copy for index, copy in copies.items() if copy.position.revision}
+    if not filled:
+        if used := [index for index, copy in copies.items() if copy.was_used]:
+            raise Unavailable(
+                f"no controller has a sound store, though controllers {used} once had data: "
+                "restore a backup, or empty every --data to start afresh"
+            )
+        return min(copies)
+
+    # After `rekey` no disk has this secret yet. Once one has, the others have no say.
+    views = [copy.view for copy in copies.values()]
+    views = [v for v in views if v.lineage and v.lineage[-1].cluster == cluster] or views
+    support = {i: sum(map(copy.position.in_line_with, views)) for i, copy in filled.items()}
+    positions = {copy.position for index, copy in filled.items() if support[index]}
+    ends = {
+        index: copy.position
+        for index, copy in filled.items()
+        if support[index] and not any(map(copy.position.leads_to, positions - {copy.position}))
+    }
+    best = {i: end for i, end in ends.items() if support[i] == max(support[j] for j in ends)}
+    # An era ends for good when the next begins, even for a disk that was left out and is further.
+    ended = {
+        token
+        for end in best.values()
+        if end.lineage
+        for token in ("", *(era.token for era in end.lineage[:-1]))
+    }
+    best = {index: end for index, end in best.items() if end.token not in ended}
+    if len(set(best.values())) != 1:
+        raise Unavailable(
+            f"the disks of controllers {sorted(filled)} hold different histories, and none has "
+            "most disks behind it: keep the right one's --data, and empty the others"
+        )
+    # Earlier releases kept no checksums, so their equal copies can only vouch for each other.
+    alike = Counter(filled[index].digest for index in best)
+    return max(best, key=lambda index: alike[filled[index].digest])
