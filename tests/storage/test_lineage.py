@@ -1,0 +1,97 @@
+"""Which of several disks is in force, whatever a minority of them holds."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from timeweave.control.storage.lineage import KEPT_ERAS, Copy, Position, in_force
+from timeweave.errors import Unavailable
+
+EMPTY = Copy(Position())
+
+
+def after(copy, revision, cluster="ours"):
+    return Copy(Position(copy.position.continued(cluster), revision))
+
+
+def later(copy, revision):
+    return Copy(replace(copy.position, revision=revision))
+
+
+def choice(*copies):
+    return in_force(dict(enumerate(copies)), "ours")
+
+
+MONDAY = after(EMPTY, 10)
+FRIDAY = after(after(later(MONDAY, 15), 20), 30)
+RESTORED = after(MONDAY, 20)
+
+
+def test_a_disk_from_before_a_restore_is_outvoted_even_by_a_promise():
+    assert choice(FRIDAY, RESTORED, later(RESTORED, 21)) == 2
+    assert choice(FRIDAY, RESTORED, replace(EMPTY, promise=RESTORED.position.lineage)) == 1
+    assert choice(later(MONDAY, 99), RESTORED, MONDAY) == 1
+
+
+def test_another_clusters_disk_has_no_say_once_any_disk_has_this_secret():
+    foreign = after(EMPTY, 99, "theirs")
+    assert choice(foreign, foreign, MONDAY) == 2
+    assert choice(EMPTY, foreign, EMPTY) == 1  # as after `rekey`, or in growing
+
+
+def test_a_clone_that_went_its_own_way_is_outvoted():
+    assert choice(after(MONDAY, 99), later(MONDAY, 12), later(MONDAY, 11)) == 1
+
+
+def test_of_equal_copies_with_no_checksum_the_odd_one_is_passed_over():
+    assert choice(*(Copy(Position((), 7), digest=digest) for digest in (1, 2, 2))) == 1
+
+
+@pytest.mark.parametrize(
+    ("copies", "words"),
+    [
+        ([FRIDAY, RESTORED, EMPTY], "different histories"),
+        ([replace(EMPTY, damaged=True), EMPTY, EMPTY], "once had data"),
+        ([replace(EMPTY, has_files=True), EMPTY, EMPTY], "once had data"),
+        ([MONDAY, *[replace(EMPTY, damaged=True)] * 2], "are damaged"),
+    ],
+)
+def test_nothing_is_guessed(copies, words):
+    with pytest.raises(Unavailable, match=words):
+        choice(*copies)
+
+
+@pytest.mark.parametrize("count", [3, 5])
+@pytest.mark.parametrize("seed", range(10))
+def test_no_minority_of_disks_from_any_past_takes_back_a_commit(seed, count):
+    rng, majority = random.Random(seed), count // 2 + 1
+    disks, acknowledged = [EMPTY] * count, Position()
+    past = [EMPTY, replace(EMPTY, damaged=True), after(EMPTY, 1 << 40, "theirs")]
+    bad, number = set(), 0
+    for _ in range(3 * KEPT_ERAS):
+        if acknowledged.revision and rng.random() < 0.05:
+            backup = rng.choice([copy for copy in past[3:] if copy.position.revision])
+            disks, bad = [EMPTY] * count, set()
+            disks[rng.randrange(count)], acknowledged = backup, Position()
+            if backup.promise:
+                disks = [replace(disk, promise=()) for disk in disks]
+        source = disks[choice(*disks)].position
+        assert acknowledged.leads_to(source)
+
+        lineage = source.continued("ours")
+        disks = [replace(disk, promise=lineage, damaged=False) for disk in disks]
+        number = 1 + max(disk.position.revision >> 20 for disk in disks)
+        joined = rng.sample(range(count), rng.randrange(count + 1))  # until the power fails
+        revisions = {index: (number << 20) + rng.randrange(3) for index in joined}
+        for index, revision in revisions.items():
+            disks[index] = Copy(Position(lineage, revision))
+        if len(joined) >= majority:
+            acknowledged = Position(lineage, sorted(revisions.values())[-majority])
+            bad -= set(joined)
+        past += disks
+
+        if acknowledged.revision:
+            bad.update(rng.sample(range(count), count - majority - len(bad)))
+            for index in bad:
+                disks[index] = rng.choice(past[:3] if rng.random() < 0.3 else past)
