@@ -17,7 +17,8 @@ from benchmarks.simulated.event_loop import EventLoop
 from benchmarks.simulated.host import Host
 from benchmarks.simulated.scene import Scene
 from timeweave.agent.errands import GATHER_S
-from timeweave.control.leader import Leader, Seed
+from timeweave.control.leader import Leader
+from timeweave.control.seed import Seed
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import SILENT_AFTER_S
 from timeweave.control.state.demands import request_for
@@ -77,6 +78,7 @@ class Pool:
 class Blobs:
     def __init__(self) -> None:
         self._files: dict[str, bytes] = {}
+        self.lost: set[str] = set()
 
     async def put(self, data: bytes) -> None:
         self._files[version_of(data)] = data
@@ -108,7 +110,7 @@ class Controller:
         self._loop.start(self.leader.planning.run())
         calls = scene.calls
         if isinstance(calls, Workload) and not scene.changes:
-            await self.leader.jobs.submit(JOB, request_for(calls))
+            await self.leader.jobs.submit(JOB, request_for(calls), self.leader.changes.begin())
 
     def lacks_a_plan(self) -> bool:
         needs = self.leader.planning.assignments.needs.values()

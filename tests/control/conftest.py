@@ -14,8 +14,8 @@ from benchmarks.service import Root, Service, new_state
 from timeweave.cli import main
 from timeweave.control.api.server import Config, serve
 from timeweave.control.groups import running as groups
-from timeweave.control.leader import Seed
 from timeweave.control.planning import queue
+from timeweave.control.seed import Seed
 from timeweave.remote.admin import Collect, Drain
 from timeweave.remote.messages import LinkReport
 

@@ -10,7 +10,8 @@ from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService, Root
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.records import Job
-from timeweave.control.storage.blobs import Blobs, LocalDisk
+from timeweave.control.storage.blobs import Blobs
+from timeweave.control.storage.files import LocalDisk
 from timeweave.control.storage.opening import Storage
 from timeweave.control.storage.replicated.etcd_process import find_etcd
 from timeweave.control.storage.sqlite_store import SqliteStore

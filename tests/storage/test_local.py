@@ -7,7 +7,8 @@ import time
 import pytest
 
 from timeweave.control.storage.batching import Swapper
-from timeweave.control.storage.blobs import Blobs, LocalDisk, NoSuchBlob, blob_key
+from timeweave.control.storage.blobs import Blobs, blob_key
+from timeweave.control.storage.files import LocalDisk, NoSuchBlob
 from timeweave.control.storage.opening import open_storage
 from timeweave.control.storage.sqlite_store import DamagedStore, SqliteStore
 from timeweave.control.storage.store import ABSENT, FORMAT_KEY, MAX_COMMIT_BYTES

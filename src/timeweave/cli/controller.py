@@ -45,6 +45,7 @@ def init(controllers: tuple[str, ...], state_dir: Path) -> None:
     click.echo(f"Wrote {state_dir} for {', '.join(addresses)}, {'with' if tls else 'without'} TLS.")
     click.echo("Copy it to every controller and host. Whoever can read it controls the cluster,")
     click.echo("so give those who launch jobs a folder from `timeweave grant`.")
+    click.echo("Its secret is new: if it replaces a cluster's folder, all grants so far are void.")
 
 
 @click.command()
@@ -69,8 +70,7 @@ def init(controllers: tuple[str, ...], state_dir: Path) -> None:
 @click.option(
     "--slowdown",
     type=click.FloatRange(0, 1e9, min_open=True),
-    default=1.0,
-    help="For a new cluster: divide every rate by this.",
+    help="For a new cluster: divide every rate by this.  [default: 1]",
 )
 @click.option(
     "--address-base",
@@ -78,7 +78,7 @@ def init(controllers: tuple[str, ...], state_dir: Path) -> None:
     help="For a new cluster: where its routes' addresses start.",
 )
 @click.option(
-    "--mtu", type=click.IntRange(576), default=9000, help="For a new cluster: its links' MTU."
+    "--mtu", type=click.IntRange(576), help="For a new cluster: its links' MTU.  [default: 9000]"
 )
 @click.option(
     "--workers",
@@ -102,9 +102,9 @@ def controller(
     data: Path,
     listen: str | None,
     topology: Path | None,
-    slowdown: float,
+    slowdown: float | None,
     address_base: str | None,
-    mtu: int,
+    mtu: int | None,
     workers: int | None,
     solve_limit_s: float,
     solve_memory: str,
@@ -115,7 +115,7 @@ def controller(
     import uvloop
 
     from timeweave.control.api.server import Config, serve
-    from timeweave.control.leader import Seed
+    from timeweave.control.seed import Seed
     from timeweave.logs import set_up_logs
     from timeweave.model.topology_file import load_topology
     from timeweave.model.units import parse_size

@@ -2,15 +2,20 @@
 
 from __future__ import annotations
 
+import contextlib
 from pathlib import Path
 
 import click
 
 from timeweave.cli.options import PATH, state_option
 from timeweave.cli.service import Service, on_service
+from timeweave.errors import TimeweaveError
 from timeweave.remote import admin
-from timeweave.remote.credentials import now_us
+from timeweave.remote.connection import Controllers
+from timeweave.remote.credentials import check_name, now_us
 from timeweave.remote.statedir import StateDir
+
+ASK_FOR_S = 10.0  # outlasts a change of leader
 
 
 @click.command()
@@ -22,7 +27,20 @@ def grant(name: str, output: Path, state_dir: Path) -> None:
 
     Launches can join each other only if their folders were granted under the same NAME.
     """
-    granted = StateDir(state_dir).grant(name, output)
+    state = StateDir(state_dir)
+    state.key("launch")  # refuses a granted folder
+    check_name(name)
+    with contextlib.closing(Controllers(state, outside=True)) as controllers:
+        try:
+            names = controllers.call("GET", "/v1/revocations", timeout_s=ASK_FOR_S)
+        except TimeweaveError as error:
+            names = {}
+            click.echo(
+                f"If {name} was ever revoked from another folder, this grant is void, as the "
+                f"controllers could not be asked: {error}",
+                err=True,
+            )
+    granted = state.grant(name, output, revoked_up_to=names.get(name, 0))
     click.echo(f"Wrote {granted.path}. Make {name} its owner, to use it as TIMEWEAVE_DIR.")
 
 
@@ -35,6 +53,7 @@ def revoke(service: Service, name: str) -> None:
     A later grant under the same name works.
     """
     answer = service.call("POST", "/v1/revocations", admin.Revoke(name, now_us()))
+    service.state.note_revocation(name, answer.pop("up_to", now_us()))
     service.show(answer, f"revoked so far: every grant to {name}")
 
 

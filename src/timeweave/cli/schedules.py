@@ -74,17 +74,23 @@ def publish(service: Service, plan: Path, name: str) -> None:
 def rollback(service: Service, target: str, version: str | None, name: str) -> None:
     """Return a job to an earlier version.
 
-    TARGET is that version; or a job, which returns to VERSION or else to its previous one.
+    TARGET is that version; or a job, which returns to VERSION or else to its previous one: the
+    one from before the last submit, publish or `topology apply` that changed it. Repeating that
+    goes no further.
     """
     jobs = {j.name: j for j in service.call("GET", "/v1/jobs", into=list[admin.JobInfo])}
+    query = ""
     if version:
         name = target
     elif target in jobs:
-        if len(jobs[target].history) < 2:
+        name, job, query = target, jobs[target], "?previous"
+        # A controller of release 0.3 names none.
+        if not (version := job.previous or "".join(job.history[-2:-1])):
             raise Refused(f"the job {target!r} has no earlier version")
-        name, version = target, jobs[target].history[-2]
-    request = admin.Rollback(version or target, name)
-    service.show_job(service.call("POST", "/v1/schedules/rollback", request, into=admin.JobInfo))
+        if version == job.version:
+            click.echo(f"{name} is rolled back already: name a version to go further", err=True)
+    request, path = admin.Rollback(version or target, name), f"/v1/schedules/rollback{query}"
+    service.show_job(service.call("POST", path, request, into=admin.JobInfo))
 
 
 @schedule.command()

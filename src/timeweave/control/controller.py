@@ -8,7 +8,8 @@ import logging
 from collections.abc import AsyncIterator
 
 from timeweave.control.callers import Callers
-from timeweave.control.leader import Leader, Seed
+from timeweave.control.leader import Leader
+from timeweave.control.seed import Seed
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.storage.opening import Storage
 from timeweave.control.storage.store import StoreStatus
@@ -17,6 +18,7 @@ from timeweave.control.workers.slices import Slices
 from timeweave.errors import TimeweaveError, Unavailable
 from timeweave.remote.admin import Health
 from timeweave.remote.release import RELEASE
+from timeweave.remote.statedir import StateDir
 
 log = logging.getLogger(__name__)
 
@@ -26,12 +28,18 @@ RETRY_TERM_S = 0.3
 
 class Controller:
     def __init__(
-        self, index: int, storage: Storage, pool: Pool, seed: Seed | None, solve_limit_s: float
+        self,
+        index: int,
+        storage: Storage,
+        pool: Pool,
+        seed: Seed,
+        solve_limit_s: float,
+        state: StateDir | None = None,
     ) -> None:
         self.index, self.slices = index, Slices(storage.blobs, pool)
         self.leader: Leader | None = None
         self._storage, self._pool, self._seed = storage, pool, seed
-        self._solve_limit_s = solve_limit_s
+        self._state, self._solve_limit_s = state, solve_limit_s
         self._store_status = StoreStatus(False, None, "starting")
         self._trouble = "taking the lead"
         self._requests: set[asyncio.Timeout] = set()
@@ -97,7 +105,9 @@ class Controller:
         catalog = Catalog(self._storage)
         try:
             await catalog.open(self.index)
-            leader = Leader(self.index, catalog, self._pool, self.slices, self._solve_limit_s)
+            leader = Leader(
+                self.index, catalog, self._pool, self.slices, self._solve_limit_s, self._state
+            )
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(catalog.keep_saving())
                 await leader.load(self._seed)

@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-from dataclasses import dataclass
 
 from timeweave.control.groups.rendezvous import Rendezvous
 from timeweave.control.groups.running import Groups
@@ -15,17 +14,22 @@ from timeweave.control.planning.jobs import Jobs
 from timeweave.control.planning.loop import Planning
 from timeweave.control.planning.orders import Orders
 from timeweave.control.planning.versions import Versions
+from timeweave.control.seed import Seed
 from timeweave.control.state import drains
 from timeweave.control.state.address_space import addresses_for
 from timeweave.control.state.catalog import Catalog
+from timeweave.control.state.changes import Change, Changes
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.renaming import follow_cables
+from timeweave.control.state.revocations import Revocations
+from timeweave.control.storage.files import Lost, name_of
 from timeweave.control.workers.pool import Pool
 from timeweave.control.workers.slices import Slices
 from timeweave.model.recabling import InDoubt, Recabling
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS, Topology
 from timeweave.remote import admin
 from timeweave.remote.connection import Refused
+from timeweave.remote.statedir import StateDir
 
 log = logging.getLogger(__name__)
 
@@ -33,22 +37,20 @@ CONFIRM_EVERY_S = 1.0
 TRIM_EVERY_S = 10.0
 
 
-@dataclass(frozen=True)
-class Seed:
-    """What an empty store starts from."""
-
-    topology: Topology | None
-    slowdown: float = 1.0
-    address_base: str | None = None
-    mtu: int = 9000
-
-
 class Leader:
     def __init__(
-        self, index: int, catalog: Catalog, pool: Pool, slices: Slices, solve_limit_s: float
+        self,
+        index: int,
+        catalog: Catalog,
+        pool: Pool,
+        slices: Slices,
+        solve_limit_s: float,
+        state: StateDir | None = None,
     ) -> None:
+        """With no `state`, as in a simulation, it has no secret and so no grants."""
         self._index, self.catalog, self._pool = index, catalog, pool
         self.cluster = cluster = ClusterState(catalog)
+        self.changes, self.revocations = Changes(catalog), Revocations(cluster, state)
         self.groups = groups = Groups(catalog, cluster)
         self.planning = planning = Planning(catalog, cluster, groups, pool, slices, solve_limit_s)
         self.jobs = Jobs(catalog, cluster, planning, pool)
@@ -58,10 +60,21 @@ class Leader:
         self.telemetry = Telemetry()
         self.surveys = Surveys()
 
-    async def load(self, seed: Seed | None) -> None:
-        await self.cluster.load()
-        if seed and not self.cluster.settings.wirings:
-            self.cluster.change(slowdown=seed.slowdown, mtu=seed.mtu)
+    async def load(self, seed: Seed) -> None:
+        try:
+            await self.cluster.load()
+        except Lost:
+            text = seed.topology.to_json() if seed.topology else b""
+            if await name_of(text) != self.cluster.file:
+                raise Lost(
+                    "no controller has the topology's file: restore a backup, or start the "
+                    "controllers with the one that was last applied as --topology"
+                ) from None
+            await self.catalog.blobs.put(text)
+            await self.cluster.load()
+        await self.revocations.load()
+        if not self.cluster.settings.wirings:
+            self.cluster.change(**seed.settings)
             if seed.topology:
                 async with self.catalog.stored(seed.topology.to_json()) as file:
                     self.cluster.replace_topology(seed.topology, file, seed.address_base)
@@ -74,21 +87,32 @@ class Leader:
                 for _ in range(round(TRIM_EVERY_S / CONFIRM_EVERY_S)):
                     await asyncio.sleep(CONFIRM_EVERY_S)
                     await self.catalog.settle()
+                    self.planning.assignments.replace_lost()
+                self.changes.forget_old()
                 await self.versions.trim()
+                if self.cluster.text and self.cluster.file in self.catalog.blobs.lost:
+                    await self.catalog.blobs.put(self.cluster.text)
 
-    async def apply(self, topology: Topology, base: str | None, check_only: bool) -> admin.Applied:
+    def check(self, topology: Topology, base: str | None) -> admin.Applied:
         chosen_base, _ = addresses_for(topology, self.cluster.settings, base)
         self._check_jobs_fit(topology)
-        if not check_only:
-            async with self.catalog.stored(topology.to_json()) as file:
-                self._check_jobs_fit(topology)  # a job may have come while the file was stored
-                recabling = Recabling(self.cluster.topology, topology)
-                self.cluster.replace_topology(topology, file, base)
-                follow_cables(self.catalog, recabling)
-                self.planning.pins.review()
-                self.planning.poke()
-                self.planning.refresh()
         return admin.Applied(self.cluster.settings.revision, topology.wiring, chosen_base)
+
+    async def apply(self, topology: Topology, base: str | None, change: Change) -> admin.Applied:
+        self.check(topology, base)
+        async with self.catalog.stored(topology.to_json()) as file:
+            return change.once("the topology", lambda: self._replace(topology, file, base))
+
+    def _replace(self, topology: Topology, file: str, base: str | None) -> admin.Applied:
+        applied = self.check(topology, base)  # a job may have come while the file was stored
+        recabling = Recabling(self.cluster.topology, topology)
+        self.cluster.replace_topology(topology, file, base)
+        follow_cables(self.catalog, recabling)
+        self.planning.pins.review()
+        self.planning.poke()
+        self.planning.refresh()
+        applied.revision = self.cluster.settings.revision
+        return applied
 
     def drain(self, request: admin.Drain) -> admin.Drained:
         cluster, assignments = self.cluster, self.planning.assignments
@@ -109,11 +133,13 @@ class Leader:
         switches = list(cluster.settings.drained_switches)
         return admin.Drained(sorted(hosts), cluster.drained_cables(), sorted(jobs), switches)
 
-    async def roll_back(self, request: admin.Rollback) -> admin.JobInfo:
+    async def roll_back(
+        self, request: admin.Rollback, change: Change, as_previous: bool
+    ) -> admin.JobInfo:
         """An old version is checked like an upload, since the topology may have changed."""
         plan = self.versions.find(request.version)
         schedule = await self.catalog.blobs.get(plan.version)
-        return await self.jobs.publish(request.job or plan.job, schedule)
+        return await self.jobs.publish(request.job or plan.job, schedule, change, as_previous)
 
     def status(self) -> admin.Status:
         self.planning.catch_up()
@@ -157,7 +183,7 @@ class Leader:
             },
             obstacles=self.telemetry.obstacles(cluster.heard_hosts()),
             releases=self.telemetry.releases(cluster.heard_hosts()),
-            revoked=sorted(cluster.revocations),
+            revoked=sorted(self.revocations.names),
             drained_nodes=list(cluster.settings.drained_nodes),
         )
 

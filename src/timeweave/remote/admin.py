@@ -90,6 +90,7 @@ class JobInfo(msgspec.Struct):
     silent_hosts: list[str] = []  # those with no agent. Until it runs, it then costs others nothing
     pin: str = ""  # the version that the operator chose, in force or not
     pin_aside: str = ""  # why it is not in force
+    previous: str = ""  # the version that a rollback would return it to
 
 
 class Rollback(msgspec.Struct, forbid_unknown_fields=True):
@@ -115,7 +116,7 @@ class Drain(msgspec.Struct, forbid_unknown_fields=True):
 
 class Revoke(msgspec.Struct, forbid_unknown_fields=True):
     name: str
-    now_us: int = 0  # Unix time where grants are made, in case that clock is ahead
+    now_us: int = 0  # only a leader of release 0.3 reads it
 
 
 class Drained(msgspec.Struct):

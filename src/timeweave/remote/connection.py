@@ -2,24 +2,29 @@
 
 A frozen controller still accepts connections, and a healthy one may hold a request for a long
 time. To tell them apart, a controller sends `100 Continue` every HEARTBEAT_S while it works, and
-the caller moves on after SILENCE_S without a byte. Every endpoint is safe to repeat.
+the caller moves on after SILENCE_S without a byte.
+All tries of a change are marked as one request, which the leader obeys at most once.
 """
 
 from __future__ import annotations
 
+import contextlib
 import http.client
+import os
 import socket
 import ssl
+import struct
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
-from typing import Any, TypeVar, overload
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, NamedTuple, TypeVar, overload
 
 import msgspec
 import zstandard
 
 from timeweave.errors import TimeweaveError, Unavailable
+from timeweave.remote.changes import STALE, TICKET_PATH, Lane, is_change
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER, UNSTATED, mismatch
 from timeweave.remote.statedir import StateDir
 
@@ -40,6 +45,16 @@ class Refused(TimeweaveError):
     def __init__(self, message: str, status: int = 400) -> None:
         super().__init__(message)
         self.status = status
+
+
+class _Request(NamedTuple):
+    method: str
+    path: str
+    payload: bytes | None = None
+    lane: Lane | None = None  # if it changes something
+
+
+_TICKET = _Request("GET", TICKET_PATH)
 
 
 class _PatientResponse(http.client.HTTPResponse):
@@ -66,6 +81,7 @@ class Controllers:
         self.dial: Callable[[int, float], socket.socket] | None = None  # with no network here
         self._preferred = 0
         self._idle: dict[int, list[http.client.HTTPConnection]] = defaultdict(list)
+        self._lanes: dict[int, list[Lane]] = defaultdict(list)  # idle ones, by process
         self._lock = threading.Lock()
 
     @overload
@@ -107,16 +123,34 @@ class Controllers:
         Refused if it says no, and Unavailable after `timeout_s`.
         """
         payload = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
+        with self._lane(is_change(method, path)) as lane:
+            return self._call(_Request(method, path, payload, lane), into, timeout_s, only)
+
+    @contextlib.contextmanager
+    def _lane(self, needed: bool) -> Iterator[Lane | None]:
+        if not needed:
+            yield None
+            return
+        with self._lock:
+            idle = self._lanes[os.getpid()]  # a forked child must not repeat its parent's numbers
+            lane = idle.pop() if idle else Lane()
+        lane.number += 1
+        try:
+            yield lane
+        finally:
+            idle.append(lane)
+
+    def _call(self, request: _Request, into: Any, timeout_s: float, only: int | None) -> Any:
         deadline = time.monotonic() + timeout_s
         count = len(self._state.controllers)
         index = self._preferred if only is None else only
         silence_s, pause_s, attempts = SILENCE_S, 0.02, 0
         problems: dict[int, str] = {}
         shunned_until_s: dict[int, float] = {}
-        while (left_s := deadline - time.monotonic()) > 0:
+        while time.monotonic() < deadline:
             hint = ""
             try:
-                response, data = self._exchange(index, method, path, payload, silence_s, left_s)
+                response, data = self._try(index, request, silence_s, deadline)
             except ssl.SSLCertVerificationError as error:
                 problems[index] = f"not this cluster's certificate ({error.verify_message})"
             except TimeoutError:
@@ -137,6 +171,8 @@ class Controllers:
                     return _decode(data, into, mixed)
                 else:
                     problems[index] = "; ".join(filter(None, [_error_text(data), mixed]))
+                    if response.status == STALE:
+                        continue
                     if response.status not in (429, 503):
                         raise Refused(problems[index], response.status)
                     hint = response.getheader(LEADER_HEADER, "")
@@ -166,21 +202,36 @@ class Controllers:
             return ""
         return mismatch(f"controller {index}", protocol, "this machine's timeweave", PROTOCOL)
 
+    def _try(
+        self, index: int, request: _Request, silence_s: float, deadline: float
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        marks: dict[str, str] = {}
+        if request.lane:
+            response, data = self._exchange(index, _TICKET, {}, silence_s, deadline)
+            if response.status == 200:
+                ticket = msgspec.json.decode(data, type=str)
+                marks = request.lane.header(ticket, deadline - time.monotonic())
+            elif response.status != 404:  # releases up to 0.3 give no tickets
+                return response, data
+        return self._exchange(index, request, marks, silence_s, deadline)
+
     def _exchange(
         self,
         index: int,
-        method: str,
-        path: str,
-        payload: bytes | None,
+        request: _Request,
+        marks: Mapping[str, str],
         silence_s: float,
-        left_s: float,
+        deadline: float,
     ) -> tuple[http.client.HTTPResponse, bytes]:
-        timeout_s = min(silence_s, left_s)
+        if (left_s := deadline - time.monotonic()) <= 0:
+            raise TimeoutError
+        timeout_s, payload = min(silence_s, left_s), request.payload
         headers = {
             "Authorization": self._state.authorization,
             PATIENCE_HEADER: f"{left_s - timeout_s:.3f}",
             "Accept-Encoding": "zstd",
             "Content-Length": str(len(payload or b"")),
+            **marks,
         }
         # A socket's timeout covers a whole sendall, so a large upload goes in pieces.
         view, piece = memoryview(payload or b""), 1 << 18
@@ -190,11 +241,11 @@ class Controllers:
         connection = idle or self._connect(index, timeout_s)
         try:
             connection.sock.settimeout(timeout_s)
-            connection.request(method, path, pieces, headers)
+            connection.request(request.method, request.path, pieces, headers)
             response = connection.getresponse()
             data = response.read()
         except BaseException:
-            connection.close()
+            _abandon(connection)
             raise
         with self._lock:
             if response.will_close or len(self._idle[index]) >= MAX_IDLE_CONNECTIONS:
@@ -229,6 +280,14 @@ class Controllers:
             connection.close()
             raise
         return connection
+
+
+def _abandon(connection: http.client.HTTPConnection) -> None:
+    """After an ordinary close, the kernel would go on trying to deliver the request."""
+    if connection.sock:
+        with contextlib.suppress(OSError):
+            connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.close()
 
 
 def _decode(data: bytes, into: Any, mixed: str) -> Any:

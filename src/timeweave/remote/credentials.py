@@ -1,8 +1,11 @@
 """Credentials for launching, which admit their holder to its own groups and to nothing else.
 
-A token is a name and the time of its grant, signed under the cluster's secret. So controllers and
+A token is a name and the number of its grant, signed under the cluster's secret. So controllers and
 agents check it with no record but the list of revocations. The groups of its launches all begin
 with that name.
+
+A revocation voids a name's grants up to a number, and a later grant takes the number after it. So a
+grant counts only if it knew of the name's last revocation, whatever any clock says.
 
 The name may be `NAME+LAUNCH`, for one launch of a launcher. That launch's groups are its alone.
 Launches that programs name themselves are NAME's, so that a relaunch finds the one before it.
@@ -17,13 +20,19 @@ from collections.abc import Mapping
 
 from timeweave.errors import InputError
 
-Revocations = Mapping[str, int]  # by name: its grants up to this time, in Unix microseconds
+Revocations = Mapping[str, int]  # by name: its grants up to this number
 
+_PAST_ALL_DATES = 1 << 62  # a grant that knows of no revocation is numbered by its date
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 
 
 def now_us() -> int:
     return time.time_ns() // 1000
+
+
+def next_revocation(last: int) -> int:
+    """Past every grant so far. The date only keeps numbers growing if a restore has lost `last`."""
+    return max(last + 1, _PAST_ALL_DATES + now_us())
 
 
 def check_name(name: str) -> None:
@@ -34,17 +43,18 @@ def check_name(name: str) -> None:
         )
 
 
-def sign(key: bytes, name: str, launch: str = "") -> str:
+def sign(key: bytes, name: str, launch: str = "", revoked_up_to: int = 0) -> str:
     check_name(name)
-    return _token(key, f"{name}+{launch}" if launch else name, f"{now_us()}-")
+    number = max(now_us(), revoked_up_to + 1)
+    return _token(key, f"{name}+{launch}" if launch else name, f"{number}-")
 
 
-def _token(key: bytes, owner: str, date: str) -> str:
-    signed = f"{owner}:{date}" if date else owner
-    return f"{owner}:{date}{hmac.digest(key, signed.encode(), 'sha256').hex()}"
+def _token(key: bytes, owner: str, number: str) -> str:
+    signed = f"{owner}:{number}" if number else owner
+    return f"{owner}:{number}{hmac.digest(key, signed.encode(), 'sha256').hex()}"
 
 
-def _date_in(token: str) -> str:
+def _number_in(token: str) -> str:
     """With its dash. The tokens of release 0.2 have none."""
     found = re.search(r":([0-9]{1,19}-)[^:]*\Z", token)
     return found[1] if found else ""
@@ -59,13 +69,13 @@ def owner_of(key: bytes, token: str) -> str | None:
     """None unless this key signed the token."""
     if not (owner := named_in(token)) or ":" in owner or not token.isascii():
         return None
-    return owner if hmac.compare_digest(token, _token(key, owner, _date_in(token))) else None
+    return owner if hmac.compare_digest(token, _token(key, owner, _number_in(token))) else None
 
 
 def revoked(token: str, revocations: Revocations) -> str:
     """Why a token that the secret signed no longer counts, if so."""
     name = named_in(token).partition("+")[0]
-    if name in revocations and int(_date_in(token)[:-1] or 0) <= revocations[name]:
+    if name in revocations and int(_number_in(token)[:-1] or 0) <= revocations[name]:
         return f"the credential {name!r} has been revoked: ask for a new grant"
     return ""
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 import hmac
 import ipaddress
 import os
+import re
 import secrets
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -22,6 +23,7 @@ from timeweave.remote import credentials
 
 MIN_SECRET_LENGTH = 32
 AGENT_SOCKETS = "agents"
+REVOCATIONS = "revocations"
 
 
 class _Settings(msgspec.Struct):
@@ -137,9 +139,33 @@ class StateDir:
             raise InputError(f"there is no controller {index}: this cluster has {count}, from 0")
         return split_address(self.controllers[index])
 
-    def grant(self, name: str, path: str | os.PathLike[str], launch: str = "") -> StateDir:
-        """Write a folder whose holder may launch jobs, under this name."""
-        credential = _Credential(credentials.sign(self.key("launch"), name, launch), self._locator)
+    def revocations(self) -> dict[str, int]:
+        """Those that were made through this folder, by a command or by a controller."""
+        with suppress(OSError):
+            text = (self.path / REVOCATIONS).read_text(errors="replace")
+            lines = re.findall(rf"{self.identity} (\S+) ([0-9]{{1,19}})$", text, re.MULTILINE)
+            return dict(sorted((name, int(number)) for name, number in lines))
+        return {}
+
+    def note_revocation(self, name: str, number: int) -> None:
+        """If the folder can be written. The controllers' store is what makes it hold."""
+        file = self.path / REVOCATIONS
+        with suppress(OSError):
+            if not file.exists():
+                _write_private(file, b"")
+            with file.open("a") as notes:
+                notes.write(f"{self.identity} {name} {number}\n")
+
+    def grant(
+        self, name: str, path: str | os.PathLike[str], launch: str = "", revoked_up_to: int = 0
+    ) -> StateDir:
+        """Write a folder whose holder may launch jobs, under this name.
+
+        `revoked_up_to` is what the controllers list for it, in case this folder has not noted that.
+        """
+        revoked_up_to = max(revoked_up_to, self.revocations().get(name, 0))
+        token = credentials.sign(self.key("launch"), name, launch, revoked_up_to)
+        credential = _Credential(token, self._locator)
         folder = Path(path)
         if folder.exists() and any(folder.iterdir()):
             raise InputError(f"{folder} is not empty; choose another folder")
@@ -169,6 +195,11 @@ class StateDir:
         if token.isascii() and hmac.compare_digest(token, self.token(purpose)):
             return ""
         return credentials.owner_of(self.key("launch"), token)
+
+    @property
+    def identity(self) -> str:
+        """Tells this secret from any other, and reveals nothing of it."""
+        return self.key("identity").hex()[:16]
 
     @property
     def authorization(self) -> str:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import re
 from collections.abc import Awaitable, Callable
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -14,16 +15,20 @@ from aiohttp import web
 from timeweave.control.api.why import explain
 from timeweave.control.groups.telemetry import MAX_UPLOAD_BYTES
 from timeweave.control.leader import Leader
-from timeweave.control.state import revocations
+from timeweave.control.planning.jobs import subject_of
+from timeweave.control.state.changes import Change
 from timeweave.errors import InputError
 from timeweave.model.documents import require
 from timeweave.model.limits import MAX_TEXT_BYTES
 from timeweave.model.topology_file import decode_topology
 from timeweave.remote import admin, messages, rendezvous, survey, telemetry
+from timeweave.remote.changes import TICKET_PATH
 from timeweave.remote.connection import Refused
 from timeweave.remote.credentials import named_in
 
 MAX_BODY_BYTES = 4 << 20
+PROMPT_BODY_BYTES = 64 << 10  # it comes with its headers, unless something has held it up
+CHANGE: ContextVar[Change] = ContextVar("change")  # while a changing request is being handled
 
 T = TypeVar("T")
 Handler = Callable[[Leader, web.Request], Awaitable[object]]
@@ -36,16 +41,17 @@ class Endpoint:
     handler: Handler
     settles: bool  # its answer waits until the catalog is durable and the lead is confirmed
     for_launches: bool  # a granted credential is enough
+    resumes: bool  # there is more to do after its change, so a further try must run it too
 
 
 ENDPOINTS: list[Endpoint] = []
 
 
 def endpoint(
-    method: str, path: str, settles: bool = True, for_launches: bool = False
+    method: str, path: str, settles: bool = True, for_launches: bool = False, resumes: bool = False
 ) -> Callable[[Handler], Handler]:
     def register(handler: Handler) -> Handler:
-        ENDPOINTS.append(Endpoint(method, path, handler, settles, for_launches))
+        ENDPOINTS.append(Endpoint(method, path, handler, settles, for_launches, resumes))
         return handler
 
     return register
@@ -65,6 +71,8 @@ async def _read(request: web.Request, limit_bytes: int = MAX_BODY_BYTES) -> byte
         pieces.append(piece)
         if (size_bytes := size_bytes + len(piece)) > limit_bytes:
             raise too_large
+    if (change := CHANGE.get(None)) and size_bytes <= PROMPT_BODY_BYTES:
+        change.arrived()
     return b"".join(pieces)
 
 
@@ -80,35 +88,49 @@ async def _body(request: web.Request, into: type[T], limit_bytes: int = MAX_BODY
     return body
 
 
-async def _register(
+def _watch(
     leader: Leader, request: web.Request, agent: messages.Registration, stopping: bool = False
 ) -> None:
     deaths, line = leader.rendezvous.deaths, (agent.host, agent.incarnation, request.task)
     if deaths.hear_agent(*line, stopping):  # that task lasts as long as the connection
         request.task.add_done_callback(lambda _: deaths.note_closed(*line))
-    if leader.cluster.register(agent):
-        leader.planning.poke()
-        await leader.catalog.settle()
 
 
-@endpoint("POST", "/v1/agents", settles=False)
+@endpoint("GET", TICKET_PATH, settles=False)
+async def get_ticket(leader: Leader, request: web.Request) -> object:
+    return leader.changes.ticket()
+
+
+@endpoint("POST", "/v1/agents")
 async def register_agent(leader: Leader, request: web.Request) -> object:
-    await _register(leader, request, await _body(request, messages.Registration))
-    return {"revision": leader.cluster.settings.revision}
+    agent = await _body(request, messages.Registration)
+
+    def register() -> object:
+        _watch(leader, request, agent)
+        leader.cluster.register(agent)
+        leader.planning.poke()
+        return {"revision": leader.cluster.settings.revision}
+
+    return CHANGE.get().once(f"the agent of {agent.host!r}", register)
 
 
 @endpoint("POST", "/v1/agents/heartbeat", settles=False)
 async def hear_agent(leader: Leader, request: web.Request) -> object:
     heartbeat = await _body(request, telemetry.Heartbeat)
-    await _register(leader, request, heartbeat.agent, heartbeat.stopping)
+    _watch(leader, request, heartbeat.agent, heartbeat.stopping)
+    if leader.cluster.is_replaced(heartbeat.agent):  # it was held up on its way
+        return telemetry.HeartbeatAnswer([], False, leader.cluster.settings.revision)
+    if leader.cluster.register(heartbeat.agent):
+        leader.planning.poke()
+        await leader.catalog.settle()
     leader.groups.note_launches(heartbeat.agent.host, heartbeat.launches)
     leader.rendezvous.note_holdings(heartbeat.agent.host, heartbeat.holdings)
     traces = leader.telemetry.hear(heartbeat)
     settings = leader.cluster.settings
     answer = telemetry.HeartbeatAnswer(traces, leader.surveys.running, settings.revision)
-    if settings.revoked and heartbeat.revoked != (tag := messages.digest(settings.revoked)):
+    if (revocations := leader.revocations).names and heartbeat.revoked != revocations.tag:
+        answer.revoked = revocations.tag, revocations.names
         await leader.catalog.settle()
-        answer.revoked = tag, dict(settings.revoked)
     return answer
 
 
@@ -183,29 +205,43 @@ async def poll_orders(leader: Leader, request: web.Request) -> object:
 
 @endpoint("POST", "/v1/links")
 async def report_links(leader: Leader, request: web.Request) -> object:
-    leader.cluster.believe(await _body(request, messages.LinkReport))
+    report = await _body(request, messages.LinkReport)
     leader.planning.poke()
-    return {}
+
+    def believe() -> object:
+        leader.cluster.believe(report)
+        return {}
+
+    return CHANGE.get().once("", believe)
 
 
 @endpoint("PUT", "/v1/topology")
 async def apply_topology(leader: Leader, request: web.Request) -> object:
     topology = await asyncio.to_thread(decode_topology, await _read(request, MAX_TEXT_BYTES))
-    return await leader.apply(
-        topology, request.query.get("address_base") or None, check_only="check" in request.query
-    )
+    base = request.query.get("address_base") or None
+    if "check" in request.query:
+        return leader.check(topology, base)
+    return await leader.apply(topology, base, CHANGE.get())
 
 
 @endpoint("POST", "/v1/drains")
 async def drain(leader: Leader, request: web.Request) -> object:
-    return leader.drain(await _body(request, admin.Drain))
+    body = await _body(request, admin.Drain)
+    return CHANGE.get().once(f"the drain of {body.target!r}", lambda: leader.drain(body))
+
+
+@endpoint("GET", "/v1/revocations")
+async def list_revocations(leader: Leader, request: web.Request) -> object:
+    return leader.revocations.names
 
 
 @endpoint("POST", "/v1/revocations")
 async def revoke(leader: Leader, request: web.Request) -> object:
-    body = await _body(request, admin.Revoke)
-    revocations.revoke(leader.cluster, body, messages.digest(token_of(request)))
-    return {"revoked": body.name}
+    name, revocations = (await _body(request, admin.Revoke)).name, leader.revocations
+    answer = CHANGE.get().once("", lambda: {"revoked": name, "up_to": revocations.revoke(name)})
+    await leader.catalog.settle()
+    await revocations.note(name)
+    return answer
 
 
 @endpoint("GET", "/v1/jobs", for_launches=True)
@@ -213,10 +249,10 @@ async def list_jobs(leader: Leader, request: web.Request) -> object:
     return leader.jobs.all()
 
 
-@endpoint("PUT", "/v1/jobs/{name}")
+@endpoint("PUT", "/v1/jobs/{name}", resumes=True)
 async def submit_job(leader: Leader, request: web.Request) -> object:
     job = await _body(request, admin.JobRequest, admin.MAX_UPLOAD_BYTES)
-    return await leader.jobs.submit(request.match_info["name"], job)
+    return await leader.jobs.submit(request.match_info["name"], job, CHANGE.get())
 
 
 @endpoint("GET", "/v1/jobs/{name}", for_launches=True)
@@ -231,7 +267,8 @@ async def get_bounds(leader: Leader, request: web.Request) -> object:
 
 @endpoint("DELETE", "/v1/jobs/{name}")
 async def remove_job(leader: Leader, request: web.Request) -> object:
-    return {"removed": leader.jobs.remove(request.match_info["name"])}
+    name = request.match_info["name"]
+    return CHANGE.get().once(subject_of(name), lambda: {"removed": leader.jobs.remove(name)})
 
 
 @endpoint("GET", "/v1/schedules")
@@ -242,17 +279,21 @@ async def list_schedules(leader: Leader, request: web.Request) -> object:
 @endpoint("POST", "/v1/schedules")
 async def publish_schedule(leader: Leader, request: web.Request) -> object:
     schedule = await _read(request, admin.MAX_UPLOAD_BYTES)
-    return await leader.jobs.publish(request.query.get("job", ""), schedule)
+    return await leader.jobs.publish(request.query.get("job", ""), schedule, CHANGE.get())
 
 
 @endpoint("POST", "/v1/schedules/rollback")
 async def roll_back(leader: Leader, request: web.Request) -> object:
-    return await leader.roll_back(await _body(request, admin.Rollback))
+    body = await _body(request, admin.Rollback)
+    return await leader.roll_back(body, CHANGE.get(), "previous" in request.query)
 
 
 @endpoint("POST", "/v1/schedules/collect")
 async def collect(leader: Leader, request: web.Request) -> object:
-    return {"collected": await leader.versions.collect(await _body(request, admin.Collect))}
+    body = await _body(request, admin.Collect)
+    answer = CHANGE.get().once("", lambda: {"collected": leader.versions.collect(body)})
+    await leader.catalog.sweep()
+    return answer
 
 
 @endpoint("GET", "/v1/schedules/{version}")

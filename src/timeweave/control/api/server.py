@@ -7,6 +7,7 @@ import contextlib
 import hmac
 import logging
 import os
+import select
 import socket
 import ssl
 from collections.abc import Iterator, Sequence
@@ -21,14 +22,16 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from timeweave.control.api import metrics
-from timeweave.control.api.endpoints import ENDPOINTS, Endpoint, token_of
+from timeweave.control.api.endpoints import CHANGE, ENDPOINTS, Endpoint, token_of
 from timeweave.control.controller import Controller
-from timeweave.control.leader import Seed
+from timeweave.control.leader import Leader
+from timeweave.control.seed import Seed
 from timeweave.control.storage.files import NoSuchBlob
 from timeweave.control.storage.opening import open_storage
 from timeweave.control.workers.pool import WORKER_COMMAND, OverLimit, Pool
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.remote.addressing import ANY, is_own_alias
+from timeweave.remote.changes import TRY_HEADER, is_change
 from timeweave.remote.connection import HEARTBEAT_S, LEADER_HEADER, PATIENCE_HEADER, Refused
 from timeweave.remote.credentials import revoked
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
@@ -90,6 +93,29 @@ def _heartbeats(request: web.Request) -> Iterator[None]:
         timer.cancel()
 
 
+def _has_hung_up(request: web.Request) -> bool:
+    """A request that its caller gave up on arrives with the end of its connection behind it."""
+    if request.transport is None or request.transport.is_closing():
+        return True
+    poller = select.poll()
+    poller.register(request.transport.get_extra_info("socket").fileno(), select.POLLRDHUP)
+    return bool(poller.poll(0))
+
+
+async def _answer(entry: Endpoint, leader: Leader, request: web.Request) -> object:
+    if not is_change(entry.method, entry.path):
+        return await entry.handler(leader, request)
+    change = leader.changes.begin(request.headers.get(TRY_HEADER), partial(_has_hung_up, request))
+    if change.outcome is not None and not entry.resumes:
+        return msgspec.Raw(change.outcome)
+    change.arrived()
+    token = CHANGE.set(change)
+    try:
+        return await entry.handler(leader, request)
+    finally:
+        CHANGE.reset(token)
+
+
 class _Api:
     def __init__(self, controller: Controller, state: StateDir) -> None:
         self._controller = controller
@@ -142,9 +168,9 @@ class _Api:
     async def _as_leader(self, entry: Endpoint, request: web.Request) -> web.Response:
         async with self._controller.leading(request.remote or "") as leader:
             try:
-                if refusal := revoked(token_of(request), leader.cluster.revocations):
+                if refusal := revoked(token_of(request), leader.revocations.names):
                     raise Refused(refusal, 403)
-                answer = await entry.handler(leader, request)
+                answer = await _answer(entry, leader, request)
             except TimeweaveError:
                 await leader.catalog.settle()  # a deposed leader's refusal may be out of date
                 raise
@@ -210,7 +236,8 @@ async def serve(config: Config) -> None:
         storage = await stack.enter_async_context(opening)
         pool = Pool(config.workers, config.solve_limit_bytes, config.worker_command)
         stack.push_async_callback(pool.close)
-        controller = Controller(config.index, storage, pool, config.seed, config.solve_limit_s)
+        seed = (config.seed or Seed(None)).remembered(config.data)
+        controller = Controller(config.index, storage, pool, seed, config.solve_limit_s, state)
         runner = web.AppRunner(
             _Api(controller, state).application(),
             access_log=None,

@@ -134,6 +134,11 @@ class Assignments:
         if self.needs.get((need.job, need.demand)) is need:
             self._due[need] = None
 
+    def replace_lost(self) -> None:
+        """No disk has these versions' files any more."""
+        if lost := self._catalog.blobs.lost:
+            self._due.update((n, None) for n in self.needs.values() if n.told[0] in lost)
+
     def needs_of(self, demand: Demand) -> list[Need]:
         self.update()
         return list(self._needs_of.get(demand, ()))
@@ -179,6 +184,7 @@ class Assignments:
             plan=plan.key,
             wanted=None,
             pin=None,
+            rolled_back=False,
             history=history[-MAX_HISTORY:],
         )
 
@@ -301,6 +307,7 @@ class Assignments:
         now = self.conditions(need)
         need.observe(now, requested=bool(record and record.wanted == demand))
         plans = sorted(self._plans_of.get(demand, {}).values(), key=lambda plan: plan.published_at)
+        plans = [plan for plan in plans if plan.version not in catalog.blobs.lost]
         need.choose(now, plans, record.pin if record and not need.requested else None)
         self._queue.file(need)
         if need.plan and need.requested and need.answered:

@@ -4,19 +4,20 @@ from __future__ import annotations
 
 import asyncio
 import re
-import time
 from contextlib import AsyncExitStack
 from typing import TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from timeweave.control.planning.loop import Planning
 from timeweave.control.planning.needs import Need
 from timeweave.control.state.catalog import Catalog
+from timeweave.control.state.changes import Change
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.demands import matrix_size, workload_of
 from timeweave.control.state.records import MESSAGE_COST_S, Basis, Demand, Job, Pin, Plan
-from timeweave.control.storage.blobs import name_of
+from timeweave.control.storage.files import Lost, NoSuchBlob, name_of
 from timeweave.control.workers import tasks
 from timeweave.control.workers.pool import Pool
 from timeweave.errors import TimeweaveError
@@ -26,6 +27,7 @@ from timeweave.model.names import find_hosts
 from timeweave.model.workload_checks import check_workload
 from timeweave.remote.admin import DEFAULT_JOB, JobInfo, JobRequest, PlanInfo
 from timeweave.remote.connection import Refused
+from timeweave.remote.messages import digest
 
 MAX_JOBS = 1024
 MAX_PENDING = 512
@@ -34,6 +36,10 @@ CHECKED_AT_ONCE_LINKS = 1024  # without a thread, which would cost more than the
 CHECK_LIMIT_S = 300.0
 
 T = TypeVar("T")
+
+
+def subject_of(name: str) -> str:
+    return f"the job {name!r}"
 
 
 class Jobs:
@@ -45,22 +51,55 @@ class Jobs:
         self._checks = 0
         self._checking = asyncio.Lock()  # one at a time, so that they never crowd out solves
 
-    async def submit(self, name: str, request: JobRequest) -> JobInfo:
+    async def submit(self, name: str, request: JobRequest, change: Change) -> JobInfo:
         self._check_name(name)
-        demand = await self._demand(request)
-        async with AsyncExitStack() as files:
-            if request.matrix:
-                await files.enter_async_context(self._catalog.stored(request.matrix))
-            jobs = self._catalog.jobs
-            job = self._admit(name, demand)
-            if not job.wanted and sum(bool(other.wanted) for other in jobs.values()) >= MAX_PENDING:
-                raise Refused(f"{MAX_PENDING} requests are already waiting for the planner", 429)
-            weight = request.weight or job.weight
-            jobs[name] = replace(job, wanted=demand, weight=weight, submitted_at=time.time())
-        self._planning.poke()
-        if request.wait:
-            await self._await_answer(name, demand)
-        return self.info(name, review=False)
+        if change.outcome is None:
+            demand = await self._demand(request)
+            async with AsyncExitStack() as files:
+                if request.matrix:
+                    await files.enter_async_context(self._catalog.stored(request.matrix))
+                change.once(subject_of(name), lambda: self._accept(name, demand, request.weight))
+        else:
+            demand = self._accepted(name, msgspec.json.decode(change.outcome, type=str))
+        while True:
+            self._planning.poke()
+            if request.wait:
+                await self._await_answer(name, demand)
+            info = self.info(name, review=False)
+            if info.pending or await self._is_kept(info.version):
+                return info
+            job = self._catalog.jobs.get(name)
+            if job and not job.wanted and self._catalog.plans[job.plan].demand == demand:
+                self._catalog.jobs[name] = replace(job, wanted=demand)
+            else:
+                demand = self._accepted(name, digest(demand))
+
+    def _accept(self, name: str, demand: Demand, weight: float | None) -> str:
+        jobs, job = self._catalog.jobs, self._admit(name, demand)
+        if not job.wanted and sum(bool(other.wanted) for other in jobs.values()) >= MAX_PENDING:
+            raise Refused(f"{MAX_PENDING} requests are already waiting for the planner", 429)
+        stamp = self._catalog.stamp()
+        jobs[name] = replace(job, wanted=demand, weight=weight or job.weight, submitted_at=stamp)
+        return digest(demand)
+
+    def _accepted(self, name: str, tag: str) -> Demand:
+        """The demand with this digest, if it is still the job's latest."""
+        job = self._catalog.jobs.get(name, Job())
+        plan = self._catalog.plans.get(job.plan)
+        if (demand := job.wanted or (plan.demand if plan else None)) and digest(demand) == tag:
+            return demand
+        raise Refused(
+            f"the planner turned it down, or a later request changed or removed the job {name!r}",
+            409,
+        )
+
+    async def _is_kept(self, version: str) -> bool:
+        """A stored plan's file may have rotted since it was last read."""
+        try:
+            await self._catalog.blobs.get(version)
+        except (Lost, NoSuchBlob):
+            return False
+        return True
 
     def remove(self, name: str) -> bool:
         """Its silent groups are forgotten too: that is how an operator says that they are over."""
@@ -68,7 +107,9 @@ class Jobs:
         silent = self._groups.forget_silent(name)
         return self._catalog.jobs.pop(name, None) is not None or silent
 
-    async def publish(self, name: str, schedule: bytes) -> JobInfo:
+    async def publish(
+        self, name: str, schedule: bytes, change: Change, as_previous: bool = False
+    ) -> JobInfo:
         """Verify an uploaded schedule against the cluster, store it, and give it to a job."""
         if name:
             self._check_name(name)
@@ -84,10 +125,16 @@ class Jobs:
             known = sorted(self._assignments.plans_with(version), key=lambda it: it.published_at)
             name = name or (known[0].job if known else self._job_on(checked.demand))
             plan = Plan(
-                version, checked.demand, None, checked.facts, name, len(schedule), time.time()
+                version,
+                checked.demand,
+                None,
+                checked.facts,
+                name,
+                len(schedule),
+                self._catalog.stamp(),
             )
-            self._pin(name, next((old for old in known if old.job == name), (known or [plan])[0]))
-        return self.info(name)
+            plan = next((old for old in known if old.job == name), (known or [plan])[0])
+            return change.once(subject_of(name), lambda: self._pin(name, plan, as_previous))
 
     def info(self, name: str, review: bool = True) -> JobInfo:
         self._planning.refresh()
@@ -117,6 +164,7 @@ class Jobs:
             silent_hosts=self._assignments.silent_hosts(name),
             pin=self._catalog.plans[job.pin.plan].version if job.pin else "",
             pin_aside=max((need.pin_aside for need in needs), default=""),
+            previous=self._previous(job),
         )
 
     def all(self) -> list[JobInfo]:
@@ -223,14 +271,32 @@ class Jobs:
         require(len(names) < 2, f"name the job: it could be {' or '.join(sorted(names))}")
         return min(names, default=DEFAULT_JOB)
 
-    def _pin(self, name: str, plan: Plan) -> None:
+    def _pin(self, name: str, plan: Plan, as_previous: bool) -> JobInfo:
         job, now = self._admit(name, plan.demand), self._assignments.alone(plan.demand)
         if now.breaks(plan):
             raise Refused(now.broken_link(plan), 409)
-        self._catalog.jobs[name] = replace(job, submitted_at=time.time())
+        self._catalog.jobs[name] = replace(job, submitted_at=self._catalog.stamp())
         self._assignments.give(name, plan)
-        self._catalog.jobs[name] = replace(self._catalog.jobs[name], pin=Pin(plan.key, now.basis()))
+        job, pin = self._catalog.jobs[name], Pin(plan.key, now.basis())
+        self._catalog.jobs[name] = replace(job, pin=pin, rolled_back=as_previous)
         self._planning.poke()
+        return self.info(name)
+
+    def _previous(self, job: Job) -> str:
+        """The version from before the last request that changed it, but for such a rollback.
+
+        A new topology is such a request. Replans for measured rates or for shares are not.
+        """
+        plan, given = self._catalog.plans.get(job.plan), "".join(job.history[-1:])
+        if job.rolled_back:
+            return given
+        if plan and plan.basis and plan.version != given:
+            then = [old.basis for old in self._assignments.plans_with(given)]
+            if job.pin:
+                then = [job.pin.basis]
+            if not any(basis and basis.topology == plan.basis.topology for basis in then):
+                return given
+        return "".join(job.history[-2:-1])
 
     async def _in_worker(self, task: tasks.Task, into: type[T]) -> T:
         if self._checks >= MAX_CHECKS:

@@ -194,7 +194,9 @@ class Planning:
         size_bytes, demand, facts = len(verified.schedule), solve.demand, verified.facts
         async with self._catalog.stored(verified.schedule) as version:
             needs = self.assignments.needs_of(demand)
-            plan = Plan(version, demand, basis, facts, solve.need.job, size_bytes, time.time())
+            plan = Plan(
+                version, demand, basis, facts, solve.need.job, size_bytes, self._catalog.stamp()
+            )
             if not needs and demand.matrix:
                 return plan  # nobody wants it any more, and its matrix may have been swept
             known = self._catalog.plans.get(plan.key)

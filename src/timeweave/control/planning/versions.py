@@ -36,13 +36,14 @@ class Versions:
             raise Refused(str(unknown("version", version, self._by_version())), 404)
         return max(plans, key=lambda plan: plan.published_at)
 
-    async def collect(self, request: Collect) -> list[str]:
+    def collect(self, request: Collect) -> list[str]:
+        """Their files stay until the next sweep."""
         in_use = self._in_use()
         if busy := in_use.intersection(request.versions):
             raise Refused(f"version {min(busy)} is in use; nothing was collected", 409)
         chosen = set(request.versions or self._by_version()) - in_use
         unused = [version for version in self._by_version() if version in chosen]
-        return await self._delete(unused[: max(0, len(unused) - request.keep)])
+        return self._delete(unused[: max(0, len(unused) - request.keep)])
 
     async def trim(self) -> None:
         in_use, doomed = self._in_use(), []
@@ -53,10 +54,10 @@ class Versions:
                     count, room_bytes = count - 1, room_bytes - plan.size_bytes
                     if min(count, room_bytes) < 0:
                         doomed.append(version)
-        await self._delete(doomed)
+        self._delete(doomed)
+        await self._catalog.sweep()
 
-    async def _delete(self, versions: list[str]) -> list[str]:
-        """Records go before the first await, so no version can come into use in between."""
+    def _delete(self, versions: list[str]) -> list[str]:
         doomed, catalog = set(versions), self._catalog
         for key in [key for key, plan in catalog.plans.items() if plan.version in doomed]:
             del catalog.plans[key]
@@ -65,7 +66,6 @@ class Versions:
                 history = tuple(version for version in job.history if version not in doomed)
                 catalog.jobs[name] = replace(job, history=history)
             log.info("collected", extra={"versions": versions})
-        await catalog.sweep()
         return versions
 
     def _by_version(self) -> dict[str, Plan]:

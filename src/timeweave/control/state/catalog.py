@@ -13,6 +13,7 @@ from __future__ import annotations
 
 import asyncio
 import secrets
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator, MutableMapping
 from contextlib import asynccontextmanager
@@ -20,8 +21,9 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from timeweave.control.state.records import ClusterSettings, Group, Job, LinkFactors, Plan
-from timeweave.control.storage.blobs import blob_key, name_of
+from timeweave.control.state.records import ClusterSettings, Group, Job, LinkFactors, Plan, Receipt
+from timeweave.control.storage.blobs import blob_key
+from timeweave.control.storage.files import name_of
 from timeweave.control.storage.opening import Storage
 from timeweave.control.storage.store import (
     ABSENT,
@@ -36,6 +38,7 @@ from timeweave.remote.messages import Registration
 
 TERM_KEY = "term"
 PLAN_PREFIX = "plans/"
+RECEIPT_PREFIX = "receipts/"
 MAX_RECORD_BYTES = MAX_COMMIT_BYTES - 4096
 STORE_ATTEMPTS = 3
 
@@ -98,7 +101,8 @@ class Catalog:
         self.plans = Table(self, PLAN_PREFIX, Plan)
         self.coordinators = Table(self, "coordinators/", tuple[str, ...])  # by the host served
         self.factors = Table(self, "factors/", LinkFactors)  # by the node that the links leave
-        self._term = ABSENT
+        self.receipts = Table(self, RECEIPT_PREFIX, Receipt)  # by lane
+        self._term, self._stamp = ABSENT, 0.0
         self._unsaved: dict[str, bytes | None] = {}
         self._waiters: list[asyncio.Future[None]] = []
         self._due = asyncio.Event()
@@ -113,8 +117,15 @@ class Catalog:
             raise Unavailable("another controller took the lead")
         self._term = entry.revision
         tables: list[Table[Any]] = [self.settings, self.agents, self.jobs, self.groups, self.plans]
-        for table in (*tables, self.coordinators, self.factors):
+        for table in (*tables, self.coordinators, self.factors, self.receipts):
             await table.load()
+        published = (plan.published_at for plan in self.plans.values())
+        self._stamp = max([0.0, *published, *(job.submitted_at for job in self.jobs.values())])
+
+    def stamp(self) -> float:
+        """Unix time, but always past every stamp in the records, which are ordered by these."""
+        self._stamp = max(time.time(), self._stamp + 1e-6)
+        return self._stamp
 
     @property
     def fence(self) -> dict[str, int]:
@@ -186,8 +197,11 @@ class Catalog:
 def _safe_order(change: tuple[str, bytes | None]) -> tuple[bool, int]:
     """A job points to a plan, and both to files. No crash between commits may leave one dangling.
 
-    So writes go first, plans before jobs; then deletions, from the jobs down to the files.
+    So writes go first, plans before jobs; then deletions, from the jobs down to the files. A
+    receipt says that all of its change was made, so it goes last.
     """
     key, value = change
+    if key.startswith(RECEIPT_PREFIX):
+        return True, 3
     depth = 2 if key.startswith(BLOB_PREFIX) else int(key.startswith(PLAN_PREFIX))
     return (True, depth) if value is None else (False, -depth)

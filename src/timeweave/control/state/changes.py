@@ -35,6 +35,10 @@ SLACK_S = 60.0  # for which a lane is remembered after its caller's time has run
 MAX_SUBJECTS = 1 << 16
 
 
+def _now_ns() -> int:
+    return int(time.monotonic() * 1e9)
+
+
 class Changes:
     """For one term."""
 
@@ -48,15 +52,15 @@ class Changes:
         self._keep_until_s = {lane: now_s + it.keep_s for lane, it in self.receipts.items()}
 
     def ticket(self) -> str:
-        return f"{self.term}:{time.monotonic_ns()}"
+        return f"{self.term}:{_now_ns()}"
 
-    def begin(self, header: str | None, hung_up: Callable[[], bool]) -> Change:
+    def begin(self, header: str | None = None, hung_up: Callable[[], bool] = bool) -> Change:
         if header is None:
             return Change(self, None, hung_up)
         attempt = Try.parse(header)
         if attempt.term != self.term:
             raise Refused("the lead has changed since this try was sent", STALE)
-        if not self.latest_by_lane.get(attempt.lane, 0) < attempt.issued_ns <= time.monotonic_ns():
+        if not self.latest_by_lane.get(attempt.lane, 0) < attempt.issued_ns <= _now_ns():
             raise Refused("a later try has overtaken this one", STALE)
         self.latest_by_lane[attempt.lane] = attempt.issued_ns
         until_s = time.monotonic() + attempt.left_s + SLACK_S
@@ -76,14 +80,14 @@ class Change:
 
     def __init__(self, changes: Changes, attempt: Try | None, hung_up: Callable[[], bool]) -> None:
         self._changes, self._try, self._hung_up = changes, attempt, hung_up
-        self._issued_ns = attempt.issued_ns if attempt else time.monotonic_ns()
+        self._issued_ns = attempt.issued_ns if attempt else _now_ns()
         receipt = changes.receipts.get(attempt.lane) if attempt else None
         self.outcome: bytes | None = None  # as JSON, if an earlier try has taken effect
         if attempt and receipt and receipt.number == attempt.number:
             self.outcome = zlib.decompress(receipt.outcome)
 
     def arrived(self) -> None:
-        """Judge its delay. A large upload is judged by its start, since it may rightly take long."""
+        """Judge its delay. A large upload is judged by its start, as it may rightly take long."""
         if self._try and self._changes.latest_ns > self._issued_ns and self._is_old():
             raise Refused("a later request has overtaken this try", STALE)
 
@@ -101,7 +105,7 @@ class Change:
                 raise Refused(f"a later request has changed {subject}", 409)
         elif overtaken or changes.latest_by_lane.get(attempt.lane) != self._issued_ns:
             raise Refused("a later request has overtaken this try", STALE)
-        elif time.monotonic_ns() > self._issued_ns + attempt.left_s * 1e9:
+        elif _now_ns() > self._issued_ns + attempt.left_s * 1e9:
             raise Refused("its caller's time has run out", STALE)
         outcome = apply()
         changes.latest_ns = max(changes.latest_ns, self._issued_ns)
@@ -114,4 +118,4 @@ class Change:
         return outcome
 
     def _is_old(self) -> bool:
-        return time.monotonic_ns() > self._issued_ns + CONCURRENT_NS
+        return _now_ns() > self._issued_ns + CONCURRENT_NS

@@ -25,6 +25,7 @@ from timeweave.model.topology_file import decode_topology
 from timeweave.remote.admin import HostInfo, NamedLink
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import Cluster, LinkReport, Registration
+from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 log = logging.getLogger(__name__)
 
@@ -143,6 +144,12 @@ class ClusterState:
             dead = np.flatnonzero(self.ports([host]) & (self.factors == 0)).tolist()
             self.believe(LinkReport(self.topology.wiring, dict.fromkeys(dead, 1.0)))
         return True
+
+    def is_replaced(self, agent: Registration) -> bool:
+        """Whether another agent of its host has registered, and is still heard."""
+        known = self._catalog.agents.get(agent.host)
+        heard = time.monotonic() - self._heard_s.get(agent.host, -np.inf) < 3 * HEARTBEAT_EVERY_S
+        return heard and known is not None and known.incarnation != agent.incarnation
 
     def heard_throughout(self, host: str, since_s: float, span_s: float) -> bool:
         """Whether an agent has been in unbroken contact for so long, at some time after this."""
@@ -288,7 +295,6 @@ class ClusterState:
         self._drained = drains.closed(self.link_names, self.settings)
 
     def _derive(self) -> None:
-        self.revocations = dict(self.settings.revoked)
         self.epoch += 1
         index = self.topology.index
         self._shunned = np.zeros(len(index), bool)  # by node: a host that relays for nobody

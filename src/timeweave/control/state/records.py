@@ -137,7 +137,7 @@ class Plan(msgspec.Struct, frozen=True, dict=True):
     facts: Facts
     job: str
     size_bytes: int
-    published_at: float
+    published_at: float  # from `Catalog.stamp`, as is a job's `submitted_at`
     rough: bool = False  # planned in haste, and slower methods have yet to try to beat it
     acknowledged: bool = False  # a person or script was told its version, so it is kept for longer
 
@@ -180,6 +180,15 @@ class Job(msgspec.Struct, frozen=True):
     history: tuple[str, ...] = ()
     submitted_at: float = 0.0
     answered_weight: float = 1.0  # what `weight` returns to if `wanted` is turned down
+    rolled_back: bool = False  # it has its version from a rollback that named none
+
+
+class Receipt(msgspec.Struct, frozen=True):
+    """The last request of one lane that took effect."""
+
+    number: int
+    outcome: bytes  # compressed JSON
+    keep_s: float  # for which its caller may still try
 
 
 class Group(msgspec.Struct, frozen=True):

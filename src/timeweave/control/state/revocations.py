@@ -2,26 +2,48 @@
 
 from __future__ import annotations
 
+import asyncio
 import logging
 
 from timeweave.control.state.cluster import ClusterState
 from timeweave.model.documents import require
-from timeweave.remote.admin import Revoke
-from timeweave.remote.credentials import check_name, now_us
+from timeweave.remote.credentials import check_name, next_revocation
+from timeweave.remote.messages import digest
+from timeweave.remote.statedir import StateDir
 
 log = logging.getLogger(__name__)
 
 MAX_NAMES = 8192  # they are one record, which must fit in one of etcd's requests
-MAX_SKEW_US = 24 * 3600 * 10**6
 
 
-def revoke(cluster: ClusterState, request: Revoke, secret_hash: str) -> None:
-    """A new secret voids all grants, so the list then starts afresh."""
-    check_name(request.name)
-    require(request.now_us < now_us() + MAX_SKEW_US, "the caller's clock is over a day ahead")
-    settings = cluster.settings
-    names = dict(settings.revoked) if settings.revoked_under == secret_hash else {}
-    names[request.name] = max(request.now_us, now_us(), names.get(request.name, 0))
-    require(len(names) <= MAX_NAMES, f"{MAX_NAMES} names are revoked: run `timeweave rekey`")
-    cluster.change(revoked=tuple(names.items()), revoked_under=secret_hash)
-    log.info("revoked", extra={"credential": request.name})
+class Revocations:
+    def __init__(self, cluster: ClusterState, state: StateDir | None) -> None:
+        self._cluster, self._state = cluster, state
+        self._secret_hash = digest(state.token("api")) if state else ""
+        settings = cluster.settings
+        # A new secret voids all grants, so the list then starts afresh.
+        self.names = dict(settings.revoked) if settings.revoked_under == self._secret_hash else {}
+        self.tag = digest(tuple(self.names.items()))
+
+    async def load(self) -> None:
+        """A store that was restored from a backup lacks the later ones, but the folder has them."""
+        noted = await asyncio.to_thread(self._state.revocations) if self._state else {}
+        if later := {name: at for name, at in noted.items() if at > self.names.get(name, 0)}:
+            self._store(dict(list((self.names | later).items())[:MAX_NAMES]))
+
+    def revoke(self, name: str) -> int:
+        """Returns the number of the last grant that is void."""
+        check_name(name)
+        names = self.names | {name: next_revocation(self.names.get(name, 0))}
+        require(len(names) <= MAX_NAMES, f"{MAX_NAMES} names are revoked: run `timeweave rekey`")
+        self._store(names)
+        log.info("revoked", extra={"credential": name})
+        return names[name]
+
+    async def note(self, name: str) -> None:
+        if self._state:
+            await asyncio.to_thread(self._state.note_revocation, name, self.names[name])
+
+    def _store(self, names: dict[str, int]) -> None:
+        self._cluster.change(revoked=tuple(names.items()), revoked_under=self._secret_hash)
+        self.names, self.tag = names, digest(self._cluster.settings.revoked)

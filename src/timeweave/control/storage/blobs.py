@@ -24,8 +24,6 @@ from timeweave.control.storage.store import ABSENT, Entry, Store
 from timeweave.control.storage.store import BLOB_PREFIX as PREFIX
 from timeweave.errors import Unavailable
 
-__all__ = ["Blobs", "LocalDisk", "NoSuchBlob", "blob_key", "name_of", "stored_names"]
-
 log = logging.getLogger(__name__)
 
 _PENDING, _STORED = b"pending", b"stored"

@@ -14,7 +14,6 @@ from collections.abc import Mapping
 import msgspec
 
 from timeweave.errors import Unavailable
-from timeweave.remote.statedir import StateDir
 
 LINEAGE_KEY = "lineage"
 KEPT_ERAS = 128  # a disk that has missed more is taken for a stranger's
@@ -23,14 +22,10 @@ KEPT_ERAS = 128  # a disk that has missed more is taken for a stranger's
 class Era(msgspec.Struct, frozen=True, array_like=True):
     token: str
     after: int  # the last revision of the era before it that it took over
-    cluster: str  # a hash of the secret under which it began
+    cluster: str  # the `identity` of the secret under which it began
 
 
 Lineage = tuple[Era, ...]  # oldest first. What releases up to 0.3 wrote comes before them all
-
-
-def cluster_of(state: StateDir) -> str:
-    return state.key("identity").hex()[:16]
 
 
 class Position(msgspec.Struct, frozen=True):

@@ -13,7 +13,7 @@ from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.storage.blobs import Blobs
 from timeweave.control.storage.disk import FILES_FOLDER, exclusive
 from timeweave.control.storage.files import LocalDisk
-from timeweave.control.storage.lineage import LINEAGE_KEY, cluster_of
+from timeweave.control.storage.lineage import LINEAGE_KEY
 from timeweave.control.storage.replicated.store import open_replica
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import FORMAT_KEY, Store, why_unreadable
@@ -45,7 +45,7 @@ async def open_storage(
         disk = LocalDisk(data / FILES_FOLDER, local.watchdog)
         store: Store = local
         if count == 1:
-            await _begin_alone(local, cluster_of(state))
+            await _begin_alone(local, state.identity)
             blobs = Blobs(store, disk)
         else:
             store, blobs = await open_replica(stack, state, index, data, listen, local, disk)

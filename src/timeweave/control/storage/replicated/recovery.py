@@ -20,7 +20,7 @@ import ssl
 import time
 from collections.abc import Collection, Sequence
 
-from timeweave.control.storage.lineage import Copy, Position, cluster_of, in_force
+from timeweave.control.storage.lineage import Copy, Position, in_force
 from timeweave.control.storage.replicated.credentials import Credentials
 from timeweave.control.storage.replicated.peers import Order, Peer, Phase, Report, peer_session
 from timeweave.errors import InputError, Unavailable
@@ -127,7 +127,7 @@ async def recover_without(state: StateDir, lost: Collection[int], timeout_s: flo
             raise InputError(
                 "every remaining disk is empty. To start afresh, run all the controllers"
             )
-        source = await recover(peers, reports, cluster_of(state), _SKIPPED_GENERATIONS)
+        source = await recover(peers, reports, state.identity, _SKIPPED_GENERATIONS)
         deadline_s = time.monotonic() + timeout_s
         while not all(report.ready or report.serving for report in await survey(peers)):
             if time.monotonic() > deadline_s:

@@ -12,7 +12,6 @@ from typing import TypeVar
 from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.storage.blobs import Blobs
 from timeweave.control.storage.files import Fetcher, LocalDisk
-from timeweave.control.storage.lineage import cluster_of
 from timeweave.control.storage.replicated import peers
 from timeweave.control.storage.replicated.credentials import Credentials
 from timeweave.control.storage.replicated.etcd_process import EtcdSetup, find_etcd
@@ -87,7 +86,7 @@ async def open_replica(
     neighbours = Neighbours(everyone, index, Signal())
     fetcher = Fetcher(disk, neighbours.others, neighbours.works)
     member = Member(
-        neighbours, etcd_address, setup, mirror, fetcher, data / "promised", cluster_of(state)
+        neighbours, etcd_address, setup, mirror, fetcher, data / "promised", state.identity
     )
     tls = credentials.context(ssl.Purpose.CLIENT_AUTH)
     await stack.enter_async_context(
