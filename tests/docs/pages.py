@@ -20,6 +20,10 @@ def blocks(page: Path) -> list[Block]:
     return [Block(*parts) for parts in FENCE.findall(page.read_text())]
 
 
+def printed(page: str, title: str) -> str:
+    return next(block.text for block in blocks(ROOT / page) if block.title == title)
+
+
 def prose(page: Path) -> str:
     return FENCE.sub("", page.read_text())
 

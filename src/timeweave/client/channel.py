@@ -62,6 +62,7 @@ class _Wishes:
     """What other threads ask of the group's own. Each is set once, and needs no lock."""
 
     reason: str | None = None  # why this process is breaking the group
+    departure = Departure.NONE  # if that is only since it is going
     hurry = False  # no call need wait for the link inside its host
     hung_up = False  # so the agent may not have let go of the buffers
     closed = False
@@ -97,6 +98,7 @@ class Channel:
         self.departure = Departure.NONE
         self.failed_calls = 0
         self.on_failure: Callable[[], object] | None = None  # it must not block
+        self._attempt: Resumption | None = None  # while it is RESUMING
         self._all_called = -1  # the last step of which the agent has said so
         self._wishes, self._clocks = _Wishes(), _Clocks()
         self._lock = threading.RLock()  # guards the ledger's queues, and sending
@@ -129,6 +131,19 @@ class Channel:
         """Whether it is known that the first open call waits for no rank."""
         calls = self.ledger.open.copy()
         return bool(calls) and self.phase is RUNNING and self._all_called >= calls[0].first_step
+
+    def reserve_subgroup(self, name: str) -> int:
+        """Returns its key, once a resumption that is under way has heard of it or has ended."""
+        key = self.seat.offspring.reserve(name)
+
+        def is_known() -> bool:
+            attempt = self._attempt
+            noted = attempt.joiner.noted if attempt else ()
+            return self.phase is not RESUMING or noted is None or key in noted
+
+        while not (is_known() or self._bell.until(is_known, SIGN_DELAY_S)):
+            pass
+        return key
 
     def wait_for_room(self) -> None:
         calls = self.ledger.open
@@ -183,7 +198,7 @@ class Channel:
         """Break the group. Returns once every open call has ended, even if the agent is frozen."""
         reason = f"{self.seat.who} {what_it_did}"
         if self.failure is None and self._wishes.reason is None:
-            self._wishes.reason = reason
+            self._wishes.departure, self._wishes.reason = departure, reason
             # The agent names the rank.
             words = f"it {what_it_did}"[: ipc.MAX_REASON_LENGTH]
             self.agent.offer(ipc.Abort(words, False, unreachable, departure))
@@ -201,6 +216,8 @@ class Channel:
         for call in self.ledger.open.copy() if self._thread.is_alive() else ():
             call.pending.let_end()
         self._wishes.closed = True
+        if not self._wishes.reason:
+            self._wishes.departure = Departure.EXITED
         self._bell.ring()
         self._hang_up(f"{self.seat.who} has left the group")
         self._wait_for_end()
@@ -346,7 +363,7 @@ class Channel:
                     break
                 self._reading.release()
             last_words = self.agent.last_words  # of one that restarts, so the others may resume
-            if not verdict and (last_words or (self._is_new_subgroup and self._is_outdated())):
+            if not verdict and (last_words or (self.is_new_subgroup and self._is_outdated())):
                 self._new_attempt().give_up(last_words or wishes.reason or "its agent has died")
             # An agent that drops a client goes on with a held step until the root's verdict.
             holds = self.ledger.held > self.ledger.committed
@@ -361,7 +378,7 @@ class Channel:
         self._end(verdict, agent_let_go)
         if verdict and has_agent:  # else nobody should wait for this rank
             while not self._bell.until(lambda: wishes.closed, SIGN_DELAY_S):
-                if not self.seat.show_life(self.failure, self.unreachable):
+                if not self.seat.show_life(self.failure, self.unreachable, self.departure):
                     break
 
     def _serve(self) -> ipc.Failed | None:
@@ -392,7 +409,7 @@ class Channel:
         return bool(self.ledger.open or self._wishes.reason)
 
     @property
-    def _is_new_subgroup(self) -> bool:
+    def is_new_subgroup(self) -> bool:
         """Then some of its ranks may have yet to make it, and hear of no restart through it."""
         unused = self.ledger.committed < 0 and not self.seat.membership.generation
         return unused and self._parent is not None
@@ -416,13 +433,20 @@ class Channel:
         if unused and time.monotonic() < doubt_until_s:
             clocks.doubt_until_s = 0.0  # once is enough
             return True
-        if not self._is_new_subgroup:
+        if not self.is_new_subgroup:
             return False
         ancestors = self._ancestors()
+        # A parent that a rank has left resumes no more, so it knows nothing of restarts since.
+        if any(each.departure for each in ancestors) and self._has_lost_an_agent(verdict):
+            return True
         for ancestor in ancestors:
             ancestor._nudges.put(None)
         self._pause(PARENT_READ_S)
         return any(each.phase is RESUMING for each in ancestors) or self._is_outdated()
+
+    def _has_lost_an_agent(self, verdict: ipc.Failed) -> bool:
+        agents = (member.incarnation for member in self.seat.membership.members)
+        return self.agent.incarnation not in agents
 
     def _new_attempt(self) -> Resumption:
         return Resumption(self.seat, self.ledger.committed, lambda: self._nudges.put(None))
@@ -430,6 +454,7 @@ class Channel:
     def _try_to_resume(self, verdict: ipc.Failed) -> Resumption:
         """Rejoin the same members. If the phase is still RESUMING, `verdict` says why not."""
         wishes, clocks, attempt = self._wishes, self._clocks, self._new_attempt()
+        self._attempt = attempt
         self._enter(RESUMING)
         if (left_s := clocks.left_s - clocks.silent_s) < RESUME_S:  # the first fault's runs on
             clocks.due_s = min(clocks.due_s, time.monotonic() + left_s)
@@ -444,14 +469,17 @@ class Channel:
             self._resume(attempt.admission)
         else:
             verdict.reason += f", and the group could not resume: {problem or attempt.problem}"
-            attempt.give_up(wishes.reason or verdict.reason)
+            verdict.departure = (
+                wishes.departure if wishes.reason else attempt.joiner.answer.departure
+            )
+            attempt.give_up(wishes.reason or verdict.reason, verdict.departure)
         return attempt
 
     def _resume(self, admission: Admission) -> None:
         """Issue the open calls again, from the settled step on."""
         (agent, answer), clocks = admission, self._clocks
         with self._lock, contextlib.closing(self.agent):
-            self.agent, self._all_called = agent, -1
+            self.agent, self._all_called, self._attempt = agent, -1, None
             self.seat.resume_in(answer)
             self.ledger.rewind(self.seat.membership.committed_step)
             self._enter(RUNNING)

@@ -353,9 +353,10 @@ class Group:
 
     def _open_subgroup(self, group: str, chosen: set[int], timeout_s: float) -> Group:
         own = tuple(rank for rank in self._identity.ranks if rank in chosen)
+        key, offspring = self._channel.reserve_subgroup(group), self._channel.seat.offspring
         members = tuple(
             Member(member.host, member.incarnation, kept)
-            for member in self._channel.seat.first.members
+            for member in offspring.base_of(key).members
             if (kept := tuple(rank for rank in member.ranks if rank in chosen))
         )
         request = msgspec.structs.replace(
@@ -372,6 +373,7 @@ class Group:
         launch = self._channel.seat.first.launch
         answer = Answer(Membership(identity.job, group, 0, members, launch=launch))
         subgroup = Group(identity, request, (agent, answer), parent=self)
+        offspring.add(key, subgroup._channel)
         self._subgroups = [each for each in self._subgroups if not each._closed] + [subgroup]
         return subgroup
 
@@ -434,6 +436,7 @@ class Group:
             or (met.book.unreachable if met else ()),
             messages=pairs.last_messages(),
             doubts=pairs.doubts(),
+            unused=old.seat.offspring.unused(),
             **self._claim_to_state(has_state),
             **options,
         )

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from timeweave.agent import ipc
 from timeweave.client.agent_socket import AgentSocket, NoAgent
 from timeweave.client.environment import Identity
+from timeweave.client.offspring import Offspring
 from timeweave.errors import (
     CollectiveError,
     InputError,
@@ -22,7 +23,7 @@ from timeweave.errors import (
     TimeweaveError,
     Unavailable,
 )
-from timeweave.model.membership import Membership
+from timeweave.model.membership import Departure, Membership
 from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.rendezvous import PATH, POLL_S, Answer, Join, name_ranks, shorten
 
@@ -42,16 +43,23 @@ class Joiner:
         self.has_agent, self._away_until_s = True, 0.0
         self.alive_s: float | None = None  # when all whom a resumption lacks last were
         self.dead_agents: tuple[int, ...] = ()
+        self.answer = Answer()  # the latest
+        self.noted: tuple[int, ...] | None = ()  # the last `unused` that the controllers have
         self._identity, self._sign_ticket = identity, secrets.token_hex(6)
         self._controllers = Controllers(identity.state)
         self._attempt = ("", 0)  # a ticket that may yet be admitted, and its agent's incarnation
         self._agent: AgentSocket | None = None  # that such a ticket names
 
-    def join(self, request: Join, stop: Callable[[], bool] | None = None) -> Admission:
+    def join(
+        self,
+        request: Join,
+        stop: Callable[[], bool] | None = None,
+        offspring: Offspring | None = None,
+    ) -> Admission:
         """Block until a generation admits this process. Raises CollectiveError if none does.
 
         It gives up after the request's patience, or, if there is a `stop`, once that says so.
-        Until `enter`, asking again repeats the same attempt.
+        Until `enter`, asking again repeats the same attempt. The `offspring` may grow meanwhile.
         """
         start_s = time.monotonic()
         deadline = math.inf if stop else start_s + request.patience_s
@@ -64,13 +72,17 @@ class Joiner:
                 if agent is None:
                     if time.monotonic() < self._away_until_s:
                         self._ask_for_time(request)
+                    elif request.resuming:
+                        self._ask_for_time(replace(request, stranded=True))
                     if not (agent := self._find_agent(left_s, request.generation >= 0)):
                         continue
                 request = self._with_ticket(request, agent)
                 try:
                     timeout_s = max(min(left_s, 2 * POLL_S), GREETING_S)
                     welcome = agent.greet(
-                        request.group, timeout_s, replace(request, messages=(), doubts=())
+                        request.group,
+                        timeout_s,
+                        replace(request, messages=(), doubts=(), unused=()),
                     )
                     if welcome is None and request.generation >= 0:
                         self._away_until_s = time.monotonic() + AWAY_S
@@ -79,6 +91,8 @@ class Joiner:
                     welcome = None
                     agent.hang_up()
                 request = replace(request, running=bool(welcome and welcome.running))
+                if offspring:
+                    request = replace(request, unused=offspring.unused())
                 leaving = welcome is None or left_s <= 0
                 try:
                     timeout_s = POLL_S if left_s <= 0 else 5 * POLL_S
@@ -88,6 +102,8 @@ class Joiner:
                 else:
                     if answer.membership:
                         return agent, answer
+                    if answer.noted:
+                        self.noted = request.unused
                     if answer.final or leaving:
                         self._attempt = ("", 0)
                     self.dead_agents = answer.dead_agents
@@ -195,7 +211,10 @@ class Joiner:
 
     def _ask(self, request: Join, timeout_s: float) -> Answer:
         try:
-            return self._controllers.call("POST", PATH, request, into=Answer, timeout_s=timeout_s)
+            self.answer = self._controllers.call(
+                "POST", PATH, request, into=Answer, timeout_s=timeout_s
+            )
+            return self.answer
         except Refused as error:
             raise InputError(
                 f"the controller refused {name_ranks(request.ranks)}: {error}"
@@ -213,6 +232,7 @@ class Seat:
         self.ranks = tuple(map(self.members.index, identity.ranks))
         self.resumptions = answer.resumptions  # before `first`
         self.is_newcomer = identity.ranks[0] in answer.newcomers
+        self.offspring = Offspring(self.first)
         self.who = f"{name_ranks(self.ranks)} on {identity.host}"
         self.arrival_timeout_s = request.patience_s
         self._sign_ticket = secrets.token_hex(6)
@@ -228,9 +248,14 @@ class Seat:
         fields["launch"] = self.first.launch
         return replace(self._request, generation=generation, patience_s=patience_s, **fields)
 
-    def show_life(self, failure: str | None, unreachable: tuple[str, ...]) -> bool:
+    def show_life(
+        self, failure: str | None, unreachable: tuple[str, ...], departure: Departure
+    ) -> bool:
         sign = self.request(failure, ticket=self._sign_ticket, ready=False, unreachable=unreachable)
-        return self._joiner.ask_to_be_waited_for(sign)
+        sign = replace(sign, departure=departure, awaited=self.offspring.awaited())
+        is_in_time = self._joiner.ask_to_be_waited_for(sign)
+        self.offspring.abandon(self._joiner.answer.unmade)
+        return is_in_time
 
     def new_joiner(self) -> Joiner:
         """For another thread."""
@@ -243,6 +268,7 @@ class Seat:
         if [m.ranks for m in answer.membership.members] != [m.ranks for m in self.first.members]:
             raise CollectiveError("the controllers renumbered its ranks: upgrade them")
         self.membership = answer.membership
+        self.offspring.advance(answer.membership, answer.begun)
 
     def outdates(self, other: Membership) -> bool:
         """Whether the other names an agent that this group has seen replaced."""

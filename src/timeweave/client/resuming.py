@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from timeweave.client.bell import Bell
 from timeweave.client.joining import Admission, Seat
 from timeweave.errors import TimeweaveError
+from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import QUOTING, Progress, renumber
 
 RESUME_S = 22.0  # a pause of 15 s must pass, and a sign of life may be 2 s before or after a fault
@@ -69,13 +70,13 @@ class Resumption:
             return f"late: {self.problem} within {timeout_s:g} s"
         return ""
 
-    def give_up(self, reason: str) -> None:
+    def give_up(self, reason: str, departure: Departure = Departure.NONE) -> None:
         """Returns at once. The others hear, whether they have resumed by now or not."""
         with self._lock:
             self._reason, admission, self.admission = reason, self.admission, None
         if admission:
             admission[0].close()
-        self._spawn(self._depart)
+        self._spawn(lambda: self._depart(departure))
         self._spawn(lambda: self._bell.until(lambda: self._departed, LINGER_S), daemon=False)
 
     @staticmethod
@@ -85,7 +86,7 @@ class Resumption:
     def _join(self) -> None:
         request = self._seat.request(progress=self._progress, resuming=True)
         try:
-            admission = self.joiner.join(request, stop=lambda: bool(self._reason))
+            admission = self.joiner.join(request, lambda: bool(self._reason), self._seat.offspring)
             with self._lock:
                 if self._reason:
                     admission[0].close()
@@ -97,10 +98,12 @@ class Resumption:
             self.ended = True
             self._when_ended()
 
-    def _depart(self) -> None:
+    def _depart(self, departure: Departure) -> None:
         seat = self._seat
         with contextlib.suppress(OSError, TimeweaveError):
-            farewell = seat.request(self._reason, resuming=True, withdrawn=True)
+            farewell = seat.request(
+                self._reason, resuming=True, withdrawn=True, departure=departure
+            )
             if admission := seat.new_joiner().depart(farewell, RESUME_S):
                 with contextlib.closing(admission[0]) as agent:
                     agent.send(replace(seat.attachment(), membership=admission[1].membership))

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from timeweave.model.membership import Membership
+from timeweave.model.membership import Departure, Membership
 
 PATH = "/v1/groups/join"
 PRESENCE_PATH = "/v1/groups/presence"
@@ -18,6 +18,7 @@ RESUME_POLL_S = 0.5  # shorter, since the next agent to restart waits for its cl
 MAX_FAILURE_LENGTH = 500
 QUOTING = ", which said: "  # in an answer, before a rank's own error
 ROUTES = ".messages"
+MAX_UNUSED = 4096  # subgroups with no step, that a request or a resumption lists
 
 
 class Message(NamedTuple):
@@ -29,6 +30,13 @@ class Message(NamedTuple):
     @property
     def route(self) -> tuple[int, ...]:
         return self[:3]
+
+
+class Awaited(NamedTuple):
+    """A new subgroup in which a call waits."""
+
+    key: int
+    ranks: tuple[int, ...]  # launch ids
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -69,6 +77,10 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     doubts: tuple[Message, ...] = ()  # that it holds, but could not return from
     launch: str = ""  # as in the membership that it was last in
     first_hosts: tuple[str, ...] = ()  # of `first_members`
+    unused: tuple[int, ...] | None = ()  # the keys of its subgroups with no step; None if too many
+    awaited: tuple[Awaited, ...] = ()  # in a sign of life
+    departure: Departure = Departure.NONE  # if `failure` is only that a rank has gone
+    stranded: bool = False  # its agent is long away, so this sign puts off no resumption's end
 
     @property
     def departs(self) -> bool:
@@ -88,6 +100,12 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     silent_s: float | None = None  # since all whom a resumption lacks were known to be alive
     messages: tuple[Message, ...] = ()  # that count, though a rank raised OutcomeUnknown
     dead_agents: tuple[int, ...] = ()  # incarnations for which no resumption need wait
+    departure: Departure = Departure.NONE  # if a resumption is refused only since a rank has gone
+    begun: tuple[int, ...] | None = ()  # the `unused` of all who resumed
+    noted: bool = (
+        False  # a generation that admits the ticket will have been formed from this request
+    )
+    unmade: tuple[Awaited, ...] = ()  # of those `awaited`, with the ranks that will never make them
 
 
 class Seated(msgspec.Struct, frozen=True, array_like=True):

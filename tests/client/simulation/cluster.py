@@ -49,6 +49,15 @@ class Freezable(Process):
 
     frozen_s = inf
 
+    def __init__(self, kernel: Kernel) -> None:
+        super().__init__(kernel)
+        self.lines: list[asyncio.Future] = []  # its connections to controllers
+
+    def die(self) -> None:
+        for line in self.lines:
+            line.cancel()
+        super().die()
+
     def freeze(self) -> None:
         self.frozen_s = min(self.frozen_s, self.kernel.now())
         self.stop()
@@ -127,7 +136,7 @@ class Term(Process):
         super().__init__(cluster.kernel)
         self._entries, self.cut_off = cluster.entries, False
         self._entries["term"] = Entry("term", b"", self.pid)
-        self.rendezvous = rendezvous.Rendezvous(self, tuple, {"term": self.pid})
+        self.rendezvous = rendezvous.Rendezvous(self, cluster.listed.copy, {"term": self.pid})
 
     async def _travel(self) -> None:
         await asyncio.sleep(self.kernel.random.random() * 0.01)
@@ -154,10 +163,11 @@ class Term(Process):
 
 class Controllers:
     def __init__(self, cluster: Cluster) -> None:
-        self._cluster, self.dial = cluster, None
+        self._cluster, self.dial, self._line = cluster, None, None
 
     def close(self) -> None:
-        pass
+        if self._line and not self._line.done():
+            self._line.set_result(None)
 
     def call(self, method, path, body, *, into=None, timeout_s=30.0):
         kernel = self._cluster.kernel
@@ -175,7 +185,11 @@ class Controllers:
 
     def _exchange(self, term: Term, body: bytes, due_s: float) -> bytes | None:
         kernel = term.kernel
-        task = kernel.loop.create_task(term.rendezvous.join(body), context=term.context.copy())
+        if not self._line or self._line.done():
+            self._line = kernel.loop.create_future()
+            OWNER.get().lines.append(self._line)
+        joining = term.rendezvous.join(body, line=self._line)
+        task = kernel.loop.create_task(joining, context=term.context.copy())
         task.add_done_callback(lambda _: task.cancelled() or task.exception())
         while not task.done() and kernel.now() < due_s and not (term.stopped or term.cut_off):
             kernel.block(0.5, lambda wake: task.add_done_callback(lambda _: wake()))
@@ -191,6 +205,7 @@ class Cluster:
         self.state = StateDir.create(folder / "state", ["127.0.0.1:1"])
         self.world, self.entries, self.generations = Process(kernel), {}, {}
         self.agents: dict[str, Agent] = {}
+        self.listed: list[str] = []  # groups whose roots have reported a call, and no end
         self._pulses: dict[int, Process] = {}
 
     def start_agent(self, host: str) -> None:

@@ -31,7 +31,10 @@ class Job:
         self.departed_s: dict[tuple[int, int], float] = {}  # by generation and id
         self.verdicts: dict[tuple, bool] = {}
         self.log: list[tuple] = []
-        self.ranks = [Rank(self, number) for number in range(size)]
+        self.ranks = [self.new_rank(number) for number in range(size)]
+
+    def new_rank(self, number: int):
+        return Rank(self, number)
 
     def on(self, host: str) -> list[Rank]:
         return [rank for rank in self.ranks if rank.host == host and not rank.dead]
@@ -56,7 +59,7 @@ class Job:
     def _restart(self, host: str, ranks: list[Rank]) -> None:
         self.cluster.start_agent(host)
         for rank in ranks:
-            self.ranks[rank.id] = Rank(self, rank.id)
+            self.ranks[rank.id] = self.new_rank(rank.id)
 
     def freeze(self, processes: list[Freezable], for_s: float = inf) -> None:
         if for_s == inf:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from math import inf
 from random import Random
 
@@ -73,17 +74,23 @@ def _strike(job: Job, kind: str, random: Random) -> None:
         job.freeze([rank] if kind == "freeze rank" else [agent, *job.on(rank.host)])
 
 
-def _outcome(seed: int) -> str:
+def _outcome(run, seed: int) -> str:
     try:
-        run_story(seed)
+        run(seed)
     except Exception as error:
         return f"story {seed}: {error!r}"
     return ""
 
 
-if __name__ == "__main__":
+def main(run) -> None:
     stories, first = int(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] else 0
     with ProcessPoolExecutor(cores()) as pool:
-        failures = list(filter(None, pool.map(_outcome, range(first, first + stories))))
+        failures = list(
+            filter(None, pool.map(partial(_outcome, run), range(first, first + stories)))
+        )
     print(*failures, f"{len(failures)} of {stories} stories broke a promise", sep="\n")
     sys.exit(bool(failures))
+
+
+if __name__ == "__main__":
+    main(run_story)

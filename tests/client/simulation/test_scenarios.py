@@ -9,6 +9,13 @@ import pytest
 from tests.client.simulation.cluster import simulated
 from tests.client.simulation.job import Job, Rank
 from tests.client.simulation.kernel import OWNER
+from tests.client.simulation.planting import (
+    no_holdings,
+    nothing,
+    outsiders_oust_members,
+    planting,
+    together,
+)
 from tests.client.simulation.story import run_story
 from tests.simulation.job import Violation, require
 from timeweave.agent import clients, door, presence
@@ -173,13 +180,25 @@ def an_agent_is_slow_to_stop_inside_a_reform():
         job.make_steps(2)
 
 
-def a_new_subgroup_awaits_a_late_rank_after_a_restart(then=lambda job: None):
+@contextmanager
+def awaiting_a_late_rank(restart_first):
+    """Only a subgroup that some rank has made before the restart has to resume."""
     with running("fresh", late=2) as job:
-        restart(job, "h1")
+        if restart_first:
+            restart(job, "h1")
         job.make_steps(2)
+        if not restart_first:
+            job.run(1)
+            restart(job, "h1")
         job.run(5)
-        then(job)
-        job.make_steps(1, within_s=3 * LATE_S)
+        yield job
+
+
+def a_new_subgroup_awaits_a_late_rank_after_a_restart(then=lambda job: None):
+    for restart_first in True, False:
+        with awaiting_a_late_rank(restart_first) as job:
+            then(job)
+            job.make_steps(1, within_s=3 * LATE_S)
 
 
 def that_late_rank_freezes():
@@ -260,14 +279,12 @@ def a_host_misses_a_death_while_the_root_is_frozen():
 
 
 def a_rank_is_interrupted_while_a_new_subgroup_resumes():
-    with running("fresh", late=2) as job:
-        restart(job, "h1")
-        job.make_steps(2)
-        job.run(5)
-        job.may_fail = True
-        job.ranks[1].spawn(job.ranks[1].group._subgroups[-1].abort)
-        job.run(3)
-        require(job.ranks[3].doing == "reform", "a rank waits for one that has left")
+    for restart_first in True, False:
+        with awaiting_a_late_rank(restart_first) as job:
+            job.may_fail = True
+            job.ranks[1].spawn(job.ranks[1].group._subgroups[-1].abort)
+            job.run(3)
+            require(job.ranks[3].doing == "reform", "a rank waits for one that has left")
 
 
 def interrupts_at_every_point(call, prelude):
@@ -345,35 +362,7 @@ def _ignore_farewells(monkeypatch):
     monkeypatch.setattr(deaths.Deaths, "hear_agent", hear)
 
 
-def planting(owner, name, replacement):
-    return lambda monkeypatch: monkeypatch.setattr(owner, name, replacement)
-
-
-def together(*plantings):
-    return lambda monkeypatch: [plant(monkeypatch) for plant in plantings]
-
-
-def outsiders_oust_members(monkeypatch):
-    def admissible(record, members, outsiders, alive):
-        present = generations._ranks(members)
-        return generations._latest(j for j in outsiders if present.isdisjoint(j.ranks))
-
-    def reform(record, members, outsiders, alive, quiet_s, waited_s, real=generations._reform):
-        whole = generations._ranks(members + outsiders) >= generations._ranks(
-            record.membership.members
-        )
-        return real(record, members, outsiders, alive, inf if whole else quiet_s, waited_s)
-
-    monkeypatch.setattr(generations, "_admissible", admissible)
-    monkeypatch.setattr(generations, "_reform", reform)
-
-
-def nothing(*_):
-    return None
-
-
 no_reports = planting(presence.Reporter, "_send", nothing)
-no_holdings = planting(Sightings, "note_holdings", nothing)
 no_stand_in = planting(clients.Connection, "stand_in", nothing)
 endless_patience = planting(Sightings, "silent_s", lambda *_: 0.0)
 calls_never_start = planting(ledger.Ledger, "step_since", lambda *_: inf)

@@ -123,5 +123,6 @@ class Attendance:
             unknown = may_yet_speak or self._deaths.is_restarting(member.host)
             if any(present) or (holdings is None and unknown):
                 holders.update(member.ranks)
+        heard |= all(self._deaths.has_ended(member.incarnation) for member in old.members)
         listed = not heard and any(launch_name(each) == old.group for each in self._running())
         return holders, listed

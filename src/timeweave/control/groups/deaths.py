@@ -2,19 +2,20 @@
 
 While a group resumes no agent watches the others, and silence may be a pause. But a dead process
 closes its sockets. An agent keeps one connection for its heartbeats, and says so before it stops in
-order. It also reports ranks whose process has ended.
+order. It also reports ranks whose process has ended. While it is away, each rank keeps one itself.
 """
 
 from __future__ import annotations
 
+import asyncio
 import time
 from collections.abc import Callable, Mapping
 from math import inf
 
-from cachetools import TTLCache
+from cachetools import LRUCache, TTLCache
 
 from timeweave.remote.connection import SILENCE_S
-from timeweave.remote.rendezvous import Seated, launch_name
+from timeweave.remote.rendezvous import Join, Seated, launch_name
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 MAX_ENTRIES = 1 << 16
@@ -36,6 +37,9 @@ class Deaths:
         self._away: TTLCache[str, float] = _table()  # until when each host's restart may last
         self._exits: TTLCache[str, dict[int, tuple[int, str]]]  # by launch: generation and host
         self._exits = _table()
+        self._ended_s: LRUCache[int, float] = LRUCache(MAX_ENTRIES)  # of agents, in order or not
+        self._lines: TTLCache[tuple[str, int], tuple[float, asyncio.Future]]  # by launch and rank
+        self._lines = _table()
 
     def hear_agent(self, host: str, incarnation: int, connection: object, stopping: bool) -> bool:
         """Returns whether `connection` is new, and so has yet to be watched."""
@@ -48,13 +52,39 @@ class Deaths:
         _, before = self._heard.get(incarnation, (0, None))
         self._heard[incarnation] = time.monotonic(), connection
         self._closed.pop(incarnation, None)
+        self._ended_s.pop(incarnation, None)
         return connection is not before
 
     def note_closed(self, host: str, incarnation: int, connection: object) -> None:
         now_s, (heard_s, latest) = time.monotonic(), self._heard.get(incarnation, (-inf, None))
         in_order = incarnation in self._stopped.get(host, ())
-        if connection is latest and now_s < heard_s + PROMPT_S and not in_order:
-            self._closed[incarnation] = now_s, host
+        if connection is latest and now_s < heard_s + PROMPT_S:
+            self._ended_s[incarnation] = now_s
+            if not in_order:
+                self._closed[incarnation] = now_s, host
+
+    def has_ended(self, incarnation: int) -> bool:
+        return time.monotonic() > self._ended_s.get(incarnation, inf) + GRACE_S
+
+    def hear_rank(self, join: Join, line: asyncio.Future | None) -> None:
+        """A rank with no agent asks for time again and again, on one connection to its launch."""
+        key = join.group, join.ranks[0]
+        _, before = self._lines.pop(key, (0.0, None))
+        if not (line and join.resuming and not join.ready and join.launch_size):
+            return
+
+        def closed(_: object) -> None:
+            heard = self._lines.get(key)
+            if heard and heard[1] is line and time.monotonic() < heard[0] + SILENCE_S:
+                asyncio.get_running_loop().call_later(GRACE_S, gone, heard)
+
+        def gone(heard: object) -> None:
+            if self._lines.get(key) is heard:
+                self.note_exit(join.host, Seated(join.group, join.generation, join.ranks))
+
+        self._lines[key] = time.monotonic(), line
+        if line is not before:
+            line.add_done_callback(closed)
 
     def agents(self, silent_s: Callable[[str], float]) -> tuple[int, ...]:
         """Their incarnations, with those that they had just replaced. `silent_s` is of a host."""

@@ -32,9 +32,9 @@ import msgspec
 
 from timeweave.control.groups.blame import judge
 from timeweave.control.groups.verdicts import Owed, settle_messages
-from timeweave.model.membership import QUORUM, Member, Membership
+from timeweave.model.membership import QUORUM, Departure, Member, Membership
 from timeweave.remote.release import name_release
-from timeweave.remote.rendezvous import Join, Message, name_ranks
+from timeweave.remote.rendezvous import MAX_UNUSED, Join, Message, name_ranks
 
 GRACE_S = 2.5
 REMEMBERED_GENERATIONS = 256  # besides those that a rank which was left out may come from
@@ -59,6 +59,8 @@ class Record(msgspec.Struct, frozen=True):
     unheard: dict[int, tuple[int, ...]] = {}  # by rank: generations of whose end it may yet ask
     entered: dict[int, int] = {}  # by rank: the generation that admitted its process, unless 0
     launch_size: int = 0
+    departure: Departure = Departure.NONE  # if it is `broken` only since a rank has gone
+    begun: tuple[int, ...] | None = ()  # subgroups that some rank had made before it resumed
 
     def has_outlived(self, join: Join) -> bool:
         """Whether it comes from an earlier launch under this name."""
@@ -218,8 +220,13 @@ def _last_counted_step(record: Record, members: Sequence[Join]) -> int:
 
 def _resume(record: Record, members: Sequence[Join]) -> Record:
     following = _next(record, members, _last_counted_step(record, members), record.suspects)
+    begun = {key for join in members for key in join.unused or ()}
+    known = len(begun) <= MAX_UNUSED and all(join.unused is not None for join in members)
     return msgspec.structs.replace(
-        following, resumptions=record.resumptions + 1, resumed=record.resumed + 1
+        following,
+        resumptions=record.resumptions + 1,
+        resumed=record.resumed + 1,
+        begun=tuple(sorted(begun)) if known else None,
     )
 
 

@@ -27,6 +27,7 @@ from timeweave.control.groups.presence import Sightings
 from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
+from timeweave.model.membership import Departure
 from timeweave.remote.connection import Refused
 from timeweave.remote.credentials import foreign
 from timeweave.remote.quota import Quota
@@ -36,6 +37,7 @@ from timeweave.remote.rendezvous import (
     QUOTING,
     RESUME_POLL_S,
     Answer,
+    Awaited,
     Holding,
     Join,
     Presence,
@@ -85,6 +87,7 @@ class _Meeting:
     is_new: bool = False  # a subgroup that some of its ranks may have yet to make
     waiting: Wait = _UNREAD
     broken: str = ""  # why the present generation cannot resume
+    departure: Departure = Departure.NONE  # if that is only since a rank has gone
     rivals: dict[str, str] = field(default_factory=dict)  # why each of these tickets is refused
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
@@ -93,6 +96,7 @@ class _Meeting:
     def adopt(self, record: Record | None, revision: int) -> None:
         if record != self.record:
             self.record, self.encoded, self.broken = record, {}, record.broken if record else ""
+            self.departure = record.departure if record else Departure.NONE
             self.waiting = Wait("its group has yet to hear of it")
             if record:  # one that was replaced must ask again, which a dead process cannot
                 self._forget_rivals(record)
@@ -146,13 +150,28 @@ class _Meeting:
                 in_doubt=self.waiting.in_doubt and refusal == self.waiting.reason,
                 silent_s=silent_s if silent_s < inf else None,
                 dead_agents=dead_agents,
+                departure=self.departure,
+                noted=self.revision is not None,
+                unmade=tuple(filter(None, map(self._unmade, join.awaited))),
             )
             return msgspec.json.encode(answer)
         if settled not in self.encoded:
             answer = Answer(record.membership, settled, "", record.newcomers, record.resumptions)
-            answer = msgspec.structs.replace(answer, messages=record.counted)
+            answer = msgspec.structs.replace(answer, messages=record.counted, begun=record.begun)
             self.encoded[settled] = msgspec.json.encode(answer)
         return self.encoded[settled]
+
+    def _unmade(self, subgroup: Awaited) -> Awaited | None:
+        joins = (each.join for each in self.arrivals.values() if not each.join.resuming)
+        members = (join for join in joins if self.record and self.record.has_member(join))
+        without = (j for j in members if j.unused is not None and subgroup.key not in j.unused)
+        ranks = {rank for join in without for rank in join.ranks}.intersection(subgroup.ranks)
+        return Awaited(subgroup.key, tuple(sorted(ranks))) if ranks else None
+
+    def end_resuming(self, reason: str, departure: Departure) -> None:
+        if not self.broken:
+            self.broken, self.departure = reason, departure
+            self.changed.notify()
 
     def needs_reading(self) -> bool:
         """A reform must notice being cut off, and a resumption a departure stored meanwhile."""
@@ -208,11 +227,15 @@ class Rendezvous:
         for seat in presence.exits:
             self.deaths.note_exit(presence.host, seat)
 
-    async def join(self, body: bytes, owner: str = "") -> bytes:
-        """Answer a `Join` once it is admitted, or after POLL_S with what is missing."""
+    async def join(self, body: bytes, owner: str = "", line: asyncio.Future | None = None) -> bytes:
+        """Answer a `Join` once it is admitted, or after POLL_S with what is missing.
+
+        `line` lasts as long as the caller's connection.
+        """
         join = _decode(body)
         if refusal := foreign(owner, join.group):
             raise Refused(refusal, 403)
+        self.deaths.hear_rank(join, line)
         meeting = self._meetings.get(join.group) or self._open(join.group)
         if not meeting.admits(join):
             if _other_size(meeting, join) and meeting.revision is None:
@@ -221,7 +244,7 @@ class Rendezvous:
             if refusal := _other_size(meeting, join):
                 raise InputError(refusal)
             now = time.monotonic()
-            if join.resuming and not join.departs:
+            if join.resuming and not (join.departs or join.stranded):
                 seat = Seated(join.group, join.generation, join.ranks, ended=True)
                 self._sightings.note(join.host, seat)
             table = meeting.arrivals if join.ready else meeting.signs
@@ -230,7 +253,7 @@ class Rendezvous:
                     meeting.waiting = dataclasses.replace(meeting.waiting, in_doubt=False)
                 arrival = table.setdefault(join.ticket, _Arrival(join, now, now))
                 arrival.join, arrival.last_s = join, now
-                brisk = join.resuming and now < arrival.first_s + BRISK_S
+                brisk = join.resuming and (not join.ready or now < arrival.first_s + BRISK_S)
                 await meeting.changed.until(
                     lambda: meeting.admits(join) or bool(meeting.refusal(join)),
                     RESUME_POLL_S * join.ready if brisk else POLL_S,
@@ -252,7 +275,9 @@ class Rendezvous:
         """Stored, since a rank may make its subgroup long after another has left it."""
         record = meeting.record or (first_record(join) if join.first_members else None)
         if record and record.membership.generation == join.generation and not record.broken:
-            record = msgspec.structs.replace(record, broken=_failure(join))
+            record = msgspec.structs.replace(
+                record, broken=_failure(join), departure=join.departure
+            )
             if not await self._write(join.group, meeting, record):
                 raise Unavailable("the group's record has changed")
 
@@ -337,12 +362,11 @@ class Rendezvous:
             failed += self._cut_off_in_parents(group)
         exits = await self._exits(group, record)
         exited = min(meeting.waiting.missing.intersection(exits), default=None)
-        if failed and not meeting.broken:
-            meeting.broken = _failure(failed[0])
-            meeting.changed.notify()
-        elif exited is not None and not meeting.broken:
-            meeting.broken = f"rank {exited} on host {exits[exited]} has left: it has exited"
-            meeting.changed.notify()
+        if failed:
+            meeting.end_resuming(_failure(failed[0]), failed[0].departure)
+        elif exited is not None:
+            reason = f"rank {exited} on host {exits[exited]} has left: it has exited"
+            meeting.end_resuming(reason, Departure.EXITED)
         contested = _contested(meeting, arrivals, now)
         joins = [
             each.join
@@ -440,7 +464,9 @@ def _decode(body: bytes) -> Join:
     progress = join.progress
     numbers = join.incarnation, join.generation, progress.committed, progress.held, join.protocol
     first = [rank for ranks in join.first_members for rank in ranks]
-    messages = chain(*join.messages, *join.doubts, *join.state_messages, [join.state_step])
+    messages = chain(
+        *join.messages, *join.doubts, *join.state_messages, [join.state_step], join.unused or ()
+    )
     if not all(-1 <= number < 1 << 62 for number in (*numbers, *first, *messages)):
         raise InputError("a number in the request to join a group is out of range")
     if not join.launch_size and (not first or join.generation < 0):

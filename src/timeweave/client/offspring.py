@@ -1,0 +1,85 @@
+"""What keeps a generation's ranks in agreement on subgroups that only some of them have made.
+
+Each rank derives a subgroup on its own, at its own time, and all must name the same agents. So each
+tells a resumption which of its subgroups have yet to step. Those keep the agents that they began
+with, and resume like any group. All others begin with the new agents, and need no controller.
+
+A reform is told the same, so that nobody waits in a subgroup for a rank that will never make it.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from xxhash import xxh3_64_intdigest
+
+from timeweave.model.membership import Membership
+from timeweave.remote.rendezvous import MAX_UNUSED, Awaited, family_of, name_ranks
+
+if TYPE_CHECKING:
+    from timeweave.client.channel import Channel
+
+
+class Offspring:
+    def __init__(self, first: Membership) -> None:
+        self._base = first
+        self._begun: dict[int, Membership] = {}  # by key: the base that some rank has used
+        self._unused: dict[int, Channel | None] = {}  # None before it opens, and once it has ended
+        self._too_many, self._tidy_at = False, 1
+
+    def reserve(self, name: str) -> int:
+        """Returns its key."""
+        if len(self._unused) >= self._tidy_at:
+            self._tidy()
+        key = xxh3_64_intdigest(name.encode()) >> 2
+        if not self._too_many:
+            self._unused[key] = None
+        return key
+
+    def base_of(self, key: int) -> Membership:
+        """The parent's generation, whose agents the subgroup begins with."""
+        base = self._base  # first, since `advance` sets it last
+        return self._begun.get(key, base)
+
+    def add(self, key: int, channel: Channel) -> None:
+        if key in self._unused:
+            self._unused[key] = channel
+
+    def unused(self) -> tuple[int, ...] | None:
+        """The keys of those with no step yet. None if there have been too many to list."""
+        self._tidy()
+        return None if self._too_many else tuple(self._unused.copy())
+
+    def _tidy(self) -> None:
+        for key, channel in self._unused.copy().items():
+            if channel and not channel.is_new_subgroup:
+                self._unused.pop(key, None)
+            elif channel and channel.failure:
+                self._unused[key] = None
+        self._too_many |= len(self._unused) > MAX_UNUSED
+        self._tidy_at = 2 * len(self._unused) + 1
+
+    def advance(self, resumed: Membership, begun: Iterable[int] | None) -> None:
+        """`begun` is from all ranks. If that is not known, all go on with the old agents."""
+        if begun is not None:
+            self._begun = dict.fromkeys(begun, self._base) | self._begun
+            self._base = resumed
+
+    def _waiting(self) -> dict[int, Channel]:
+        """Routes hear from the agents that the other end's messages have ended."""
+        return {
+            key: channel
+            for key, channel in self._unused.copy().items()
+            if channel and channel.ledger.open and channel.is_new_subgroup
+            if not (channel.all_have_called or family_of(channel.seat.first.group))
+        }
+
+    def awaited(self) -> tuple[Awaited, ...]:
+        return tuple(Awaited(key, each.seat.members) for key, each in self._waiting().items())
+
+    def abandon(self, unmade: Iterable[Awaited]) -> None:
+        for key, ids in unmade:
+            if channel := self._waiting().get(key):
+                ranks = name_ranks(map(channel.seat.members.index, ids))
+                channel.abort(f"waited for {ranks}, which reformed the parent group instead")

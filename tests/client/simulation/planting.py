@@ -1,0 +1,36 @@
+"""Puts old bugs back, to show that a story would catch them."""
+
+from math import inf
+
+from timeweave.control.groups import generations
+from timeweave.control.groups.presence import Sightings
+
+
+def planting(owner, name, replacement):
+    return lambda monkeypatch: monkeypatch.setattr(owner, name, replacement)
+
+
+def together(*plantings):
+    return lambda monkeypatch: [plant(monkeypatch) for plant in plantings]
+
+
+def outsiders_oust_members(monkeypatch):
+    def admissible(record, members, outsiders, alive):
+        present = generations._ranks(members)
+        return generations._latest(j for j in outsiders if present.isdisjoint(j.ranks))
+
+    def reform(record, members, outsiders, alive, quiet_s, waited_s, real=generations._reform):
+        whole = generations._ranks(members + outsiders) >= generations._ranks(
+            record.membership.members
+        )
+        return real(record, members, outsiders, alive, inf if whole else quiet_s, waited_s)
+
+    monkeypatch.setattr(generations, "_admissible", admissible)
+    monkeypatch.setattr(generations, "_reform", reform)
+
+
+def nothing(*_):
+    return None
+
+
+no_holdings = planting(Sightings, "note_holdings", nothing)

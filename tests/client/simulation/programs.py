@@ -1,0 +1,52 @@
+"""Short programs on the simulated cluster, with one process on each host."""
+
+from __future__ import annotations
+
+import contextlib
+
+import timeweave
+from tests.client.simulation.cluster import Cluster, Freezable, simulated
+from tests.simulation.job import require
+
+
+class Program(Freezable):
+    """`work(group)` runs once it has connected. What that returns or raises is its `result`."""
+
+    def __init__(self, cluster: Cluster, work, rank: int, size: int, host: int, timeout_s: float):
+        super().__init__(cluster.kernel)
+        self.ended, self.result = False, None
+        where = {"state_dir": cluster.state.path, "host": f"h{host}", "launch": "launch"}
+        where["job"] = "default"
+
+        def main() -> None:
+            try:
+                self.result = work(timeweave.connect(timeout_s, ranks=[rank], size=size, **where))
+            except timeweave.TimeweaveError as error:
+                self.result = error
+            self.ended = True
+
+        self.spawn(main)
+
+
+class Stage:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.kernel, self.sleep = cluster, cluster.kernel, cluster.kernel.block
+
+    def launch(self, work, hosts, timeout_s: float = 60.0) -> list[Program]:
+        places = enumerate(hosts)
+        return [Program(self.cluster, work, i, len(hosts), host, timeout_s) for i, host in places]
+
+    def results(self, programs: list[Program], within_s: float = 200.0) -> list:
+        ended = self.kernel.run(within_s, lambda: all(each.ended for each in programs))
+        require(ended, f"no end in {within_s} s: {[each.result for each in programs]}")
+        return [each.result for each in programs]
+
+    def kill(self, host: int, program: Program) -> None:
+        program.die()
+        self.cluster.agents[f"h{host}"].die()
+
+
+@contextlib.contextmanager
+def staged(hosts: int, seed: int = 0):
+    with simulated(seed, hosts) as cluster:
+        yield Stage(cluster)

@@ -1,0 +1,528 @@
+"""What reforms, restarts and other launches do to short programs, each with its old bug."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+from tests.client.simulation.planting import (
+    no_holdings,
+    nothing,
+    outsiders_oust_members,
+    planting,
+    together,
+)
+from tests.client.simulation.programs import Program, staged
+from tests.simulation.job import Violation, require
+from timeweave import CollectiveError
+from timeweave.client import channel, errors_met, group, joining, newcomer, offspring, resuming
+from timeweave.control.groups import archive, attendance, deaths, generations, rendezvous
+from timeweave.model.membership import Departure
+
+
+def expect(found, *wanted):
+    require(found == list(wanted), f"the programs ended with {found}")
+
+
+def fails(call, *arguments):
+    with contextlib.suppress(CollectiveError):
+        call(*arguments)
+        require(False, "a call succeeded")
+
+
+def add_up(group):
+    total = np.zeros(1, np.int64)
+    group.all_reduce(total, np.ones(1, np.int64))
+    return int(total[0])
+
+
+def is_still_a_newcomer(first_calls):
+    """All are newcomers, in a launch that has started again."""
+
+    def work(group):
+        first_calls(group)
+        return group.reform().rejoined
+
+    with staged(3) as stage:
+        stage.results(stage.launch(lambda group: group.close(), range(3)))
+        return stage.results(stage.launch(work, range(3)))
+
+
+def a_barrier_brings_no_state():
+    expect(is_still_a_newcomer(lambda group: group.barrier()), True, True, True)
+
+
+def a_subgroups_broadcast_fails():
+    def calls(group):
+        add_up(group)
+        part = group.subgroup(range(3))
+        part.abort() if group.rank == 0 else fails(part.broadcast, np.zeros(1))
+
+    expect(is_still_a_newcomer(calls), False, True, True)
+
+
+def a_subgroups_receive_is_unanswered():
+    def calls(group):
+        add_up(group)
+        if group.rank == 2:
+            group.subgroup(range(3)).irecv(np.zeros(1), 0)
+
+    expect(is_still_a_newcomer(calls), False, False, True)
+
+
+def the_only_calls_are_in_subgroups():
+    def calls(group):
+        for _ in range(3 * newcomer.LEAST_KEPT):
+            with group.subgroup(range(3)) as part:
+                part.broadcast(np.zeros(1))
+                add_up(part)
+
+    expect(is_still_a_newcomer(calls), False, False, False)
+
+
+def a_newcomers_first_call_raises_and_counts():
+    def work(group):
+        try:
+            add_up(group)
+            raised = False
+        except CollectiveError:
+            raised = True
+        outcome = group.reform()
+        require(outcome.counted != outcome.rejoined, f"it was told {outcome}")
+        return raised and outcome.counted
+
+    def crash_once_committed(cluster):
+        steps = (each._committed for each in cluster.generations.values())
+        if not any(steps):
+            return cluster.world.after(1e-4, crash_once_committed, cluster)
+        cluster.agents["h2"].die()
+        cluster.start_agent("h2")
+
+    doubts = 0
+    for seed in range(6):
+        with staged(3, seed) as stage:
+            stage.results(stage.launch(lambda group: group.close(), range(3)))
+            programs = stage.launch(work, range(3))
+            crash_once_committed(stage.cluster)
+            doubts += sum(stage.results(programs))
+    assert doubts
+
+
+def a_subgroups_call_raises_and_its_parent_reforms():
+    def work(group):
+        with group.subgroup(range(3)) as part:
+            part.abort() if group.rank == 0 else fails(add_up, part)
+        return group.reform().counted, group.reform().counted
+
+    with staged(3) as stage:
+        found = stage.results(stage.launch(work, range(3)))
+    expect(found, (True, True), (False, True), (False, True))
+
+
+def a_call_from_before_the_reform_raises():
+    def work(group):
+        if group.rank == 0:
+            group.abort()
+            return [group.reform().counted for _ in range(2)]
+        pending = group.start.barrier()
+        first = group.reform().counted
+        fails(pending.wait)
+        return [first, group.reform().counted]
+
+    with staged(2) as stage:
+        expect(stage.results(stage.launch(work, range(2))), [True, True], [True, False])
+
+
+def an_old_subgroups_call_has_failed_unseen():
+    def work(group):
+        buffer, part = np.ones(1), group.subgroup(range(2))
+        part.start.all_reduce(buffer, buffer).join() if group.rank else part.abort()
+        group.reform()
+        group.all_reduce(buffer, buffer)
+        return buffer[0]
+
+    with staged(2) as stage:
+        expect(stage.results(stage.launch(work, range(2))), 2, 2)
+
+
+def a_rank_reforms_in_place_of_making_a_subgroup():
+    def work(group):
+        if group.rank:
+            fails(group.subgroup(range(3)).barrier)
+        return group.reform().members
+
+    with staged(3) as stage:
+        expect(stage.results(stage.launch(work, range(3)), within_s=10), *[(0, 1, 2)] * 3)
+
+
+def a_rank_is_busy_and_no_root_can_tell_it():
+    def work(group):
+        group.barrier()
+        stage.sleep(20 if group.rank == 4 else 5)
+        return group.reform().members
+
+    with staged(5) as stage:
+        programs = stage.launch(work, range(5))
+        stage.kernel.run(4)
+        for process in programs[0], stage.cluster.agents["h0"]:
+            process.freeze()
+        stage.cluster.agents["h4"].cut_s = stage.kernel.now()  # the model's verdicts need no root
+        expect(stage.results(programs[1:]), *[(1, 2, 3, 4)] * 4)
+
+
+def the_smaller_side_comes_first():
+    def work(group):
+        group.barrier()
+        stage.sleep(5 if group.rank == 3 else 60)
+        return group.reform(min_size=1).members
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4), timeout_s=300)
+        stage.kernel.run(4)
+        stage.cluster.agents["h3"].cut_s = stage.kernel.now()
+        found = stage.results(programs[:3])
+        require(all(isinstance(each, tuple) for each in found), f"they were told {found}")
+
+
+def a_rank_has_yet_to_make_a_subgroup_that_reforms():
+    def work(group):
+        group.barrier()
+        stage.sleep(20 if group.rank == 2 else 4)
+        part = group.subgroup(range(5))
+        fails(part.barrier)
+        return part.reform().members
+
+    with staged(5) as stage:
+        programs = stage.launch(work, range(5))
+        stage.kernel.run(5)
+        stage.kill(4, programs[4])
+        expect(stage.results(programs[:4]), *[(0, 1, 2, 3)] * 4)
+
+
+def a_rank_has_closed_a_subgroup_that_reforms():
+    def work(group):
+        part = group.subgroup(range(3))
+        return part.reform().members if group.rank else part.close()
+
+    with staged(3) as stage:
+        expect(stage.results(stage.launch(work, range(3)), within_s=10), None, (1, 2), (1, 2))
+
+
+def a_reform_falls_into_a_restart():
+    def work(group):
+        group.barrier()
+        stage.sleep(2)
+        return group.reform().members
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(1)
+        stage.cluster.restart_agent("h2", away_s=15)
+        expect(stage.results(programs), *[(0, 1, 2)] * 3)
+
+
+def an_agent_restarts_between_two_tries_of_a_reform():
+    def interrupt(joiner, *arguments, real=joining.Joiner._ask):
+        answer = real(joiner, *arguments)
+        if joiner is interrupted.get("joiner") and answer.membership:
+            interrupted.clear()
+            raise KeyboardInterrupt
+        return answer
+
+    def work(group):
+        group.barrier()
+        if group.rank == 2:
+            interrupted["joiner"] = group._joiner
+            with pytest.raises(KeyboardInterrupt):
+                group.reform()
+            stage.cluster.restart_agent("h2", away_s=0.5)
+            stage.sleep(10)
+        group.reform()
+        return add_up(group)
+
+    interrupted = {}
+    with staged(3) as stage, pytest.MonkeyPatch.context() as patch:
+        patch.setattr(joining.Joiner, "_ask", interrupt)
+        expect(stage.results(stage.launch(work, range(3))), 3, 3, 3)
+
+
+def greet(group):
+    """Rank 0's first message to rank 1."""
+    inbox = np.zeros(1)
+    group.recv(inbox, 0) if group.rank else group.send(np.ones(1), 1)
+    return bool(inbox[0] or not group.rank)
+
+
+def subgroups_are_made_after_a_restart_with_no_controller():
+    def work(group):
+        group.barrier()
+        stage.sleep(10)
+        return greet(group) and add_up(group.subgroup(range(2)))
+
+    with staged(2) as stage:
+        programs = stage.launch(work, range(2))
+        stage.kernel.run(1)
+        stage.cluster.restart_agent("h1", away_s=0.5)
+        stage.kernel.run(8)
+        stage.cluster.term.die()
+        expect(stage.results(programs), 2, 2)
+
+
+def ranks_make_a_subgroup_on_either_side_of_a_restart():
+    for early_s in 0.5, 1.05, 1.5, 2.02:
+
+        def work(group, early_s=early_s):
+            group.barrier()
+            stage.sleep(10 if group.rank else early_s)
+            return add_up(group.subgroup(range(3)))
+
+        with staged(3) as stage:
+            programs = stage.launch(work, range(3))
+            stage.kernel.run(1)
+            stage.cluster.restart_agent("h1", away_s=1)
+            expect(stage.results(programs), 3, 3, 3)
+
+
+def a_rank_has_finished_before_a_restart(finish_s=0.0):
+    def work(group):
+        group.barrier()
+        stage.sleep(finish_s if group.rank == 2 else 10)
+        return group.close() if group.rank == 2 else greet(group)
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(2)
+        stage.cluster.restart_agent("h1", away_s=2)
+        expect(stage.results(programs), True, True, None)
+
+
+def a_rank_finishes_during_a_restart():
+    a_rank_has_finished_before_a_restart(finish_s=3)
+
+
+def a_host_is_killed_while_its_agent_is_away():
+    def work(group):
+        with contextlib.suppress(CollectiveError):
+            while group.barrier():
+                stage.sleep(0.1)
+        return group.reform().members
+
+    for after_s in 2, 8:
+        with staged(3) as stage:
+            programs = stage.launch(work, range(3))
+            stage.kernel.run(1)
+            stage.cluster.restart_agent("h2", away_s=1000)
+            stage.kernel.run(after_s)
+            programs[2].die()
+            expect(stage.results(programs[:2], within_s=8), (0, 1), (0, 1))
+
+
+def a_replaced_process_ends_long_after():
+    def work(group):
+        while not group.newcomers:
+            stage.sleep(5)
+            group.reform(admit=True)
+        group.barrier()
+        stage.sleep(50)
+        return add_up(group)
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(1)
+        old, programs[2] = programs[2], Program(stage.cluster, work, 2, 3, 2, 60)
+        old.freeze()
+        stage.kernel.run(50)
+        old.die()
+        stage.kernel.run(2)
+        stage.cluster.restart_agent("h2", away_s=1)
+        expect(stage.results(programs), 3, 3, 3)
+
+
+def a_second_launch_waits(hosts, disturb):
+    def running(group):
+        for _ in range(5):
+            stage.sleep(3 + group.rank * 0.3)
+            add_up(group)
+            stage.sleep(group.rank * 0.3)
+            disturb(group, stage)
+        with group:
+            return group.hosts
+
+    with staged(6) as stage:
+        first = stage.launch(running, range(3))
+        stage.kernel.run(1)
+        second = stage.launch(lambda group: (group.hosts, first[0].ended), hosts, timeout_s=100)
+        expect(stage.results(first), *[("h0", "h1", "h2")] * 3)
+        expect(stage.results(second), *[(tuple(f"h{i}" for i in hosts), True)] * len(hosts))
+
+
+def a_second_launch_waits_while_the_first_admits():
+    for hosts in (3, 4, 5), (0, 1, 2), (3, 4):
+        a_second_launch_waits(hosts, lambda group, _: group.reform(admit=True))
+
+
+def a_second_launch_waits_while_an_agent_restarts():
+    def restart(group, stage):
+        if group.rank == 1 and not group.generation and not hasattr(stage, "restarted"):
+            stage.restarted = stage.cluster.restart_agent("h1", away_s=1)
+
+    for hosts in (3, 4, 5), (3, 4):
+        a_second_launch_waits(hosts, restart)
+
+
+def a_second_launch_waits_while_the_first_loses_a_host():
+    def running(group):
+        stage.sleep(5)
+        return group.reform(admit=True).members
+
+    with staged(6) as stage:
+        first = stage.launch(running, range(3))
+        stage.kernel.run(1)
+        stage.launch(nothing, (3, 4, 5))
+        stage.kill(2, first[2])
+        expect(stage.results(first[:2]), (0, 1), (0, 1))
+
+
+def a_name_is_used_again_on_an_empty_store():
+    def work(group):
+        with group, group.subgroup(range(2)) as part:
+            return add_up(group), add_up(part), greet(group)
+
+    with staged(2) as stage:
+        for _ in range(2):
+            expect(stage.results(stage.launch(work, range(2))), *[(2, 2, True)] * 2)
+            stage.kernel.run(1)
+            stage.cluster.entries.pop(f"{archive.PREFIX}default:launch:0")
+
+
+def a_launch_whose_first_host_died_starts_elsewhere(dead=(0,)):
+    with staged(6) as stage:
+        stage.cluster.listed.append("default:launch:0")  # its root never reports its end
+        first = stage.launch(lambda group: stage.sleep(5) or group.close(), range(3))
+        stage.kernel.run(4)
+        for host in dead:
+            stage.kill(host, first[host])
+        stage.kernel.run(10)
+        expect(stage.results(stage.launch(add_up, (3, 4, 5), timeout_s=10)), 3, 3, 3)
+
+
+def a_launch_whose_hosts_all_died_starts_elsewhere():
+    a_launch_whose_first_host_died_starts_elsewhere(dead=range(3))
+
+
+def barriers_give(monkeypatch):
+    def note(self, book, number, gives, gets, real=newcomer.Standing.note):
+        real(self, book, number, True, gets)
+
+    monkeypatch.setattr(newcomer.Standing, "note", note)
+
+
+def subgroups_are_not_looked_at(monkeypatch):
+    def start(self, lineage, *rest, real=newcomer.Standing.__init__):
+        real(self, lineage[-1:], *rest)
+
+    monkeypatch.setattr(newcomer.Standing, "__init__", start)
+
+
+def judged_before_the_settlement(monkeypatch):
+    def conditions(self, _, real=newcomer.Newcomer.conditions):
+        return real(self, lambda _: False)
+
+    monkeypatch.setattr(newcomer.Newcomer, "conditions", conditions)
+
+
+def errors_elsewhere_are_ignored(monkeypatch):
+    def first(self, real=errors_met.ErrorsMet.first):
+        self.elsewhere.clear()
+        return real(self)
+
+    monkeypatch.setattr(errors_met.ErrorsMet, "first", first)
+
+
+def only_own_failures_are_forgotten(self):
+    self._hazards.forget(self._channel)
+
+
+def the_socket_is_dropped(monkeypatch):
+    dropped = property(nothing, lambda _, agent: agent and agent.close())
+    monkeypatch.setattr(joining.Joiner, "_agent", dropped, raising=False)
+
+
+def departures_have_no_type(monkeypatch):
+    def give_up(self, reason, _=None, real=resuming.Resumption.give_up):
+        real(self, reason, Departure.NONE)
+
+    monkeypatch.setattr(resuming.Resumption, "give_up", give_up)
+
+
+def launches_have_no_id(monkeypatch):
+    def membership(*fields, real=generations.Membership, **_):
+        return real(*fields[:5])
+
+    monkeypatch.setattr(generations, "Membership", membership)
+
+
+def any_exit_counts(self, group, _, real=deaths.Deaths.exits):
+    return real(self, group, {})
+
+
+def new_agents_for_all(self, resumed, _):
+    self._base = resumed
+
+
+BUGS = {
+    a_barrier_brings_no_state: barriers_give,
+    a_subgroups_broadcast_fails: subgroups_are_not_looked_at,
+    a_subgroups_receive_is_unanswered: subgroups_are_not_looked_at,
+    the_only_calls_are_in_subgroups: subgroups_are_not_looked_at,
+    a_newcomers_first_call_raises_and_counts: judged_before_the_settlement,
+    a_subgroups_call_raises_and_its_parent_reforms: errors_elsewhere_are_ignored,
+    a_call_from_before_the_reform_raises: errors_elsewhere_are_ignored,
+    an_old_subgroups_call_has_failed_unseen: planting(
+        group.Group, "_forget_failures", only_own_failures_are_forgotten
+    ),
+    a_rank_reforms_in_place_of_making_a_subgroup: planting(offspring.Offspring, "abandon", nothing),
+    a_rank_is_busy_and_no_root_can_tell_it: no_holdings,
+    the_smaller_side_comes_first: no_holdings,
+    a_rank_has_yet_to_make_a_subgroup_that_reforms: no_holdings,
+    a_rank_has_closed_a_subgroup_that_reforms: planting(
+        attendance.Attendance, "_yet_to_make", lambda self, _, member: set(member.ranks)
+    ),
+    a_reform_falls_into_a_restart: planting(deaths.Deaths, "is_restarting", nothing),
+    an_agent_restarts_between_two_tries_of_a_reform: the_socket_is_dropped,
+    subgroups_are_made_after_a_restart_with_no_controller: planting(
+        offspring.Offspring, "advance", nothing
+    ),
+    ranks_make_a_subgroup_on_either_side_of_a_restart: planting(
+        offspring.Offspring, "advance", new_agents_for_all
+    ),
+    a_rank_has_finished_before_a_restart: planting(channel.Channel, "_has_lost_an_agent", nothing),
+    a_rank_finishes_during_a_restart: departures_have_no_type,
+    a_host_is_killed_while_its_agent_is_away: planting(deaths.Deaths, "hear_rank", nothing),
+    a_replaced_process_ends_long_after: planting(deaths.Deaths, "exits", any_exit_counts),
+    a_second_launch_waits_while_the_first_admits: outsiders_oust_members,
+    a_second_launch_waits_while_an_agent_restarts: together(
+        planting(attendance.Attendance, "still_running", lambda *_: (set(), False)),
+        planting(rendezvous, "_other_size", nothing),
+    ),
+    a_second_launch_waits_while_the_first_loses_a_host: outsiders_oust_members,
+    a_name_is_used_again_on_an_empty_store: launches_have_no_id,
+    a_launch_whose_first_host_died_starts_elsewhere: no_holdings,
+    a_launch_whose_hosts_all_died_starts_elsewhere: planting(
+        deaths.Deaths, "has_ended", lambda *_: False
+    ),
+}
+
+
+@pytest.mark.parametrize("scenario", BUGS, ids=lambda each: each.__name__)
+def test_the_program_ends_well(scenario, request):
+    if scenario in (a_rank_has_finished_before_a_restart, a_rank_finishes_during_a_restart):
+        request.applymarker(pytest.mark.xfail(strict=True, reason="a lost agent has no type"))
+    scenario()
+
+
+@pytest.mark.parametrize("scenario", BUGS, ids=lambda each: each.__name__)
+def test_its_planted_bug_is_caught(scenario, monkeypatch):
+    BUGS[scenario](monkeypatch)
+    with pytest.raises(Violation):
+        scenario()
