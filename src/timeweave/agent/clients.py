@@ -12,7 +12,7 @@ import contextlib
 import logging
 import os
 import socket
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from functools import partial
 from math import inf
 from typing import TYPE_CHECKING
@@ -25,6 +25,7 @@ from timeweave.agent.beacon import Beacon
 from timeweave.agent.pulse import Pulse
 from timeweave.agent.requests import SharedMemory, check_membership
 from timeweave.agent.sockets import GREETING_WAIT_S
+from timeweave.agent.sounding import Sounding
 from timeweave.errors import InputError, TimeweaveError
 from timeweave.model.membership import Departure, Membership
 from timeweave.protocol.agree.group import Group
@@ -68,6 +69,7 @@ class Connection:
         self._busy_timer: asyncio.TimerHandle | None = None
         self.joining = False  # it has been welcomed, and has not attached
         self._request: Join | None = None  # that it makes of the controllers meanwhile
+        self._sounding: Sounding | None = None
         self.has_stepped = False
         self._told_to_resume = False
         self._owner = self._token = ""  # of its credential, once it has been welcomed
@@ -177,6 +179,7 @@ class Connection:
         if self._socket.fileno() >= 0:
             self._loop.remove_reader(self._socket.fileno())
             self._stranger_timer.cancel()
+            self._stop_sounding()
             if self._member:
                 reason = reason[: ipc.MAX_REASON_LENGTH]
                 self._member.leave(self, reason, self._told_to_resume, departure=departure)
@@ -317,9 +320,26 @@ class Connection:
             self.failed(self._door.stopping, True, (), resumable=True)
         else:
             running = self._door.serves(hello.group)
-            self._send(ipc.Welcome(site.host, site.incarnation, ipc.PROTOCOL, running))
+            welcome = partial(ipc.Welcome, site.host, site.incarnation, ipc.PROTOCOL, running)
+            self._sound(hello.request, lambda reached: self._send(welcome(reached)))
         if hello.request and not foreign(owner, hello.request.group):
             self._await_admission(hello.request)
+
+    def _sound(self, request: Join | None, tell: Callable[[bool | None], object]) -> None:
+        """Try to reach the request's anchor, if it has one, for as long as requests name it."""
+        anchor = request.anchor if request else None
+        if self._sounding and self._sounding.anchor != anchor:
+            self._stop_sounding()
+        if request and anchor:
+            self._sounding = self._sounding or Sounding(self._door, request, anchor)
+            self._sounding.tell(tell)
+        else:
+            tell(None)
+
+    def _stop_sounding(self) -> None:
+        if self._sounding:
+            self._sounding.close()
+            self._sounding = None
 
     def _await_admission(self, request: Join) -> None:
         """One that stops asking holds Python's lock, and may have been admitted meanwhile."""
@@ -379,6 +399,7 @@ class Connection:
 
     async def _attach(self, attach: ipc.Attach) -> None:
         membership = attach.membership
+        self._stop_sounding()
         if refusal := foreign(self._owner, membership.group):
             raise InputError(refusal)
         await self._door.prepare(membership)

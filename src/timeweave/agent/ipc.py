@@ -66,6 +66,7 @@ class Welcome(msgspec.Struct, tag=True):
     incarnation: int
     protocol: int = 1
     running: bool = False  # some process is in a working generation of Hello's group, on this host
+    reaches_anchor: bool | None = None  # that of Hello's request; None if that is not known yet
 
 
 class Dial(msgspec.Struct, tag=True):

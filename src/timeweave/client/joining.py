@@ -93,6 +93,9 @@ class Joiner:
                 request = replace(request, running=bool(welcome and welcome.running))
                 if offspring:
                     request = replace(request, unused=offspring.unused())
+                request = replace(
+                    request, reaches_anchor=welcome.reaches_anchor if welcome else None
+                )
                 leaving = welcome is None or left_s <= 0
                 try:
                     timeout_s = POLL_S if left_s <= 0 else 5 * POLL_S
@@ -107,6 +110,7 @@ class Joiner:
                     if answer.final or leaving:
                         self._attempt = ("", 0)
                     self.dead_agents = answer.dead_agents
+                    request = replace(request, anchor=answer.anchor, reaches_anchor=None)
                     if answer.silent_s is not None:
                         alive_s = time.monotonic() - answer.silent_s
                         self.alive_s = max(alive_s, self.alive_s or alive_s)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import traceback
+from collections.abc import Sequence
 from typing import Any, get_args
 
 import msgspec
@@ -29,7 +30,8 @@ from timeweave.protocol.calls import Roster
 from timeweave.protocol.datagrams import Assembly, Piece
 from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.liveness import timing
-from timeweave.protocol.liveness.messages import Gone, PeerMessage
+from timeweave.protocol.liveness.contact import ContactTest
+from timeweave.protocol.liveness.messages import Agent, Gone, PeerMessage
 from timeweave.protocol.liveness.peers import Peers
 from timeweave.protocol.liveness.processes import Processes, launch_of
 from timeweave.protocol.liveness.timers import Clock
@@ -105,6 +107,9 @@ class Node:
     def detach(self, client: Client) -> None:
         """A client's connection has closed."""
         self.services.processes.detach(client)
+
+    def test_contact(self, agent: Agent, survivors: Sequence[str]) -> ContactTest:
+        return ContactTest(self.services.peers, agent, survivors)
 
     def end_messages(self, family: str, ranks: tuple[int, ...], verdict: Verdict) -> None:
         """These ranks will make no more routes of this family."""

@@ -39,6 +39,14 @@ class Awaited(NamedTuple):
     ranks: tuple[int, ...]  # launch ids
 
 
+class Anchor(NamedTuple):
+    """The agent that a reform has asked every host to try to reach, over the data links."""
+
+    host: str
+    incarnation: int
+    survivors: tuple[str, ...] = ()  # the hosts that have come
+
+
 class Progress(msgspec.Struct, frozen=True):
     """What one process knows of its generation's last steps."""
 
@@ -81,6 +89,8 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     awaited: tuple[Awaited, ...] = ()  # in a sign of life
     departure: Departure = Departure.NONE  # if `failure` is only that a rank has gone
     stranded: bool = False  # its agent is long away, so this sign puts off no resumption's end
+    anchor: Anchor | None = None  # as in the last answer
+    reaches_anchor: bool | None = None  # None until its agent can tell
 
     @property
     def departs(self) -> bool:
@@ -99,6 +109,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     in_doubt: bool = False  # because those who came cannot know whether their last step counts
     silent_s: float | None = None  # since all whom a resumption lacks were known to be alive
     messages: tuple[Message, ...] = ()  # that count, though a rank raised OutcomeUnknown
+    anchor: Anchor | None = None  # ask again, and say whether this host reaches it
     dead_agents: tuple[int, ...] = ()  # incarnations for which no resumption need wait
     departure: Departure = Departure.NONE  # if a resumption is refused only since a rank has gone
     begun: tuple[int, ...] | None = ()  # the `unused` of all who resumed

@@ -16,10 +16,26 @@ from timeweave.errors import InputError
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Verdict
+from timeweave.protocol.liveness.contact import SEARCH_S
 from timeweave.protocol.liveness.processes import launch_of
 from timeweave.remote.rendezvous import family_of
 
 TICK_S = 0.25
+
+
+class ContactTest:
+    def __init__(self, *agents) -> None:
+        self._agents, self._now = agents, agents[0].kernel.now
+        self._since_s, self._reached = self._now(), None
+
+    @property
+    def reached(self) -> bool | None:
+        if all(not agent.stopped and agent.cut_s == inf for agent in self._agents):
+            self._reached = True
+        return self._reached or (False if self._now() > self._since_s + SEARCH_S else None)
+
+    def close(self) -> None:
+        pass
 
 
 class Node:
@@ -38,6 +54,9 @@ class Node:
         self._holders: dict[object, tuple] = {}
         self._left_s: dict[int, float] = {}
         self.ended: dict[tuple[str, int], Verdict] = {}  # whose messages, by family and rank
+
+    def test_contact(self, agent, survivors) -> ContactTest:
+        return ContactTest(self._agent, self._kernel.processes[agent[1] - 1])
 
     def end_messages(self, family, ranks, verdict) -> None:
         for rank in ranks:

@@ -19,11 +19,11 @@ def outsiders_oust_members(monkeypatch):
         present = generations._ranks(members)
         return generations._latest(j for j in outsiders if present.isdisjoint(j.ranks))
 
-    def reform(record, members, outsiders, alive, quiet_s, waited_s, real=generations._reform):
+    def reform(record, members, outsiders, alive, quiet_s, *rest, real=generations._reform):
         whole = generations._ranks(members + outsiders) >= generations._ranks(
             record.membership.members
         )
-        return real(record, members, outsiders, alive, inf if whole else quiet_s, waited_s)
+        return real(record, members, outsiders, alive, inf if whole else quiet_s, *rest)
 
     monkeypatch.setattr(generations, "_admissible", admissible)
     monkeypatch.setattr(generations, "_reform", reform)

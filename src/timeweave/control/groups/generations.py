@@ -11,7 +11,8 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
 4. Otherwise it needs half of the members' ranks or hosts, and GRACE_S with no new arrival
    (twice that without a strict majority). It also waits, up to the arrival timeout, for
    ranks that are known to be alive. No outsider in their place shortens either wait.
-5. Hosts are left out for the ranks' blame (see `blame`), but only if half remain, or `min_size`.
+5. Hosts are left out if they cannot reach the others now (see `muster`), or else for the ranks'
+   blame (see `blame`). But half must remain, or `min_size`.
 6. A process of another launch never gets in. Nor does any new one while they look like a second
    launch that waits for the name, since nothing tells a replacement from one of those.
 7. A step counts only if a member saw it commit. Where those who came are too few to be sure that
@@ -31,6 +32,7 @@ from typing import Literal
 import msgspec
 
 from timeweave.control.groups.blame import judge
+from timeweave.control.groups.muster import Contacts
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.membership import QUORUM, Departure, Member, Membership
 from timeweave.remote.release import name_release
@@ -40,6 +42,7 @@ GRACE_S = 2.5
 REMEMBERED_GENERATIONS = 256  # besides those that a rank which was left out may come from
 MAX_NAMED_HOSTS = 8
 RESTART_STEPS = 10**12  # more than a generation makes in years, and plain to see in a log
+_UNTESTED = Contacts()
 
 
 class Record(msgspec.Struct, frozen=True):
@@ -102,13 +105,14 @@ def decide(
     waited_s: float = 0.0,
     may_be_running: bool = False,
     gave_up: Collection[int] = (),
+    contacts: Contacts | None = _UNTESTED,
 ) -> Record | Wait:
     """The next generation, or what it still waits for.
 
     `arrivals` are in order of first arrival, and `alive` are members' ranks that are known to be.
     The last member came `quiet_s` ago and the first `waited_s` ago. `may_be_running` is whether
     the controllers have yet to hear of the present generation's end. `gave_up` are ranks that
-    came and stopped waiting.
+    came and stopped waiting. `contacts` is None while hosts are testing their data links.
     """
     if record:
         arrivals = [join for join in arrivals if not record.has_outlived(join)]
@@ -132,7 +136,7 @@ def decide(
     members = [join for join in members if not join.resuming]
     outsiders = _admissible(record, members, outsiders, alive)
     return _mixed_protocols(members + outsiders) or _reform(
-        record, members, outsiders, alive, quiet_s, waited_s
+        record, members, outsiders, alive, quiet_s, waited_s, contacts
     )
 
 
@@ -237,6 +241,7 @@ def _reform(
     alive: Collection[int],
     quiet_s: float,
     waited_s: float,
+    contacts: Contacts | None,
 ) -> Record | Wait:
     # Hosts beyond a split are left out, but they count as having come.
     old, returning = record.membership, _ranks(members)
@@ -262,7 +267,10 @@ def _reform(
             "may have returned from it. reform(discard=True) goes on without it",
             in_doubt=quiet_s >= GRACE_S,
         )
-    left_out, suspects = judge(old, members, record.suspects)
+    if contacts is None:
+        return Wait("its hosts are testing whether they reach each other")
+    blamed, suspects = judge(old, members, record.suspects)
+    left_out = (blamed - contacts.reached) | contacts.beyond | (suspects & record.suspects)
     staying = [join for join in members if join.host not in left_out]
     kept = staying + [join for join in outsiders if join.host not in left_out]
     if not (staying and _are_enough(old, staying, _ranks(kept))):

@@ -21,8 +21,10 @@ from cachetools import TTLCache
 
 from timeweave.control.groups.archive import FORGOTTEN, PREFIX, Archive
 from timeweave.control.groups.attendance import SIGN_LIFE_S, Attendance
+from timeweave.control.groups.blame import judge
 from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.generations import Record, Wait, decide, first_record
+from timeweave.control.groups.muster import Asking, Contacts, Muster
 from timeweave.control.groups.presence import Sightings
 from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
@@ -89,6 +91,7 @@ class _Meeting:
     broken: str = ""  # why the present generation cannot resume
     departure: Departure = Departure.NONE  # if that is only since a rank has gone
     rivals: dict[str, str] = field(default_factory=dict)  # why each of these tickets is refused
+    muster: Muster = field(default_factory=Muster)
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
     encoded: dict[int | None, bytes] = field(default_factory=dict)  # admissions, by settled step
@@ -97,7 +100,7 @@ class _Meeting:
         if record != self.record:
             self.record, self.encoded, self.broken = record, {}, record.broken if record else ""
             self.departure = record.departure if record else Departure.NONE
-            self.waiting = Wait("its group has yet to hear of it")
+            self.waiting, self.muster = Wait("its group has yet to hear of it"), Muster()
             if record:  # one that was replaced must ask again, which a dead process cannot
                 self._forget_rivals(record)
             self.changed.notify()
@@ -153,6 +156,7 @@ class _Meeting:
                 departure=self.departure,
                 noted=self.revision is not None,
                 unmade=tuple(filter(None, map(self._unmade, join.awaited))),
+                anchor=None if join.resuming else self.muster.anchor,
             )
             return msgspec.json.encode(answer)
         if settled not in self.encoded:
@@ -172,6 +176,29 @@ class _Meeting:
         if not self.broken:
             self.broken, self.departure = reason, departure
             self.changed.notify()
+
+    def has_news_for(self, join: Join) -> bool:
+        return self.admits(join) or bool(self.refusal(join)) or self.muster.has_question_for(join)
+
+    def contacts(self, record: Record, joins: list[Join], now: float) -> Contacts | None:
+        """Nobody is asked if all have come, blame nobody and admit nobody."""
+        members = [join for join in joins if record.has_member(join) and not join.resuming]
+        admitting = all(join.admit for join in members)
+        came = [
+            Asking(each.join, each.first_s, each.last_s)
+            for each in map(self.arrivals.__getitem__, (join.ticket for join in joins))
+            if admitting or record.has_member(each.join)
+        ]
+        all_came = sum(len(join.ranks) for join in members) >= record.membership.size
+        is_calm = len(came) == len(members) and not any(join.unreachable for join in members)
+        if not members or (all_came and is_calm):
+            return Contacts()
+        asked = self.muster.anchor
+        blamed = judge(record.membership, members, record.suspects)[0]
+        contacts = self.muster.contacts(members, came, blamed, now)
+        if self.muster.anchor != asked:
+            self.changed.notify()
+        return contacts
 
     def needs_reading(self) -> bool:
         """A reform must notice being cut off, and a resumption a departure stored meanwhile."""
@@ -255,7 +282,7 @@ class Rendezvous:
                 arrival.join, arrival.last_s = join, now
                 brisk = join.resuming and (not join.ready or now < arrival.first_s + BRISK_S)
                 await meeting.changed.until(
-                    lambda: meeting.admits(join) or bool(meeting.refusal(join)),
+                    lambda: meeting.has_news_for(join),
                     RESUME_POLL_S * join.ready if brisk else POLL_S,
                 )
             if join.withdrawn or (join.ready and meeting.refusal(join)):
@@ -379,12 +406,16 @@ class Rendezvous:
         quiet_s, waited_s = now - max(meeting.listening_s, *came_s), now - min(came_s)
         alive: set[int] = set()
         running = False
+        contacts: Contacts | None = Contacts()
         if record and members:
             alive = self._attendance.awaited(record, joins, signs, failed, waited_s, meeting.is_new)
             alive -= exits.keys()
+            contacts = meeting.contacts(record, joins, now)
         elif record:
             alive, running = self._attendance.still_running(record, joins, signs)
-        outcome = decide(record, joins, alive, quiet_s, waited_s, running, meeting.gave_up)
+        outcome = decide(
+            record, joins, alive, quiet_s, waited_s, running, meeting.gave_up, contacts
+        )
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
             return

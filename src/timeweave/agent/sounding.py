@@ -1,0 +1,59 @@
+"""Answers a reform's question for one joining client: does this host reach the anchor?"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from timeweave.errors import TimeweaveError
+from timeweave.model.membership import Member, Membership
+from timeweave.protocol.liveness.contact import ContactTest
+from timeweave.remote.rendezvous import Anchor, Join
+
+if TYPE_CHECKING:
+    from timeweave.agent.door import Door
+
+WAIT_S = 0.3  # for an answer, before the client is told that there is none yet
+LOOK_S = 0.005
+
+
+class Sounding:
+    def __init__(self, door: Door, request: Join, anchor: Anchor) -> None:
+        self.anchor, self._door = anchor, door
+        self._test: ContactTest | None = None
+        self._is_here = anchor.host == door.node.site.host
+        self._start = asyncio.create_task(self._begin(request))
+        self._telling: asyncio.Task[None] | None = None
+
+    def tell(self, listener: Callable[[bool | None], object]) -> None:
+        """As soon as it is reached, or after WAIT_S."""
+
+        async def wait() -> None:
+            loop = asyncio.get_running_loop()
+            until_s = loop.time() + WAIT_S
+            while not self._reached and loop.time() < until_s:
+                await asyncio.sleep(LOOK_S)
+            listener(self._reached)
+
+        self._telling = asyncio.create_task(wait())
+
+    def close(self) -> None:
+        for task in filter(None, (self._start, self._telling)):
+            task.cancel()
+        if test := self._test:
+            self._test = None
+            test.close()
+
+    @property
+    def _reached(self) -> bool | None:
+        return self._is_here or (self._test.reached if self._test else None)
+
+    async def _begin(self, request: Join) -> None:
+        host, incarnation, survivors = self.anchor
+        members = (Member(host, incarnation, ()),)
+        with contextlib.suppress(TimeweaveError):  # then this host has no evidence to give
+            await self._door.prepare(Membership(request.job, request.group, 0, members))
+            if not self._is_here and host in self._door.node.site.fabric.topology.index:
+                self._test = self._door.node.test_contact((host, incarnation), survivors)

@@ -1,0 +1,94 @@
+"""Which of the hosts that have come to a reform reach each other now. No I/O.
+
+An error's blame is 20 s old, and a link may have healed or broken since. So each host tries to
+reach one of them, the *anchor*. It settles the matter if no fewer ranks do so than cannot.
+Otherwise one of the latter is the next anchor. A host that gives no answer is judged by the blame.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+from timeweave.remote.rendezvous import POLL_S, Anchor, Join
+
+FIRST_PROTOCOL = 4  # whose clients answer
+MAX_ANCHORS = 3
+MAX_NAMED_HOSTS = 512  # that a search for a way is told to prefer as relays
+QUIET_S = 1.25 * POLL_S  # a process that has not asked again for this long is busy
+PATIENCE_S = 10.0  # for one that keeps asking, but whose agent cannot tell
+
+
+class Contacts(NamedTuple):
+    """The hosts that reach the anchor, and those that have tried and cannot."""
+
+    reached: frozenset[str] = frozenset()
+    beyond: frozenset[str] = frozenset()
+
+
+class Asking(NamedTuple):
+    join: Join
+    first_s: float
+    last_s: float
+
+
+class Muster:
+    """For one generation's end."""
+
+    def __init__(self) -> None:
+        self.anchor: Anchor | None = None
+        self._since_s = 0.0
+        self._outnumbered: list[frozenset[str]] = []  # the sides of earlier anchors
+
+    def has_question_for(self, join: Join) -> bool:
+        return bool(self.anchor) and _can_answer(join) and self._answer_of(join) is None
+
+    def contacts(
+        self, members: Sequence[Join], came: Sequence[Asking], blamed: Collection[str], now_s: float
+    ) -> Contacts | None:
+        """None while answers are awaited. The anchor is a member's host, not blamed if possible."""
+        came = [each for each in came if _can_answer(each.join)]
+        if len({each.join.host for each in came}) < 2 or len(self._outnumbered) >= MAX_ANCHORS:
+            self.anchor = None
+            return Contacts()
+        if not self._choose_anchor(members, came, blamed, now_s):
+            return Contacts()
+        answers = [(each, self._answer_of(each.join)) for each in came]
+        reached = frozenset(each.join.host for each, answer in answers if answer)
+        beyond = frozenset(each.join.host for each, answer in answers if answer is False) - reached
+        for each, _ in answers:
+            since_s = max(self._since_s, each.first_s)
+            is_due = now_s < min(max(each.last_s, since_s) + QUIET_S, since_s + PATIENCE_S)
+            if is_due and each.join.host not in reached and each.join.host not in beyond:
+                return None
+        near, far = (sum(len(j.ranks) for j in members if j.host in s) for s in (reached, beyond))
+        if near >= far:
+            return Contacts(reached, beyond)
+        assert self.anchor
+        self._outnumbered.append(reached | {self.anchor.host})
+        return self.contacts(members, came, blamed, now_s)
+
+    def _choose_anchor(
+        self, members: Sequence[Join], came: Sequence[Asking], blamed: Collection[str], now_s: float
+    ) -> bool:
+        tried = frozenset().union(*self._outnumbered)
+        untried = [join for join in members if join.host not in tried and _can_answer(join)]
+        fit = [join for join in untried if join.host not in blamed] or untried
+        if not fit:
+            self.anchor = None
+        elif not (self.anchor and any(self.anchor[:2] == (j.host, j.incarnation) for j in fit)):
+            first = min(fit, key=lambda join: min(join.ranks))
+            hosts = tuple(sorted({each.join.host for each in came}))
+            self.anchor = Anchor(
+                first.host, first.incarnation, hosts * (len(hosts) <= MAX_NAMED_HOSTS)
+            )
+            self._since_s = now_s
+        return bool(fit)
+
+    def _answer_of(self, join: Join) -> bool | None:
+        is_asked = self.anchor and join.anchor and join.anchor[:2] == self.anchor[:2]
+        return join.reaches_anchor if is_asked else None
+
+
+def _can_answer(join: Join) -> bool:
+    return join.ready and not join.resuming and join.protocol >= FIRST_PROTOCOL
