@@ -57,6 +57,16 @@ def test_a_later_call_fails_whoever_has_looked_at_the_earlier_ones_error(agents,
         second.group.start.all_to_all(np.zeros(8, np.uint8), out)
 
 
+def test_closing_a_group_does_not_hide_its_failed_call(agents, monkeypatch):
+    first, second = agents
+    monkeypatch.setattr("timeweave.client.group._open_groups", {first.group, second.group})
+    first.group.start.all_to_all(out := np.zeros(8, np.uint8), np.ones(8, np.uint8))
+    first.send(ipc.Failed("host b is dead"))
+    first.group.close()
+    with pytest.raises(CollectiveError, match="earlier call on the same buffer failed"):
+        second.group.start.all_to_all(np.zeros(8, np.uint8), out)
+
+
 def test_a_call_waits_for_one_of_another_connection(agents):
     first, second = agents
     middle = np.zeros(8, np.uint8)

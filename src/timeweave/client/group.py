@@ -503,7 +503,9 @@ class Group:
         for subgroup in self._subgroups:
             subgroup.close()
         self._channel.close()
-        self._hazards.forget(self._channel)
+        self._hazards.close(self._channel)
+        if not _open_groups and "/" not in self._request.group:  # no call can follow
+            self._hazards.forget(self._channel)
         self._channel.ledger.met.close()
         self._newcomers.pop(self._request.group, None)
         self._joiner.close()

@@ -17,6 +17,8 @@ from timeweave.client.ledger import OpenCall
 from timeweave.errors import CollectiveError
 
 MAX_SPARED = 1024  # past this, a program that calls on and on gets its outputs back unmarked
+MAX_CLOSED = 1024  # failed calls of closed groups, each of which keeps its buffers
+CLOSED = object()  # in place of such a call's group
 
 
 class Hazards:
@@ -30,13 +32,15 @@ class Hazards:
         Raises CollectiveError if one fails, unless the thread that started it has caught that.
         """
         used = outs + datas
-        for call in self.calls.copy():
+        for call, owner in self.calls.copy().items():
             earlier, pending = call.operation, call.pending
             if not pending.has_raised and (
                 overlap(earlier.outs, used) or overlap(earlier.datas, outs)
             ):
                 pending.let_end()
                 if isinstance(pending.outcome, CollectiveError):
+                    if owner is CLOSED:
+                        self.calls.pop(call, None)
                     raise CollectiveError(
                         f"an earlier call on the same buffer failed: {pending.outcome}"
                     )
@@ -61,11 +65,23 @@ class Hazards:
                 self.calls.pop(call, None)
 
     def forget(self, group: object) -> None:
-        """It has reformed or closed."""
+        """The program repeats what has failed in it, and in the groups that it has closed."""
+        self._spared.pop(group, None)
+        for call, owner in self.calls.copy().items():
+            if owner is group or owner is CLOSED:
+                self.calls.pop(call, None)
+
+    def close(self, group: object) -> None:
+        """Closing raises nothing, so a failure that has not raised is kept until it has once."""
         self._spared.pop(group, None)
         for call, owner in self.calls.copy().items():
             if owner is group:
                 self.calls.pop(call, None)
+                if not call.pending.has_raised:
+                    self.calls[call] = CLOSED
+        closed = [call for call, owner in self.calls.copy().items() if owner is CLOSED]
+        for call in closed[:-MAX_CLOSED]:
+            self.calls.pop(call, None)
 
 
 @cache

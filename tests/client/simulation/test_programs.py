@@ -167,6 +167,7 @@ def a_rank_is_busy_and_no_root_can_tell_it():
         for process in programs[0], stage.cluster.agents["h0"]:
             process.freeze()
         stage.cluster.agents["h4"].cut_s = stage.kernel.now()  # the model's verdicts need no root
+        stage.cluster.world.after(15, setattr, stage.cluster.agents["h4"], "cut_s", float("inf"))
         expect(stage.results(programs[1:]), *[(1, 2, 3, 4)] * 4)
 
 
