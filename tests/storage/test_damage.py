@@ -78,6 +78,16 @@ def test_a_lone_controller_refuses_a_damaged_store_and_keeps_its_files(path, dam
     assert path.read_bytes() == data and (path.parent / "blobs/0123abcd").exists()
 
 
+def test_a_lone_controller_notices_damage_in_the_log_that_a_crash_left(path, tmp_path):
+    with contextlib.closing(SqliteStore(path)) as store:
+        asyncio.run(store.commit({"job": b"acknowledged"}))
+        crashed = shutil.copytree(tmp_path, tmp_path / "crashed")
+    log = crashed / "store.sqlite-wal"
+    log.write_bytes(log.read_bytes().replace(b"acknowledged", b"acknowledgee"))
+    with pytest.raises(DamagedStore, match="lost its latest commits"):
+        SqliteStore(crashed / path.name)
+
+
 def test_damage_under_a_running_controller_changes_no_answer_and_no_backup(path):
     with contextlib.closing(SqliteStore(path)) as store:
         path.write_bytes(path.read_bytes().replace(b"schedule 17", b"schedule 16"))

@@ -15,7 +15,7 @@ from timeweave.remote.connection import Controllers
 from timeweave.remote.credentials import check_name, now_us
 from timeweave.remote.statedir import StateDir
 
-ASK_FOR_S = 10.0  # outlasts a change of leader
+ASK_FOR_S = 5.0  # outlasts a change of leader
 
 
 @click.command()

@@ -23,7 +23,7 @@ from timeweave.errors import InputError
 Revocations = Mapping[str, int]  # by name: its grants up to this number
 
 _PAST_ALL_DATES = 1 << 62  # a grant that knows of no revocation is numbered by its date
-_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
+NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 
 
 def now_us() -> int:
@@ -36,7 +36,7 @@ def next_revocation(last: int) -> int:
 
 
 def check_name(name: str) -> None:
-    if not _NAME.fullmatch(name):
+    if not NAME.fullmatch(name):
         raise InputError(
             f"the name {name[:100]!r} must be 1 to 64 letters, digits and the marks _.-, "
             "and start with a letter or digit"

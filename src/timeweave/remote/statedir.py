@@ -143,8 +143,11 @@ class StateDir:
         """Those that were made through this folder, by a command or by a controller."""
         with suppress(OSError):
             text = (self.path / REVOCATIONS).read_text(errors="replace")
-            lines = re.findall(rf"{self.identity} (\S+) ([0-9]{{1,19}})$", text, re.MULTILINE)
-            return dict(sorted((name, int(number)) for name, number in lines))
+            name = credentials.NAME.pattern
+            lines = re.findall(rf"{self.identity} ({name}) ([0-9]{{1,19}})$", text, re.MULTILINE)
+            return dict(
+                sorted((name, int(number)) for name, number in lines if int(number) < 1 << 63)
+            )
         return {}
 
     def note_revocation(self, name: str, number: int) -> None:

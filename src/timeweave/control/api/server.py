@@ -25,7 +25,9 @@ from timeweave.control.api import metrics
 from timeweave.control.api.endpoints import CHANGE, ENDPOINTS, Endpoint, token_of
 from timeweave.control.controller import Controller
 from timeweave.control.leader import Leader
+from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.seed import Seed
+from timeweave.control.state.revocations import remind_leader
 from timeweave.control.storage.files import NoSuchBlob
 from timeweave.control.storage.opening import open_storage
 from timeweave.control.workers.pool import WORKER_COMMAND, OverLimit, Pool
@@ -253,4 +255,6 @@ async def serve(config: Config) -> None:
                 runner, _unix_socket(config), ssl_context=tls, backlog=BACKLOG
             ).start()
         log.info("listening", extra={"address": f"{host}:{port}", "tls": state.tls})
+        if len(state.controllers) > 1:
+            run_until_closed(stack, remind_leader(state, lambda: controller.health().ready))
         await controller.run()

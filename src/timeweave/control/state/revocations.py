@@ -3,10 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
+from collections.abc import Callable
 
 from timeweave.control.state.cluster import ClusterState
+from timeweave.errors import TimeweaveError
 from timeweave.model.documents import require
+from timeweave.remote.connection import SILENCE_S, Controllers
 from timeweave.remote.credentials import check_name, next_revocation
 from timeweave.remote.messages import digest
 from timeweave.remote.statedir import StateDir
@@ -14,6 +18,20 @@ from timeweave.remote.statedir import StateDir
 log = logging.getLogger(__name__)
 
 MAX_NAMES = 8192  # they are one record, which must fit in one of etcd's requests
+RETRY_S = 0.2
+
+
+async def remind_leader(state: StateDir, is_ready: Callable[[], bool]) -> None:
+    """Once, of those in this controller's folder, which the leader's may lack."""
+    noted = await asyncio.to_thread(state.revocations)
+    while noted:
+        await asyncio.sleep(RETRY_S)
+        if is_ready():
+            with contextlib.suppress(TimeweaveError), contextlib.closing(Controllers(state)) as api:
+                await asyncio.to_thread(
+                    lambda: api.call("PUT", "/v1/revocations", noted, timeout_s=2 * SILENCE_S)
+                )
+                return
 
 
 class Revocations:
@@ -27,8 +45,14 @@ class Revocations:
 
     async def load(self) -> None:
         """A store that was restored from a backup lacks the later ones, but the folder has them."""
-        noted = await asyncio.to_thread(self._state.revocations) if self._state else {}
+        if self._state:
+            self.merge(await asyncio.to_thread(self._state.revocations))
+
+    def merge(self, noted: dict[str, int]) -> None:
         if later := {name: at for name, at in noted.items() if at > self.names.get(name, 0)}:
+            for name, number in later.items():
+                check_name(name)
+                require(number < 1 << 63, f"{number} is not a grant's number")
             self._store(dict(list((self.names | later).items())[:MAX_NAMES]))
 
     def revoke(self, name: str) -> int:

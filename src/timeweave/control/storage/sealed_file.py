@@ -8,6 +8,7 @@ trigger breaks the seal again if such a release writes to the file, as when an u
 from __future__ import annotations
 
 import contextlib
+import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -152,6 +153,35 @@ class SealedFile:
             if name.removeprefix("SQLITE_").startswith(_REFUSALS) and name not in _UNREADABLE:
                 raise OSError(f"{self.path}: {error}") from error
             raise DamagedStore(f"the controller's store {self.path} is damaged: {error}") from error
+
+
+class HighWater:
+    """A file's last revision, kept beside it while it is open.
+
+    SQLite takes damage in its log for the log's end, and opens at an earlier commit, which is
+    sealed too. This needs no fsync: it is written after its commit, and may lag.
+    """
+
+    def __init__(self, store: Path) -> None:
+        self._path = store.with_name(f"{store.name}-revision")
+
+    def read(self) -> int:
+        with contextlib.suppress(OSError, ValueError):
+            revision, copy = map(int, self._path.read_bytes().split())
+            return revision if revision == copy else 0
+        return 0
+
+    def write(self, revision: int) -> None:
+        with contextlib.suppress(OSError):
+            descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
+            try:
+                os.write(descriptor, b"%20d %20d\n" % (revision, revision))
+            finally:
+                os.close(descriptor)
+
+    def remove(self) -> None:
+        with contextlib.suppress(OSError):
+            self._path.unlink()
 
 
 def _name_of(error: Exception) -> str:

@@ -25,6 +25,7 @@ from timeweave.control.storage.sealed_file import (
     Contents,
     DamagedStore,
     Head,
+    HighWater,
     SealedFile,
     digest_of,
 )
@@ -47,11 +48,15 @@ class SqliteStore(Store):
         self.watchdog = Watchdog()
         self._file, self._on_disk = SealedFile(path), path != ":memory:"
         self._data = self._file.path.parent
+        self._high_water = HighWater(self._file.path)
+        self._alone = self._on_disk and not has_peers  # to peers, an earlier state is an old disk
         self._lock = threading.Lock()  # over the contents, which are changed only by the thread
         self._contents = Contents()
         self._damaged = self._unwritten = False  # the file is still to be set aside; to be filled
         try:
             self._contents = self._file.read()
+            if self._alone and self.latest < self._high_water.read():
+                raise DamagedStore(f"the controller's store {path} has lost its latest commits")
         except OSError as error:
             raise TimeweaveError(f"cannot open the controller's store {error}") from error
         except DamagedStore as error:
@@ -75,6 +80,8 @@ class SqliteStore(Store):
         with contextlib.suppress(OSError, DamagedStore):
             self._check()
         self._file.close()
+        if self._on_disk:
+            self._high_water.remove()
 
     async def get(self, key: str) -> Entry | None:
         with self._lock:
@@ -175,6 +182,8 @@ class SqliteStore(Store):
                 self._note_damage(error)
                 self._mend()
                 self._file.write(self._contents.head, head, entries, deleted)
+            if self._alone:
+                self._high_water.write(head.revision)
         with self._lock:
             self._contents.head, held = head, self._contents.entries
             for key in list(held) if deleted is None else deleted:
@@ -208,7 +217,12 @@ class SqliteStore(Store):
 
     def _keep_what_would_be_lost(self, revision: int, entries: list[Entry]) -> None:
         values = {entry.key: entry.value for entry in entries}
-        if not self.describe().position.leads_to(Position.of(values.get(LINEAGE_KEY), revision)):
+        position, held = self.describe().position, self._contents.entries
+        # Two clusters of earlier releases differ only in what they hold.
+        doubtful = not position.lineage and any(
+            key.startswith(BLOB_PREFIX) and key not in values for key in held
+        )
+        if doubtful or not position.leads_to(Position.of(values.get(LINEAGE_KEY), revision)):
             folder = aside.make(self._data, f"other-history-{self._contents.head.checksum}")
             with contextlib.closing(SealedFile(folder / self._file.path.name)) as file:
                 self._write_all(file)

@@ -22,7 +22,14 @@ from collections.abc import Collection, Sequence
 
 from timeweave.control.storage.lineage import Copy, Position, in_force
 from timeweave.control.storage.replicated.credentials import Credentials
-from timeweave.control.storage.replicated.peers import Order, Peer, Phase, Report, peer_session
+from timeweave.control.storage.replicated.peers import (
+    Order,
+    Peer,
+    Phase,
+    Report,
+    generation_of,
+    peer_session,
+)
 from timeweave.errors import InputError, Unavailable
 from timeweave.remote.statedir import StateDir
 
@@ -66,7 +73,7 @@ async def recover(
     if [report.life for report in final] != [report.life for report in halted]:
         raise Unavailable("a controller restarted during recovery")
 
-    copies = await _copies(peers, final)
+    copies = _without_strangers(await _copies(peers, final), reports)
     source = in_force(copies, cluster)
     position = copies[source].position
     mixed = any(report.is_earlier for report in final)
@@ -94,6 +101,18 @@ async def _copies(peers: Sequence[Peer], reports: Sequence[Report]) -> dict[int,
         return {report.index: Copy(Position((), report.mirrored)) for report in reports}
     copies = await asyncio.gather(*(peer.describe() for peer in peers))
     return {peer.index: copy for peer, copy in zip(peers, copies, strict=True)}
+
+
+def _without_strangers(copies: dict[int, Copy], reports: Sequence[Report]) -> dict[int, Copy]:
+    """A copy of an earlier release has no lineage, but most disks have heard of its generation."""
+    heard = [report.promised for report in reports if report.mirrored]
+    return {
+        index: copy
+        if copy.position.lineage
+        or 2 * sum(n < generation_of(copy.position.revision) for n in heard) <= len(reports)
+        else Copy(Position())
+        for index, copy in copies.items()
+    }
 
 
 async def _promise(peer: Peer, order: Order) -> bool:

@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import asyncio
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import AsyncExitStack, closing
+from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -21,9 +22,12 @@ from timeweave.control.storage.replicated.peer_server import serve_peers
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import Entry, Store, StoreStatus
 from timeweave.control.waking import Signal
+from timeweave.errors import Unavailable
 from timeweave.remote.statedir import StateDir
 
 T = TypeVar("T")
+
+LAST_CATCH_UP_S = 1.0  # it is in vain if the others are stopping too
 
 
 class ReplicatedStore(Store):
@@ -96,4 +100,12 @@ async def open_replica(
     store = ReplicatedStore(member, mirror)
     for work in (neighbours.listen(), member.run()):
         run_until_closed(stack, work)
+    stack.push_async_callback(_catch_up_at_last, member)
     return store, Blobs(store, disk, neighbours.others, fetcher)
+
+
+async def _catch_up_at_last(member: Member) -> None:
+    """A stopped controller's disk is a backup, and a follower may be a commit behind."""
+    with suppress(Unavailable, TimeoutError):
+        async with asyncio.timeout(LAST_CATCH_UP_S):
+            await member.voting().catch_up()

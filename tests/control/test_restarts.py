@@ -1,0 +1,148 @@
+"""What controllers keep across restarts, restores, skewed clocks and rotten files."""
+
+import json
+import shutil
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from click.testing import CliRunner
+
+from benchmarks.clusters import leaf_spine
+from benchmarks.service import LocalService
+from tests.control.conftest import ScriptedService
+from tests.waiting import eventually
+from timeweave.cli import main
+from timeweave.control.seed import Seed
+from timeweave.control.state import catalog
+from timeweave.errors import Unavailable
+from timeweave.remote import credentials
+from timeweave.remote.admin import Collect
+from timeweave.remote.connection import Controllers, Refused
+from timeweave.remote.statedir import StateDir
+
+SIZE = 1 << 20
+RELEASE_0_3 = Path(__file__).parents[1] / "fixtures/0.3.0"
+
+
+def command(state, *words):
+    result = CliRunner().invoke(main, [*map(str, words), "--dir", state.path])
+    assert result.exit_code == 0, result.output
+    return result.output
+
+
+def admits(granted):
+    try:
+        return Controllers(granted).call("GET", "/v1/jobs") is not None
+    except Refused as refusal:
+        assert "revoked" in str(refusal)
+        return False
+
+
+def copy_of(state, folder):
+    """The cluster's folder on another machine."""
+    shutil.copytree(state.path, folder, ignore=shutil.ignore_patterns("*.sock"))
+    settings = folder / "cluster.json"
+    settings.write_text(settings.read_text().replace('"sockets": true', '"sockets": false'))
+    return StateDir(folder)
+
+
+def rot(file):
+    data = bytearray(file.read_bytes())
+    data[len(data) // 2] ^= 1
+    file.write_bytes(data)
+
+
+def test_a_revocation_parts_earlier_grants_from_later_ones_whatever_the_clocks(
+    service, tmp_path, monkeypatch
+):
+    elsewhere = copy_of(service.state, tmp_path / "state")
+
+    def grant(name, ahead_s):
+        with monkeypatch.context() as patch:
+            patch.setattr(credentials, "now_us", lambda: int((time.time() + ahead_s) * 1e6))
+            command(elsewhere, "grant", "skewed", "-o", tmp_path / name)
+        return StateDir(tmp_path / name)
+
+    for number in "12":
+        early = grant(f"early{number}", 86_000)
+        assert admits(early)
+        command(service.state, "revoke", "skewed")
+        assert not admits(early) and admits(grant(f"late{number}", -86_000))
+    assert not admits(StateDir(tmp_path / "late1"))
+
+
+def test_versions_keep_their_order_under_a_leader_whose_clock_is_behind(tmp_path, monkeypatch):
+    service = ScriptedService(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(catalog, "time", SimpleNamespace(time=lambda: time.time() + 3600))
+        with service.running():
+            made = [service.submit("train", size=SIZE).version]
+    with service.running():
+        made += [service.submit("train", size=n * SIZE).version for n in (2, 4)]
+        assert [it["version"] for it in service.call("GET", "/v1/schedules")] == made
+        assert service.call("POST", "/v1/schedules/collect", Collect(keep=1)) == {
+            "collected": made[:1]
+        }
+
+
+def test_a_file_that_no_disk_has_is_made_again_before_it_is_acknowledged(service):
+    first = service.submit("train", size=SIZE).version
+    service.settle()
+    for name in ("train", "fresh"):
+        for file in (service.folder / "data/blobs").iterdir():
+            if file.name in {first, *(job.version for job in service.status().jobs)}:
+                rot(file)
+        first = service.submit(name, size=SIZE).version
+        assert service.schedule(first)
+        service.call("DELETE", f"/v1/jobs/{name}")
+
+
+def test_lost_files_of_a_job_and_of_the_topology_are_made_again_at_a_start(tmp_path):
+    service = ScriptedService(tmp_path)
+    with service.running():
+        service.submit("train", size=SIZE)
+    for file in (tmp_path / "data/blobs").iterdir():
+        rot(file)
+
+    def fetch():
+        version = service.settle()["train"].version
+        return service.call("GET", f"/v1/schedules/{version}", into=bytes, timeout_s=0.5)
+
+    with service.running():
+        eventually(fetch, timeout_s=60, despite=(Unavailable, Refused))
+
+
+def test_the_first_starts_flags_hold_until_there_is_a_topology(tmp_path):
+    assert Seed(None).remembered(tmp_path).settings == {}
+    Seed(None, slowdown=10.0, mtu=1500).remembered(tmp_path)
+    assert Seed(None).remembered(tmp_path).settings == {"slowdown": 10.0, "mtu": 1500}
+    assert Seed(None, mtu=9000).remembered(tmp_path).settings == {"slowdown": 10.0, "mtu": 9000}
+
+
+def test_init_says_that_a_new_folder_voids_grants(tmp_path):
+    assert "grants so far are void" in command(SimpleNamespace(path=tmp_path), "init")
+
+
+@pytest.mark.cluster
+def test_a_backup_of_0_3_restores_with_its_revocations_and_with_later_ones(tmp_path):
+    expected = json.loads((RELEASE_0_3 / "expected.json").read_text())["backup"]
+    service = LocalService(tmp_path, leaf_spine(4, 4, 2), "--workers=1", count=3)
+    shutil.copy(RELEASE_0_3 / "state/secret", service.state.path)
+    service.state = state = StateDir(service.state.path)
+    service.call = Controllers(state).call
+    grants = {name: state.grant("any", tmp_path / name) for name in ("granted", "revoked")}
+    for name, granted in grants.items():
+        file = granted.path / "credential"
+        file.write_text(file.read_text().replace(granted.token("api"), expected[name]))
+    ann, bob = (StateDir(granted.path) for granted in grants.values())
+
+    for ann_is_admitted in (True, False):
+        for index in range(3):
+            shutil.rmtree(tmp_path / f"data-{index}", ignore_errors=True)
+        shutil.copytree(RELEASE_0_3 / "backup", tmp_path / "data-2")
+        with service:
+            assert service.schedule(expected["version"])
+            assert (admits(ann), admits(bob)) == (ann_is_admitted, False)
+            command(state, "revoke", "ann")
