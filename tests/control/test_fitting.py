@@ -20,7 +20,14 @@ from timeweave.protocol.agree.versions import DIRECT_KEY, Versions, bequest
 from timeweave.protocol.calls import VARYING_KEY, HostCall, RankCall, Roster, plan_size
 from timeweave.protocol.exchange.experts.call import _key
 from timeweave.remote.connection import Refused
-from timeweave.remote.messages import PlanKey, Registration
+from timeweave.remote.messages import (
+    GroupOrders,
+    GroupReport,
+    PlanKey,
+    Registration,
+    seats_of,
+    shape_of,
+)
 
 HOSTS = ("h0", "h1", "h2")
 MEMBERS = Membership("job", "world", 0, tuple(Member(h, 1, (n,)) for n, h in enumerate(HOSTS)))
@@ -131,6 +138,18 @@ def test_every_schedule_of_a_launch_keeps_to_its_jobs_limits(service, monkeypatc
         for schedule in map(service.schedule, versions_of(service, root)):
             assert not link_bytes(schedule)[:2].any() and schedule.workload.no_relay == (2,)
         assert root.sync().job == "train"
+
+
+def test_a_subgroup_joins_its_launchs_job_before_the_whole_group_has_called(service):
+    service.submit("train", size=SIZE, weight=9)
+    service.submit("other", size=SIZE, hosts=service.hosts[:2])
+    whole = service.root("default", service.hosts)._membership
+    pair = service.root("default", service.hosts[:2])
+    pair._membership = changed(pair._membership, group=f"{whole.group}/0.pair")
+    keys, launch = [PlanKey("all-to-all", SIZE)], shape_of(*seats_of(whole))
+    report = GroupReport(pair._membership, keys, [], wait_s=0, launch=launch)
+    orders = service.call("POST", "/v1/groups/sync", report, into=GroupOrders)
+    assert (orders.job, orders.weight) == ("train", 9)
 
 
 def ring(count=6):

@@ -24,6 +24,7 @@ from timeweave.protocol.node import Node
 from timeweave.protocol.slices import Slice
 from timeweave.protocol.telemetry.open_calls import open_calls
 from timeweave.remote.addressing import check_neighbour_table
+from timeweave.remote.admin import DEFAULT_JOB
 from timeweave.remote.connection import Controllers
 from timeweave.remote.credentials import Revocations
 from timeweave.remote.locations import Locations
@@ -35,6 +36,8 @@ from timeweave.remote.messages import (
     News,
     Poll,
     Registration,
+    seats_of,
+    shape_of,
 )
 from timeweave.remote.obstacles import Obstacle
 from timeweave.remote.release import RELEASE
@@ -149,7 +152,9 @@ class Errands:
     def follow(self, group: int, report: GroupReport) -> None:
         """However many groups there are, one request carries reports and one waits for orders."""
         self._serial += 1
-        name, report = report.name, msgspec.structs.replace(report, serial=self._serial)
+        launch = self._launch_of(report.membership)
+        report = msgspec.structs.replace(report, serial=self._serial, launch=launch)
+        name = report.name
         if report.keys or report.in_use:
             self._followed.setdefault(name, _Followed(group, report)).report = report
             self._keep_running("poll", self._poll)
@@ -157,6 +162,15 @@ class Errands:
             return  # it has asked for nothing yet
         self._unsent[name] = report
         self._keep_running("report groups", self._report_groups)
+
+    def _launch_of(self, membership: Membership) -> str:
+        """A large group is unknown to the controllers until it calls, so its subgroups tell."""
+        launch = launch_name(membership.group)
+        if membership.job != DEFAULT_JOB or launch == membership.group:
+            return ""
+        known = (group.context.roster.membership for group in self.node.groups.values())
+        whole = next((each for each in known if each.group == launch), None)
+        return shape_of(*seats_of(whole)) if whole else ""
 
     def report_links(self, report: LinkReport) -> None:
         self._reports.setdefault(report.wiring, {}).update(report.factors)

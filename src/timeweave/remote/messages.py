@@ -70,6 +70,7 @@ class GroupReport(msgspec.Struct):
     seen: str = ""
     wait_s: float = 10.0
     serial: int = 0  # grows with each new report of this agent, which may overtake its last
+    launch: str = ""  # of a subgroup in no named job: the `shape_of` its launch's whole group
 
     @property
     def name(self) -> str:

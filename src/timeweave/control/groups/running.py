@@ -184,6 +184,8 @@ class Groups:
         shapes = before = self._shapes.get(launch, ())
         if membership.group == launch and membership.job == DEFAULT_JOB:
             shapes = tuple(dict.fromkeys((*before[:1], shape_of(*seats_of(membership)))))
+        elif report.launch and not shapes:
+            shapes = (report.launch[:64],)
         if shapes != before:
             self._shapes[launch] = shapes
             kin = (n for n, it in self.live.items() if launch_name(it.membership.group) == launch)

@@ -1,0 +1,12 @@
+# Steps passed a link's `max_gbps`
+
+Found by a tester, a model that had written none of the code. Short steps, and steps with skewed counts, sent 2 to 9 times as much.
+
+**Cause.** Only the plan and the coordinator knew the ceiling, and such steps were over before any advice.
+
+**Fix.** A step opens no faster than its part of each ceiling allows, and what it has not paid for delays the host's next one. That also holds a
+published plan to the ceilings of a slowed testbed.
+
+**Cost.** None without `max_gbps`. With it, a call with counts takes each of a link's senders to have as much as itself until advice comes.
+
+**Test.** `test_steps_keep_to_a_links_ceiling` in `tests/simulated/test_ceilings.py`.
