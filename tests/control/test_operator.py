@@ -320,6 +320,32 @@ def test_the_operator_may_say_that_a_silent_job_is_over(service, paused):
     drain(service, "h3:l1")
 
 
+@pytest.mark.parametrize("has_plan", [False, True])
+def test_a_refused_submit_leaves_the_request_that_was_accepted_before(service, has_plan):
+    if has_plan:
+        service.submit("train", size=3 * SIZE)
+    busy = [service.script(function, SIZE, "hang") for function in ("plan", "plan_fallback")]
+    assert service.submit("train", size=SIZE, weight=3, wait=False).pending
+    for function in ("plan", "plan_fallback"):
+        service.script(function, 2 * SIZE, "raise")
+    with pytest.raises(Refused, match="planted"):
+        service.submit("train", size=2 * SIZE, weight=5)
+    for script in busy:
+        script.unlink()
+    job = service.settle()["train"]
+    assert ([plan.size for plan in job.plans], job.weight) == ([SIZE], 3)
+
+
+def test_an_upload_goes_to_the_job_on_its_hosts_and_not_to_a_removed_one(service):
+    apply(service, fabric())
+    version = service.submit("monday", size=SIZE, hosts=HOSTS).version
+    data = service.call("GET", f"/v1/schedules/{version}", into=bytes)
+    service.command("job", "remove", "monday")
+    service.submit("tuesday", size=2 * SIZE, hosts=HOSTS)
+    assert service.call("POST", "/v1/schedules", data)["name"] == "tuesday"
+    assert [job.pinned for job in service.status().jobs] == [True]
+
+
 def test_a_weight_of_one_in_the_file_counts(service, tmp_path):
     for stated, weight in (', "weight": 9', 9), ("", 9), (', "weight": 1', 1):
         text = f'{{"collective": "all-gather", "size": "1MiB"{stated}}}'

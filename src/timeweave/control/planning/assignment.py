@@ -167,7 +167,9 @@ class Assignments:
         self.update()
         silent = map(self.demands_of, self._groups.silent())
         paused = {(job, demand) for job, demands in silent for demand in demands.values()}
-        return [(*key, key not in self.needs) for key in (*self.needs, *paused)]
+        stakes = [(*key, key not in self.needs) for key in (*self.needs, *paused)]
+        jobs = self._catalog.jobs.items()
+        return stakes + [(name, it.demand, False) for name, job in jobs for it in job.accepted]
 
     def silent_hosts(self, job: str) -> list[str]:
         hosts = dict.fromkeys(h for demand in self.active[job].submitted for h in demand.hosts)
@@ -183,6 +185,7 @@ class Assignments:
             answered_weight=record.weight,
             plan=plan.key,
             wanted=None,
+            accepted=(),
             pin=None,
             rolled_back=False,
             history=history[-MAX_HISTORY:],

@@ -16,7 +16,7 @@ from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.changes import Change
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.demands import matrix_size, workload_of
-from timeweave.control.state.records import MESSAGE_COST_S, Basis, Demand, Job, Pin, Plan
+from timeweave.control.state.records import MESSAGE_COST_S, Basis, Demand, Job, Pin, Plan, Request
 from timeweave.control.storage.files import Lost, NoSuchBlob, name_of
 from timeweave.control.workers import tasks
 from timeweave.control.workers.pool import Pool
@@ -31,6 +31,7 @@ from timeweave.remote.messages import digest
 
 MAX_JOBS = 1024
 MAX_PENDING = 512
+MAX_ACCEPTED = 4  # of one job's unanswered requests, to go back to
 MAX_CHECKS = 8  # uploads and bounds that may wait for a worker at once
 CHECKED_AT_ONCE_LINKS = 1024  # without a thread, which would cost more than the check
 CHECK_LIMIT_S = 300.0
@@ -58,7 +59,7 @@ class Jobs:
             async with AsyncExitStack() as files:
                 if request.matrix:
                     await files.enter_async_context(self._catalog.stored(request.matrix))
-                change.once(subject_of(name), lambda: self._accept(name, demand, request.weight))
+                change.once(subject_of(name), lambda: self._accept(name, demand, request))
         else:
             demand = self._accepted(name, msgspec.json.decode(change.outcome, type=str))
         while True:
@@ -74,12 +75,15 @@ class Jobs:
             else:
                 demand = self._accepted(name, digest(demand))
 
-    def _accept(self, name: str, demand: Demand, weight: float | None) -> str:
+    def _accept(self, name: str, demand: Demand, request: JobRequest) -> str:
         jobs, job = self._catalog.jobs, self._admit(name, demand)
         if not job.wanted and sum(bool(other.wanted) for other in jobs.values()) >= MAX_PENDING:
             raise Refused(f"{MAX_PENDING} requests are already waiting for the planner", 429)
-        stamp = self._catalog.stamp()
-        jobs[name] = replace(job, wanted=demand, weight=weight or job.weight, submitted_at=stamp)
+        weight, stamp = request.weight or job.weight, self._catalog.stamp()
+        if not request.wait:  # one that waits is told if it is overtaken
+            earlier = [it for it in job.accepted if it.demand != demand][1 - MAX_ACCEPTED :]
+            job = replace(job, accepted=(*earlier, Request(demand, weight, stamp)))
+        jobs[name] = replace(job, wanted=demand, weight=weight, submitted_at=stamp)
         return digest(demand)
 
     def _accepted(self, name: str, tag: str) -> Demand:
@@ -123,7 +127,7 @@ class Jobs:
             if topology != self._cluster.file:
                 raise Refused("the topology changed while the schedule was being verified", 409)
             known = sorted(self._assignments.plans_with(version), key=lambda it: it.published_at)
-            name = name or (known[0].job if known else self._job_on(checked.demand))
+            name = name or self._job_on(checked.demand, [old.job for old in known])
             plan = Plan(
                 version,
                 checked.demand,
@@ -259,8 +263,8 @@ class Jobs:
         if not (job and job.plan and self._catalog.plans[job.plan].demand == demand):
             raise Refused(f"a later request changed or removed the job {name!r}", 409)
 
-    def _job_on(self, demand: Demand) -> str:
-        """The one job that an upload is evidently meant for."""
+    def _job_on(self, demand: Demand, owners: list[str]) -> str:
+        """The one job that an upload is evidently meant for. `owners` have had this version."""
         self._planning.refresh()
         shape = (demand.collective, demand.hosts, demand.ranks)
         names = {
@@ -268,6 +272,8 @@ class Jobs:
             for name, job in self._assignments.active.items()
             if any((d.collective, d.hosts, d.ranks) == shape for d in job.needs)
         }
+        if owner := next((it for it in owners if it in (names or self._assignments.active)), ""):
+            return owner
         require(len(names) < 2, f"name the job: it could be {' or '.join(sorted(names))}")
         return min(names, default=DEFAULT_JOB)
 

@@ -231,10 +231,8 @@ class Planning:
             self.assignments.reconsider(need)
             job = self._catalog.jobs.get(need.job)
             if need.hopeless and job and job.wanted == need.demand:
-                if job.plan:
-                    self._catalog.jobs[need.job] = replace(
-                        job, wanted=None, weight=job.answered_weight
-                    )
+                if before := job.turned_down():
+                    self._catalog.jobs[need.job] = before
                 else:
                     del self._catalog.jobs[need.job]
                 for rejection, request in self.submits.items():

@@ -188,6 +188,7 @@ class Catalog:
         named = set(self._storing)
         named.update(wiring.file for row in self.settings.values() for wiring in row.wirings)
         named.update(job.wanted.matrix for job in self.jobs.values() if job.wanted)
+        named.update(it.demand.matrix for job in self.jobs.values() for it in job.accepted)
         for plan in self.plans.values():
             named.update((plan.version, plan.demand.matrix))
         for key in {entry.key for entry in listed} - set(map(blob_key, named)):

@@ -172,6 +172,14 @@ class Pin(msgspec.Struct, frozen=True):
         return [self.plan] + ([self.fit.plan] if self.fit and self.fit.plan else [])
 
 
+class Request(msgspec.Struct, frozen=True):
+    """A submit that was told that it was accepted, and has had no schedule since."""
+
+    demand: Demand
+    weight: float
+    submitted_at: float
+
+
 class Job(msgspec.Struct, frozen=True):
     weight: float = 1.0
     plan: str = ""  # the key of the plan that it has now
@@ -181,6 +189,19 @@ class Job(msgspec.Struct, frozen=True):
     submitted_at: float = 0.0
     answered_weight: float = 1.0  # what `weight` returns to if `wanted` is turned down
     rolled_back: bool = False  # it has its version from a rollback that named none
+    accepted: tuple[
+        Request, ...
+    ] = ()  # latest last; `wanted` returns to these if it is turned down
+
+    def turned_down(self) -> Job | None:
+        """As it was before its latest request. None if there was no such job."""
+        earlier = tuple(request for request in self.accepted if request.demand != self.wanted)
+        job = msgspec.structs.replace(self, accepted=earlier)
+        if earlier:
+            demand, weight, at = msgspec.structs.astuple(earlier[-1])
+            return msgspec.structs.replace(job, wanted=demand, weight=weight, submitted_at=at)
+        answered = msgspec.structs.replace(job, wanted=None, weight=self.answered_weight)
+        return answered if self.plan else None
 
 
 class Receipt(msgspec.Struct, frozen=True):

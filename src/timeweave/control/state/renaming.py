@@ -36,4 +36,6 @@ def follow_cables(catalog: Catalog, recabling: Recabling) -> None:
             fit = pin.fit and replace(pin.fit, plan=key_now(pin.fit.plan))
             pin = replace(pin, plan=key_now(pin.plan), fit=fit)
         wanted = job.wanted and followed(job.wanted)
-        catalog.jobs[name] = replace(job, plan=key_now(job.plan), wanted=wanted, pin=pin)
+        accepted = tuple(replace(it, demand=followed(it.demand)) for it in job.accepted)
+        job = replace(job, wanted=wanted, accepted=accepted)
+        catalog.jobs[name] = replace(job, plan=key_now(job.plan), pin=pin)

@@ -74,7 +74,8 @@ class Dealer:
     @property
     def load(self) -> bytes:
         """This host's part of each link's bytes. A sender counts the first half of each path, and
-        its receiver the rest, so on a tree of switches a host names only the links near it.
+        its receiver the rest, so on a tree of switches a host names only the links near it. A link
+        with a ceiling is always the sender's: a host that only receives may never report.
         """
         if self._load is None:
             part, count = self.choices.part, self.choices.paths.link_count
@@ -82,8 +83,12 @@ class Dealer:
             sent = sends.along(self._planned[known], self.sizes[known])
             paths, sizes = self._received
             got = receives.along(paths[paths >= 0], sizes[paths >= 0] + 2.0 * HEADER_BYTES)
-            load = np.bincount(sends.links, sent * sends.first_half, count).astype(float)
-            load += np.bincount(receives.links, got * ~receives.first_half, count)
+            theirs, ours = receives.first_half, sends.first_half
+            if capped := list(self.choices.capped):
+                theirs = theirs | np.isin(receives.links, capped)
+                ours = ours | np.isin(sends.links, capped)
+            load = np.bincount(sends.links, sent * ours, count).astype(float)
+            load += np.bincount(receives.links, got * ~theirs, count)
             unplanned = np.bincount(self._planned[~known], self.sizes[~known])
             for choice in np.flatnonzero(unplanned).tolist():
                 load[list(self.choices.listed[choice])] += unplanned[choice]
