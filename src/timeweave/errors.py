@@ -21,6 +21,7 @@ class OutcomeUnknown(CollectiveError):
     """This rank holds its result but could not learn whether the step committed."""
 
     result: object = None  # of a call that returns its result: a dispatch or a combine
+    counted: bool | None = None  # whether its call counts, once a reform has settled that
 
 
 class Unavailable(TimeweaveError):

@@ -62,7 +62,8 @@ class Door:
         self.seats = Quota(resource.getrlimit(resource.RLIMIT_NOFILE)[0])  # each is a descriptor
         self.connections: set[Connection] = set()
         heirs = cache / f"clients-{state.key(f'clients of {host}').hex()[:16]}"
-        self.reporter = Reporter(host, Controllers(state), heirs, self.connections)
+        self.controllers = Controllers(state)
+        self.reporter = Reporter(host, self.controllers, heirs, self.connections)
         self._interrupted_s = float("-inf")
         self.stopping = ""  # why, once it is
         try:

@@ -27,7 +27,6 @@ from timeweave.machine import allow_many_files, cores
 from timeweave.protocol.node import Node
 from timeweave.protocol.world import T
 from timeweave.pump.pump import Lane, Pump
-from timeweave.remote.connection import Controllers
 from timeweave.remote.messages import Registration
 from timeweave.remote.statedir import StateDir
 
@@ -97,7 +96,7 @@ async def _serve(
     tcp, udp = _bind(listen, port)
     incarnation, key = secrets.randbits(53), state.key("data")[:32]
     registration = Registration(host, incarnation, advertise, tcp.getsockname()[1])
-    errands = Errands(Controllers(state), Controllers(state), registration)
+    errands = Errands(door.controllers.sibling(), door.controllers.sibling(), registration)
     seed = int.from_bytes(state.key("checksum")[:8])
     pump, packets = Pump(seed, min(cores(), PUMP_THREADS)), Packets(udp)
     port_book = cache / f"ports-{state.key(f'port book {host}').hex()[:16]}"

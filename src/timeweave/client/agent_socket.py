@@ -94,7 +94,7 @@ class AgentSocket:
             time.sleep(RETRY_S)
 
     def _connect(self, state: StateDir) -> None:
-        sock = self._socket
+        sock, self._greetings = self._socket, 0
         _sockets.add(sock)
         sock.setblocking(True)  # Python's own timeouts would cost a poll before each send
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", SILENCE_S, 0))
@@ -116,7 +116,11 @@ class AgentSocket:
         if request:
             self._share_pulse()
         self.send(ipc.Hello(self._secret, ipc.PROTOCOL, group, request))
-        answer = self.receive(timeout_s)
+        self._greetings += 1
+        while isinstance(answer := self.receive(timeout_s), ipc.Welcome):
+            self._greetings -= 1
+            if self._greetings <= 0:  # else it answers one that was not waited for
+                break
         if isinstance(answer, ipc.Failed):
             if answer.resumable:
                 return None

@@ -87,6 +87,8 @@ class Joiner:
                     if welcome is None and request.generation >= 0:
                         self._away_until_s = time.monotonic() + AWAY_S
                         self._ask_for_time(request)
+                except TimeoutError:  # it may be paused, and the rank admitted meanwhile
+                    welcome = None
                 except (OSError, EOFError):
                     welcome = None
                     agent.hang_up()

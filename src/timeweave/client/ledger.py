@@ -139,5 +139,7 @@ class Ledger:
         for call in self.unknown:
             if call.last_step <= settled_step:
                 call.deliver()
+            if isinstance(error := call.pending.outcome, OutcomeUnknown):
+                error.counted = call.last_step <= settled_step
         self._last_possible = min(settled_step, self._last_possible)
         self._settled, self.unreachable = True, ()

@@ -170,6 +170,9 @@ class Pairs:
         for message in self._doubts.keys() & counted:
             self._doubts[message].counted = True
             self._lost.discard(self._doubts[message].number)
+        for transfer in self._doubts.values():
+            if isinstance(transfer.outcome, OutcomeUnknown):
+                transfer.outcome.counted = transfer.counted
         self._settled, self.unreachable = True, ()
 
     def unreceived(self, counted: Collection[Message]) -> tuple[Unreceived, ...]:

@@ -79,10 +79,16 @@ class Controllers:
         self._by_socket = outside and state.sockets
         self._tls = ssl.create_default_context(cafile=state.ca_file) if state.tls else None
         self.dial: Callable[[int, float], socket.socket] | None = None  # with no network here
-        self._preferred = 0
+        self._preferred = [0]  # shared with its siblings
         self._idle: dict[int, list[http.client.HTTPConnection]] = defaultdict(list)
         self._lanes: dict[int, list[Lane]] = defaultdict(list)  # idle ones, by process
         self._lock = threading.Lock()
+
+    def sibling(self) -> Controllers:
+        """With connections of its own. Once either has found a new leader, both ask that first."""
+        sibling = Controllers(self._state, self._outside)
+        sibling._preferred = self._preferred
+        return sibling
 
     @overload
     def call(
@@ -143,7 +149,7 @@ class Controllers:
     def _call(self, request: _Request, into: Any, timeout_s: float, only: int | None) -> Any:
         deadline = time.monotonic() + timeout_s
         count = len(self._state.controllers)
-        index = self._preferred if only is None else only
+        index = self._preferred[0] if only is None else only
         silence_s, pause_s, attempts = SILENCE_S, 0.02, 0
         problems: dict[int, str] = {}
         shunned_until_s: dict[int, float] = {}
@@ -167,7 +173,7 @@ class Controllers:
                     problems[index] = mixed  # it would pass over what it does not know
                 elif response.status < 300:
                     if only is None:
-                        self._preferred = index
+                        self._preferred[0] = index
                     return _decode(data, into, mixed)
                 else:
                     problems[index] = "; ".join(filter(None, [_error_text(data), mixed]))

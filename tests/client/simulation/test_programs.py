@@ -15,7 +15,16 @@ from tests.client.simulation.planting import (
 from tests.client.simulation.programs import Program, staged
 from tests.simulation.job import Violation, require
 from timeweave import CollectiveError
-from timeweave.client import channel, errors_met, group, joining, newcomer, offspring, resuming
+from timeweave.client import (
+    agent_socket,
+    channel,
+    errors_met,
+    group,
+    joining,
+    newcomer,
+    offspring,
+    resuming,
+)
 from timeweave.control.groups import archive, attendance, deaths, generations, rendezvous
 from timeweave.model.membership import Departure
 
@@ -247,6 +256,19 @@ def an_agent_restarts_between_two_tries_of_a_reform():
         expect(stage.results(stage.launch(work, range(3))), 3, 3, 3)
 
 
+def an_agent_pauses_as_its_rank_is_admitted():
+    def work(group):
+        stage.sleep(5 + 6.5 * (group.rank == 2))
+        group.reform()
+        return add_up(group)
+
+    with staged(3) as stage:
+        programs, agent = stage.launch(work, range(3)), stage.cluster.agents["h1"]
+        stage.cluster.world.after(8.5, agent.freeze)
+        stage.cluster.world.after(16.5, agent.thaw)
+        expect(stage.results(programs), 3, 3, 3)
+
+
 def greet(group):
     """Rank 0's first message to rank 1."""
     inbox = np.zeros(1)
@@ -449,6 +471,16 @@ def the_socket_is_dropped(monkeypatch):
     monkeypatch.setattr(joining.Joiner, "_agent", dropped, raising=False)
 
 
+def a_slow_agent_is_hung_up_on(monkeypatch):
+    def greet(self, *arguments, real=agent_socket.AgentSocket.greet):
+        try:
+            return real(self, *arguments)
+        except TimeoutError:
+            raise EOFError from None
+
+    monkeypatch.setattr(agent_socket.AgentSocket, "greet", greet)
+
+
 def departures_have_no_type(monkeypatch):
     def give_up(self, reason, _=None, real=resuming.Resumption.give_up):
         real(self, reason, Departure.NONE)
@@ -491,6 +523,7 @@ BUGS = {
     ),
     a_reform_falls_into_a_restart: planting(deaths.Deaths, "is_restarting", nothing),
     an_agent_restarts_between_two_tries_of_a_reform: the_socket_is_dropped,
+    an_agent_pauses_as_its_rank_is_admitted: a_slow_agent_is_hung_up_on,
     subgroups_are_made_after_a_restart_with_no_controller: planting(
         offspring.Offspring, "advance", nothing
     ),

@@ -179,7 +179,7 @@ async def get_cluster(leader: Leader, request: web.Request) -> object:
 @endpoint("POST", rendezvous.PATH, settles=False, for_launches=True)
 async def join_group(leader: Leader, request: web.Request) -> object:
     owner = named_in(token_of(request))
-    return msgspec.Raw(await leader.rendezvous.join(await _read(request), owner))
+    return msgspec.Raw(await leader.rendezvous.join(await _read(request), owner, request.task))
 
 
 @endpoint("POST", rendezvous.PRESENCE_PATH, settles=False)

@@ -2,8 +2,8 @@
 
 1. Hosts that blame the same hosts are one side. When sides blame each other, the data links have
    split the group, and the largest side stays.
-2. A host that most ranks blame is left out, unless it repeats the blame, which shows that the data
-   links reach it again. Even so it is left out the second time running.
+2. A host that most of that side blame is left out, unless it repeats the blame, which shows that
+   the data links reach it again. Even so it is left out the second time running.
 3. A verdict that blames most of the group, and that they repeat, is the word of a root that could
    not hear them. It counts against the hosts that it spared.
 """
@@ -62,9 +62,11 @@ def judge(
 ) -> tuple[set[str], frozenset[str]]:
     """The hosts to leave out, and those that most ranks blame."""
     members = turn_round(membership, members)
+    beyond = cut_off(members)
+    members = [join for join in members if join.host not in beyond]
     blame = Counter(host for join in members for host in set(join.unreachable) for _ in join.ranks)
     voters = sum(len(join.ranks) for join in members)
     suspects = frozenset(host for host, votes in blame.items() if 2 * votes > voters)
     reached = {join.host for join in members if join.host in join.unreachable}
     unreached = {join.host for join in members} - reached
-    return cut_off(members) | (suspects & unreached.union(suspected_before)), suspects
+    return beyond | (suspects & unreached.union(suspected_before)), suspects

@@ -1,0 +1,15 @@
+# With the root frozen, a reform dropped a busy rank
+
+A tester, which was a model that had written none of the code, found it on 0.3.0.
+
+**How it showed.** The rank was 8 s behind, and nobody could tell it that its generation had ended.
+
+**Cause.** Agents reported only ranks that had heard, or whose call was held up.
+
+**Fix.** Heartbeats list every rank's place. If the root has not come, a reform waits for all that are alive.
+
+**Test.** `a_rank_is_busy_and_no_root_can_tell_it` in `tests/client/simulation/test_programs.py`, which also catches the bug when
+it is planted again.
+
+**What is left.** A rank whose call waits for the silent root is still waited for only 7.5 s, since it looks just like one that is
+cut off.
