@@ -235,6 +235,13 @@ async def list_revocations(leader: Leader, request: web.Request) -> object:
     return leader.revocations.names
 
 
+@endpoint("PUT", "/v1/revocations")
+async def merge_revocations(leader: Leader, request: web.Request) -> object:
+    """It only ever adds, so it may come at any time."""
+    leader.revocations.merge(await _body(request, dict[str, int]))
+    return {}
+
+
 @endpoint("POST", "/v1/revocations")
 async def revoke(leader: Leader, request: web.Request) -> object:
     name, revocations = (await _body(request, admin.Revoke)).name, leader.revocations
