@@ -90,3 +90,17 @@ def test_ops_from_an_enumeration_are_told_apart(bed):
 
     with Job(bed, [1, 1]).groups() as groups:
         assert succeed(work, groups) == [[3, 3, 3, 2, 1]] * 2
+
+
+@pytest.mark.parametrize("data", [np.float64(3), [1.0, 2.0], None])
+def test_a_call_that_is_refused_for_its_data_marks_its_output(agents, data):
+    with pytest.raises(CollectiveError, match="data must be a numpy array"):
+        agents[0].group.all_reduce(out := np.ones(2), data)
+    assert np.isnan(out).all()
+
+
+@pytest.mark.parametrize("wrap", [np.ma.masked_array, memoryview, lambda out: [out, out]])
+def test_refused_data_that_shares_the_output_is_not_destroyed(agents, wrap):
+    with pytest.raises(CollectiveError, match="data"):
+        agents[0].group.all_reduce(out := np.ones(2), wrap(out))
+    assert out.tolist() == [1, 1]

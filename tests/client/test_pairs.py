@@ -1,17 +1,20 @@
 """Messages between two ranks."""
 
+import gc
 import random
 import time
 
 import numpy as np
 import pytest
 
-from tests.client.ranks import Job, everywhere, run_checked, same_bits, succeed, values
+from tests.client.ranks import Job, everywhere, run_checked, same_bits, star, succeed, values
+from tests.waiting import eventually
 from timeweave import CollectiveError, InputError
-from timeweave.client import pairs
-from timeweave.client.route import INLINE_BYTES, Forecast
+from timeweave.client import memory, pairs
+from timeweave.client.route import INLINE_BYTES, MAX_FORESEEN_BYTES, Forecast, Route
 from timeweave.model.faults import Fault
 from timeweave.remote.rendezvous import renumber
+from timeweave.testbed import api
 
 
 @pytest.mark.cluster
@@ -193,3 +196,39 @@ def test_a_forecast_learns_a_cycle_of_lengths():
 def test_ranks_in_a_message_are_renumbered():
     text = renumber("rank 1 on host b, but ranks 0, 2-3 called; rank 9", [4, 7, 5, 6])
     assert text == "rank 7 on host b, but ranks 4-6 called; rank 9"
+
+
+@pytest.mark.cluster
+def test_a_message_that_is_moving_is_not_late(tmp_path):
+    """Each takes about 2 s. The receive is from any rank, and the last length is foreseen."""
+
+    def work(group):
+        group.barrier()
+        group.arrival_timeout_s, data = 1.0, np.ones(5_000_000, np.uint8)
+        for _ in range(4):
+            group.recv(data) if group.rank else group.send(data, 1)
+
+    with (
+        api.up(star(1, 1), tmp_path, slowdown=5000, workers=1) as slow,
+        Job(slow, [1, 1]).groups() as groups,
+    ):
+        succeed(work, groups)
+
+
+@pytest.mark.cluster
+def test_a_long_messages_memory_is_given_back(bed, monkeypatch):
+    monkeypatch.setattr(pairs, "SWEEP_S", 0.05)
+    monkeypatch.setattr(Route.release_memory, "__defaults__", (0.2,))
+
+    def long_segments():
+        gc.collect()
+        return [each for each in memory._living() if each.length > MAX_FORESEEN_BYTES]
+
+    with Job(bed, [1, 1]).groups() as (first, second):
+        before, data = len(long_segments()), np.ones(2 * MAX_FORESEEN_BYTES, np.uint8)
+        listening = second.irecv(np.zeros(1), 0, tag=9)
+        first.send(data, 1)
+        second.recv(data, 0)
+        eventually(lambda: len(long_segments()) <= before)
+        first.send(np.ones(1), 1, tag=9)
+        listening.wait()

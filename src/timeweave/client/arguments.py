@@ -70,6 +70,15 @@ def per_rank(name: str, value: object, ranks: int) -> list[np.ndarray]:
     return [np.asarray(array) for array in arrays]
 
 
+def views_of(refused: Any) -> list[np.ndarray]:
+    """The memory of an argument that is not what it should be, which a failure must still spare."""
+    views = []
+    for each in refused if isinstance(refused, list | tuple) else [refused]:
+        with contextlib.suppress(Exception):
+            views += [] if isinstance(each, int | float) else [np.asarray(each)]
+    return views
+
+
 def check_buffers(outs: list[np.ndarray], datas: list[np.ndarray]) -> np.dtype:
     """The call's one dtype. Any strides will do, if each output element has its own bytes."""
     dtype = (datas or outs)[0].dtype

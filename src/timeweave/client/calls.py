@@ -8,7 +8,14 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from timeweave.client.arguments import Arrays, RefusedCall, is_int_list, per_rank, read_rank
+from timeweave.client.arguments import (
+    Arrays,
+    RefusedCall,
+    is_int_list,
+    per_rank,
+    read_rank,
+    views_of,
+)
 from timeweave.client.channel import Channel
 from timeweave.client.newcomer import Standing
 from timeweave.client.pending import Pending
@@ -69,7 +76,8 @@ class Calls:
                 held = zip(self._ranks, datas, strict=True)
                 outs = [array for rank, array in held if rank != options[0]]
             elif kind is not Compiler.barrier:
-                outs, datas = per_rank("out", out, count), per_rank("data", data, count)
+                outs = per_rank("out", out, count)
+                datas = per_rank("data", data, count)
             channel.check()
             if channel.hazards.calls:
                 channel.hazards.wait(outs, datas)
@@ -85,7 +93,7 @@ class Calls:
         except BaseException as error:
             channel.ledger.note_raised(step := channel.ledger.step_since(before))
             self._note_standing(kind, step, options)
-            self.refuse(kind.__name__, error, outs if step == inf else [], datas)
+            self.refuse(kind.__name__, error, outs if step == inf else [], datas or views_of(data))
 
     def _note_standing(self, kind: Callable[..., None], step: float, options: Any) -> None:
         gives, gets = kind is not Compiler.barrier, False
