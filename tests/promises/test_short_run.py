@@ -9,6 +9,17 @@ from timeweave.errors import InputError
 from timeweave.testbed.api import CannotShape
 
 
+def run(settings, folder):
+    try:
+        find_etcd()
+    except InputError as error:
+        pytest.skip(str(error))
+    try:
+        driver.run(settings, folder)
+    except CannotShape as error:
+        pytest.skip(str(error))
+
+
 @pytest.mark.cluster
 @pytest.mark.parametrize(
     "settings",
@@ -19,14 +30,7 @@ from timeweave.testbed.api import CannotShape
     ids=["faults", "restarts and launches"],
 )
 def test_no_promise_is_broken(tmp_path, settings):
-    try:
-        find_etcd()
-    except InputError as error:
-        pytest.skip(str(error))
-    try:
-        driver.run(settings, tmp_path)
-    except CannotShape as error:
-        pytest.skip(str(error))
+    run(settings, tmp_path)
 
     history = History(record.Reader(tmp_path).new_events())
     assert checker.violations(history) == {}, f"the record and the logs are in {tmp_path}"
@@ -37,11 +41,7 @@ def test_no_promise_is_broken(tmp_path, settings):
 
 @pytest.mark.cluster
 def test_no_promise_is_broken_by_relays_of_tokens(tmp_path):
-    try:
-        find_etcd()
-        driver.run(driver.Settings(hosts=8, faults=6, seed=1, skip=2, experts=True), tmp_path)
-    except (InputError, CannotShape) as error:
-        pytest.skip(str(error))
+    run(driver.Settings(hosts=8, faults=6, seed=1, skip=2, experts=True), tmp_path)
 
     history = History(record.Reader(tmp_path).new_events())
     assert checker.violations(history) == {}, f"the record and the logs are in {tmp_path}"
