@@ -346,6 +346,11 @@ def test_an_upload_goes_to_the_job_on_its_hosts_and_not_to_a_removed_one(service
     assert [job.pinned for job in service.status().jobs] == [True]
 
 
+def test_a_list_that_names_no_host_is_not_taken_for_all_of_them(service):
+    with pytest.raises(Refused, match="names no host"):
+        service.submit("train", size=SIZE, hosts=[""])
+
+
 def test_a_weight_of_one_in_the_file_counts(service, tmp_path):
     for stated, weight in (', "weight": 9', 9), ("", 9), (', "weight": 1', 1):
         text = f'{{"collective": "all-gather", "size": "1MiB"{stated}}}'

@@ -2,6 +2,7 @@
 
 import json
 import tracemalloc
+from itertools import combinations
 
 import numpy as np
 import pytest
@@ -73,6 +74,16 @@ def test_a_slow_host_that_starts_no_chain_still_gets_its_links(monkeypatch, coll
     job = Workload(topology, collective, tuple(range(16)), (1,) * 16, 16 << 20)
     plan, verdict = plan_mix(mix_of(job))
     assert plan.schedules[0].workload.rate[8:10].all() and verdict.ratio < 1.2
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("collective", ["all-gather", "reduce-scatter"])
+def test_a_group_whose_hosts_may_not_relay_is_planned_as_well_as_alone(collective):
+    cables = zip(combinations(range(4), 2), [10, 100, 100, 10, 10, 10], strict=True)
+    links = tuple(Link(f"h{one}", f"h{other}", gbps) for (one, other), gbps in cables)
+    mesh, everyone = Topology(tuple(Host(f"h{n}") for n in range(4)), links), (0, 1, 2, 3)
+    job = Workload(mesh, collective, everyone, (1,) * 4, 4 << 20, no_relay=everyone)
+    assert plan_mix(mix_of(job))[1].finish_s <= 1.05 * api.plan(job)[1].finish_s
 
 
 def test_groups_are_planned_where_no_host_can_store_an_all_to_alls_bytes():

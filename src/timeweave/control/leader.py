@@ -6,6 +6,8 @@ import asyncio
 import contextlib
 import logging
 
+import numpy as np
+
 from timeweave.control.groups.rendezvous import Rendezvous
 from timeweave.control.groups.running import Groups
 from timeweave.control.groups.surveys import Surveys
@@ -149,7 +151,8 @@ class Leader:
         topology = cluster.topology
         gbps = (topology.rate / BYTES_PER_S_PER_GBPS).tolist()
         under_way = {solve.demand for solve in solving}
-        measured = set(map(topology.link_name, cluster.measured))
+        closed = np.flatnonzero(cluster.closed_links(())).tolist()  # which steps take for dead
+        measured = set(map(topology.link_name, (*cluster.measured, *closed)))
         return admin.Status(
             self._index,
             cluster.settings.revision,

@@ -204,6 +204,7 @@ class Jobs:
         topology, drained = self._cluster.topology, self._cluster.drained_hosts
         with naming("hosts"):
             hosts = [topology.hosts[host] for host in find_hosts(topology, request.hosts)]
+            require(hosts or not request.hosts, "it names no host; leave it out for all of them")
         hosts = hosts or [h for h in topology.hosts if h.ranks and h.name not in drained]
         with naming("no_relay"):
             no_relay = sorted(find_hosts(topology, request.no_relay))

@@ -23,6 +23,7 @@ from timeweave.model.part import Part
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS
 from timeweave.model.workload import Workload
+from timeweave.model.workload_checks import check_workload
 from timeweave.plan import api
 from timeweave.plan.alltoall.flow import best_flow
 from timeweave.plan.memory import require_memory
@@ -90,7 +91,7 @@ def _plan_shares(
 
 
 def _plan_call(workload: Workload, options: Options, time_s: float) -> Schedule:
-    contest = api.Contest(workload, options)
+    contest = api.Contest(check_workload(workload), options)
     if not workload.moves_nothing and not options.exact:
         contest.enter(lambda: api.plan_on_grid(workload, options))
     if contest.finish_s > GOOD_ENOUGH * time_s:

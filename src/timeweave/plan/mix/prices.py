@@ -136,11 +136,12 @@ def _as_pairs(workload: Workload, length: np.ndarray) -> Workload:
     # A host that starts no chain must still get its shard out: to the start of its neighbours' one.
     idle = np.setdiff1d(np.arange(count), here)
     pairs[idle, here[np.searchsorted(here, idle).clip(max=chains - 1)]] = shard[idle]
+    barred[every, here], relays = np.inf, workload.may_relay[hosts]
     for _ in range(count - 1):
-        barred[every, here] = np.inf
         there = (far[here] * rng.uniform(1, 1.2, barred.shape) + barred).argmin(axis=1)
         np.add.at(pairs, (here, there), shard.sum() / chains)
-        here = there
+        barred[every, there] = np.inf
+        here = np.where(relays[there], there, here)
     return _between(
         workload, workload.hosts, np.ceil(pairs.T if inward else pairs).astype(np.int64)
     )
