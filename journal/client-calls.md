@@ -56,7 +56,7 @@ call takes 14 us and ending it 21.
 
 The first test of life was a ping that the group's thread answered, with `/proc` for a process that holds Python's lock
 (commit 16af38a). An agent in another pid namespace sees no `/proc` entry, and would call such a rank frozen. Now one
-thread sits in a single `recv(MSG_WAITALL)`, where the kernel drains the agent's bytes with no lock at all.
+thread sits in a loop in C, which drains the agent's bytes with no lock at all.
 
 ## Small sums, and messages
 

@@ -58,5 +58,5 @@ cores, the worst pause went from 5.7-6.1 s to 2.7 s and the median from 5 s to 0
 | The next agent does not start | Calls fail after 22 s |
 | Another host or a rank dies; freezes | Calls fail in about 3 s; within 25 s |
 | The group's root is paused | The agent waits up to 16 s for it. After a longer pause calls fail, and name the root's host |
-| A rank is busy, even holding Python's lock | It is only late. On the restarting host it has 17 minutes, if both agents use one `--cache` folder |
+| A rank is busy, even holding Python's lock | It is only late. On the restarting host that needs both agents to use one `--cache` folder |
 | Another agent has just restarted | This one first gives groups 4 s to make a step |

@@ -1,12 +1,25 @@
 """Datagrams in batches, on real sockets."""
 
+import ctypes
 import socket
+import subprocess
 import time
+from pathlib import Path
 
+from timeweave.agent import library
 from timeweave.agent.lanes import pack_lane
 from timeweave.agent.packets import SLOTS, Packets
 
 LOOPBACK = "127.0.0.1"
+AN_HOUR_ON = """
+#include <time.h>
+int __real_clock_gettime(clockid_t, struct timespec *);
+int __wrap_clock_gettime(clockid_t clock, struct timespec *time) {
+    __real_clock_gettime(clock, time);
+    time->tv_sec += 3600 * (clock == CLOCK_REALTIME);
+    return 0;
+}
+"""
 
 
 def bound():
@@ -55,3 +68,16 @@ def test_more_than_a_batch_is_read_in_order_with_the_times_of_arrival():
     assert all(began_s - 0.01 <= arrived_s <= time.monotonic() for _, arrived_s in heard)
     assert read(receiver) == []
     close(sender, receiver)
+
+
+def test_a_step_of_the_wall_clock_misdates_no_datagram(tmp_path, monkeypatch):
+    (tmp_path / "clock.c").write_text(AN_HOUR_ON)
+    source = Path(library.__file__).with_name("native") / "packets.c"
+    build = "cc", "-shared", "-fPIC", "-Wl,--wrap=clock_gettime", "-o", tmp_path / "stepped.so"
+    subprocess.run([*build, source, tmp_path / "clock.c"], check=True)
+    monkeypatch.setattr("timeweave.agent.packets.native", ctypes.CDLL(str(tmp_path / "stepped.so")))
+    packets, began_s = Packets(own := bound()), time.monotonic()
+    packets.send([pack_lane("0.0.0.0", *own.getsockname())], b"vote")
+    ((_, arrived_s),) = read(packets)
+    close(packets)
+    assert arrived_s >= began_s

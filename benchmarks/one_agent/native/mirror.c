@@ -4,6 +4,8 @@
  *
  * If these hosts answer late, the real one goes round by relays. They pass such a frame on in no time.
  */
+#include "internal.h"
+
 #include "arrival.h"
 
 #include <errno.h>

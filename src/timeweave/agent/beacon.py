@@ -1,32 +1,26 @@
 """A client's pulse for an agent that it has not met, which no connection can carry.
 
-Each process keeps a thread inside one long `recvmmsg`, which drains a datagram socket without
-Python's lock. An agent that stops gives that socket a name in its own folder, so the next one can
-send to it, whatever namespaces the process is in.
+Each process drains a datagram socket, as it does its pulse. An agent that stops gives that socket a
+name in its own folder, so the next one can send to it, whatever namespaces the process is in.
 """
 
 from __future__ import annotations
 
 import contextlib
-import ctypes
-import errno
 import fcntl
 import os
 import secrets
-import signal
 import socket
 import termios
-import threading
 import time
 import weakref
 from math import inf
 from pathlib import Path
 
+from timeweave.agent.pulse import keep_draining
 from timeweave.remote.statedir import socket_file
 
 GAP_S = 1.0
-DATAGRAMS_IN_ONE_RECV = 1024  # the kernel's limit, so a process may be busy for 17 minutes
-HEADER_BYTES = 64  # of a `struct mmsghdr` at most; one that is all zeros discards its datagram
 
 _own: dict[int, socket.socket] = {}  # by process id
 _known: weakref.WeakValueDictionary[int, Beacon] = weakref.WeakValueDictionary()  # by inode
@@ -37,22 +31,10 @@ def own_beacon() -> int:
     if (pid := os.getpid()) not in _own:
         sock = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         if _own.setdefault(pid, sock) is sock:
-            threading.Thread(target=_drain, args=(sock,), name="timeweave", daemon=True).start()
+            keep_draining(sock)
         else:
             sock.close()
     return _own[pid].fileno()
-
-
-def _drain(sock: socket.socket) -> None:
-    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    sock.setblocking(True)
-    receive = ctypes.CDLL(None, use_errno=True).recvmmsg
-    headers = ctypes.create_string_buffer(DATAGRAMS_IN_ONE_RECV * HEADER_BYTES)
-    while (
-        receive(sock.fileno(), headers, DATAGRAMS_IN_ONE_RECV, 0, None) > 0
-        or ctypes.get_errno() == errno.EINTR
-    ):
-        ctypes.memset(headers, 0, len(headers))
 
 
 def _forget_in_child() -> None:

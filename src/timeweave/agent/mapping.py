@@ -13,6 +13,7 @@ import weakref
 
 import numpy as np
 
+from timeweave.agent.library import native
 from timeweave.errors import InputError
 from timeweave.machine import QUICKLY_FREED_BYTES, free_aside, memory_file
 
@@ -117,6 +118,6 @@ class Mapping:
         _libc.madvise(address, length, _MADV_REMOVE)
         self._enlarged = bytearray(len(self._enlarged))
 
-    def touch_every_page(self) -> bool:
-        """As if each were written. False before Linux 5.14."""
-        return not _libc.madvise(self.address, self.length, _MADV_POPULATE_WRITE)
+    def touch_every_page(self) -> None:
+        """As if each were written, while other threads may write too."""
+        native.process_touch(self.address, self.length, mmap.PAGESIZE)

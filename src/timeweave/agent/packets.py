@@ -16,9 +16,9 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import lru_cache
 from operator import itemgetter
-from pathlib import Path
 
 from timeweave.agent.lanes import unpack_lane
+from timeweave.agent.library import native
 from timeweave.protocol.datagrams import MAX_DATAGRAM_BYTES
 from timeweave.pump.pump import Lane
 
@@ -31,8 +31,6 @@ BATCHES = 256  # a full buffer: a root short of processor time must fall behind 
 
 _TARGET, _ARRIVAL = struct.Struct("=i4s4s2s2x"), struct.Struct("=dq")  # as in packets.c
 _SOCKET = itemgetter(0)  # of a target: the descriptor's low byte is enough to group them
-_native = ctypes.CDLL(str(Path(__file__).with_name("native.so")))
-_native.packets_send.restype = None
 
 
 def _prepare(sock: socket.socket) -> int:
@@ -65,7 +63,7 @@ class Packets:
             targets = sorted(map(self._target, lanes), key=_SOCKET)
         except OSError:  # no descriptor for a salted port
             return
-        _native.packets_send(b"".join(targets), len(targets), data, len(data))
+        native.packets_send(b"".join(targets), len(targets), data, len(data))
 
     def _find_target(self, lane: Lane) -> bytes:
         source, address, port, *_ = unpack_lane(lane)
@@ -91,7 +89,7 @@ class Packets:
     def _read(self, sock: socket.socket, deliver: Callable[[bytes, float], object]) -> None:
         slots, arrivals = self._slots, memoryview(self._arrivals).cast("B")
         for _ in range(BATCHES):
-            count, start = _native.packets_receive(sock.fileno(), *self._room), 0
+            count, start = native.packets_receive(sock.fileno(), *self._room), 0
             for arrived_s, size in _ARRIVAL.iter_unpack(bytes(arrivals[: count * _ARRIVAL.size])):
                 deliver(slots[start : start + size], arrived_s)
                 start += MAX_DATAGRAM_BYTES

@@ -1,7 +1,7 @@
 """Tells a frozen client process from one that is only busy, even if it holds Python's lock.
 
-Each process keeps a thread inside one long `recv`, where the kernel drains a socket for it without
-that lock. The agent writes a byte, and sees whether it is taken.
+Each process keeps a thread in C, which drains a socket for it without that lock. The agent
+writes a byte, and sees whether it is taken.
 """
 
 from __future__ import annotations
@@ -18,10 +18,10 @@ import threading
 import time
 import weakref
 
+from timeweave.agent.library import native
 from timeweave.model.documents import require
 
 GAP_S = 0.05
-BYTES_IN_ONE_RECV = 1 << 20  # twelve days' worth, at one a second
 
 _ends: list[socket.socket] = []  # of this process's pair: the agents' first
 _lock = threading.Lock()
@@ -33,7 +33,7 @@ def own_pulse() -> int:
     with _lock:
         if not _ends:
             ends = socket.socketpair()
-            threading.Thread(target=_drain, args=ends[1:], name="timeweave", daemon=True).start()
+            keep_draining(ends[1])
             _ends.extend(ends)
         return _ends[0].fileno()
 
@@ -43,12 +43,13 @@ def peer_pid(sock: socket.socket) -> int:
     return int.from_bytes(sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 4), sys.byteorder)
 
 
-def _drain(end: socket.socket) -> None:
-    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    end.setblocking(True)
-    with contextlib.suppress(OSError):
-        while end.recv(BYTES_IN_ONE_RECV, socket.MSG_WAITALL):
-            pass
+def keep_draining(sock: socket.socket) -> None:
+    def drain() -> None:
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        native.process_drain(sock.fileno())
+
+    sock.setblocking(True)
+    threading.Thread(target=drain, name="timeweave", daemon=True).start()
 
 
 def _forget_in_child() -> None:

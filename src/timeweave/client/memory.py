@@ -73,11 +73,11 @@ class Segment(Mapping):
         nothing, but leaves private memory, which later calls must copy like any other.
         """
         with self.lock:
-            was_shared = self.file is not None
-            if may_be_written:
-                self.make_private()
-            if (self.file or not self.touch_every_page()) and was_shared:
+            if self.file and not may_be_written:
                 self.file = self._move_to_new_file()
+            else:
+                self.make_private()
+                self.touch_every_page()
 
     def make_private(self) -> None:
         """Copy on write from now on. No later call uses the file, so only open ones change it."""

@@ -6,6 +6,8 @@
 #include <sys/socket.h>
 #include <time.h>
 
+#include "../../pump/native/arrival.h"
+
 #define API __attribute__((visibility("default")))
 enum { AT_ONCE = 64 };
 
@@ -81,16 +83,11 @@ API int packets_receive(int socket, char *slots, int slot_bytes, Arrival *arriva
                                               .msg_controllen = sizeof notes[i].stamp};
     }
     count = recvmmsg(socket, messages, (unsigned)count, MSG_DONTWAIT, NULL);
-    struct timespec wall, steady;
-    clock_gettime(CLOCK_REALTIME, &wall);
-    clock_gettime(CLOCK_MONOTONIC, &steady);
     for (int i = 0; i < count; i++) {
-        struct cmsghdr *note = CMSG_FIRSTHDR(&messages[i].msg_hdr);
-        struct timespec stamp = wall;
-        if (note && note->cmsg_type == SCM_TIMESTAMPNS) memcpy(&stamp, CMSG_DATA(note), sizeof stamp);
-        /* The kernel stamps by the wall clock, which may have been set since. */
-        double age_s = seconds(wall) - seconds(stamp);
-        arrivals[i] = (Arrival){seconds(steady) - (age_s > 0 ? age_s : 0), messages[i].msg_len};
+        double age_s = arrival_age_s(&messages[i].msg_hdr);
+        struct timespec steady;
+        clock_gettime(CLOCK_MONOTONIC, &steady);
+        arrivals[i] = (Arrival){seconds(steady) - age_s, messages[i].msg_len};
     }
     return count > 0 ? count : 0;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "internal.h"
-
+#include <string.h>
 #include <sys/socket.h>
 #include <time.h>
 

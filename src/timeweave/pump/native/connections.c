@@ -1,4 +1,6 @@
 /* Byte streams: sockets that Python has made, or their twins in memory. */
+#include "internal.h"
+
 #include "arrival.h"
 
 #include <errno.h>
