@@ -1,11 +1,15 @@
 """The manual's rolling upgrade, from the store of release 0.3.0 as the repository has it."""
 
+import asyncio
 import subprocess
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from tests.storage.replicas import Load, Replicas, eventually
+from timeweave.control.state.records import ClusterSettings
+from timeweave.control.storage.sqlite_store import SqliteStore
 
 pytestmark = pytest.mark.cluster
 
@@ -41,3 +45,15 @@ def test_a_rolling_upgrade_under_load_outlives_a_power_loss_at_each_stage(tmp_pa
         replicas.close()
     assert not any("Traceback" in log.read_text() for log in tmp_path.glob("log*"))
     assert not list(tmp_path.glob("data*/set-aside"))
+
+
+def test_no_earlier_release_can_read_the_settings_once_this_one_has_led():
+    async def stored_settings():
+        await store.take_lead(0, {})
+        return await store.scan("settings/")
+
+    store = SqliteStore(":memory:")
+    (entry,) = asyncio.run(stored_settings())
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.msgpack.decode(entry.value, type=ClusterSettings)
+    assert store.value("format") == b"2"
