@@ -33,7 +33,8 @@ A credential does not bind a job's name, because `connect(job=...)` is documente
 |---|---|
 | Credentials expire | A leak stays open until then, and a long job dies at the date |
 | A stored list of revoked names | The name can never be granted again |
-| The list has a time for each name, and a token has its grant's (chosen) | It leans on clocks, so the later of the caller's and the leader's is taken |
+| The list has a time for each name, and a token has its grant's | It [leaned on clocks](bugs/clock-skew.md) |
+| The same with numbers, and a grant takes the one after the list's (chosen) | A grant must learn the list |
 
 Agents get the list with a heartbeat, so they still admit a rank with no controller. Undated tokens count as the oldest.
 

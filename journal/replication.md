@@ -22,7 +22,7 @@ a quorum that is easy: remove the member, and add it back as a learner. The hard
 | **Mirrors: etcd orders, the controllers keep** | Chosen. |
 
 With mirrors, each controller copies etcd's commits into SQLite, and an answer waits for a majority of
-those copies. etcd's files are never opened twice. Comparing disks is comparing one integer, a rejoin
+those copies. etcd's files are never opened twice. Disks are compared by [their lineage](bugs/old-disk-after-restore.md), a rejoin
 never wipes the only durable copy, one controller grows to three with no migration, and etcd's version
 cannot strand the data.
 
@@ -68,8 +68,8 @@ proposal was probably dropped.
 
 ## Repairing files
 
-A controller fetches a good copy of a deleted schedule within 5 s, and of a rotten one at the next read or hourly check. A file that it fails to
-fetch three times is retried in the background. A leader that is ready is never replaced.
+A controller fetches a good copy of a deleted schedule within 5 s, and of a rotten one at the next read or hourly check. It has a file [before it lists it](bugs/backup-lacks-files.md).
+A leader that is ready is never replaced.
 
 etcd orders the changes, and each controller copies them into its own `store.sqlite`. Schedules are files in `blobs/`. Nothing is
 acknowledged or read until a majority has fsynced it. A controller that starts always joins etcd as a new member, and votes only once it

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import random
 
 import pytest
@@ -14,6 +15,7 @@ from timeweave.control.storage.replicated.etcd_client import Event, Header, Pair
 from timeweave.control.storage.replicated.neighbours import Neighbours
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.waking import Signal
+from timeweave.errors import Unavailable
 from timeweave.model.schedule_file import version_of
 
 
@@ -94,4 +96,17 @@ def test_a_follower_skips_nothing(fault, tmp_path, monkeypatch):
         with contextlib.suppress(asyncio.CancelledError):
             await following
 
+    asyncio.run(run())
+
+
+def test_nobody_waits_for_a_file_on_a_disk_that_hangs(tmp_path, monkeypatch):
+    async def run():
+        try:
+            with pytest.raises(Unavailable, match="does not answer"):
+                await LocalDisk(tmp_path).read(name)
+        finally:
+            (tmp_path / name).write_bytes(b"")
+
+    monkeypatch.setattr("timeweave.control.storage.disk.STALL_S", 0.5)
+    os.mkfifo(tmp_path / (name := version_of(b"schedule")))
     asyncio.run(run())

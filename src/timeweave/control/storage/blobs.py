@@ -51,7 +51,7 @@ class Blobs:
     ) -> None:
         self._store, self._local, self._peers = store, local, list(peers)
         self._fetcher = fetcher or Fetcher(local, peers)
-        self.lost: set[str] = set()  # listed, but on no disk when last looked for
+        self.lost: set[str] = set()  # on no disk when last looked for
         self._swap = Swapper(store).swap
         self._repairing = asyncio.Lock()
         self._writes: set[asyncio.Task[None]] = set()
@@ -85,10 +85,10 @@ class Blobs:
     async def get(self, name: str) -> bytes:
         """The file, checked against its name. A missing or damaged copy is replaced by a peer's."""
         if (data := await self._local.read(name)) is None:
-            await self.guard(name)
             try:
+                await self.guard(name)
                 data = await self._fetcher.fetch(name)
-            except Lost:
+            except (Lost, NoSuchBlob):
                 self.lost.add(name)
                 raise
             with contextlib.suppress(Unavailable):  # a full disk need not stop a reader

@@ -10,11 +10,13 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from timeweave.control.storage.disk import PARTIAL_SUFFIX, Watchdog, make_folder, write_durably
 from timeweave.errors import InputError, Unavailable
 from timeweave.model.schedule_file import version_of
+
+T = TypeVar("T")
 
 _NAME = re.compile(r"[0-9a-f]{8,128}")
 _HASHED_AT_ONCE_BYTES = 256 << 10
@@ -59,10 +61,7 @@ class LocalDisk:
         self._writing: dict[str, asyncio.Task[None]] = {}
 
     async def write(self, name: str, data: bytes) -> None:
-        self._check_watchdog()
-        self._writing[name] = write = asyncio.create_task(
-            asyncio.to_thread(self._write, name, data)
-        )
+        self._writing[name] = write = asyncio.create_task(self._run(self._write, name, data))
         try:
             await write
         except OSError as error:
@@ -72,8 +71,7 @@ class LocalDisk:
 
     async def read(self, name: str) -> bytes | None:
         """The file, or None if it is missing or damaged."""
-        self._check_watchdog()
-        return await asyncio.to_thread(self._read, name)
+        return await self._run(self._read, name)
 
     async def lacking(self, names: Sequence[str]) -> list[str]:
         """Those that are missing, or that fail a hash check which has come due.
@@ -93,10 +91,18 @@ class LocalDisk:
                     self._wanted_s.pop(name, None)
                     self._checked_s.pop(name, None)
 
-    def _check_watchdog(self) -> None:
-        """Each further call on a disk that hangs would take a thread with it."""
-        if self._watchdog.stalled:
-            raise Unavailable(f"the disk of {self._folder} does not answer")
+    async def _run(self, work: Callable[..., T], *arguments: object) -> T:
+        """Nobody waits for a disk that hangs, and no further thread is lost to it."""
+        if not self._watchdog.stalled:
+            call = asyncio.get_running_loop().run_in_executor(None, work, *arguments)
+            try:
+                while not (call.done() or self._watchdog.stalled):
+                    await asyncio.wait([call], timeout=_RETRY_S)
+                if call.done():
+                    return call.result()
+            finally:
+                call.cancel()
+        raise Unavailable(f"the disk of {self._folder} does not answer")
 
     def _present(self) -> set[str]:
         with self._watchdog.timing(), contextlib.suppress(FileNotFoundError):
