@@ -6,7 +6,8 @@ A tester, which was a model that had written none of the code, found it on 0.3.0
 
 **Cause.** Agents reported only ranks that had heard, or whose call was held up.
 
-**Fix.** Heartbeats list every rank's place. If the root has not come, a reform waits for all that are alive.
+**Fix.** Heartbeats list every rank's place. A reform waits for all that are alive and not blamed. If no rank has seen a
+fault, a new leader also gives the others time for a heartbeat.
 
 **Test.** `a_rank_is_busy_and_no_root_can_tell_it` in `tests/client/simulation/test_programs.py`, which also catches the bug when
 it is planted again.

@@ -35,7 +35,7 @@ from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
 from timeweave.client.transfer import Transfer, Unreceived
 from timeweave.errors import CollectiveError, InputError
-from timeweave.model.membership import Member, Membership
+from timeweave.model.membership import Departure, Member, Membership
 from timeweave.remote.credentials import group_prefix
 from timeweave.remote.rendezvous import (
     Answer,
@@ -425,6 +425,7 @@ class Group:
 
     def _ask_to_reform(self, has_state: bool | None, **options: object) -> Admission:
         old, pairs = self._channel, self._pairs
+        departure = old.departure if old.failure else Departure.EXITED  # of its own accord
         pairs.close()
         old.close()
         met = old.ledger.met.first()
@@ -436,6 +437,7 @@ class Group:
             or (met.book.unreachable if met else ()),
             messages=pairs.last_messages(),
             doubts=pairs.doubts(),
+            departure=departure,
             unused=old.seat.offspring.unused(),
             **self._claim_to_state(has_state),
             **options,

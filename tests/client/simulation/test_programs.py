@@ -1,6 +1,7 @@
 """What reforms, restarts and other launches do to short programs, each with its old bug."""
 
 import contextlib
+from math import inf
 
 import numpy as np
 import pytest
@@ -176,8 +177,32 @@ def a_rank_is_busy_and_no_root_can_tell_it():
         for process in programs[0], stage.cluster.agents["h0"]:
             process.freeze()
         stage.cluster.agents["h4"].cut_s = stage.kernel.now()  # the model's verdicts need no root
-        stage.cluster.world.after(15, setattr, stage.cluster.agents["h4"], "cut_s", float("inf"))
+        stage.cluster.world.after(15, setattr, stage.cluster.agents["h4"], "cut_s", inf)
         expect(stage.results(programs[1:]), *[(1, 2, 3, 4)] * 4)
+
+
+def a_rank_is_slow_to_hear_of_a_reform(disturb=nothing):
+    def work(group):
+        group.barrier()
+        stage.sleep(15 if group.rank == 4 else 5)
+        return group.reform().members
+
+    with staged(5) as stage:
+        programs, agent = stage.launch(work, range(5)), stage.cluster.agents["h4"]
+        stage.kernel.run(4)
+        agent.cut_s = stage.kernel.now()
+        stage.cluster.world.after(8, setattr, agent, "cut_s", inf)
+        disturb(stage.cluster)
+        expect(stage.results(programs), *[(0, 1, 2, 3, 4)] * 5)
+
+
+def and_a_new_leader_is_slow_to_hear_of_it():
+    def disturb(cluster):
+        cluster.kill_leader()
+        cluster.agents["h4"].stop()
+        cluster.world.after(5.5, cluster.agents["h4"].go_on)
+
+    a_rank_is_slow_to_hear_of_a_reform(disturb)
 
 
 def the_smaller_side_comes_first():
@@ -516,6 +541,8 @@ BUGS = {
     ),
     a_rank_reforms_in_place_of_making_a_subgroup: planting(offspring.Offspring, "abandon", nothing),
     a_rank_is_busy_and_no_root_can_tell_it: no_holdings,
+    a_rank_is_slow_to_hear_of_a_reform: no_holdings,
+    and_a_new_leader_is_slow_to_hear_of_it: planting(attendance, "HOLDING_LIFE_S", 0),
     the_smaller_side_comes_first: no_holdings,
     a_rank_has_yet_to_make_a_subgroup_that_reforms: no_holdings,
     a_rank_has_closed_a_subgroup_that_reforms: planting(
@@ -534,7 +561,9 @@ BUGS = {
     a_rank_finishes_during_a_restart: departures_have_no_type,
     a_host_is_killed_while_its_agent_is_away: planting(deaths.Deaths, "hear_rank", nothing),
     a_replaced_process_ends_long_after: planting(deaths.Deaths, "exits", any_exit_counts),
-    a_second_launch_waits_while_the_first_admits: outsiders_oust_members,
+    a_second_launch_waits_while_the_first_admits: together(
+        outsiders_oust_members, planting(attendance.Attendance, "_holders", lambda *_: ())
+    ),
     a_second_launch_waits_while_an_agent_restarts: together(
         planting(attendance.Attendance, "still_running", lambda *_: (set(), False)),
         planting(rendezvous, "_other_size", nothing),

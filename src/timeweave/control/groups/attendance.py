@@ -45,10 +45,10 @@ class Attendance:
     ) -> set[int]:
         """The ranks that a reform should wait for. `failed` are those that have seen a failure.
 
-        The root tells every host that it can reach of a generation's end. So a rank that has not
-        heard is waited for only if the root has not come either, or if it has yet to make the
-        subgroup, which `is_new` allows. But those who came may be the smaller side of a split, and
-        then they wait for all, whomever they blame.
+        All whom their agents list are, unless they are blamed, or their call is held up though the
+        root, which tells every host that it can reach, has come. But those who came may be the
+        smaller side of a split, and then they wait for all. `is_new` says that some ranks may have
+        yet to make the subgroup.
         """
         old = record.membership
         failed = turn_round(old, failed)
@@ -68,6 +68,9 @@ class Attendance:
             troubled.update(seat.ranks)
         came = {rank for join in joins if record.has_member(join) for rank in join.ranks}
         dead = self._deaths.agents(self._sightings.host_silent_s)
+        # With no fault known, a host that this leader has yet to hear is probably alive.
+        is_calm = all(join.departure for join in failed)
+        is_new_term = time.monotonic() < self._term_s + HOLDING_LIFE_S
         for member in old.members:
             if member.host in beyond or came.issuperset(member.ranks):
                 continue
@@ -77,14 +80,17 @@ class Attendance:
                 continue
             if self._deaths.is_restarting(member.host) and member.incarnation not in dead:
                 alive.update(member.ranks)
-            if rootless and member is not old.members[0]:
-                alive.update(set(self._holders(record, member)) - troubled)
+            alive.update(set(self._holders(record, member)) - troubled)
+            if is_calm and is_new_term and self._sightings.holdings(member.host, old.group) is None:
+                alive.update(member.ranks)
             if is_new:
                 alive.update(self._yet_to_make(old.group, member))
         return alive
 
     def _holders(self, record: Record, member: Member) -> Iterator[int]:
         old = record.membership
+        if self._deaths.has_ended(member.incarnation, for_s=0):
+            return
         for each in self._sightings.holdings(member.host, old.group) or ():
             if (
                 each.alive

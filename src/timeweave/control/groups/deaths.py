@@ -63,8 +63,8 @@ class Deaths:
             if not in_order:
                 self._closed[incarnation] = now_s, host
 
-    def has_ended(self, incarnation: int) -> bool:
-        return time.monotonic() > self._ended_s.get(incarnation, inf) + GRACE_S
+    def has_ended(self, incarnation: int, for_s: float = GRACE_S) -> bool:
+        return time.monotonic() > self._ended_s.get(incarnation, inf) + for_s
 
     def hear_rank(self, join: Join, line: asyncio.Future | None) -> None:
         """A rank with no agent asks for time again and again, on one connection to its launch."""
