@@ -17,7 +17,7 @@ file. Otherwise the sentence was mended. Entries of the changelog describe their
 | 10 | Asynchronous calls | Both hold: PyTorch queues what the client would wait with |
 | 11 | Every call that Gloo takes | The sentence points to the listed differences. Seven other calls [were bugs](calls-that-gloo-takes.md) |
 | 12 | Short calls need no controller | After the launch's first schedule, as the guarantees say. Two cases were bugs |
-| 13 | `group.empty` | Any number may be kept by a process. The error is for 49,152 in use on one host, which its row now says |
+| 13 | `group.empty` | Any number may be kept by a process. The error is for over 24,576 in use on one host, which its row now says |
 | 14 | A split group | The largest side goes on if it has half |
 | 15 | A launch's job | The client's page now has the submitted job too |
 | 16 | Another size's schedule | A job's own, within a factor of 2, is no fallback. A borrowed one always is, which was a bug |
