@@ -20,7 +20,7 @@ from tests.client.scripted import MEMBERS, ScriptedAgent
 from tests.waiting import eventually
 from timeweave import CollectiveError, Group, InputError, OutcomeUnknown
 from timeweave.agent import ipc
-from timeweave.client import channel, joining, operations, programs, resuming
+from timeweave.client import joining, operations, programs, resuming
 from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.memory import locate
 from timeweave.model.membership import Member, Membership
@@ -203,7 +203,7 @@ def test_half_of_an_operation_does_not_count(agent, state, two_steps):
 
 @ALLOCATORS
 def test_a_frozen_agent_that_wakes_cannot_touch_the_callers_memory(agent, empty, monkeypatch):
-    monkeypatch.setattr(channel, "SILENCE_S", 1)
+    monkeypatch.setattr("timeweave.client.deadline.SILENCE_S", 1)
     out, data = buffers(empty)
     pending = agent.group.start.all_to_all(out, data)
     with pytest.raises(CollectiveError, match="agent of host a is frozen"):
@@ -278,7 +278,7 @@ def test_a_callback_that_exits_does_not_leave_later_calls_open(agent, fails):
 
 
 def test_beats_keep_a_slow_call_alive(agent, monkeypatch):
-    monkeypatch.setattr(channel, "SILENCE_S", 1)
+    monkeypatch.setattr("timeweave.client.deadline.SILENCE_S", 1)
     pending = agent.group.start.barrier()
     for _ in range(12):
         time.sleep(0.2)
@@ -497,12 +497,12 @@ def test_a_restart_does_not_reset_the_first_faults_clock(agent, state, monkeypat
         answer = Answer(Membership("job", "g", 1, MEMBERS), -1, resumptions=1)
         monkeypatch.setattr(joining.Joiner, "join", lambda *_, **__: (successor.client, answer))
     pending = agent.group.start.barrier()
-    agent.send(ipc.Beat(left_s=1.5))
+    agent.send(ipc.Beat(left_s=6, trouble="host b fell silent"))
     agent.send(ipc.Failed("restarting", resumable=True))
     with contextlib.suppress(BrokenPipeError):
         for _ in range(100):
             if not pending.join(0.2):
-                successor.send(ipc.Beat(left_s=27))
+                successor.send(ipc.Beat(left_s=26))  # short of saying that all is well
     assert pending.join(1) and pending.error
     successor.socket.close()
 

@@ -169,7 +169,10 @@ class Job:
         self.awaited = False
         if host not in self.lost_hosts:
             for ranks in [own] if self.network.random.random() < 0.7 else [(r,) for r in own]:
-                self.clients.append(Client(self, host, ranks))
+                self.clients.append(self.make_client(host, ranks))
+
+    def make_client(self, host: Host, ranks: tuple) -> Client:
+        return Client(self, host, ranks)
 
     def subgroup(self, **options) -> Job:
         """One step on a second group of the same ranks."""
@@ -318,7 +321,7 @@ class Client:
                 self.job.require(not step.decided, "a step both committed and failed for certain")
                 step.failed_for_certain = True
 
-    def beat(self, left_s: float) -> None:
+    def beat(self, left_s: float, trouble: str = "", slow_s: float = 0.0) -> None:
         self.gives_up_s = self.job.network.now + left_s
 
     def silent_s(self) -> float:

@@ -18,7 +18,7 @@ from math import inf
 from typing import TYPE_CHECKING
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from timeweave.agent import ipc
 from timeweave.agent.beacon import Beacon
@@ -101,6 +101,7 @@ class Connection:
         unreachable: tuple[str, ...],
         resumable: bool = False,
         departure: Departure = Departure.NONE,
+        agent_gone: bool = False,
     ) -> None:
         self.group, self._told_to_resume = "", resumable
         self.ended = True
@@ -108,16 +109,16 @@ class Connection:
         if resumable:
             self._door.note_interruption()
         reason = reason[: ipc.MAX_REASON_LENGTH]
-        verdict = ipc.Failed(reason, certain, unreachable, resumable, departure)
+        verdict = ipc.Failed(reason, certain, unreachable, resumable, departure, agent_gone)
         while len(_encode(verdict)) > ipc.MAX_ANSWER_BYTES:
             verdict.unreachable = verdict.unreachable[: len(verdict.unreachable) // 2]
         self._send(verdict)
 
-    def beat(self, left_s: float) -> None:
+    def beat(self, left_s: float, trouble: str = "", slow_s: float = 0.0) -> None:
         if left_s < CLIENT_GIVES_UP_S - WARN_S:
             self._troubled_s = self._loop.time()
             self._door.reporter.wake()
-        self._send(ipc.Beat(left_s))
+        self._send(ipc.Beat(left_s, trouble=shorten(trouble), slow_s=slow_s))
 
     @property
     def troubled(self) -> bool:
@@ -410,9 +411,12 @@ class Connection:
                 raise InputError("this job has too many groups open on the host: close some")
             self._memory.group = membership.group
             self._let_go()
+            if attach.generation and self._request and self._request.generation < 0:
+                own = set(attach.ranks).intersection(self._request.ranks)
+                self._node.services.processes.replace(launch_of(membership), own, attach.generation)
             timeout_s, self.ended, self.departed = attach.arrival_timeout_s, False, False
             self._member = self._node.attach(
-                self, membership, attach.ranks, timeout_s, attach.can_reform
+                self, membership, attach.ranks, timeout_s, attach.can_reform, astuple(attach.clocks)
             )
             self.joining, self.membership, self.ranks = False, membership, attach.ranks
             self._door.reporter.attached(membership.group, attach.ranks)

@@ -26,6 +26,7 @@ MAX_TIMEOUT_S = 1e12
 Size = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
 Words = Annotated[str, msgspec.Meta(max_length=200)]
 Timeout = Annotated[float, msgspec.Meta(gt=0, le=MAX_TIMEOUT_S)]
+Age = Annotated[float, msgspec.Meta(ge=0, le=MAX_TIMEOUT_S)]
 
 
 def protocol_mismatch(host: str, agents: int, clients: int) -> str:
@@ -81,6 +82,14 @@ class Dialed(msgspec.Struct, tag=True):
     problem: str = ""
 
 
+class Clocks(msgspec.Struct, frozen=True):
+    """What a client brings from the generation that an agent's restart has ended."""
+
+    unwatched_s: Age = 0.0  # since all was known to be well
+    waited_s: Age = 0.0  # for ranks that are late for its first open call
+    moving: bool = False  # that call's step was under way
+
+
 class Attach(msgspec.Struct, tag=True):
     """Take part in a group's generation as these ranks. Once on a connection, with no answer."""
 
@@ -88,6 +97,8 @@ class Attach(msgspec.Struct, tag=True):
     ranks: tuple[int, ...]  # launch ids, ascending
     arrival_timeout_s: Timeout = 30.0
     can_reform: bool = True  # if not, no reform need hear of a commit
+    generation: Size = 0  # as its program counts, which sees no resumption
+    clocks: Clocks = Clocks()
 
 
 class SharePulse(msgspec.Struct, tag=True):
@@ -120,6 +131,7 @@ class Call(msgspec.Struct, tag=True):
     op: Words  # sum, avg, min, max or prod in a reduce-scatter, else empty
     buffers: list[Buffers]  # one for each attached rank
     label: Words = ""  # the user's operation, if it is not just this step; must match everywhere
+    leads: bool = False  # that operation has another step after this one
 
 
 class Abort(msgspec.Struct, tag=True):
@@ -173,13 +185,16 @@ class Failed(msgspec.Struct, tag=True):
     unreachable: tuple[str, ...] = ()  # the hosts that it blames for being silent or cut off
     resumable: bool = False  # an agent is restarting in order: go on with the same members
     departure: Departure = Departure.NONE
+    agent_gone: bool = False  # a host refuses connections, or has another agent
 
 
 class Beat(msgspec.Struct, tag=True):
     """Sent at every tick of the agent while a call is open, so that a frozen one is noticed."""
 
-    left_s: float = float("inf")  # if nothing follows, give up after this long at the latest
+    left_s: float = float("inf")  # without better news, give up after this long at the latest
     last_words: str = ""  # why the connection is about to end with no verdict
+    trouble: str = ""  # what the time is running out for
+    slow_s: float = 0.0  # since the step began to move, if it is taking far longer than planned
 
 
 ToAgent = (

@@ -110,7 +110,9 @@ class SharedMemory:
                     watched.append((view, view.tobytes()))
                 counts = np.frombuffer(view if of_tokens else watched[-1][1], np.int64)
             feeds = self._feed(part.data_feed, of_tokens), self._feed(part.out_feed, of_tokens)
-            calls.append(RankCall(*what, data, out, counts, part.skips_own_block, feeds))
+            calls.append(
+                RankCall(*what, data, out, counts, part.skips_own_block, feeds, call.leads)
+            )
         if not of_tokens:  # whose routing is large, and seldom comes again
             spans = (field for part in call.buffers for field in astuple(part))
             segments = {span.segment for span in spans if type(span) is ipc.Span and span.length}

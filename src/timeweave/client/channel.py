@@ -20,17 +20,22 @@ from collections.abc import Callable
 from enum import Enum
 from queue import Empty, SimpleQueue
 
+from msgspec.structs import replace
+
 from timeweave.agent import ipc
-from timeweave.client.agent_socket import SILENCE_S, AgentSocket, decode
+from timeweave.client.agent_socket import AgentSocket, decode
 from timeweave.client.bell import Bell
+from timeweave.client.deadline import Deadline
 from timeweave.client.hazards import Hazards
 from timeweave.client.joining import Admission, Seat
 from timeweave.client.ledger import Ledger
+from timeweave.client.nesting import is_nested
 from timeweave.client.operations import Operation, Programs
 from timeweave.client.pending import Pending
-from timeweave.client.resuming import RESUME_S, Resumption
+from timeweave.client.resuming import Resumption
 from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.membership import Departure
+from timeweave.remote.rendezvous import sendable
 
 TICK_S = 0.5  # how often the group's thread looks at an idle connection
 ABORT_ANSWER_S = 0.2
@@ -69,11 +74,6 @@ class _Wishes:
 
 
 class _Clocks:
-    """Silence is counted in waits, so that time for which this process was paused is not."""
-
-    silent_s = 0.0  # of the agent
-    left_s = math.inf  # of the 30 s, when the agent last spoke
-    due_s = math.inf  # for the end of a step that was in trouble before a restart
     doubt_until_s = 0.0
     link_free_s = 0.0  # of the link inside the host
 
@@ -101,6 +101,7 @@ class Channel:
         self._attempt: Resumption | None = None  # while it is RESUMING
         self._all_called = -1  # the last step of which the agent has said so
         self._wishes, self._clocks = _Wishes(), _Clocks()
+        self._deadline = Deadline(time.monotonic)
         self._lock = threading.RLock()  # guards the ledger's queues, and sending
         self._reading = threading.RLock()  # only its holder can release an RLock
         self._reader = 0  # the caller's thread that holds it
@@ -156,6 +157,8 @@ class Channel:
         pending = Pending(self)
         with self._lock:
             self.check()
+            if not self.ledger.open:
+                self._deadline.called_s = time.monotonic()
             call = self.ledger.add(operation, pending)
             self.hazards.calls[call] = self
             if rate := self.seat.identity.rank_bytes_per_s:
@@ -195,8 +198,12 @@ class Channel:
         unreachable: tuple[str, ...] = (),
         departure: Departure = Departure.NONE,
     ) -> None:
-        """Break the group. Returns once every open call has ended, even if the agent is frozen."""
-        reason = f"{self.seat.who} {what_it_did}"
+        """Break the group. Returns once every open call has ended, even if the agent is frozen.
+
+        From a callback or a signal's handler it returns at once, and they end soon afterwards.
+        """
+        what_it_did = sendable(what_it_did)
+        reason, may_wait = f"{self.seat.who} {what_it_did}", self._may_wait
         if self.failure is None and self._wishes.reason is None:
             self._wishes.departure, self._wishes.reason = departure, reason
             # The agent names the rank.
@@ -207,13 +214,13 @@ class Channel:
             on_failure()
         self._bell.ring()
         self._nudges.put(None)
-        if self._is_reading or not self._bell.until(self._is_broken, ABORT_ANSWER_S):
+        if not may_wait or not self._bell.until(self._is_broken, ABORT_ANSWER_S):
             self._hang_up(reason)
         self._wait_for_end()
 
     def close(self) -> None:
         """Let open calls end, then leave. Steps that have committed stand."""
-        for call in self.ledger.open.copy() if self._thread.is_alive() else ():
+        for call in self.ledger.open.copy() if self._thread.is_alive() and not is_nested() else ():
             call.pending.let_end()
         self._wishes.closed = True
         if not self._wishes.reason:
@@ -232,8 +239,13 @@ class Channel:
         """Whether this is a callback or a signal's handler, for which the reader is waiting."""
         return threading.get_ident() in (self._reader, self._thread.ident)
 
+    @property
+    def _may_wait(self) -> bool:
+        """For the group's thread, which this one may be holding up."""
+        return not self._is_reading and not is_nested()
+
     def _wait_for_end(self) -> None:
-        if self._thread.is_alive() and not self._is_reading:
+        if self._thread.is_alive() and self._may_wait:
             self._bell.until(self._is_broken)
 
     def _hang_up(self, reason: str) -> None:
@@ -291,12 +303,10 @@ class Channel:
 
     def _read(self, timeout_s: float, spin: bool = False) -> bool:
         """Act on one packet. False if none came. Raises _Ended."""
-        inbox, clocks = self.agent.inbox, self._clocks
+        inbox, deadline = self.agent.inbox, self._deadline
         if not inbox and not self.agent.fetch(timeout_s, spin):
-            clocks.silent_s += timeout_s
-            if timeout_s and clocks.silent_s + timeout_s > min(SILENCE_S, clocks.left_s):
-                silence = f"{clocks.silent_s:.0f} s silent"
-                self._hang_up(f"the agent of host {self.agent.host} is frozen: {silence}")
+            if timeout_s and deadline.note_silence(timeout_s):
+                self._give_up(f"is frozen: {deadline.silent_s:.0f} s silent")
             return False
         message = decode(inbox[0]) if inbox[0] else None
         if type(message) is ipc.Held:
@@ -308,16 +318,19 @@ class Channel:
         elif type(message) is ipc.AllCalled:
             self._all_called = message.step
         elif type(message) is ipc.Beat:
-            clocks.left_s, clocks.silent_s = message.left_s, 0.0
             self.agent.last_words = message.last_words or self.agent.last_words
-            if time.monotonic() > clocks.due_s:
-                self._hang_up("a step that was in trouble before an agent restarted did not finish")
+            if deadline.note_beat(message):
+                self._give_up("gave no verdict in time")
         elif message is None or type(message) is ipc.Failed:
             raise _Ended(message)
-        if clocks.silent_s:
-            clocks.left_s, clocks.silent_s = clocks.left_s - clocks.silent_s, 0.0
+        deadline.silent_s = 0.0
         inbox.popleft()
         return True
+
+    def _give_up(self, what_it_does: str) -> None:
+        trouble = self._deadline.trouble
+        reason = f"the agent of host {self.agent.host} {what_it_does}"
+        self._hang_up(f"{trouble}; and {reason}" if trouble else reason)
 
     def _on_held(self, message: ipc.Held) -> None:
         """Do the local work now, while the hosts agree on the commit."""
@@ -329,14 +342,17 @@ class Channel:
             call.deliver()
 
     def _on_committed(self, step: int) -> None:
-        self.ledger.committed, self._clocks.left_s = step, math.inf
+        self.ledger.committed = step
+        self._deadline.note_commit()
+        self._return_up_to(step)
+
+    def _return_up_to(self, step: int) -> None:
         calls = self.ledger.open
         while calls and (call := calls[0]).last_step <= step:
             call.deliver()
             if call.not_before_s and (early_s := call.not_before_s - time.monotonic()) > 0:
                 self._pause(early_s)
             self.hazards.calls.pop(call, None)
-            self._clocks.due_s = math.inf
             self.ledger.returned = call.last_step
             call.pending.outcome = call.receipt()
             calls.popleft()
@@ -453,18 +469,17 @@ class Channel:
 
     def _try_to_resume(self, verdict: ipc.Failed) -> Resumption:
         """Rejoin the same members. If the phase is still RESUMING, `verdict` says why not."""
-        wishes, clocks, attempt = self._wishes, self._clocks, self._new_attempt()
-        self._attempt = attempt
+        wishes = self._wishes
+        attempt = self._attempt = self._new_attempt()
         self._enter(RESUMING)
-        if (left_s := clocks.left_s - clocks.silent_s) < RESUME_S:  # the first fault's runs on
-            clocks.due_s = min(clocks.due_s, time.monotonic() + left_s)
+        due_s = self._deadline.interrupt(bool(self.ledger.open))
         if not wishes.reason:
             attempt.start()
         problem = ""
         while not (wishes.reason or attempt.ended or problem):
             with contextlib.suppress(Empty):
                 self._nudges.get(timeout=TICK_S)
-            problem = attempt.overdue(bool(self.ledger.open), clocks.due_s)
+            problem = attempt.overdue(bool(self.ledger.open), due_s)
         if attempt.admission and not wishes.reason:
             self._resume(attempt.admission)
         else:
@@ -479,18 +494,22 @@ class Channel:
         """Issue the open calls again, from the settled step on."""
         (agent, answer), clocks = admission, self._clocks
         with self._lock, contextlib.closing(self.agent):
+            all_called = self._all_called
             self.agent, self._all_called, self._attempt = agent, -1, None
             self.seat.resume_in(answer)
-            self.ledger.rewind(self.seat.membership.committed_step)
+            settled_step, ledger = self.seat.membership.committed_step, self.ledger
+            if settled_step > ledger.committed:
+                self._deadline.called_s = time.monotonic()
+            ledger.rewind(settled_step)
             self._enter(RUNNING)
-            clocks.silent_s, clocks.left_s = 0.0, math.inf
+            carried = self._deadline.resume(bool(ledger.unsent), all_called > settled_step)
             clocks.doubt_until_s = min(clocks.doubt_until_s, time.monotonic() + DOUBT_S)
             with contextlib.suppress(OSError):
-                agent.attach(self.seat.attachment())
+                agent.attach(replace(self.seat.attachment(), clocks=carried))
             if reason := self._wishes.reason:  # it came too late to be heard by the old agent
                 self._hang_up(reason)
             self._send_ready_steps()
-        self._on_committed(self.ledger.committed)
+        self._return_up_to(self.ledger.committed)
 
     def _read_last_facts(self) -> None:
         """The agent counted on this process for each of these that it sent, read or not."""

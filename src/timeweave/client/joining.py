@@ -244,8 +244,8 @@ class Seat:
         self._sign_ticket = secrets.token_hex(6)
 
     def attachment(self) -> ipc.Attach:
-        own = self.identity
-        return ipc.Attach(self.membership, own.ranks, self.arrival_timeout_s, own.can_reform)
+        own, seen = self.identity, max(self.first.generation - self.resumptions, 0)
+        return ipc.Attach(self.membership, own.ranks, self.arrival_timeout_s, own.can_reform, seen)
 
     def request(self, failure: str | None = None, **fields: object) -> Join:
         """For the generation after this one."""

@@ -102,6 +102,7 @@ class Compiler:
         if given.datas:
             self._dtype = arguments.check_buffers(given.outs, given.datas)
         self._label = ""
+        self._leads = False  # another step follows the next one
         self._twins: list[
             tuple[Region, int]
         ] = []  # with the position of the array that each is for
@@ -165,6 +166,7 @@ class Compiler:
             return
         shard_bytes = -(-elements // self._size) * self._dtype.itemsize
         shards, padded_bytes = self._take(shard_bytes), shard_bytes * self._size
+        self._leads = True
         self._reduce(self._inputs(padded_bytes), shards, op, self._needs_order(reproducible))
         self._step("all-gather", shards, self._outputs(padded_bytes))
 
@@ -196,6 +198,7 @@ class Compiler:
             if source is not None:
                 sent[source] = shard
                 (sources[source],) = self._inputs(shard_bytes * self._size, only=source)
+            self._leads = True
             self._step("all-to-all", sources, shards, self._counts(sent, expected))
         self._step("all-gather", shards, wholes)
         received = [whole for index, whole in enumerate(wholes) if index != source]
@@ -249,7 +252,8 @@ class Compiler:
                 if not self._given.overwrites_input:
                     part.out_feed = self._feed(out, self._outs, self.program.fed_outs)
         label = self._given_label or self._label
-        call = ipc.Call(collective, arguments.dtype_name(self._dtype), op, buffers, label)
+        leads, self._leads = self._leads or self.program.preliminary, False
+        call = ipc.Call(collective, arguments.dtype_name(self._dtype), op, buffers, label, leads)
         self.program.steps.append(Step(msgspec.msgpack.encode(call), then))
         self.program.moved_bytes += max(region.length for region in datas + outs)
         for region in datas + outs:

@@ -45,6 +45,7 @@ class RankCall:
     counts: np.ndarray | None = None  # bytes sent to each rank, then bytes expected from each
     skips_own_block: bool = False  # in an all-to-all: its client copies what it sends itself
     feeds: tuple[memoryview, memoryview] = _NO_FEEDS  # of `data` and `out`, as the pump has them
+    leads: bool = False  # its client's call has another step after this one
 
     @property
     def signature(self) -> str:
@@ -130,7 +131,7 @@ class HostCall:
         if signatures.count(signatures[0]) != len(self.own):
             raise InputError(mismatch(([r], s) for r, s in zip(self.own, signatures, strict=True)))
         self.collective: str = first.collective
-        self.signature = signatures[0]
+        self.signature, self.leads = signatures[0], first.leads
         self.data, self.out = [call.data for call in ranks], [call.out for call in ranks]
         self.skips_own_block = [call.skips_own_block for call in ranks]
         self._feeds = [call.feeds for call in ranks]

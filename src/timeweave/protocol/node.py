@@ -73,13 +73,19 @@ class Node:
         ranks: tuple[int, ...],
         timeout_s: float,
         can_reform: bool = True,
+        clocks: tuple[float, float, bool] = (0.0, 0.0, False),
     ) -> Group:
-        """Join a client to a generation. It then calls and leaves through the Group."""
+        """Join a client to a generation. It then calls and leaves through the Group.
+
+        `clocks` are those of a client that resumes, for `Carried.add`.
+        """
         own = self._own_ranks(membership)
         if not ranks or not set(ranks) <= set(own):
             raise InputError(f"ranks {ranks} are not ranks of host {self.site.host}")
         group = self._group_of(membership)
         group.attach(client, ranks, timeout_s, can_reform)
+        if not group.verdict:
+            group.context.carried.add(self.site.world.now(), *clocks)
         self.services.processes.attach(client, launch_of(membership), ranks)
         return group
 
@@ -208,12 +214,13 @@ class Node:
             group.host_gone(gone.host, gone.incarnation, gone.echo_s)
 
     def _answer_summons(self, summons: Summons) -> Absence:
-        gone = self.services.processes.gone(summons.launch, summons.ranks)
+        gone = self.services.processes.gone(summons.launch, summons.ranks, summons.generation)
         absence = Absence(summons.group, summons.position, *gone)
         if group := self.groups.get(summons.group):
             callers = group.member.callers
             absence.absent = callers.name_absent(self._busy_in)
             absence.arrival_timeout_s = callers.arrival_timeout_s
+            absence.called = not absence.absent
             if not summons.way_back:  # others hear from its root, which knows what has committed
                 absence.fault = self._unmade.verdict_for(summons)
         elif closed := self._closed.get(summons.group):

@@ -81,11 +81,15 @@ class Client(Protocol):
         unreachable: tuple[str, ...],
         resumable: bool = False,
         departure: Departure = Departure.NONE,
+        agent_gone: bool = False,
     ) -> None:
         """`resumable` says that an agent is restarting in good order, and nothing went wrong."""
 
-    def beat(self, left_s: float) -> None:
-        """The agent is alive. If it falls silent, the client may wait no longer than this."""
+    def beat(self, left_s: float, trouble: str = "", slow_s: float = 0.0) -> None:
+        """The agent is alive. Without better news, the client may wait no longer than this.
+
+        `slow_s` is how long the step has been moving, if that is far longer than planned.
+        """
 
     def silent_s(self) -> float:
         """Since its process last proved that it is alive. Asking makes it prove that anew."""

@@ -185,8 +185,14 @@ def name_ranks(ranks: Iterable[int], most_runs: int = 8) -> str:
     return f"rank{'s' * (len(ordered) != 1)} {text}" + (f" and {more} more" if more else "")
 
 
+def sendable(text: str) -> str:
+    """A file's name that is not UTF-8 has lone surrogates, which no message can hold."""
+    return text.encode(errors="backslashreplace").decode()
+
+
 def shorten(failure: str) -> str:
     """Its middle goes, since an error that quotes others ends with the first cause."""
+    failure = sendable(failure)
     if len(failure) <= MAX_FAILURE_LENGTH:
         return failure
     head = failure[: MAX_FAILURE_LENGTH // 3] + " ... "

@@ -47,7 +47,9 @@ class Node:
         fabric = SimpleNamespace(topology=cluster.topology)
         self.site = SimpleNamespace(host=agent.host, incarnation=agent.pid, fabric=fabric)
         self.services = SimpleNamespace(
-            processes=SimpleNamespace(attach=self._hold, detach=self.detach, gone=self._gone)
+            processes=SimpleNamespace(
+                attach=self._hold, replace=lambda *_: None, detach=self.detach, gone=self._gone
+            )
         )
         self.known: list[Generation] = []
         self.retiring = ""
@@ -235,7 +237,7 @@ class Generation:
                 seat.agent.after(0, client.failed, "heard nothing from the root", False, blamed)
             elif self.verdict and seat.calls and seat.agent.cut_s < inf:
                 left_s = seat.agent.cut_s + limits.CLIENT_GIVES_UP_S - now_s
-                seat.agent.after(0, client.beat, left_s)
+                seat.agent.after(0, client.beat, left_s, "the root fell silent")
         if not self.verdict:
             self._check(now_s, earliest_s)
         if not self.verdict or any(seat.agent.cut_s < inf for seat in self._clients.values()):
@@ -267,10 +269,11 @@ class Generation:
             self._end(f"host {host} gave no sign of life", (host,))
         elif now_s > self._called_s + max(seat.timeout_s for seat in self._clients.values()):
             self._end("late", ())
-        left_s = limits.CLIENT_GIVES_UP_S - (now_s - since_s) * (now_s > since_s + 3)
+        trouble = f"host {host} fell silent" * (now_s > since_s + 3)
+        left_s = limits.CLIENT_GIVES_UP_S - (now_s - since_s) * bool(trouble)
         for client, seat in self._clients.items():
             if seat.calls and not seat.agent.stopped:
-                seat.agent.after(0, client.beat, left_s)
+                seat.agent.after(0, client.beat, left_s, trouble)
 
 
 def _results(calls) -> list[bytes]:

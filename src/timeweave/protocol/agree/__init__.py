@@ -14,6 +14,8 @@ The rules, which the modules refer to by number:
    is *certain* if no further step can have committed, and all may return from the last that did.
 6. A version replaces another only at a commit that the root made alone. Nobody returns from that
    step without the root's orders, which name the new version.
+7. Only the root can tell that a call with counts has *outgrown* its version, and is a fallback. So
+   a host whose own part has does not share its vote, and the root's orders label the step for all.
 
 Votes and confirmations normally go to the root, which passes on what it learns. That takes five
 flights: data, vote, commit, confirmation, return. A short step of a small group takes a *shortcut*.

@@ -16,6 +16,11 @@ MAX_QUEUED_CALLS = 1024
 MAX_JOINED = 256
 
 
+def tell(client: Client, verdict: Verdict, certain: bool) -> None:
+    kind = verdict.resumable, verdict.departure, verdict.agent_gone
+    client.failed(verdict.reason, certain, verdict.blamed, *kind)
+
+
 class Callers:
     def __init__(self, roster: Roster) -> None:
         self._roster, self._host = roster, roster.hosts[roster.me]
@@ -108,9 +113,7 @@ class Callers:
         self.open_count, self._alone = 0, None
         self._joined.clear()
         for client in clients:
-            client.failed(
-                verdict.reason, certain, verdict.blamed, verdict.resumable, verdict.departure
-            )
+            tell(client, verdict, certain)
 
     def name(self, client: Client) -> str:
         return f"{name_ranks(self.ranks[client])} on host {self._host}"

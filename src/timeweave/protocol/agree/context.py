@@ -8,11 +8,14 @@ from functools import cached_property, partial
 from typing import Any, NamedTuple
 
 from timeweave.protocol.agree import limits
+from timeweave.protocol.agree.carried import Carried
+from timeweave.protocol.agree.messages import Summons
 from timeweave.protocol.agree.shelf import Shelf
 from timeweave.protocol.agree.votes import witness_count
 from timeweave.protocol.calls import Roster
+from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness.peers import Peers
-from timeweave.protocol.liveness.processes import Processes, launch_of
+from timeweave.protocol.liveness.processes import Processes, launch_of, parent_generation
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.site import Site
 from timeweave.remote.rendezvous import family_of
@@ -37,8 +40,10 @@ class Context:
         self.site, self.clock, self.peers, self.processes, self.shelf = services
         self.roster, self.launch, self.now = roster, launch_of(roster.membership), self.clock.now
         self.family = family_of(roster.membership.group)
+        self.generation = parent_generation(roster.membership)
         self.formed_s = self.now()
         self.earliest_s = self.formed_s - limits.INHERITED_S  # from which a silence may count
+        self.carried = Carried(self.formed_s)
         self.survivors = roster.hosts if roster.membership.generation else ()
         self.witnesses = witness_count(roster)
         # How long an answer may take, beyond two round trips, before its question is repeated.
@@ -71,6 +76,11 @@ class Context:
     def timer(self, action: Callable[[], None]) -> Timer:
         self._timers.append(Timer(self.clock, partial(self.run, action)))
         return self._timers[-1]
+
+    def summons(self, position: int, way_back: Way) -> Summons:
+        ranks = self.roster.membership.members[position].ranks
+        about = self.launch, ranks, way_back, self.family, self.generation
+        return Summons(self.roster.id, position, *about)
 
     @cached_property
     def round_trip_s(self) -> float:

@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from timeweave.model.membership import Departure
+from timeweave.protocol.agree.callers import tell
 from timeweave.protocol.agree.context import Context, Services
 from timeweave.protocol.agree.member import Member, State
 from timeweave.protocol.agree.messages import (
@@ -89,9 +90,7 @@ class Group:
     ) -> None:
         """Raises InputError if these are not free ranks of this host."""
         if verdict := self.verdict or (self.member.state is State.ENDED and self.member.fault):
-            client.failed(
-                verdict.reason, True, verdict.blamed, verdict.resumable, verdict.departure
-            )
+            tell(client, verdict, certain=True)
         else:
             self.member.callers.attach(client, launch_ids, timeout_s, can_reform)
 

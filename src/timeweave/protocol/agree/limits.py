@@ -9,15 +9,22 @@ INHERITED_S = 10.0  # of a silence before a group formed; a host that has come b
 ROOT_SILENCE_S = 23.0  # longer, so that a root that still speaks gets to name the culprit
 DEAF_S = 24.0  # for a host that the root hears, but that frames do not reach
 TRICKLE_S = 24.0
-LAST_SILENCE_S = 7.0  # of any host, as a step reaches its limit
-LAST_LOOK_S = 1.5  # before that limit, which leaves time for the verdict
-MEMBER_GIVES_UP_S = 26.0  # without the root's verdict
-CLIENT_GIVES_UP_S = 27.5  # without its agent's
+# These three count from the earliest that the trouble can have begun, so they need less room. They
+# come as late as they can, since a silent host may be about to say that the trouble is over.
+ROOT_GIVES_UP_S = 28.25  # on a trouble that a pause may explain
+MEMBER_GIVES_UP_S = 28.75  # without the root's verdict
+CLIENT_GIVES_UP_S = 29.25  # without its agent's
+LAST_LOOK_S, LAST_LOOKS_END_S = 28.5, 33.0  # into a slowed call, when a short silence fails it
+LAST_SILENCE_S, LONGEST_LAST_SILENCE_S = 4.0, 7.0  # that silence, on a fast way and on a slow one
+SLOWED_RATIO = 4  # to its planned time, from which a call counts as slowed
+UNPROVEN_S = 0.5  # after a resumption: a silence that began by then may have begun before it
+UNPROVEN_STEP_S = 2.5  # the same for a step, whose first bytes may pass however slow the rest is
 STEP_LIMIT_S, STEP_LIMIT_RATIO = 30.0, 20  # a step trickles if it is set to pass both
 
 # A step
 WATCH_S = 0.25  # between looks at the deadlines, while a call is open
 SUMMONS_S = 0.9  # between questions to a host that has not called
+ROLL_CALL_S = 3 * WATCH_S  # before the arrival timeout, from which they come at every look
 REMINDER_S = 0.002  # beyond two round trips, before the root reminds those whose word it lacks
 REMINDERS = 3  # each after twice as long; a host that is merely late needs no more
 REMINDED_AT_ONCE = 16  # on average, in each such time
@@ -42,6 +49,7 @@ MESSAGE_COST_S = 2e-5  # of an agent, for each peer
 CHEAP_PLAN_HOSTS = 64  # a larger group asks for its direct schedule only after its first own
 MAX_KINDS = 128  # of call, in a table; beyond them, those that have not run for longest are dropped
 BORROW_AFTER_S = 5.0
+SHORT_WAIT_S = 1.0  # of a submitted job's short call, for a controller to name the job's schedule
 PLAN_WAIT_S = 28.0
 
 # The end of a group

@@ -7,6 +7,7 @@ from math import inf
 
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.callers import Callers
+from timeweave.protocol.agree.carried import is_slow
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import Absence, Verdict
 from timeweave.protocol.agree.reasons import late_ranks, name_slow_links
@@ -37,6 +38,7 @@ class Lookout:
         self._all_called: bool | None = None  # False until the clients have been told so
         self.step: AnyStep | None = None  # while every host is known to run it
         self.moving_s = 0.0  # since when
+        self._last_look_s = inf  # as the root has last said
         self.trouble: Trouble | None = None  # found here
         self._root_trouble = root_trouble
         self._summoned_s = -inf
@@ -47,12 +49,17 @@ class Lookout:
         """True if it is the first of this step."""
         if self.called_s is not None:
             return False
-        self.called_s, self._number = self._context.now(), number
+        self.called_s = min(self._context.now(), self._context.carried.called_s)
+        self._number = number
         self._watch.ensure(limits.WATCH_S)
         return True
 
     def close_call(self) -> None:
         self.called_s = self.step = self.trouble = self._all_called = None
+        self._last_look_s = inf
+
+    def expect_last_look(self, after_s: float | None) -> None:
+        self._last_look_s = inf if after_s is None else self._context.now() + after_s
 
     def note_all_called(self) -> None:
         self._all_called = bool(self._all_called)
@@ -81,30 +88,58 @@ class Lookout:
         context, uplink = self._context, self._uplink
         now, heard_s, attentive = context.now(), uplink.heard_s, context.clock.attentive
         if uplink.root:
+            context.carried.note_heard(heard_s)
             uplink.root.search.avoid(context.peers.avoid(self._exchange.bad_links()))
         known = self.trouble
         if attentive:  # else it can neither find a trouble nor deny one
-            self.trouble = self._deaf_peers(now)
+            self.trouble = context.carried.slowness(self._deaf_peers(now), now)
         if bool(known) != bool(self.trouble):
             uplink.insist()
-        trouble = worst([self.trouble, self._root_trouble()])
-        if now > heard_s + timing.WARN_S:
-            self._watch.set(limits.WATCH_S)
+        trouble = worst([self.trouble, context.carried.silence(self._root_trouble())])
+        silence = self._root_silence(now)
+        if self.called_s is not None and not attentive:
+            self._watch.set(limits.WATCH_S / 2)
+        elif now > heard_s + timing.WARN_S:
+            self._watch.set(limits.WATCH_S if self.called_s is not None else timing.HEARTBEAT_S)
         elif self.called_s is not None:
             # A call may wait for hours for a late rank, which should cost little.
             calm = uplink.answered and not (self.step or trouble)
             idle = calm and now > self.called_s + timing.WARN_S
             self._watch.set(timing.HEARTBEAT_S if idle else limits.WATCH_S)
         self._pass_on_all_called()
-        since_s = min(heard_s, trouble.since_s if trouble else now)
-        for client in self._callers.waiting:
-            client.beat(since_s + limits.CLIENT_GIVES_UP_S - now if attentive else inf)
-        if attentive and (verdict := self._overdue(now, trouble)):
+        self._beat(now, worst([trouble, silence]))
+        if attentive and (verdict := self._overdue(now, trouble, silence)):
             self._give_up(verdict)
 
-    def _overdue(self, now: float, trouble: Trouble | None) -> Verdict | None:
+    def _beat(self, now: float, trouble: Trouble | None) -> None:
+        """Even an agent that has just woken tells what it knows: it may be about to stall again."""
+        since_s = trouble.earliest_s if trouble else self._uplink.heard_s
+        since_s = min(since_s, self._context.carried.unproven_since_s(now))
+        left_s, moved_s = since_s + limits.CLIENT_GIVES_UP_S - now, now - self.moving_s
+        slow_s = moved_s if self.step and is_slow(moved_s, self.step.planned_s) else 0.0
+        for client in self._callers.waiting:
+            client.beat(left_s, trouble.reason if trouble else "", slow_s)
+
+    def _root_silence(self, now: float) -> Trouble | None:
+        root, heard_s = self._uplink.root, self._uplink.heard_s
+        if not root or now < heard_s + timing.WARN_S:
+            return None
+        reason, blamed = f"{self._roster.name(0)} fell silent", (self._roster.hosts[0],)
+        silence = Trouble(heard_s, limits.ROOT_SILENCE_S, reason, blamed, root.lag_s)
+        return self._context.carried.silence(silence)
+
+    def _is_root_lost(self, now: float, silence: Trouble) -> bool:
+        """What came while this agent stood still proves little, but is worth waiting for."""
+        if self._context.clock.woke_s < silence.since_s:
+            return now > silence.due_s
+        latest_s = silence.earliest_s + limits.MEMBER_GIVES_UP_S
+        return now > min(self._uplink.arrived_s + silence.limit_s, latest_s)
+
+    def _overdue(
+        self, now: float, trouble: Trouble | None, silence: Trouble | None
+    ) -> Verdict | None:
         roster, uplink, root = self._roster, self._uplink, (self._roster.hosts[0],)
-        if uplink.root and now > uplink.heard_s + limits.ROOT_SILENCE_S:
+        if uplink.root and silence and self._is_root_lost(now, silence):
             way = abridge(uplink.root.search.describe()) or "there is none"
             return Verdict(
                 f"host {roster.hosts[roster.me]} heard nothing from {roster.name(0)} for "
@@ -114,16 +149,15 @@ class Lookout:
             )
         if self.called_s is None:
             return None
-        if self.step:
-            planned_s, moved_s = self.step.planned_s, now - self.moving_s
-            if is_out_of_time(moved_s, planned_s, now - uplink.arrived_s):
-                return Verdict(
-                    f"too slow: after {moved_s:.0f} s of a step planned for {planned_s:.2g} s, "
-                    f"{roster.name(0)} had also fallen silent",
-                    root,
-                )
+        step, last_look_s = self.step, self._last_look_s
+        if step and uplink.root and is_out_of_time(now, last_look_s, uplink.root, uplink.arrived_s):
+            return Verdict(
+                f"too slow: after {now - last_look_s + limits.LAST_LOOK_S:.0f} s of a step planned "
+                f"for {step.planned_s:.2g} s, {roster.name(0)} had also fallen silent",
+                root,
+            )
         # A trouble from before the call may be over, which the root is about to say.
-        lasted = trouble and now > trouble.since_s + limits.MEMBER_GIVES_UP_S
+        lasted = trouble and now > trouble.earliest_s + limits.MEMBER_GIVES_UP_S
         if trouble and lasted and now > self.called_s + timing.WAKING_S:
             if now < uplink.heard_s + timing.WARN_S:
                 return Verdict(trouble.reason, trouble.blamed)
@@ -133,7 +167,10 @@ class Lookout:
 
     def _await_root(self, now: float, waited_s: float) -> Verdict | None:
         roster, timeout_s = self._roster, self._callers.arrival_timeout_s
-        if waited_s > timeout_s - limits.TELLING_S:
+        # A root that is silent, or that resumes, may have ranks that have called.
+        heard = now < self._uplink.heard_s + timing.DOUBT_S
+        settled = now > self._context.formed_s + min(timing.WARN_S, timeout_s - limits.TELLING_S)
+        if waited_s > timeout_s - limits.TELLING_S and heard and settled:
             names = f"{name_ranks(roster.ranks(0))} on host {roster.hosts[0]}"
             return Verdict(late_ranks(names, self._number, timeout_s))
         if (

@@ -41,8 +41,9 @@ from timeweave.protocol.agree.messages import (
 )
 from timeweave.protocol.agree.shortcut import Shortcut
 from timeweave.protocol.agree.uplink import Uplink
+from timeweave.protocol.agree.versions import outgrows
 from timeweave.protocol.agree.votes import tag_of
-from timeweave.protocol.calls import HostCall, RankCall
+from timeweave.protocol.calls import HostCall, RankCall, plan_size
 from timeweave.protocol.exchange.compiled import is_alike
 from timeweave.protocol.exchange.direct import origin
 from timeweave.protocol.exchange.exchange import Exchange
@@ -102,6 +103,7 @@ class Member:
         self.step: AnyStep | None = None  # from RUNNING on
         self._vote: Vote | None = None  # from HELD on, and still when ENDED
         self._confirmed = False  # likewise
+        self._fallback = False  # as the clients have been told, from HELD on
         self.ahead: Ahead | None = None
         self._orders: Orders | None = None  # the newest
         self.fault: Verdict | None = None  # why the group ends
@@ -158,7 +160,7 @@ class Member:
         reason = f"{self._roster.name(position)} is dead: its agent has stopped"
         if position and (silent_s := self._context.now() - self._uplink.heard_s) > WARN_S:
             reason += f", after {self._roster.name(0)} had been silent for {silent_s:.0f} s"
-        verdict = Verdict(reason)
+        verdict = Verdict(reason, agent_gone=True)
         if not position:
             if not self.told:
                 self._uplink.spread_loss()
@@ -242,6 +244,8 @@ class Member:
             self.table = orders.table
             self._exchange.steer(orders.table.steering)
             self._load_slices()
+        if orders.committed == self.number and orders.outgrown and not self._fallback:
+            self._relabel()
         if orders.committed == self.number and orders.witnessed:
             self.finish()
         elif orders.committed == self.number:
@@ -261,6 +265,10 @@ class Member:
                 self._go_ahead()
             elif orders.audit:
                 self._audit()
+            if orders.answers:
+                self.lookout.expect_last_look(orders.last_look_s)
+            if orders.wants_load and self.step:
+                self._uplink.post(self._status(with_load=True))
 
     def _load_slices(self) -> None:
         table = self.table
@@ -332,6 +340,7 @@ class Member:
         if self.step and record.paced_s is None:
             record.paced_s = self.lookout.moving_s = self._now()
             self.lookout.step = self.step
+            self._context.carried.note_moving(record.paced_s, self.step.planned_s)
             self.step.confirm()
             if self.state is RUNNING:
                 self._uplink.relax()
@@ -352,15 +361,16 @@ class Member:
         if self.state is not RUNNING or not step or not call or not step.whole:
             return
         version, published = step.summary.version, self.history[-1].version
-        fallback = step.summary.fallback or call.key in self.table.borrowed
+        fallback = self._fallback = step.summary.fallback or call.key in self.table.borrowed
         if not self._tell_clients(lambda client: client.held(self.number, published, fallback)):
             return
         self.state, self.history[-1].held_s = HELD, self._now()
-        shared = self._shortcut.suits(step.planned_s) and self._owner.may_share()
+        outgrown = self.is_outgrown_by(call.size)
+        shared = not outgrown and self._shortcut.suits(step.planned_s) and self._owner.may_share()
         roster, callers = self._roster, self.callers
         head = roster.id, roster.me, self.number, tag_of(call.signature, version), call.balance
         vote = Vote(*head, 0, 0, callers.last_rank, shared, callers.can_reform)
-        vote.arrival = self.attendance.arrival()
+        vote.arrival, vote.size = self.attendance.arrival(), call.size * (call.counts is not None)
         vote = self._vote = self._renewed(vote)
         self._uplink.post(vote, self._shortcut.ways(to_all=not vote.can_reform) if shared else ())
         if shared and not vote.can_reform:
@@ -368,8 +378,20 @@ class Member:
         else:
             self._uplink.expect()
         self._run_ahead()
-        if roster.me and (self._shortcut.is_witness or not vote.can_reform):
+        if roster.me and (self._shortcut.is_witness or not vote.can_reform) and not outgrown:
             self.on_vote(vote)
+
+    def is_outgrown_by(self, size: int) -> bool:
+        """Whether the step that is held would need a label that it lacks, at this mean size."""
+        call, step = self._call, self.step
+        if not call or not step or call.counts is None or self._fallback:
+            return False
+        return outgrows(plan_size(size, self._roster.size), step.summary)
+
+    def _relabel(self) -> None:
+        if self.state is HELD:
+            self._fallback, published = True, self.history[-1].version
+            self._tell_clients(lambda client: client.held(self.number, published, True))
 
     def _renewed(self, vote: Vote) -> Vote:
         waited_us, wary = int((self._now() - self.history[-1].called_s) * 1e6), self._uplink.wary
@@ -424,6 +446,10 @@ class Member:
         for client in self.callers.waiting:
             self.attendance.called(self.callers.ranks[client], record.committed_s)
         self.lookout.close_call()
+        carried = self._context.carried
+        carried.note_commit()
+        if self._call and self._call.leads and record.paced_s and not self._roster.me:
+            carried.note_first_step(record.paced_s, record.committed_s, step.planned_s)
         self.state, self.number, self._confirmed = WAITING, self.number + 1, False
         self._call = self.step = self._vote = None
         if self.fault:
@@ -500,14 +526,16 @@ class Member:
             return not self.told
         return bool(self.callers.open_count or self.fault or self._retiring)
 
-    def _status(self) -> Status:
+    def _status(self, with_load: bool = False) -> Status:
         now, call, step, vote = self._now(), self._call, self.step, self._vote
         called = Call(call.signature, call.key, call.size, call.balance) if call else None
         if self._preparing:
             called = None
-        elif called and step:
+        elif called and call:
+            called.uneven = call.counts is not None or bool(call.tokens)
+        if called and step:
             called.brief, called.planned_s = step.brief, step.planned_s
-            called.progress = step.progress
+            called.progress, called.load = step.progress, step.load if with_load else None
         since_s = self.lookout.called_s
         return Status(
             group=self._roster.id,

@@ -34,6 +34,7 @@ class Verdict(Datagram):
     blamed: tuple[str, ...] = ()  # hosts that are silent, or that data does not reach
     resumable: bool = False  # an agent is restarting in good order
     departure: Departure = Departure.NONE
+    agent_gone: bool = False  # a host refuses connections, or has another agent
 
 
 class Call(Datagram):
@@ -46,6 +47,8 @@ class Call(Datagram):
     brief: bool = False  # it runs to its end without the root's go-ahead
     planned_s: float = 0.0
     progress: float = 0.0
+    uneven: bool = False  # it has counts or tokens, so no host alone can tell how long it takes
+    load: bytes | None = None  # this host's part of each link's bytes, if the root wants it
 
 
 class Vote(Datagram, tag=0):
@@ -61,6 +64,7 @@ class Vote(Datagram, tag=0):
     can_reform: bool = True
     wary: bool = False  # its host has lately lost a message, so answer by both ways
     arrival: Arrival = Arrival()  # for `why` and `status`
+    size: int = 0  # its ranks' mean, in a call with counts
 
 
 class Confirmation(Datagram, tag=1):
@@ -122,6 +126,9 @@ class Orders(Datagram, tag=3):
     table: Table | None  # left out for a member that has seen it
     reminder: Reminder = Reminder.NONE
     all_called: bool = False  # the next step, though it may wait for its schedule
+    outgrown: bool = False  # `committed` was too long for its version, and is labelled a fallback
+    wants_load: bool = False  # these two only in an answer
+    last_look_s: float | None = None  # until `limits.LAST_LOOK_S`, if the call is slowed by then
 
 
 class Counts(Datagram, tag=4):
@@ -140,6 +147,7 @@ class Summons(Datagram, tag=5):
     ranks: tuple[int, ...]  # launch ids
     way_back: Way
     family: str = ""  # of the group, if it is a route
+    generation: int | None = None  # of the launch, in which a subgroup was made
 
 
 class Absence(Datagram, tag=6):
@@ -151,6 +159,7 @@ class Absence(Datagram, tag=6):
     arrival_timeout_s: float = 0.0
     fault: Verdict | None = None  # the group has ended there
     wants_membership: bool = False  # it is the root's agent, and would start the root
+    called: bool = False  # all of its ranks have after all, and its status is on its way
 
 
 class Founding(Datagram, tag=11):

@@ -13,6 +13,7 @@ from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import Absence, Orders, Reminder, Status, Summons, Table
 from timeweave.protocol.agree.reasons import lost_ranks
+from timeweave.protocol.agree.trickle import is_out_of_time
 from timeweave.protocol.calls import abridge
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Watcher
@@ -40,22 +41,30 @@ class Roll:
         self.gap_s = 0.0  # the least between two rounds of questions to all
         self._timeouts_s = [0.0] * len(members)
         self.absent: dict[int, str] = {}  # for a person: each one's ranks that have not called
-        self._troubles: dict[int, Trouble | None] = {}  # as each last told, in this step
+        self._deaf: dict[int, Trouble | None] = {}  # these two as each last told, in this step
+        self._gone: dict[int, Trouble | None] = {}
+        self._roll_call: dict[int, float] | None = None  # when each first answered it
+        self._late: set[int] = set()  # those that have answered it twice
 
-    def note(self, status: Status, arrived_s: float) -> bool:
-        """False if a newer one has come."""
+    def note(self, status: Status, arrived_s: float, step: int) -> bool:
+        """False if a newer one has come. A commit has ended the troubles of steps before `step`."""
         source = status.source
         if status.serial <= self._serials[source]:
             return False
         self._serials[source], self._timeouts_s[source] = status.serial, status.arrival_timeout_s
         if status.table_seen > self._seen[source] or status.table_ready > self._ready[source]:
             self.note_table(source, status.table_seen, status.table_ready)
-        self._troubles[source] = status.trouble and shift(status.trouble, arrived_s)
+        trouble = status.trouble if status.step >= step else None
+        self._deaf[source] = trouble and shift(trouble, arrived_s, self._lag_s(source))
+        self._gone.pop(source, None)
         if source:
             self._peers[source].reply = status.reply
             if status.wary:
                 self.beware(source)
         return True
+
+    def _lag_s(self, position: int) -> float:
+        return self._peers[position].lag_s if position else 0.0
 
     def beware(self, position: int) -> None:
         self._peers[position].beware()
@@ -79,12 +88,31 @@ class Roll:
         self.absent[source], self._timeouts_s[source] = absence.absent, absence.arrival_timeout_s
         # A rank that no process has ever held may be about to join.
         since_s = context.formed_s if absence.silent_s == inf else arrived_s - absence.silent_s
-        self._troubles[source] = self._lost(source, dict.fromkeys(absence.lost, since_s))
+        self._gone[source] = self._lost(source, dict.fromkeys(absence.lost, since_s))
+        if self._roll_call is None or absence.called:
+            return
+        # An agent that has just woken may answer before it has read its ranks' calls.
+        if arrived_s > self._roll_call.setdefault(source, arrived_s) + limits.WATCH_S / 2:
+            self._late.add(source)
+
+    def call_roll(self, calling: bool) -> None:
+        """Begin or go on asking who is late, or forget the answers."""
+        if not calling:
+            self._roll_call = None
+            self._late.clear()
+        elif self._roll_call is None:
+            self._roll_call = {}
+
+    def late(self, called: Container[int]) -> list[int]:
+        """The hosts whose own agents say that a rank is late. A silent one's may have called."""
+        return sorted(position for position in self._late if position not in called)
 
     def note_commit(self) -> None:
         """All have called, and all data has come."""
         self.absent.clear()
-        self._troubles.clear()
+        self._deaf.clear()
+        self._gone.clear()
+        self.call_roll(False)
 
     # The table
 
@@ -126,12 +154,10 @@ class Roll:
             peer.reassure()
 
     def summon(self, called: Container[int], on_own: Callable[[Summons], None]) -> None:
-        context, roster = self._context, self._roster
-        for position, member in enumerate(roster.membership.members):
+        context = self._context
+        for position in range(len(self._roster.hosts)):
             if position not in called:
-                summons = Summons(
-                    roster.id, position, context.launch, member.ranks, b"", context.family
-                )
+                summons = context.summons(position, b"")
                 if peer := self._peers.get(position):
                     summons.way_back = peer.search.trip.way_back
                     context.site.post(peer.way, summons)
@@ -144,22 +170,29 @@ class Roll:
     def arrival_timeout_s(self) -> float:
         return max(self._timeouts_s)
 
-    def name_absent(self, called: Container[int]) -> str:
+    def name_absent(self, positions: Iterable[int]) -> str:
         """All of a host's ranks, if it has yet to say which."""
         roster = self._roster
         names = [
-            self.absent.get(i) or f"{name_ranks(roster.ranks(i))} on host {host}"
-            for i, host in enumerate(roster.hosts)
-            if i not in called
+            self.absent.get(i) or f"{name_ranks(roster.ranks(i))} on host {roster.hosts[i]}"
+            for i in positions
         ]
         return abridge(names)
 
-    @property
-    def arrived_s(self) -> dict[int, float]:
-        return {position: peer.arrived_s for position, peer in self._peers.items()}
+    def quiet_s(self, now: float) -> float:
+        """The longest that nothing has come from any one host, however old."""
+        return now - min((peer.arrived_s for peer in self._peers.values()), default=now)
 
-    def trouble(self, now: float, links_are_slow: bool) -> Trouble | None:
-        return worst([self._silence(now, links_are_slow), self._reported(), *self._frozen(now)])
+    def out_of_time(self, now: float, last_look_s: float) -> int | None:
+        """The position of a host whose silence fails a slowed step now, if any."""
+        peers = self._peers.items() if now > last_look_s else ()
+        silent = (i for i, peer in peers if is_out_of_time(now, last_look_s, peer, peer.arrived_s))
+        return min(silent, key=lambda position: self._peers[position].arrived_s, default=None)
+
+    def loss(self, now: float, links_are_slow: bool) -> Trouble | None:
+        """Of a host or a rank, unless it has only paused."""
+        silence = self._context.carried.silence(self._silence(now, links_are_slow))
+        return worst([silence, *self._gone.values(), *self._frozen(now)])
 
     def _frozen(self, now: float) -> Iterator[Trouble | None]:
         context, since_s = self._context, now - timing.WARN_S
@@ -172,10 +205,10 @@ class Roll:
         if not alive_s:
             return None
         since_s = max(min(alive_s.values()), self._context.earliest_s)
-        return lost_ranks(self._roster, position, alive_s, since_s)
+        return shift(lost_ranks(self._roster, position, alive_s, since_s), 0, self._lag_s(position))
 
-    def _reported(self) -> Trouble | None:
-        troubles = [trouble for trouble in self._troubles.values() if trouble]
+    def deafness(self) -> Trouble | None:
+        troubles = [trouble for trouble in self._deaf.values() if trouble]
         found = worst(troubles)
         if found and found.blamed:
             ((host, _),) = Counter(h for each in troubles for h in each.blamed).most_common(1)
@@ -185,6 +218,7 @@ class Roll:
     def _silence(self, now: float, links_are_slow: bool) -> Trouble | None:
         peers, earliest_s = self._peers, self._context.earliest_s
         since_s = max(min((peer.heard_s for peer in peers.values()), default=now), earliest_s)
+        self._context.carried.note_heard(since_s)
         if since_s > now - timing.WARN_S:
             return None
         # Hosts that are lost together were last heard a heartbeat or so apart.
@@ -192,12 +226,23 @@ class Roll:
         silent = [position for position, peer in peers.items() if peer.heard_s <= before_s]
         names, for_s = self._name(silent), limits.SILENCE_S
         reason = f"{names} gave no sign of life for {for_s:.0f} s: dead, frozen or cut off"
+        if 2 * len(silent) > len(self._roster.hosts):  # which is far likelier to be its own fault
+            reason = (
+                f"{self._roster.name(0)} was cut off from most of the group for {for_s:.0f} s: "
+                f"it heard nothing from {names}"
+            )
         way = abridge(peers[silent[0]].search.describe())
-        if all(peers[i].arrived_s > peers[i].heard_s + timing.STALE_S for i in silent):
+        lag_s = max(map(self._lag_s, silent))
+        if self._context.clock.woke_s > since_s:
+            # What came while this agent stood still proves little, but is worth waiting for.
+            later_s = min(peers[i].arrived_s for i in silent) - since_s
+            for_s = min(for_s + max(later_s, 0), limits.ROOT_GIVES_UP_S - lag_s)
+        elif all(peers[i].arrived_s > peers[i].heard_s + timing.STALE_S for i in silent):
             reason = f"too slow: {names} took over {for_s:.0f} s to answer, over {way}"
         elif links_are_slow:  # from behind a long enough queue, nothing arrives in time
             reason += f", or too slow to be heard over {way}"
-        return Trouble(since_s, for_s, reason, tuple(self._roster.hosts[i] for i in silent))
+        blamed = tuple(self._roster.hosts[i] for i in silent)
+        return Trouble(since_s, for_s, reason, blamed, lag_s)
 
     def _name(self, positions: list[int]) -> str:
         return abridge([self._roster.name(position) for position in positions])

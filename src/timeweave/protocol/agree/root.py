@@ -10,6 +10,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Container, Iterable
 from enum import Enum
+from math import inf
 
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree import limits
@@ -33,6 +34,7 @@ from timeweave.protocol.agree.versions import Versions
 from timeweave.protocol.agree.votes import Confirmations, agree, need_no_confirming
 from timeweave.protocol.agree.watch import Watch
 from timeweave.protocol.calls import plan_size
+from timeweave.protocol.exchange.duration import planned_for
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.telemetry.stopwatch import Stopwatch, Timeline
@@ -64,6 +66,7 @@ class Root:
         self.round = Round(roster, self._committed + 1)
         self._confirmations: Confirmations | None = None  # until calls may return from that step
         self._shortcut = False  # the members are finding that out among themselves
+        self._outgrown = False  # that step was too long for its version
         self._alone_until = -2
         self.versions = Versions(roster, context.site.slices, inherited)
         self._stopwatch = Stopwatch(context.site, roster, member.bad_links)
@@ -129,7 +132,7 @@ class Root:
         self._count(confirmation.source, confirmation.step)
 
     def on_status(self, status: Status, arrived_s: float) -> None:
-        if not self.roll.note(status, arrived_s):
+        if not self.roll.note(status, arrived_s, self.round.number):
             return
         if self.phase is not ENDED:
             self._learn(status, arrived_s)
@@ -184,17 +187,27 @@ class Root:
 
     def _note_call(self, status: Status) -> None:
         step, now = self.round, self._now()
-        if status.waited_s is not None and step.first_call_s is None:
-            step.first_call_s = now - status.waited_s
+        if status.waited_s is not None:
+            step.first_call_s = min(step.first_call_s or inf, now - status.waited_s)
         if not status.call:
             return
         new, step.calls[status.source] = status.source not in step.calls, status.call
+        step.own_planned_s = max(step.own_planned_s, status.call.planned_s)
         if new:
             step.stage_s = now
         if new and not status.call.brief:
             self._reminders.await_rest(now)
         if new and step.all_called:
             self._check_calls(now)
+        if status.call.load is not None:
+            self._note_load(status.source, status.call.load)
+
+    def _note_load(self, source: int, load: bytes) -> None:
+        step, own = self.round, self._member.step
+        step.loads[source] = load
+        if own and len(step.loads) == len(self._everyone):
+            fabric = self._context.site.fabrics[own.summary.wiring]
+            step.real_planned_s = planned_for(own.summary, fabric, step.loads.values())
 
     def _check_calls(self, now: float) -> None:
         step = self.round
@@ -262,6 +275,10 @@ class Root:
         at_once = need_no_confirming(votes, len(self._everyone))
         self._committed, self.round = step.number, Round(self._roster, step.number + 1)
         self._confirmations = Confirmations(self._roster)
+        # Rule 7. Some host has then kept its vote from the others, so they wait for orders.
+        whole = len(votes) == len(self._everyone) and not all(vote.shared for vote in votes)
+        self._outgrown = whole and self._member.is_outgrown_by(step.voted_size)
+        step.shared &= not self._outgrown
         self._shortcut = step.shared and (not at_once or all(vote.shared for vote in votes))
         switches = versions.may_change and not step.shared
         busy_s = max(own_step.planned_s - self._context.round_trip_s, 0) if own_step else 0
@@ -340,8 +357,12 @@ class Root:
         self, positions: Iterable[int], answers: int = 0, reminder: Reminder = Reminder.NONE
     ) -> None:
         orders, table = self.orders(answers), None if self._verdict else self.versions.table
-        orders.reminder = reminder
-        self.roll.send(positions := list(positions), orders, table)
+        orders.reminder, positions = reminder, list(positions)
+        if answers and (step := self.round).stage is Stage.MOVING:
+            now, last_look_s = self._now(), step.last_look_s
+            orders.wants_load = step.wants_load(positions[0], now)
+            orders.last_look_s = last_look_s - now if last_look_s < inf else None
+        self.roll.send(positions, orders, table)
         if 0 in positions:
             orders.table = table
             self._context.run(self._member.on_orders, orders, self._now())
@@ -361,6 +382,7 @@ class Root:
             certain=self._certain,
             table=None,
             all_called=stage is not Stage.CALLING,
+            outgrown=self._outgrown,
         )
 
     def _repeat_soon(self) -> None:

@@ -9,12 +9,14 @@ A step commits from any stage, since a brief one may send the root nothing but v
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from enum import Enum
+from math import inf
 
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Call, Vote
 from timeweave.protocol.agree.reasons import name_slow_links
-from timeweave.protocol.agree.trickle import Trickle, is_out_of_time
+from timeweave.protocol.agree.trickle import Trickle
 from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import Trouble
@@ -32,11 +34,14 @@ class Round:
     summoned_s = float("-inf")
     shared = False  # the root's own vote has gone to the witnesses
     doomed = False  # it can never commit
+    own_planned_s = 0.0  # the longest of the hosts' own estimates
+    real_planned_s: float | None = None  # by all hosts' loads, once a slow step has them
     _trickle: Trickle | None = None
 
     def __init__(self, roster: Roster, number: int) -> None:
         self._roster, self.number = roster, number
-        self.calls: dict[int, Call] = {}  # these four by position
+        self.calls: dict[int, Call] = {}  # these five by position
+        self.loads: dict[int, bytes] = {}
         self.votes: dict[int, Vote] = {}
         self.called_s: dict[int, float] = {}
         self.held_s: dict[int, float] = {}
@@ -56,7 +61,14 @@ class Round:
     def mean_size(self) -> int:
         if self.key != VARYING_KEY:
             return self.calls[0].size
-        sizes = (call.size * len(self._roster.ranks(i)) for i, call in self.calls.items())
+        return self._mean(self.calls)
+
+    @property
+    def voted_size(self) -> int:
+        return self._mean(self.votes)
+
+    def _mean(self, words: Mapping[int, Call | Vote]) -> int:
+        sizes = (word.size * len(self._roster.ranks(i)) for i, word in words.items())
         return sum(sizes) // self._roster.size
 
     def mismatch(self) -> str:
@@ -66,35 +78,41 @@ class Round:
         return mismatch((self._roster.ranks(i), signature) for i, signature in signatures)
 
     @property
-    def _planned_s(self) -> float:
-        return max(call.planned_s for call in self.calls.values())
+    def planned_s(self) -> float:
+        return self.real_planned_s or self.own_planned_s
 
-    def out_of_time(self, now: float, arrived_s: dict[int, float]) -> Trouble | None:
-        """Due at once. `arrived_s` says when anything last came from each other position."""
-        if self.stage is not Stage.MOVING or not arrived_s:
-            return None
-        silent, moved_s = min(arrived_s, key=arrived_s.__getitem__), now - self.stage_s
-        if not is_out_of_time(moved_s, self._planned_s, now - arrived_s[silent]):
-            return None
-        reason = (
-            f"too slow: after {moved_s:.0f} s of a step planned for {self._planned_s:.2g} s, "
+    def wants_load(self, position: int, now: float) -> bool:
+        """Only a step that takes long has any use for its limit."""
+        slow = self.stage is Stage.MOVING and now > self.stage_s + timing.HEARTBEAT_S
+        return slow and self.calls[position].uneven and position not in self.loads
+
+    @property
+    def last_look_s(self) -> float:
+        """When the step's 30 s are nearly over, if it has slowed down by then."""
+        moving = self.stage is Stage.MOVING
+        slowed = moving and limits.SLOWED_RATIO * self.planned_s < limits.LAST_LOOK_S
+        return self.stage_s + limits.LAST_LOOK_S if slowed else inf
+
+    def out_of_time(self, now: float, silent: int) -> str:
+        moved_s = now - self.stage_s
+        return (
+            f"too slow: after {moved_s:.0f} s of a step planned for {self.planned_s:.2g} s, "
             f"{self._roster.name(silent)} had also fallen silent"
         )
-        return Trouble(arrived_s[silent], 0, reason, (self._roster.hosts[silent],))
 
-    def trickling(self, now: float, slow_links: list[str]) -> Trouble | None:
+    def trickling(self, now: float, slow_links: list[str], spared: bool) -> Trouble | None:
         if self.stage is not Stage.MOVING:
             return None
         trickle = self._trickle = self._trickle or Trickle(self.stage_s)
         waiting = sorted(self.calls.keys() - self.votes.keys())
         left = sum(max(1 - self.calls[i].progress, 1e-6) for i in waiting) / len(self.calls)
-        planned_s = self._planned_s
-        since_s = trickle.since_s(now, left, planned_s)
+        planned_s = self.planned_s
+        since_s = trickle.since_s(now, left, planned_s, spared)
         if since_s is None or since_s > now - timing.WARN_S:
             return None
         reason = (
-            f"too slow: after {since_s + limits.TRICKLE_S - self.stage_s:.0f} s of a step planned "
-            f"for {planned_s:.2g} s, {abridge([self._roster.hosts[i] for i in waiting])} "
+            f"too slow: after {since_s + limits.TRICKLE_S - self.stage_s:.0f} s of a step "
+            f"planned for {planned_s:.2g} s, {abridge([self._roster.hosts[i] for i in waiting])} "
             f"still lacked data; {name_slow_links(slow_links)}"
         )
-        return Trouble(since_s, limits.TRICKLE_S, reason)
+        return Trouble(since_s, limits.TRICKLE_S, reason, (), since_s - self.stage_s)

@@ -9,7 +9,7 @@ from typing import Any
 
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
-from timeweave.protocol.agree.messages import Founding, Orders, RootGone, Status, Summons
+from timeweave.protocol.agree.messages import Founding, Orders, RootGone, Status
 from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.fabric import Way, both_ways
 from timeweave.protocol.liveness import timing
@@ -75,9 +75,7 @@ class Uplink:
 
     def summon(self) -> None:
         """Ask the root's agent about its ranks."""
-        context, roster = self._context, self._context.roster
-        ranks = roster.membership.members[0].ranks
-        self.post(Summons(roster.id, 0, context.launch, ranks, self.reply.way, context.family))
+        self.post(self._context.summons(0, self.reply.way))
 
     def found(self) -> None:
         self.post(Founding(self._context.roster.membership))

@@ -37,6 +37,22 @@ def bequest(table: Table, roster: Roster) -> str:
     return direct + _SUBMITTED * bool(submitted)
 
 
+def _is_short_on(size: int, summary: Summary) -> bool:
+    scale = size / max(summary.size, 1)
+    few_bytes = summary.most_link_bytes * scale <= limits.SHORT_BYTES
+    return few_bytes or summary.busiest_s * scale <= limits.SHORT_S
+
+
+def outgrows(size: int, summary: Summary) -> bool:
+    """Whether a call with counts is one that this version only stands in for.
+
+    All such calls are of one kind, so a long one runs at once on what a shorter one had.
+    """
+    is_direct = origin(summary.version) != summary.version
+    far_larger = size >= REGROWTH * summary.size and not summary.from_matrix
+    return (is_direct or far_larger) and not _is_short_on(size, summary)
+
+
 @dataclass
 class Kind:
     key: PlanKey
@@ -53,10 +69,12 @@ class Versions:
         self._kinds: dict[str, Kind] = {}  # the one that ran latest is last
         self._submitted = inherited.endswith(_SUBMITTED)
         self._unanswered = False  # a call has waited in vain, and no controller has spoken since
+        self._answered: set[str] = set()  # the kinds that the latest orders spoke of
         self.errors: dict[str, str] = {}
         self._coming: dict[str, tuple[str, int]] = {}  # the version, and the revision that named it
         size = plan_size(limits.SHORT_BYTES * len(roster.hosts) // roster.size, roster.size)
         self._direct_key = PlanKey("all-to-all", size, varying=True, direct=True)
+        self._held_back: list[Assignment] = []  # until the inherited direct schedule is active
         self._inherits, self._has_own_direct = bool(inherited), False
         if inherited:
             self._expect(DIRECT_KEY, use_of(inherited, roster, "all-to-all"))
@@ -114,13 +132,19 @@ class Versions:
         return kind.asked
 
     def assign(self, assignments: list[Assignment], steering: Steering, submitted: bool) -> bool:
-        """True if the table changed. In a job that was `submitted`, no call counts as short."""
+        """True if the table changed. In a job that was `submitted`, short calls ask for plans too.
+
+        What a host that has lost the controllers cannot fetch must not hold up what it has.
+        """
+        if self._inherits and DIRECT_KEY not in self.table.active:
+            self._held_back, assignments = assignments, []
         given, before = {each.key: each for each in assignments}, dict(self._coming)
         direct = given.get(self._direct_key, Assignment(self._direct_key)).version
         if direct:
             self._has_own_direct = True
             self._expect(DIRECT_KEY, use_of(direct, self._roster, "all-to-all"))
         self._submitted, self._unanswered = submitted, False
+        self._answered = {key for key, kind in self._kinds.items() if kind.key in given}
         for key, kind in self._kinds.items():
             kind.asked |= submitted
             own = given.get(kind.key, Assignment(kind.key))
@@ -154,11 +178,22 @@ class Versions:
             for key in list(self._kinds)[: limits.MAX_KINDS // 4]:
                 for each in (self._kinds, self._coming, self.errors):
                     each.pop(key, None)
-        return bool(due or evicts) and self._revise(due)
+        changed = bool(due or evicts) and self._revise(due)
+        if DIRECT_KEY in due and (held_back := self._held_back):
+            self._held_back = []
+            self.assign(held_back, self._steering, self._submitted)
+        return changed
+
+    def patience_s(self, key: str) -> float:
+        """How long a step waits for its version. A short one only waits to hear of any."""
+        short = key not in self._answered and self._is_short(self._kinds[key].key)
+        return limits.SHORT_WAIT_S if short else limits.BORROW_AFTER_S
 
     def borrow(self, key: str) -> bool:
         """While no version comes, run on the nearest size's, or else on the direct schedule."""
         wanted, active, self._unanswered = self._kinds[key].key, self.table.active, True
+        if self._is_short(wanted):  # so it needs no plan of its own, and is no fallback
+            return self._revise({key: use_of(active[DIRECT_KEY], self._roster, wanted.collective)})
         own = (version for version in active.values() if origin(version) == version)
         usable = [
             summary
@@ -183,10 +218,8 @@ class Versions:
         if key.experts or not (direct := self.table.active.get(DIRECT_KEY)):
             return False
         name = use_of(direct, self._roster, key.collective)
-        summary = summarize(self._slices[origin(direct)].summary, self._roster, name)
-        scale = key.size / max(summary.size, 1)
-        few_bytes = summary.most_link_bytes * scale <= limits.SHORT_BYTES
-        return few_bytes or summary.busiest_s * scale <= limits.SHORT_S
+        whole = self._slices[origin(direct)].summary
+        return _is_short_on(key.size, summarize(whole, self._roster, name))
 
     def _expect(self, key: str, version: str) -> None:
         if version == self.table.active.get(key) and key not in self.table.borrowed:

@@ -43,8 +43,11 @@ class Watch:
     ) -> None:
         self._context, self._root, self._own, self._summon_own = context, root, own, summon_own
         self._timer = context.timer(self._look)
-        self._trouble: Trouble | None = None
+        self._trouble: Trouble | None = None  # the worse of the next two
+        self._loss: Trouble | None = None
+        self._slowness: Trouble | None = None
         self._assessed_s, self._told_s = -inf, inf  # the second is the oldest date not yet denied
+        self._lost_s = -inf  # when a host or a rank last seemed lost
         self._stopped = False
 
     def look_now(self) -> None:
@@ -61,18 +64,36 @@ class Watch:
     def trouble(self) -> Trouble | None:
         """For the heartbeats, which must tell of it even if this agent has only just woken."""
         context = self._context
-        stale = not self._stopped and context.now() > self._assessed_s + timing.URGENT_PULSE_S
+        fresh_s = timing.URGENT_PULSE_S if self._root.is_awaited else timing.STALL_S
+        stale = not self._stopped and context.now() > self._assessed_s + fresh_s
         if stale and (self._trouble or not context.peers.calm):
             self._assess(context.now())
         return self._trouble
 
     def _assess(self, now: float) -> Trouble | None:
         root, slow_links = self._root, self._own.slow_links()
-        found = root.roll.trouble(now, bool(slow_links)), root.round.trickling(now, slow_links)
-        self._trouble, self._assessed_s = worst(found), now
+        carried = self._context.carried
+        trickling = root.round.trickling(now, slow_links, carried.spares(now))
+        self._loss = root.roll.loss(now, bool(slow_links))
+        self._slowness = worst([root.roll.deafness(), carried.slowness(trickling, now)])
+        self._trouble, self._assessed_s = worst([self._loss, self._slowness]), now
+        if self._loss:
+            self._lost_s = now
+            if root.roll.quiet_s(now) > limits.LONGEST_LAST_SILENCE_S:  # no slow way explains that
+                carried.paused_s = now
         if self._trouble:
             self._told_s = min(self._told_s, self._trouble.since_s)
         return self._trouble
+
+    def _overdue(self, now: float) -> Trouble | None:
+        """Pauses that follow each other hold a step up for longer than any of them lasts."""
+        loss, slowness = self._loss, self._slowness
+        if loss and now > loss.due_s:
+            return loss
+        if not slowness or now < slowness.due_s:
+            return None
+        paused = max(self._context.carried.paused_s, self._context.clock.woke_s) > slowness.since_s
+        return None if paused and now < slowness.earliest_s + limits.ROOT_GIVES_UP_S else slowness
 
     def _look(self) -> None:
         root, now = self._root, self._context.now()
@@ -81,14 +102,18 @@ class Watch:
             self._told_s = since_s
             root.roll.reassure()
         if not self._context.clock.attentive:
-            self._timer.set(limits.WATCH_S)
+            self._timer.set(limits.WATCH_S / 2 if root.is_awaited else limits.WATCH_S)
             return
-        if root.is_awaited or (trouble and now < trouble.since_s + limits.MEMBER_GIVES_UP_S):
+        if root.is_awaited:
             self._timer.set(limits.WATCH_S if trouble else self._calm_gap_s(now))
+        elif trouble and now < trouble.since_s + limits.MEMBER_GIVES_UP_S:
+            self._timer.set(timing.HEARTBEAT_S)  # a host may have thousands of idle groups
         unwanted = not self._own.callers.ranks  # no client of its own would ever end it
-        trouble = root.round.out_of_time(now, root.roll.arrived_s) or trouble
-        if trouble and (root.is_awaited or unwanted) and now > trouble.due_s:
-            root.fail(Verdict(trouble.reason, trouble.blamed))
+        if (silent := root.roll.out_of_time(now, root.round.last_look_s)) is not None:
+            blamed = (self._context.roster.hosts[silent],)
+            root.fail(Verdict(root.round.out_of_time(now, silent), blamed))
+        elif (root.is_awaited or unwanted) and (overdue := self._overdue(now)):
+            root.fail(Verdict(overdue.reason, overdue.blamed))
         elif root.round.first_call_s is not None:
             self._check_stage(now, root.round.first_call_s)
         if not self._stopped:
@@ -105,7 +130,7 @@ class Watch:
 
     def _check_stage(self, now: float, first_call_s: float) -> None:
         root, step = self._root, self._root.round
-        waited_s, telling_s = now - step.stage_s, limits.TELLING_S + limits.HALT_S * step.shared
+        waited_s = now - step.stage_s
         if step.stage is Stage.PLANNING:
             self._check_plan(waited_s)
         elif step.stage is Stage.AUDITING and waited_s > limits.AUDIT_WAIT_S:
@@ -114,20 +139,32 @@ class Watch:
             return
         elif waited_s > limits.MISMATCH_WAIT_S and (reason := step.mismatch()):
             root.fail(Verdict(reason), doomed=True)
-        elif now - first_call_s > (timeout_s := root.roll.arrival_timeout_s) - telling_s:
-            names = root.roll.name_absent(step.calls)
-            root.fail(Verdict(late_ranks(names, step.number, timeout_s)))
-        elif now > max(
-            step.summoned_s + max(limits.SUMMONS_S, root.roll.gap_s), first_call_s + limits.WATCH_S
-        ):
+        else:
+            self._check_arrivals(now, first_call_s)
+
+    def _check_arrivals(self, now: float, first_call_s: float) -> None:
+        root, context = self._root, self._context
+        step, roll, timeout_s = root.round, root.roll, root.roll.arrival_timeout_s
+        due_s = first_call_s + timeout_s - limits.TELLING_S - limits.HALT_S * step.shared
+        if first_call_s < context.formed_s:  # then ranks that resume need time to call again
+            due_s = max(due_s, min(context.formed_s + timing.WARN_S, context.formed_s + timeout_s))
+        roll.call_roll(calling := now > due_s - limits.ROLL_CALL_S)
+        late = roll.late(step.calls)
+        # Hosts that are heard could have told of a call by now, even if their answers get lost.
+        if not late and now > max(due_s, self._lost_s) + timing.WARN_S + timing.HEARTBEAT_S:
+            late = [i for i in range(len(context.roster.hosts)) if i not in step.calls]
+        gap_s = max(limits.WATCH_S / 2 if calling else limits.SUMMONS_S, roll.gap_s)
+        if late and now > due_s:
+            root.fail(Verdict(late_ranks(roll.name_absent(late), step.number, timeout_s)))
+        elif now > max(step.summoned_s + gap_s, first_call_s + limits.WATCH_S / 2):
             step.summoned_s = now
-            root.roll.summon(step.calls, self._summon_own)
+            roll.summon(step.calls, self._summon_own)
 
     def _check_plan(self, waited_s: float) -> None:
         root = self._root
         if error := root.versions.errors.get(root.round.key):
             root.fail(Verdict(f"no schedule: {error}"))
-        elif waited_s > limits.BORROW_AFTER_S and root.borrow():
+        elif waited_s > root.versions.patience_s(root.round.key) and root.borrow():
             return
         elif waited_s > limits.PLAN_WAIT_S:
             behind = root.roll.name_behind(root.versions.table)

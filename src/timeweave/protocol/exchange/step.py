@@ -48,7 +48,13 @@ class Step:
             lead, speed = compiled.lead, compiled.speed
             flags |= _LAZY if number % tuning.SAMPLED_STEPS else 0
         least = 1 / max(tuning.LONGEST_PACE_S, tuning.LONGEST_PACE_RATIO * self.planned_s)
-        pace = 1.0 if compiled.brief else lead, max(speed, least), compiled.unconfirmed
+        lead, speed = 1.0 if compiled.brief else lead, max(speed, least)
+        self._ceilings, self._began_s = compiled.ceilings, sender.now()
+        if self._ceilings:
+            opening = compiled.share, lead, speed, self._began_s
+            lead, speed = sender.debts.opening(self._ceilings, *opening)
+            least = min(least, speed)
+        pace = lead, speed, compiled.unconfirmed
         self._run = Run(
             compiled.program,
             sender.paths.net,
@@ -72,6 +78,11 @@ class Step:
     @property
     def resends(self) -> int:
         return self._run.resends
+
+    @property
+    def load(self) -> bytes:
+        """This host's part of each link's bytes."""
+        return self._sending.dealer.load
 
     @property
     def progress(self) -> float:
@@ -107,6 +118,8 @@ class Step:
             log, lengths = self._run.stop(retire=committed), self._program.send_lengths
             paths, now_s = self._sender.paths.paths, self._sender.now()
             self.sent = Sent(self.sent_bytes, self.topology, paths, now_s, log, lengths)
+            if self._ceilings and committed and not self._sending.advised:
+                self._sender.debts.charge(self._ceilings, self._began_s)
             del self._on_whole
 
     def returned(self) -> None:

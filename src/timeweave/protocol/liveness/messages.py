@@ -14,7 +14,7 @@ class Doubts(Datagram):
     """What an agent does not vouch for, though it is alive. Times count from the sending."""
 
     ranks: list[tuple[Rank, float]]  # its own, each with its last proof of life
-    troubles: dict[int, Trouble]  # of the groups whose root it is
+    troubles: list[tuple[Trouble, list[int]]]  # of the groups whose root it is, which may be many
 
 
 class Reply(Datagram, omit_defaults=True):

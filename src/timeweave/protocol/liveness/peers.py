@@ -11,6 +11,8 @@ from dataclasses import dataclass
 from functools import partial
 from math import inf
 
+from msgspec.structs import replace
+
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.knocks import Knocks
@@ -27,7 +29,7 @@ from timeweave.protocol.liveness.messages import (
 from timeweave.protocol.liveness.processes import Processes, Rank
 from timeweave.protocol.liveness.search import WaySearch, avoiding
 from timeweave.protocol.liveness.timers import Clock, Timer
-from timeweave.protocol.liveness.trouble import Trouble, shift
+from timeweave.protocol.liveness.trouble import Trouble, shift, worst
 from timeweave.protocol.site import Site
 
 
@@ -59,6 +61,7 @@ class Peer:
         self._rooted = 0  # of their groups, those whose root it is
         self.heard_s = self._now()  # the latest time at which it was certainly alive
         self.arrived_s = self.heard_s  # of its latest message, however old that was
+        self.lag_s = 0.0  # by which the way may have delayed the message that proved `heard_s`
         self.ranks: dict[Rank, float] = {}  # these two are its latest Doubts, on this clock
         self.troubles: dict[int, Trouble] = {}
         self.search = WaySearch(self._site, agent[0])
@@ -74,6 +77,7 @@ class Peer:
         self._pinging = self._doubted = self._warned = False
         self._wait_s = inf  # for the latest ping's answer
         self._ping = Timer(peers.clock, self._on_ping_timer)
+        self._reassurance, self._reassured_s = Timer(peers.clock, self._send_reassurance), -inf
 
     @property
     def way(self) -> Way | None:
@@ -108,6 +112,7 @@ class Peer:
         self._rooted -= not watcher.trouble
         if not self.watchers:
             self._ping.close()
+            self._reassurance.close()
             self._peers.unanswering.discard(self)
 
     def doubt(self) -> None:
@@ -118,10 +123,17 @@ class Peer:
             self._on_ping_timer()
 
     def reassure(self) -> None:
-        """A doubt is over, which must be known before another fault can make it last."""
+        """A doubt is over, which must be known before another fault can make it last.
+
+        One message speaks for all groups, however many of them ask for it.
+        """
+        self._reassurance.ensure(max(self._reassured_s + timing.URGENT_PULSE_S - self._now(), 0))
+
+    def _send_reassurance(self) -> None:
         peers = self._peers
         pong = Pong(peers.me, self._now(), self._echo_s, False, peers.doubts(self.watchers))
         self._site.post(self.way, pong)
+        self._reassured_s = self._now()
 
     def on_ping(self, ping: Ping, arrived_s: float) -> None:
         self.reply = ping.reply
@@ -163,20 +175,25 @@ class Peer:
 
     def _hear(self, beat: Ping | Pong, arrived_s: float, found: bool = False) -> None:
         """A message that waited at a paused relay does not show that its sender is still there."""
-        fresh_s = min(arrived_s, max(beat.echo_s, self._made_s) + timing.STALE_S)
+        asked_s = max(beat.echo_s, self._made_s)
+        fresh_s = min(arrived_s, asked_s + timing.STALE_S)
+        left_s = asked_s + timing.HEARTBEAT_S * isinstance(beat, Ping)  # or later
         self.arrived_s = arrived_s
+        if self._now() > arrived_s + timing.STALL_S:
+            # This agent stood still and asked nothing newer, so the way is taken to be as it was.
+            left_s = max(left_s, arrived_s - self.lag_s)
         if beat.sent_s >= self._echo_s:
             self._echo_s = beat.sent_s
             if beat.doubts or self.ranks or self.troubles:
-                self._note(beat.doubts or Doubts([], {}), arrived_s, fresh_s)
-        if fresh_s > arrived_s - timing.TOO_OLD_S:
-            self.heard_s = max(self.heard_s, fresh_s)
+                self._note(beat.doubts or Doubts([], []), arrived_s, fresh_s, left_s)
+        if fresh_s > max(arrived_s - timing.TOO_OLD_S, self.heard_s):
+            self.heard_s, self.lag_s = fresh_s, max(fresh_s - left_s, 0.0)
         back = self._warned and self.heard_s > self._now() - timing.WARN_S
         self._warned &= not back
         for watcher in list(self.watchers) if back or found else ():
             watcher.on_back()
 
-    def _note(self, doubts: Doubts, arrived_s: float, fresh_s: float) -> None:
+    def _note(self, doubts: Doubts, arrived_s: float, fresh_s: float, left_s: float) -> None:
         if fresh_s < arrived_s:
             fresh_s += self.search.trip.round_trip_s  # which is no delay
 
@@ -185,10 +202,13 @@ class Peer:
             return min(arrived_s + at_s, max(fresh_s + at_s, known_s))
 
         ranks = {rank: date(at_s, self.ranks.get(rank, inf)) for rank, at_s in doubts.ranks}
-        troubles = {}
-        for group, trouble in doubts.troubles.items():
-            known_s = self.troubles[group].since_s if group in self.troubles else inf
-            troubles[group] = shift(trouble, date(trouble.since_s, known_s) - trouble.since_s)
+        troubles: dict[int, Trouble] = {}
+        for trouble, groups in doubts.troubles:
+            known = worst({self.troubles.get(group) for group in groups})
+            since_s = date(trouble.since_s, known.since_s if known else inf)
+            earliest_s = max(left_s + trouble.earliest_s, known.earliest_s if known else -inf)
+            dated = replace(trouble, since_s=since_s, slack_s=max(since_s - earliest_s, 0.0))
+            troubles |= dict.fromkeys(groups, dated)
         changed = ranks.keys() != self.ranks.keys()
         self.ranks, self.troubles = ranks, troubles
         for watcher in list(self.watchers) if changed else ():
@@ -266,13 +286,13 @@ class Peers:
     def doubts(self, watchers: Iterable[Watcher]) -> Doubts | None:
         """This agent's own, for a peer that shares these groups."""
         now, ranks = self.clock.now(), self.processes.doubts
-        troubles = {
-            watcher.group: shift(trouble, -now)
-            for watcher in watchers
-            if watcher.trouble and (trouble := watcher.trouble())
-        }
-        if not ranks and not troubles:
+        groups: dict[Trouble, list[int]] = {}
+        for watcher in watchers:
+            if watcher.trouble and (trouble := watcher.trouble()):
+                groups.setdefault(trouble, []).append(watcher.group)
+        if not ranks and not groups:
             return None
+        troubles = [(shift(trouble, -now), its) for trouble, its in groups.items()]
         return Doubts([(rank, at_s - now) for rank, at_s in ranks.items()], troubles)
 
     def _reassure(self) -> None:

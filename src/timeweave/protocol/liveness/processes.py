@@ -1,6 +1,8 @@
 """Which of this host's processes holds each rank of a launch, in whatever group.
 
 A rank that has not yet made a subgroup is late or lost. Its connections to other groups tell which.
+A process that replaces it can make no subgroup of an earlier generation, so for those the rank is
+still the process before, which is kept under a name of its own.
 """
 
 from __future__ import annotations
@@ -8,12 +10,15 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable
 from math import inf
 
+from cachetools import LRUCache
+
 from timeweave.model.membership import Membership
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.world import Client
 
 REMEMBERED_RANKS = 4096  # that no process holds
+REMEMBERED_REPLACEMENTS = 16  # of one rank
 
 Rank = tuple[str, int]  # a launch, and the rank's id in it
 
@@ -21,6 +26,16 @@ Rank = tuple[str, int]  # a launch, and the rank's id in it
 def launch_of(membership: Membership) -> str:
     """The same for a group and all of its subgroups."""
     return f"{membership.job}/{membership.group.partition('/')[0]}"
+
+
+def parent_generation(membership: Membership) -> int | None:
+    """Of the launch, as its program counts, when it made this subgroup or the one above it."""
+    number = membership.group.partition("/")[2].partition(".")[0]
+    return int(number) if number.isdecimal() and len(number) < 18 else None
+
+
+def _before(rank: Rank, generation: int) -> Rank:
+    return f"{rank[0]}/before {generation}", rank[1]
 
 
 class Processes:
@@ -34,7 +49,21 @@ class Processes:
         # The same for the others. A process is briefly in no group while it reforms.
         self._left_s: dict[Rank, float] = {}
         self._doubts: dict[Rank, float] = {}
+        self._entered: LRUCache[Rank, list[int]] = LRUCache(REMEMBERED_RANKS)  # ascending
         self._asked_s = -inf
+
+    def replace(self, launch: str, ids: Iterable[int], generation: int) -> None:
+        """A new process is about to hold these ranks, from this generation of its launch on."""
+        for rank in {(launch, i) for i in ids}:
+            earlier = [each for each in self._entered.get(rank, ()) if each < generation]
+            self._entered[rank] = [*earlier[1 - REMEMBERED_REPLACEMENTS :], generation]
+            if (old := _before(rank, generation)) in self._holders:
+                continue
+            for client in self._holders.get(rank, ()):
+                self._held[client] = [old if each == rank else each for each in self._held[client]]
+            for table in (self._holders, self._alive_s, self._left_s):
+                if rank in table:
+                    table[old] = table.pop(rank)  # type: ignore[assignment]
 
     def attach(self, client: Client, launch: str, ids: Iterable[int]) -> None:
         self.detach(client)
@@ -62,15 +91,26 @@ class Processes:
             self._ask_all()  # this agent has stalled, or has no client
         return self._doubts
 
-    def gone(self, launch: str, ids: Iterable[int]) -> tuple[tuple[int, ...], float]:
+    def gone(
+        self, launch: str, ids: Iterable[int], generation: int | None = None
+    ) -> tuple[tuple[int, ...], float]:
         """Those of these ranks that no process has held for a while, and the longest such time.
 
-        That is infinite for a rank that none has ever held.
+        That is infinite for a rank that none has ever held. `generation` is a subgroup's parent's.
         """
-        now, free = self._now(), (i for i in ids if (launch, i) not in self._holders)
-        gone_s = {i: now - self._left_s.get((launch, i), -inf) for i in free}
+        now, gone_s = self._now(), {}
+        for i in ids:
+            rank = self._as_of((launch, i), generation)
+            if rank not in self._holders:
+                gone_s[i] = now - self._left_s.get(rank, -inf)
+            elif rank != (launch, i) and rank in self.doubts:  # no heartbeat names it any more
+                gone_s[i] = now - self.doubts[rank]
         lost = tuple(i for i, for_s in gone_s.items() if for_s > timing.WARN_S)
         return lost, max(gone_s.values(), default=0.0)
+
+    def _as_of(self, rank: Rank, generation: int | None) -> Rank:
+        entered = self._entered.get(rank, ()) if generation is not None else ()
+        return next((_before(rank, each) for each in entered if each > (generation or 0)), rank)
 
     def _ask_all(self) -> None:
         self._asked_s = now = self._now()

@@ -13,18 +13,20 @@ from timeweave.protocol.world import World
 class Clock:
     def __init__(self, world: World) -> None:
         self.now, self.after = world.now, world.after
-        self._woke_s = -inf
+        self.woke_s = -inf  # from its latest stall
+        self._waking_s = timing.WAKING_S
 
     @property
     def attentive(self) -> bool:
         """Whether this agent has listened for long enough that others' silence proves anything."""
-        return self.now() > self._woke_s + timing.WAKING_S
+        return self.now() > self.woke_s + self._waking_s
 
     def note_wake(self, planned_s: float) -> None:
-        late_s = self.now() - planned_s
-        # An agent that is merely starved of time must not put off every deadline for ever.
-        if late_s > (timing.STALL_S if self.attentive else timing.WARN_S):
-            self._woke_s = self.now()
+        """An agent that keeps stalling must not put off every deadline for ever."""
+        if (now := self.now()) > max(planned_s, self.woke_s) + timing.STALL_S:
+            again = planned_s < self.woke_s + timing.STEADY_S
+            shorter_s = max(self._waking_s / 2, timing.LEAST_WAKING_S)
+            self.woke_s, self._waking_s = now, shorter_s if again else timing.WAKING_S
 
 
 class Timer:

@@ -11,21 +11,29 @@ from collections.abc import Iterable
 
 import msgspec
 
+from timeweave.protocol.liveness.timing import MOST_SLACK_S
+
 
 class Trouble(msgspec.Struct, array_like=True, frozen=True):
     since_s: float  # on its holder's clock; in a message, from the time of sending
     limit_s: float  # how long it may last
     reason: str  # what the ranks are told once it has
     blamed: tuple[str, ...] = ()  # hosts that are silent, or that data does not reach
+    slack_s: float = 0.0  # how much earlier it may have begun, since news of it took time
+
+    @property
+    def earliest_s(self) -> float:
+        return self.since_s - min(self.slack_s, MOST_SLACK_S)
 
     @property
     def due_s(self) -> float:
         return self.since_s + self.limit_s
 
 
-def shift(trouble: Trouble, by_s: float) -> Trouble:
-    """The same trouble on another clock."""
-    return msgspec.structs.replace(trouble, since_s=trouble.since_s + by_s)
+def shift(trouble: Trouble, by_s: float, lag_s: float = 0.0) -> Trouble:
+    """The same trouble on another clock, told by a message that may have taken `lag_s`."""
+    since_s, slack_s = trouble.since_s + by_s, trouble.slack_s + lag_s
+    return msgspec.structs.replace(trouble, since_s=since_s, slack_s=slack_s)
 
 
 def worst(troubles: Iterable[Trouble | None]) -> Trouble | None:
@@ -34,4 +42,5 @@ def worst(troubles: Iterable[Trouble | None]) -> Trouble | None:
         return None
     first = min(found, key=lambda trouble: trouble.due_s)
     since_s = min(trouble.since_s for trouble in found)
-    return Trouble(since_s, first.due_s - since_s, first.reason, first.blamed)
+    slack_s = since_s - min(trouble.earliest_s for trouble in found)
+    return Trouble(since_s, first.due_s - since_s, first.reason, first.blamed, slack_s)

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 
 from timeweave.errors import TimeweaveError
+from timeweave.protocol.advice import pack, unpack
 from timeweave.protocol.exchange.compiled import Compiled
 from timeweave.protocol.exchange.experts.layout import Instalment
 from timeweave.protocol.exchange.step import Step
@@ -43,6 +44,13 @@ class Instalments:
     @property
     def resends(self) -> int:
         return sum(step.resends for step in self._steps)
+
+    @property
+    def load(self) -> bytes:
+        """Each instalment's is scaled to the whole step, so this is their mean."""
+        shares = self._shares[: len(self._steps)]
+        loads = zip((unpack(step.load) for step in self._steps), shares, strict=True)
+        return b"".join(pack(links, each * share / sum(shares)) for (links, each), share in loads)
 
     @property
     def progress(self) -> float:

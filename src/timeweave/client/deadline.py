@@ -1,0 +1,81 @@
+"""The clocks of a group's first open call. The client keeps them, as an agent can stall or restart.
+
+The agent says at every beat how long is left, by all that it knows. The time runs on between beats,
+and only a beat or a commit gives more. A pause of this process itself does not count.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from math import inf
+
+from timeweave.agent import ipc
+from timeweave.client.agent_socket import SILENCE_S
+from timeweave.client.resuming import RESUME_S
+from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
+from timeweave.protocol.liveness.timing import WARN_S
+
+UNTROUBLED_S = CLIENT_GIVES_UP_S - WARN_S  # left, at least, if the agent knows of no trouble
+LAST_CHANCE_S = 2.5  # for an agent that has just woken to find that its bad news is old
+RESUMED_CHANCE_S = 4.0  # for the next generation to find that a trouble is over
+LONGEST_WAIT_S = 1.0  # between two looks; a longer one was a pause of this process
+
+
+class Deadline:
+    def __init__(self, now: Callable[[], float]) -> None:
+        self._now = now
+        self.left_s = inf
+        self.silent_s = 0.0  # of the agent, counted in waits
+        self.called_s = 0.0  # when the call became the first
+        self.trouble = ""  # as the agent last described it
+        self._slow_since_s = inf
+        self._doubted = False  # a trouble from before a restart has yet to be denied
+        self._looked_s = self._ended_s = self._well_s = 0.0
+
+    def note_commit(self) -> None:
+        self.left_s, self.trouble, self.called_s, self._doubted = inf, "", self._now(), False
+        self._slow_since_s = inf
+
+    def note_beat(self, beat: ipc.Beat) -> bool:
+        """True if the time is up."""
+        self._spend()
+        if beat.slow_s:
+            self._slow_since_s = min(self._slow_since_s, self._looked_s - beat.slow_s)
+        self._doubted &= beat.left_s < UNTROUBLED_S
+        left_s = min(beat.left_s, self.left_s) if self._doubted else beat.left_s
+        self.left_s = max(left_s, min(self.left_s, LAST_CHANCE_S))
+        self.trouble = beat.trouble or self.trouble * self._doubted
+        return self.left_s <= 0
+
+    def note_silence(self, waited_s: float) -> bool:
+        """True if another such wait would be too long."""
+        self._spend()
+        self.silent_s += waited_s
+        return self.silent_s + waited_s > SILENCE_S or self.left_s < waited_s
+
+    def interrupt(self, has_calls: bool) -> float:
+        """An agent restarts. Returns by when the group must have resumed, if it is in trouble."""
+        self._spend()
+        now_s = self._ended_s = self._looked_s
+        # The agent tells of a trouble only once it has lasted a while.
+        untold_s = min(now_s - self.called_s, WARN_S) if has_calls else 0.0
+        troubled_s = max(CLIENT_GIVES_UP_S - self.left_s, untold_s)
+        self._well_s = min(now_s - troubled_s, self._slow_since_s)
+        self._doubted = bool(self.trouble)
+        return now_s + self.left_s - RESUMED_CHANCE_S if self._doubted else inf
+
+    def resume(self, has_calls: bool, moving: bool) -> ipc.Clocks:
+        """What the next agent must be told, to go on where the last one stopped."""
+        now_s = self._looked_s = self._now()
+        # A longer resumption has waited for a rank that was only late, so the 30 s do not apply.
+        timed = now_s < self._ended_s + RESUME_S + WARN_S
+        unwatched_s = now_s - self._well_s if timed else 0.0
+        self.left_s = max(CLIENT_GIVES_UP_S - unwatched_s, RESUMED_CHANCE_S) if has_calls else inf
+        self.silent_s = 0.0
+        if moving or not has_calls:
+            self.called_s = now_s
+        return ipc.Clocks(unwatched_s, now_s - self.called_s, moving)
+
+    def _spend(self) -> None:
+        before_s, self._looked_s = self._looked_s, self._now()
+        self.left_s -= min(self._looked_s - before_s, LONGEST_WAIT_S)

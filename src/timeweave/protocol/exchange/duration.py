@@ -1,0 +1,29 @@
+"""How long a step with counts or tokens should take, by the bytes that each link really gets.
+
+A host sees only its own rows and columns, so its own estimate can be far out either way. The root
+of a step that takes long adds up all hosts' loads.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from timeweave.protocol.advice import unpack
+from timeweave.protocol.fabric import Fabric
+from timeweave.protocol.slices import LINK, Summary
+
+# A plan's time beyond its busiest link's is partly waits for buffers, which grow with the call. The
+# rest is latency, which is nearly all of a small plan's.
+MOST_STRETCH = 8
+
+
+def planned_for(summary: Summary, fabric: Fabric, loads: Iterable[bytes]) -> float:
+    rate, planned = np.array(fabric.rate, float), np.frombuffer(summary.links, LINK)
+    rate[planned["link"]] = planned["bytes_per_s"]
+    link_bytes = np.bincount(*unpack(b"".join(loads)), len(rate))
+    usable = rate > 0
+    busiest_s = float((link_bytes[usable] / rate[usable]).max(initial=0)) / fabric.efficiency
+    stretch = min(max(busiest_s / (summary.busiest_s or 1), 1), MOST_STRETCH)
+    return busiest_s + max(summary.finish_s - summary.busiest_s, 0) * stretch

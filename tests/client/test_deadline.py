@@ -1,0 +1,105 @@
+"""The clocks that a client keeps for its call, and aborts that must never wait or raise."""
+
+import os
+import signal
+
+import numpy as np
+import pytest
+
+from tests.client.scripted import MEMBERS, ScriptedAgent
+from tests.client.test_channel import agent, state  # noqa: F401
+from timeweave.agent import ipc
+from timeweave.client import joining
+from timeweave.client.deadline import LAST_CHANCE_S, Deadline
+from timeweave.errors import CollectiveError
+from timeweave.model.membership import Membership
+from timeweave.remote.rendezvous import Answer
+
+
+class Stopwatch:
+    def __init__(self) -> None:
+        self.now_s = 0.0
+        self.deadline = Deadline(lambda: self.now_s)
+
+    def beats_until_it_is_up(self, beat: ipc.Beat) -> float:
+        began_s = self.now_s
+        while not self.deadline.note_beat(beat) and self.now_s < began_s + 100:
+            self.now_s += 0.25
+        return self.now_s - began_s
+
+
+def test_an_agent_that_wakes_with_old_news_has_a_moment_to_correct_it():
+    assert Stopwatch().beats_until_it_is_up(ipc.Beat(-70)) == LAST_CHANCE_S
+
+
+@pytest.mark.parametrize(("left_s", "lasts_s"), [(20, 10), (29, 100)])
+def test_only_good_news_ends_a_trouble_from_before_a_restart(left_s, lasts_s):
+    watch = Stopwatch()
+    watch.deadline.note_beat(ipc.Beat(15, trouble="host b fell silent"))
+    assert watch.deadline.interrupt(has_calls=True) == 11
+    watch.now_s = 5
+    assert watch.deadline.resume(has_calls=True, moving=False).unwatched_s == 19.25
+    assert watch.beats_until_it_is_up(ipc.Beat(left_s)) == lasts_s
+
+
+@pytest.mark.parametrize("moving", [False, True])
+def test_the_next_agent_hears_how_long_a_call_has_waited(agent, state, monkeypatch, moving):  # noqa: F811
+    successor = ScriptedAgent(state, attach=False)
+    answer = Answer(Membership("job", "g", 1, MEMBERS), -1, resumptions=1)
+    monkeypatch.setattr(joining.Joiner, "join", lambda *_, **__: (successor.client, answer))
+    pending = agent.group.start.barrier()
+    assert not pending.join(0.2)
+    if moving:
+        agent.send(ipc.AllCalled(0))
+    agent.send(ipc.Failed("restarting", resumable=True))
+    clocks = successor.receive().clocks
+    assert clocks.unwatched_s >= 0.2
+    assert (clocks.moving, clocks.waited_s >= 0.2) == (moving, not moving)
+    successor.commit()
+    pending.wait()
+    successor.socket.close()
+
+
+def test_the_first_of_a_calls_two_steps_says_so(agent):  # noqa: F811
+    data = np.ones(1 << 18)
+    pending = agent.group.start.all_reduce(data, data)
+    assert [agent.commit().leads for _ in range(2)] == [True, False]
+    pending.wait()
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("ending", ["abort", "close"])
+@pytest.mark.parametrize("lock_holder", ["ledger.add", "programs._take"])
+def test_a_signals_handler_may_end_the_group_whatever_lock_is_held(
+    agent,  # noqa: F811
+    monkeypatch,
+    lock_holder,
+    ending,
+):
+    group, (part, method) = agent.group, lock_holder.split(".")
+    for _ in range(3):  # until its program is kept
+        earlier = group.start.barrier()
+        agent.commit()
+        earlier.wait()
+    owner = getattr(group._channel, part)
+    real = getattr(owner, method)
+
+    def interrupted(*arguments):
+        signal.raise_signal(signal.SIGUSR1)
+        return real(*arguments)
+
+    monkeypatch.setattr(owner, method, interrupted)
+    before = signal.signal(signal.SIGUSR1, lambda *_: getattr(group, ending)())
+    try:
+        with pytest.raises(CollectiveError, match=r"aborted|has left"):
+            group.barrier()
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_a_reason_that_is_not_utf8_reaches_the_others_escaped(agent):  # noqa: F811
+    agent.group.abort("cannot read " + os.fsdecode(b"shard-\xe9.bin"))
+    while not isinstance(message := agent.receive(), ipc.Abort):
+        pass
+    assert message.reason.endswith(r"cannot read shard-\udce9.bin")
+    assert agent.group.failure.encode()

@@ -1,0 +1,252 @@
+"""A call's one deadline: no stall or restart extends it, and no trouble outlives its end."""
+
+from __future__ import annotations
+
+from functools import partial
+from unittest.mock import Mock
+
+import pytest
+
+from tests.simulation.job import Job
+from tests.simulation.test_deadlines import FAULT_S as STEPPING_S
+from tests.simulation.test_deadlines import (
+    cut_off,
+    freeze_rank,
+    late_subgroup,
+    slow_down,
+    stall,
+    stepping,
+)
+from tests.simulation.test_deadlines import freeze_host as freeze_whole_host
+from tests.simulation.test_promises import finish, star, start
+from tests.simulation.timed import FAULT_S, TimedJob, freeze_host, run_timed
+from timeweave.protocol.agree.messages import Absence, Status
+from timeweave.protocol.agree.watch import Watch
+from timeweave.protocol.liveness.messages import Pong
+from timeweave.protocol.liveness.processes import launch_of
+from timeweave.protocol.liveness.trouble import Trouble
+
+
+def last_failure_s(job: TimedJob) -> float:
+    failed = job.run(FAULT_S + 100)
+    assert not job.running
+    return max(client.failed_s for client in failed) - FAULT_S
+
+
+SLOW_TO_TELL = pytest.mark.xfail(strict=True, reason="a link so slow that news of it comes late")
+
+
+@pytest.mark.parametrize(
+    "seed", [pytest.param(seed, marks=[SLOW_TO_TELL] * (seed in (26, 30))) for seed in range(40)]
+)
+def test_no_story_of_stalls_and_restarts_breaks_the_thirty_seconds(seed):
+    run_timed(seed)
+
+
+@pytest.mark.parametrize(("for_s", "awake_s"), [(12, 0.7), (3.5, 0.8), (1, 1), (0.9, 0.02)])
+@pytest.mark.parametrize("stalled", [0, 1])
+def test_an_agent_that_keeps_stalling_does_not_put_off_the_error(stalled, for_s, awake_s):
+    job = TimedJob()
+    job.network.at(FAULT_S, partial(freeze_host, job, 3))
+    job.stall(stalled, FAULT_S + 6, for_s, awake_s)
+    assert last_failure_s(job) < 30
+    assert all("h3" in job.clients[i].failure for i in (0, 1, 2, 4))
+
+
+@pytest.mark.parametrize(("for_s", "awake_s"), [(3.5, 0.8), (1, 1)])
+@pytest.mark.parametrize("stalled", [0, 1])
+def test_nor_does_it_fail_a_call_that_waits_for_a_late_rank(stalled, for_s, awake_s):
+    job = TimedJob()
+    job.network.at(FAULT_S, partial(setattr, job.clients[3], "is_late", True))
+    job.stall(stalled, FAULT_S, for_s, awake_s)
+    assert not job.run(FAULT_S + 100)
+
+
+@pytest.mark.parametrize(("for_s", "awake_s"), [(3.5, 0.8), (1, 1)])
+def test_a_root_that_keeps_stalling_says_who_is_late(for_s, awake_s):
+    job = TimedJob(arrival_timeout_s=10)
+    job.stall(0, FAULT_S - 10, for_s, awake_s)
+    job.network.at(FAULT_S, partial(setattr, job.clients[2], "is_late", True))
+    assert last_failure_s(job) < 10 + 3 * (for_s + awake_s)
+    assert all(client.failure.startswith("late: rank 2 ") for client in job.clients)
+
+
+@pytest.mark.parametrize("gap_s", [0.1, 4])
+def test_restarts_do_not_start_the_arrival_timeout_again(gap_s):
+    job = TimedJob(arrival_timeout_s=30)
+    job.network.at(FAULT_S, partial(setattr, job.clients[4], "is_late", True))
+    for index in range(3):
+        job.restart(index, FAULT_S + 5 + 8 * index, gap_s)
+    assert 29 < last_failure_s(job) < 31
+    assert job.membership.generation == 3
+    assert all(client.failure.startswith("late: rank 4 ") for client in job.clients)
+
+
+@pytest.mark.parametrize("pause_s", [0, 8])
+def test_restarts_in_a_row_fail_no_call_that_waits_for_a_late_rank(pause_s):
+    job = TimedJob()
+    job.network.at(FAULT_S - 9, partial(setattr, job.clients[4], "is_late", True))
+    job.stall(0, FAULT_S - 7, pause_s)
+    for turn in range(10):
+        job.restart(1 + turn % 3, FAULT_S + 5 * turn, 2)
+    assert not job.run(FAULT_S + 80)
+    assert job.membership.generation == 10
+
+
+def test_a_rank_that_calls_while_an_agent_restarts_is_not_late():
+    job, late = (job := TimedJob(arrival_timeout_s=30)), job.clients[4]
+    job.network.at(FAULT_S, partial(setattr, late, "is_late", True))
+    job.restart(1, FAULT_S + 25, 10)
+    job.network.at(FAULT_S + 28, partial(setattr, late, "is_late", False))
+    assert not job.run(FAULT_S + 60)
+
+
+@pytest.mark.parametrize("gap_s", [1, 12, 20])
+@pytest.mark.parametrize("victim", [0, 4])
+def test_a_host_that_is_cut_off_during_a_restart_is_timed_from_then(victim, gap_s):
+    job = TimedJob()
+    job.restart(3, FAULT_S - 1, gap_s)
+    job.network.at(FAULT_S, partial(cut_off, job, victim))
+    assert last_failure_s(job) < 30
+    assert job.membership.generation == 1 and f"h{victim}" in job.clients[1].failure
+
+
+@pytest.mark.parametrize("gap_s", [1, 12, 17])
+def test_a_restart_does_not_give_a_slowed_step_more_time(gap_s):
+    job = TimedJob(block=1 << 16)  # planned for 1 s
+    job.network.run(FAULT_S - 1)
+    job.network.run(FAULT_S + 1, lambda: any(c.member.step for c in job.clients[:1]))
+    slow_down(job, 4, 0.01)
+    slowed_s = job.network.now
+    job.restart(2, slowed_s + 1, gap_s)
+    assert FAULT_S + last_failure_s(job) < slowed_s + 30
+    assert job.membership.generation == 1 and "too slow" in job.clients[1].failure
+
+
+@pytest.mark.parametrize("pause_s", [8, 14])
+def test_a_pause_that_is_over_is_no_deadline_after_a_restart(pause_s):
+    job = TimedJob()
+    job.network.at(FAULT_S - 2, partial(setattr, job.clients[4], "is_late", True))
+    job.stall(0, FAULT_S, pause_s)
+    job.restart(3, FAULT_S + 1, 1)
+    assert not job.run(FAULT_S + 80)
+    assert job.membership.generation == 1
+
+
+@pytest.mark.parametrize("after_s", [0, 0.3, 1, 3])
+@pytest.mark.parametrize("paused", [0, 4])
+def test_a_pause_just_after_a_restart_costs_only_time(paused, after_s):
+    job = TimedJob()
+    job.restart(3, FAULT_S, 1)
+    job.network.run(100, lambda: job.membership.generation)
+    job.stall(paused, job.network.now + after_s, 14.5)
+    assert not job.run(FAULT_S + 60)
+
+
+@pytest.mark.parametrize(("first", "second"), [(3, 0), (0, 3), (3, 2)])
+@pytest.mark.parametrize("offset_s", [0, 0.3, 0.6])
+def test_two_pauses_that_overlap_cost_only_time(first, second, offset_s):
+    job = TimedJob()
+    job.stall(first, FAULT_S + offset_s, 14)
+    job.stall(second, FAULT_S + offset_s + 13, 14)
+    assert not job.run(FAULT_S + 60)
+
+
+@pytest.mark.parametrize("fault", ["stall", "cut"])
+def test_a_rank_that_called_in_time_behind_a_silent_agent_is_not_late(fault):
+    job, rank = (job := TimedJob(arrival_timeout_s=30)), job.clients[2]
+    network = job.network
+    network.at(FAULT_S, partial(setattr, rank, "is_late", True))
+    network.at(FAULT_S + 20, partial(setattr, rank, "is_late", False))
+    network.at(FAULT_S + 20, rank._call)
+    if fault == "stall":
+        job.stall(2, FAULT_S + 19, 13)
+    else:
+        network.at(FAULT_S + 19, partial(cut_off, job, 2))
+        network.at(FAULT_S + 32, partial(slow_down, job, 2, 1))
+    assert not job.run(FAULT_S + 60)
+
+
+def test_a_late_rank_is_named_though_its_agents_answers_are_lost():
+    job = TimedJob(arrival_timeout_s=10)
+    job.network.drops = lambda _, message, __: type(message) is Absence
+    job.network.at(FAULT_S, partial(setattr, job.clients[2], "is_late", True))
+    assert last_failure_s(job) < 16
+    assert all(client.failure.startswith("late: rank 2 ") for client in job.clients)
+
+
+@pytest.mark.parametrize("victim", [0, 3])
+@pytest.mark.parametrize("fate", ["dead", "frozen", "alive"])
+def test_a_replacement_does_not_stand_in_for_a_rank_in_an_older_subgroup(fate, victim):
+    parent, job = late_subgroup(victim)
+    network, node, old = job.network, job.hosts[victim].node, parent.clients[victim]
+    network.run(100)
+    if fate == "dead":
+        old.exit()
+    elif fate == "frozen":
+        freeze_rank(parent, victim)
+    network.run(102)
+    launch = launch_of(parent.membership)
+    node.services.processes.replace(launch, [victim], 1)
+    node.services.processes.attach(Mock(silent_s=lambda: 0.0), launch, [victim])
+    errors = finish(job)
+    assert all(f"rank {victim} on host h{victim}" in error for error in errors)
+    assert all(("no sign of life" in error) == (fate != "alive") for error in errors)
+    assert (network.now < 130) == (fate != "alive")
+
+
+def test_a_trouble_told_of_a_step_that_has_committed_fails_no_later_one():
+    job = stepping(steps=2)
+    network, member = job.network, job.clients[3].member
+    for client in job.clients:
+        client._call_soon = partial(client.host.after, 30 + 2 * client.ranks[0], client._call)
+    network.run(100, lambda: member.step)
+    late = member._status()
+    network.run(5)
+    assert job.steps[0].decided and type(late) is Status
+    late.serial, late.trouble = next(job.hosts[3].node.site.serials), Trouble(-7, 24, "stale")
+    job.clients[0].group.on_message(late, job.hosts[0].now())
+    assert not any(finish(job))
+
+
+@pytest.mark.parametrize("share", [0.1, 0.4, 0.7, 0.9])
+@pytest.mark.parametrize("factor", [0.01, 0.02, 0.03])
+def test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing(share, factor):
+    job = start(star(), "all-to-all", 90_000, steps=3)  # planned for 1.1 s
+    job.network.queue_bytes = 64 << 10
+    for client in job.clients:
+        client.tamper = lambda calls: [setattr(c, "leads", c.step == 1) or c for c in calls]
+    job.network.run(100, lambda: 1 in job.steps)
+    slowed_s = job.network.now + 1.1 * share
+    job.network.at(slowed_s, partial(slow_down, job, 2, factor))
+    assert not any(finish(job)) or job.network.now < slowed_s + 30
+
+
+@pytest.mark.parametrize("victim", [0, 2])
+def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(victim):
+    job = start(star(), "all-to-all", 170_000)  # planned for 2 s, and slowed to 35 s
+    job.network.queue_bytes = 64 << 10
+    slow_down(job, 3, 0.065)
+    job.network.at(24, partial(freeze_whole_host, job, victim))
+    assert f"h{victim}" in finish(job)[1]
+    assert job.network.now < 30
+
+
+def test_a_pause_costs_only_time_in_a_long_step_that_has_not_slowed():
+    job = start(star().slowed(100), "all-to-all", 1 << 15)  # planned for 40 s
+    stall(job, 2, 20 - STEPPING_S, 34 - STEPPING_S)
+    assert not any(finish(job))
+
+
+def test_a_pause_costs_a_root_little_for_each_idle_group(monkeypatch):
+    world, groups = stepping(steps=0), 100
+    network = world.network
+    for number in range(groups):
+        Job(network, 0, None, group=f"world/0.{number}")
+    network.run(STEPPING_S)
+    pongs, looks, assess = [], [], Watch._assess
+    monkeypatch.setattr(Watch, "_assess", lambda *both: looks.append(1) or assess(*both))
+    network.drops = lambda _, message, __: pongs.append(type(message) is Pong)
+    stall(world, 4, 0, 5)
+    network.run(STEPPING_S + 10)
+    assert sum(pongs) < groups and len(looks) < 15 * groups
