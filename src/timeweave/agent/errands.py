@@ -5,9 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import threading
 from collections.abc import Callable, Collection, Coroutine
-from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -17,6 +15,7 @@ import msgspec
 
 from timeweave.agent.lanes import Directory
 from timeweave.agent.surveyor import Surveyor
+from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Membership
 from timeweave.protocol.fabric import Fabric
@@ -70,6 +69,14 @@ class _Followed:
     group: int
     report: GroupReport
     tag: str = ""  # of its last orders
+
+
+async def _despite_shortage(errand: Callable[[], Coroutine[None, None, None]]) -> None:
+    """Some job's call may have taken all memory, until that call fails."""
+    while True:
+        with contextlib.suppress(MemoryError):
+            return await errand()
+        await asyncio.sleep(RETRY_S)
 
 
 class Errands:
@@ -192,24 +199,12 @@ class Errands:
 
         # A task is forgotten only a turn of the loop after it ends.
         if name not in self._tasks or self._tasks[name].done():
-            self._tasks[name] = asyncio.create_task(errand())
+            self._tasks[name] = asyncio.create_task(_despite_shortage(errand))
             self._tasks[name].add_done_callback(forget)
 
     async def _call(self, *request: Any, through: Controllers | None = None, **options: Any) -> Any:
-        """On a thread of its own, which a long poll may hold and which never delays an exit."""
         controllers = through or self._controllers
-        call = partial(controllers.call, *request, timeout_s=CALL_TIMEOUT_S, **options)
-        result: Future[Any] = Future()
-        result.set_running_or_notify_cancel()
-
-        def run() -> None:
-            try:
-                result.set_result(call())
-            except Exception as error:
-                result.set_exception(error)
-
-        threading.Thread(target=run, daemon=True).start()
-        return await asyncio.wrap_future(result)
+        return await crew.run(partial(controllers.call, *request, timeout_s=CALL_TIMEOUT_S, **options))
 
     async def _pause(self, error: TimeweaveError) -> None:
         log.warning("controllers", extra={"error": str(error)})

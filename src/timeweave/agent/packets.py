@@ -91,7 +91,10 @@ class Packets:
         for _ in range(BATCHES):
             count, start = native.packets_receive(sock.fileno(), *self._room), 0
             for arrived_s, size in _ARRIVAL.iter_unpack(bytes(arrivals[: count * _ARRIVAL.size])):
-                deliver(slots[start : start + size], arrived_s)
+                try:  # noqa: SIM105, as this is on every step's path
+                    deliver(slots[start : start + size], arrived_s)
+                except MemoryError:
+                    pass  # it is lost like any other
                 start += MAX_DATAGRAM_BYTES
             if count < SLOTS:
                 return

@@ -20,6 +20,7 @@ from timeweave.agent.ecmp.dialer import Dialer
 from timeweave.agent.ecmp.messages import PREFIX as STEERING_PREFIX
 from timeweave.agent.errands import Errands
 from timeweave.agent.packets import Packets
+from timeweave.agent.threads import crew
 from timeweave.agent.thrift import give_back_forever
 from timeweave.agent.transport import Transport
 from timeweave.errors import TimeweaveError
@@ -52,7 +53,7 @@ class RealWorld:
         self._loop.call_later(delay_s, action)
 
     def offload(self, work: Callable[[], T], done: Callable[[T], None]) -> None:
-        self._loop.run_in_executor(None, work).add_done_callback(lambda each: done(each.result()))
+        crew.run(work).add_done_callback(lambda each: done(each.result()))
 
     def log(self, event: str, **fields: object) -> None:
         log.info(event, extra=fields)
@@ -139,5 +140,6 @@ async def _serve(
 def serve(state: StateDir, host: str, listen: str, advertise: str, port: int, cache: Path) -> None:
     """Run until SIGTERM or SIGINT. `cache` is a folder for what the next agent need not relearn."""
     allow_many_files()
+    crew.hire()
     with contextlib.suppress(asyncio.CancelledError):
         uvloop.run(_serve(state, host, listen, advertise, port, cache))

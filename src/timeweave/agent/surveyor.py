@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import asyncio
+from functools import partial
+from timeweave.agent.threads import crew, start_thread
 import fcntl
 import os
 import re
@@ -75,7 +77,10 @@ class Surveyor:
     def on_connection(self, sock: socket.socket) -> None:
         """Takes one that began with GREETING."""
         if self.busy and self._room.acquire(blocking=False):
-            threading.Thread(target=self._discard, args=(sock.dup(),), daemon=True).start()
+            taken = socket.socket(fileno=sock.detach())
+            if not start_thread(partial(self._discard, taken)):
+                taken.close()
+                self._room.release()
 
     def hears(self, datagram: bytes) -> bool:
         """Whether it is a survey's."""
@@ -111,7 +116,7 @@ class Surveyor:
                 return self._look()
             flows = order.flows[: survey.MAX_FLOWS]
             if isinstance(order, survey.Flood):
-                return await asyncio.to_thread(_flood, flows, order.ramp_s, order.count_s)
+                return await crew.run(_flood, flows, order.ramp_s, order.count_s)
             places: Counter[str] = Counter()
             trails = []
             for flow in flows:

@@ -13,6 +13,8 @@ import mmap
 from collections.abc import Callable
 from pathlib import Path
 
+from timeweave.agent.threads import crew
+
 EVERY_S = 3.0
 ORDINARY_BYTES = 100 << 20
 KEPT_BYTES = 16 << 20  # a step's tables, which the next step's replace
@@ -38,10 +40,10 @@ async def give_back_forever(steps_so_far: Callable[[], int]) -> None:
         idle = before == steps
         try:
             large = private_bytes() > ORDINARY_BYTES
-        except OSError:
+        except (OSError, MemoryError):
             large = False
         if idle and (large or not was_idle):
             gc.collect()
         if large or (idle and not was_idle):
-            await asyncio.to_thread(_trim, 0)
+            await crew.run(_trim, 0)
         was_idle = idle

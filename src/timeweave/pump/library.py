@@ -11,6 +11,9 @@ import xxhash._xxhash
 
 from timeweave.errors import TimeweaveError
 
+ITEM_BYTES = 192  # at most, of the pump's record of a row or a link
+FEW_ITEMS = 4096  # whose records fit in its reserve many times over
+
 
 class Arithmetic(ctypes.Structure):
     _fields_ = (
@@ -100,6 +103,7 @@ P = c_void_p
 _SIGNATURES = {
     "new": (P, P, c_uint64, c_int, Limits),
     "free": (None, P),
+    "has_memory": (c_int, c_int64),
     "doorbell": (c_int, P),
     "events": (c_int, P, P, c_int),
     "advance": (c_double, P, c_double),
@@ -161,6 +165,13 @@ def load(path: Path) -> ctypes.CDLL:
 
 
 native = load(Path(__file__).with_name("native.so"))
+
+
+def require_memory(items: int) -> None:
+    """For the pump's records of so many rows or links. Raises MemoryError."""
+    if items > FEW_ITEMS and not native.pump_has_memory(items * ITEM_BYTES):
+        raise MemoryError(f"no memory for tables of {items} rows")
+
 
 # The checksum is the xxHash library's own, as its Python package links it. On x86 it also has a
 # form that gives the same sums with the processor's widest registers.

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from timeweave.errors import TimeweaveError
-from timeweave.pump.library import Arithmetic, Totals, address_of, native
+from timeweave.pump.library import Arithmetic, Totals, address_of, native, require_memory
 from timeweave.pump.tables import COPY, OPS, RECEIVE, ROW, SEGMENT, SPAN, TIE, TYPES
 
 _BLANK = np.zeros((), ROW)
@@ -127,6 +127,7 @@ class Program:
         for table in tables:
             given += address_of(table) if len(table) else 0, len(table)
             self.nbytes += 2 * table.nbytes
+        require_memory(len(rows) + len(segments))
         self.address = native.pump_program(*given, buffer_count, arithmetic)
         if not self.address:
             raise TimeweaveError("a step's tables are inconsistent")

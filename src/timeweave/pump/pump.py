@@ -14,7 +14,7 @@ from typing import Protocol, cast
 import numpy as np
 
 from timeweave.errors import TimeweaveError
-from timeweave.pump.library import HASH, Policy, Progress, Summary, address_of, native
+from timeweave.pump.library import HASH, Policy, Progress, Summary, address_of, native, require_memory
 from timeweave.pump.limits import LIMITS
 from timeweave.pump.program import Program
 from timeweave.pump.tables import (
@@ -31,7 +31,7 @@ from timeweave.pump.tables import (
 
 Lane = bytes  # names one route's connection; only whoever dials can read it
 
-_WHOLE, _LOST, _DIAL, _BROKEN, _OUTPUT = range(5)
+_WHOLE, _LOST, _DIAL, _BROKEN, _OUTPUT, _STARVED = range(6)
 _EVENT = struct.Struct(f"Qii{NAME_BYTES}s4x")
 _ROUTE = struct.Struct("PPPPd")
 _START = struct.Struct(f"QQIIqddd{_ROUTE.size}sP")
@@ -93,6 +93,7 @@ class Pump(_Handle):
         # A hint to the thread that watches the doorbell: a short step goes on, or has just ended.
         self.stay_awake: Callable[[bool], None] = lambda _: None
         self.runs: dict[int, Run] = {}
+        self._on_error: dict[int, Callable[[Exception], None] | None] = {}  # by group
         self.nets: set[Net] = set()
         self.serials = count(1)
         self._events = ctypes.create_string_buffer(_MOST_EVENTS * _EVENT.size)
@@ -119,8 +120,10 @@ class Pump(_Handle):
             elif kind == _BROKEN:
                 lane = name[:LANE_BYTES] if name.endswith(_DIALLED) else None
                 transport.broken(subject, lane, cause)
-            else:
+            elif kind == _OUTPUT:
                 transport.output(subject)
+            elif on_error := self._on_error.get(subject):
+                on_error(MemoryError("its agent has too little memory for this call"))
         return bool(found)
 
     def attach(self, name: bytes, fd: int = -1, greeting: bytes = b"") -> int:
@@ -147,10 +150,13 @@ class Pump(_Handle):
         """Set how much it may hold for other hosts, if given. Returns how much it holds."""
         return native.pump_relay_room(self.address, room_bytes)
 
-    def open_group(self, group: int, first_step: int, position: int) -> None:
+    def open_group(self, group: int, first_step: int, position: int, on_error: Callable[[Exception], None] | None = None) -> None:
+        """`on_error` hears of a run that has been refused memory, and so will never be whole."""
+        self._on_error[group] = on_error
         native.pump_group(self.address, group, first_step, position)
 
     def close_group(self, group: int) -> None:
+        self._on_error.pop(group, None)
         if not self.closed:
             native.pump_group_close(self.address, group)
 
@@ -174,6 +180,7 @@ class Net(_Handle):
         self.pump, self.link_count, self.host_count = pump, link_count, host_count
         if not 0 <= min(link_count, host_count) <= max(link_count, host_count) <= _MOST_LINKS:
             raise TimeweaveError(f"no net has {link_count} links and {host_count} hosts")
+        require_memory(link_count + host_count)
         self.address = native.pump_net(pump.address, link_count, host_count, ctypes.byref(policy))
         pump.nets.add(self)
 
@@ -265,6 +272,7 @@ class Run:
         self._program, self.net, self._buffers = program, net, buffers
         self.on_whole, self.on_lost = on_whole, on_lost
         self.route = self._checked(route)
+        require_memory(len(program.rows))
         self._serial = next(pump.serials) % 2**32
         start = _START.pack(
             *name, flags & ~_FED | buffers.flags, *pace, route.packed, buffers.address

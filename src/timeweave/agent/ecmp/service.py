@@ -8,6 +8,8 @@ and resets it. While the firewall remembers that, the probe starts nothing.
 from __future__ import annotations
 
 import asyncio
+from contextlib import suppress
+from timeweave.agent.threads import crew
 import errno
 import logging
 import socket
@@ -305,4 +307,5 @@ class Steering:
                 saved = progress
                 fields = dict(zip(("sought", "known", "mirrored"), progress, strict=True))
                 log.info("routes", extra=fields | {"probes": self.tracer.probes})
-                await asyncio.to_thread(self.book.save, self.book.encode())
+                with suppress(MemoryError):
+                    await crew.run(self.book.save, self.book.encode())

@@ -14,6 +14,7 @@ from timeweave.protocol.exchange.tables import (
     shard_frames,
     whole_buffers,
 )
+from timeweave.protocol.exchange.tables import frame_bytes_for
 from timeweave.protocol.exchange.ties import tie_copies
 from timeweave.protocol.slices import Slice
 from timeweave.pump.program import Builder
@@ -27,7 +28,8 @@ def all_gather(call: HostCall, part: Slice) -> Tables:
     to_every_rank = {"count": ranks, "stride": len(call.out[0])}
 
     sends, receives = part.sends.rows, part.receives.rows
-    sent, got = (shard_frames(call, rows, block, summary.frame_bytes) for rows in (sends, receives))
+    most = frame_bytes_for(call, summary)
+    sent, got = (shard_frames(call, rows, block, most) for rows in (sends, receives))
     own = sends["stream"][sent.edge] == call.roster.me
     leaving = builder.rows(
         SEND,

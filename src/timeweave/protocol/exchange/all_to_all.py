@@ -14,7 +14,7 @@ from timeweave.errors import TimeweaveError
 from timeweave.protocol import tuning
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.exchange.library import SHAPE, native
-from timeweave.protocol.exchange.tables import LOCAL_PIECE_BYTES, Tables
+from timeweave.protocol.exchange.tables import LOCAL_PIECE_BYTES, Tables, frame_bytes_for
 from timeweave.protocol.slices import Slice
 from timeweave.pump.library import Arithmetic, address_of
 from timeweave.pump.program import Program
@@ -27,7 +27,7 @@ _Ends = c_int64 * 3
 def all_to_all(call: HostCall, part: Slice) -> Tables:
     """Raises TimeweaveError."""
     roster, ranks, summary = call.roster, len(call.data), part.summary
-    hosts, frame_bytes = len(roster.hosts), max(summary.frame_bytes, 1)
+    hosts, frame_bytes = len(roster.hosts), frame_bytes_for(call, summary)
     edges = len(part.sends.rows), len(part.receives.rows)
     data_bytes, out_bytes = sum(map(len, call.data)), sum(map(len, call.out))
     room = sum(edges) + 2 * hosts + (data_bytes + out_bytes) // frame_bytes

@@ -33,7 +33,8 @@ class Exchange:
         self._steps: list[ref[AnyStep]] = []  # an open one is kept alive by its run
         self._counts_seen: LRUCache[int | None, None] = LRUCache(MAX_COUNTS_SEEN)
         self._tokens = TokenTables(site.world)
-        site.world.pump.open_group(roster.id, roster.membership.committed_step + 1, roster.me)
+        first_step = roster.membership.committed_step + 1
+        site.world.pump.open_group(roster.id, first_step, roster.me, on_error)
 
     def is_ready(self, call: HostCall, version: str, on_ready: Callable[[], None]) -> bool:
         """Whether its step can start without holding this thread. If not, it calls back."""

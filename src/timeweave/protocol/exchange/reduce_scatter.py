@@ -17,6 +17,7 @@ from timeweave.protocol.exchange.tables import (
     Tables,
     cut,
     due,
+    frame_bytes_for,
     matching,
     shard_frames,
     whole_buffers,
@@ -42,7 +43,7 @@ def reduce_scatter(call: HostCall, part: Slice) -> Tables:
         builder.rows(FOLD, pieces.units * width, source=data + at, target=out + at, **own_terms)
 
     sends, receives = in_passes(part, call.size, roster.me)
-    most = summary.frame_bytes // width
+    most = frame_bytes_for(call, summary) // width
     sent, got = (shard_frames(call, rows, block, most) for rows in (sends, receives))
     by_piece = np.argsort(got.start, kind="stable")
     edge, start, length = got.edge[by_piece], got.start[by_piece], got.units[by_piece] * width

@@ -11,12 +11,17 @@ from typing import NamedTuple
 
 import numpy as np
 
+from timeweave.errors import TimeweaveError
 from timeweave.model.fit import fit
+from timeweave.protocol import tuning
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.slices import Summary
 from timeweave.pump.program import Builder, Program
 
 LOCAL_PIECE_BYTES = 256 << 10  # of a copy or a sum inside the host, between looks at the sockets
+# The agent's one loop lays out all of a step's frames at once, and each takes 220 bytes.
+MANY_FRAMES = 1 << 18  # of one host, beyond which they grow
+MOST_SMALL_FRAMES = 1 << 20  # where they cannot
 
 
 @dataclass
@@ -36,6 +41,25 @@ class Frames(NamedTuple):
     units: np.ndarray
     turn: np.ndarray  # among its edge's frames
     of: np.ndarray  # how many those are
+
+
+def frame_bytes_for(call: HostCall, summary: Summary) -> int:
+    """The same on all hosts, so only a size that all know can make frames grow.
+
+    Raises TimeweaveError if a relay's tiny buffer has made them too small for the call.
+    """
+    planned = max(summary.frame_bytes, 1)
+    if call.counts is None and not call.tokens:
+        streams = max(summary.ranks) if call.collective == "all-to-all" else 1
+        return max(planned, min(call.size * streams // MANY_FRAMES, tuning.MIN_FRAME_BYTES))
+    frame_bytes = max(planned, call.tokens.whole_bytes if call.tokens else 0)
+    frames = sum(map(len, call.data + call.out)) // frame_bytes
+    if frames > MOST_SMALL_FRAMES and frame_bytes < tuning.MIN_FRAME_BYTES and summary.relayed:
+        raise TimeweaveError(
+            f"the call needs {frames} frames of {frame_bytes} bytes, and may have "
+            f"{MOST_SMALL_FRAMES}: raise the relays' relay_buffer_bytes, or make smaller calls"
+        )
+    return planned
 
 
 def cut(low: np.ndarray, high: np.ndarray, most: int) -> Frames:

@@ -163,23 +163,23 @@ void connection_break(Pump *pump, Connection *connection, int cause) {
     connection_review(pump, connection);
 }
 
-/* Takes the next bytes of the stream, without the lock. False if it has lost its framing. */
-static bool consume(Pump *pump, Connection *connection, const uint8_t *bytes, size_t length,
-                    double arrived_s) {
+/* Takes the next bytes of the stream, without the lock. Returns an errno, if it cannot go on. */
+static int consume(Pump *pump, Connection *connection, const uint8_t *bytes, size_t length,
+                   double arrived_s) {
     for (;;) {
         Buffer *part = connection->unfinished;
         if (part) {
             size_t count = LESSER(length, part->length - part->written);
             memcpy(part->bytes + part->written, bytes, count);
             part->written += count, bytes += count, length -= count;
-            if (part->written < part->length) return true;
+            if (part->written < part->length) return 0;
         } else if (!length) {
-            return true;
+            return 0;
         }
         const uint8_t *start = part ? part->bytes : bytes;
         size_t have = part ? part->written : length;
         size_t size = have < sizeof(Header) ? sizeof(Header) : frame_size(pump, start);
-        if (!size) return false;
+        if (!size) return EBADMSG;
         if (have >= size) {
             connection->frame_bytes = size;
             frame_receive(pump, connection, start, arrived_s);
@@ -189,11 +189,11 @@ static bool consume(Pump *pump, Connection *connection, const uint8_t *bytes, si
             continue;
         }
         lock(pump);
-        connection->unfinished = have < size ? buffer_take(pump, size) : NULL;
-        if (have < size && part)
-            memcpy(connection->unfinished->bytes, start, connection->unfinished->written = have);
+        Buffer *next = connection->unfinished = have < size ? buffer_try(pump, size) : NULL;
+        if (next && part) memcpy(next->bytes, start, next->written = have);
         buffer_give(pump, part);
         unlock(pump);
+        if (have < size && !next) return ENOMEM;
     }
 }
 
@@ -250,7 +250,7 @@ void connection_read(Pump *pump, Connection *connection, uint8_t *scratch) {
     size_t count = got > 0 ? (size_t)got : 0, filled = LESSER(count, rest);
     if (part) part->written += filled;
     double age_s = count ? arrival_age_s(&message) : 0, arrived_s = clock_s(pump) - age_s;
-    if (count && !consume(pump, connection, scratch, count - filled, arrived_s)) cause = EBADMSG;
+    if (count) cause = consume(pump, connection, scratch, count - filled, arrived_s);
     if (count && peeks && !cause) cause = answer_and_discard(pump, connection, scratch, count);
     if (count < rest + ahead) wake_for_the_rest(pump, connection);
     lock(pump);
@@ -357,9 +357,9 @@ void pump_push(Pump *pump, uint64_t handle, const uint8_t *bytes, int64_t length
     if (connection && connection->fd < 0) {
         connection->reading = true;
         unlock(pump);
-        bool framed = consume(pump, connection, bytes, (size_t)length, clock_s(pump));
+        int cause = consume(pump, connection, bytes, (size_t)length, clock_s(pump));
         lock(pump);
-        finish_reading(pump, connection, framed ? 0 : EBADMSG);
+        finish_reading(pump, connection, cause);
     }
     unlock_and_wake(pump);
 }

@@ -261,7 +261,8 @@ static void add_on(Pump *pump, Arrival from, const uint8_t *convoy, Buffer *payl
 static int relay(Pump *pump, Arrival from, const uint8_t *convoy) {
     size_t length = header_of(convoy).length;
     if (!relay_makes_room(pump, length)) return NO_ROOM;
-    Buffer *payload = buffer_take(pump, length);
+    Buffer *payload = buffer_try(pump, length);
+    if (!payload) return NO_ROOM;
     pump->relayed_bytes += (int64_t)(payload->relayed = length);
     unlock_for(pump, length);
     memcpy(payload->bytes, convoy + head_size(convoy), length);
@@ -294,7 +295,8 @@ void convoy_place(Pump *pump, Run *run, const uint8_t *convoy) {
         frame_place(pump, run, &header, payload);
         return;
     }
-    Buffer *sum = buffer_take(pump, header.length);
+    Buffer *sum = run_keep(pump, run, header.length);
+    if (!sum) return;
     run->busy++;
     unlock_for(pump, header.length);
     memcpy(sum->bytes, payload, header.length);

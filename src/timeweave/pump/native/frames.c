@@ -86,8 +86,9 @@ void frame_return(Pump *pump, const uint8_t *frame, int cause) {
     else pass_back(pump, answer, frame);
 }
 
-static bool relay_has_room(const Pump *pump, size_t length) {
-    return !pump->relayed_bytes || pump->relayed_bytes + (int64_t)length <= pump->relay_room;
+static bool relay_has_room(Pump *pump, size_t length) {
+    bool fits = pump->relayed_bytes + (int64_t)length <= pump->relay_room;
+    return !pump->relayed_bytes || (fits && buffers_may_grow(pump, length));
 }
 
 static void drop_stuck(Pump *pump) {
@@ -131,7 +132,8 @@ void frame_forward(Pump *pump, const uint8_t *lane, Buffer *frame, Buffer *rest)
 static int relay(Pump *pump, Connection *from, Header header, const uint8_t *frame, double arrived_s) {
     size_t room = header.length ? header.length : 1;
     if (!relay_makes_room(pump, room)) return NO_ROOM;
-    Buffer *buffer = buffer_take(pump, head_bytes(&header) + header.length);
+    Buffer *buffer = buffer_try(pump, head_bytes(&header) + header.length);
+    if (!buffer) return NO_ROOM;
     pump->relayed_bytes += (int64_t)(buffer->relayed = room);
     unlock_for(pump, header.length);
     memcpy(buffer->bytes, frame, buffer->length);
@@ -149,7 +151,8 @@ void frame_place(Pump *pump, Run *run, const Header *header, const uint8_t *payl
     Task *task = &run->tasks[index];
     const Row *row = &run->program->rows[index];
     if ((uint32_t)row->length != header->length || task->stage != WAITING) return;
-    Buffer *kept = row->target < 0 ? buffer_take(pump, header->length) : NULL;
+    Buffer *kept = row->target < 0 ? run_keep(pump, run, header->length) : NULL;
+    if (row->target < 0 && !kept) return;
     task->stage = BUSY;
     run->busy++;
     unlock_for(pump, header->length);
@@ -188,8 +191,9 @@ int frame_deliver(Pump *pump, const uint8_t *frame) {
         }
     }
     int64_t length = (int64_t)(head_bytes(&header) + header.length);
-    if (length > pump->early_room) return NO_ROOM;
-    Buffer *early = buffer_take(pump, (size_t)length);
+    bool fits = length <= pump->early_room && buffers_may_grow(pump, (size_t)length);
+    Buffer *early = fits ? buffer_try(pump, (size_t)length) : NULL;
+    if (!early) return NO_ROOM;
     pump->early_room -= length;
     memcpy(early->bytes, frame, (size_t)length);
     list_put(&group->early, &early->node);

@@ -49,6 +49,7 @@ typedef struct Buffer {
     size_t size_class;
     bool passing;          /* it starts with the head of another host's frame */
     int borrowers;         /* it is free once it and they have all been given back */
+    Run *keeper;           /* whose partial sum it is */
     struct Buffer *lender; /* whose bytes these are */
     uint8_t *bytes, room[];
 } Buffer;
@@ -226,7 +227,9 @@ struct Run {
     uint32_t serial;
     double paced_s, look_s;
     int due_count, busy;
+    int64_t kept_bytes;
     bool starting, stopping, reported_lost;
+    bool starved; /* it has been refused memory, and will never be whole */
     Progress progress;
     uint8_t **buffers;
     Feeds *feeds;
@@ -267,6 +270,7 @@ struct Pump {
     Event *events;
     int event_count, event_room;
     int64_t spare_bytes, early_room, relay_room, relayed_bytes;
+    int64_t used_bytes, granted_bytes; /* of buffers; and the most that is known to leave headroom */
     uint8_t scratch[SCRATCH_BYTES]; /* for the thread that calls in */
 };
 
@@ -299,10 +303,14 @@ static inline size_t head_bytes(const Header *header) {
     return sizeof(Header) + (size_t)header->hops * LANE_BYTES;
 }
 
-/* buffers.c */
+/* memory.c */
 void *resize(void *memory, size_t bytes);
 void *zeroed(size_t bytes);
+
+/* buffers.c */
+Buffer *buffer_try(Pump *pump, size_t length);
 Buffer *buffer_take(Pump *pump, size_t length);
+bool buffers_may_grow(Pump *pump, size_t length);
 Buffer *buffer_borrow(Pump *pump, Buffer *lender);
 void buffer_give(Pump *pump, Buffer *buffer);
 void buffer_keep_near(Pump *pump, bool keeps); /* for this thread, from now on */
@@ -432,6 +440,8 @@ double run_position_s(const Run *run, double now_s);
 double run_release(Pump *pump, Run *run, double now_s);
 bool run_holds_terms(const Run *run); /* whether its next row would free some */
 void run_work(Pump *pump, Run *run);
+void run_starve(Pump *pump, Run *run);
+Buffer *run_keep(Pump *pump, Run *run, size_t length); /* NULL once it has starved */
 void run_leave(Pump *pump, Run *run);
 
 /* workers.c */

@@ -128,10 +128,11 @@ enum {
     DIAL,   /* a lane needs `pump_attach` */
     BROKEN, /* a connection has ended */
     OUTPUT, /* a connection in memory has bytes for `pump_pull` */
+    STARVED, /* a run has been refused memory, so its group must fail */
 };
 
 typedef struct {
-    uint64_t subject; /* a run's serial or a connection's handle */
+    uint64_t subject; /* a run's serial, a connection's handle, or a starved run's group */
     int32_t kind, cause;
     uint8_t name[NAME_BYTES]; /* a connection's: its lane, and zeros if this host dialled it */
     uint8_t padding[4];
@@ -198,6 +199,8 @@ typedef struct {
 /* With no threads, it works only inside `pump_advance` and `pump_push`. NULL if it cannot start. */
 API Pump *pump_new(Hash hash, uint64_t seed, int threads, Limits limits);
 API void pump_free(Pump *pump);
+/* Whether so much would leave the process headroom. Ask before large nets, programs and runs. */
+API int pump_has_memory(int64_t bytes);
 API int pump_doorbell(Pump *pump); /* readable while `pump_events` has something to do */
 API int pump_events(Pump *pump, Event *events, int most);
 API double pump_advance(Pump *pump, double now_s); /* returns when it next has work */

@@ -1,6 +1,8 @@
 /* A run is one replay of a program: a row acts once its time has come and those before it are done. */
 #include "internal.h"
 
+enum { MODEST_BYTES = 1 << 20 }; /* of partial sums: a run that keeps less may use the headroom */
+
 Group *group_of(Pump *pump, uint64_t id) {
     EACH(node, &pump->groups[id % BUCKETS]) {
         if (OWNER(node, Group, node)->id == id) return OWNER(node, Group, node);
@@ -111,16 +113,38 @@ void run_leave(Pump *pump, Run *run) {
     if (!--run->busy && run->stopping) pthread_cond_broadcast(&pump->quiet);
 }
 
+void run_starve(Pump *pump, Run *run) {
+    if (!run->starved && !run->stopping) post(pump, (Event){.subject = run->start.group, .kind = STARVED});
+    run->starved = true;
+}
+
+/* Room for a partial sum. If memory is short, the run that keeps most gives way, whichever asks. */
+Buffer *run_keep(Pump *pump, Run *run, size_t length) {
+    if (!run->starved && !buffers_may_grow(pump, length)) {
+        Run *largest = run;
+        EACH(node, &pump->runs) {
+            if (OWNER(node, Run, in_pump)->kept_bytes > largest->kept_bytes) largest = OWNER(node, Run, in_pump);
+        }
+        if (largest->kept_bytes > MODEST_BYTES) run_starve(pump, largest);
+    }
+    Buffer *buffer = run->starved ? NULL : buffer_try(pump, length);
+    if (buffer) (buffer->keeper = run)->kept_bytes += (int64_t)1 << buffer->size_class;
+    else run_starve(pump, run);
+    return buffer;
+}
+
 static Buffer *take_kept(Run *run, int32_t row) {
     Buffer *kept = row < 0 ? NULL : run->tasks[row].kept;
     if (kept) run->tasks[row].kept = NULL;
     return kept;
 }
 
-static void fold(Pump *pump, Run *run, Task *task) {
+/* False if it has no memory. */
+static bool fold(Pump *pump, Run *run, Task *task) {
     const Row *row = row_of(task);
     size_t length = (size_t)row->length;
-    Buffer *sum = row->partial < 0 ? buffer_take(pump, length) : take_kept(run, row->partial);
+    Buffer *sum = row->partial < 0 ? run_keep(pump, run, length) : take_kept(run, row->partial);
+    if (row->partial < 0 && !sum) return false;
     Buffer *addend = take_kept(run, row->addend);
     unlock_for(pump, length);
     if (row->partial < 0) sum_terms(run, row, sum->bytes);
@@ -130,6 +154,7 @@ static void fold(Pump *pump, Run *run, Task *task) {
     buffer_give(pump, addend);
     if (row->target >= 0) buffer_give(pump, sum);
     else task->kept = sum;
+    return true;
 }
 
 static void copy(Pump *pump, Run *run, const Row *row) {
@@ -155,9 +180,10 @@ void run_work(Pump *pump, Run *run) {
     } else {
         Task *task = OWNER(node, Task, line);
         int kind = row_of(task)->kind;
-        if (kind == FOLD && !run->program->arithmetic.row_bytes) fold(pump, run, task);
+        bool done = true;
+        if (kind == FOLD && !run->program->arithmetic.row_bytes) done = fold(pump, run, task);
         else if (kind != JOIN) copy(pump, run, row_of(task));
-        task_done(pump, task);
+        if (done) task_done(pump, task);
     }
     run_leave(pump, run);
 }

@@ -299,7 +299,13 @@ void send_build(Pump *pump, Connection *connection) {
         tasks[count++] = task;
     }
     if (!count) return;
-    Buffer *buffer = buffer_take(pump, starts[count] + payload);
+    Buffer *buffer = buffer_try(pump, starts[count] + payload);
+    for (size_t i = 0; i < count && !buffer; i++) {
+        run_starve(pump, tasks[i]->run);
+        send_miss(pump, tasks[i], NO_ROOM);
+        run_leave(pump, tasks[i]->run);
+    }
+    if (!buffer) return;
     for (size_t i = 0; i < count; i++) {
         headers[i] = header_for(tasks[i]);
         net_address(tasks[i]->run->net, tasks[i]->path, &headers[i], buffer->bytes + starts[i]);
@@ -427,8 +433,11 @@ void pump_copy(Pump *pump, Run *run, int row, int number) {
     Task *task = exists ? &run->tasks[row] : NULL;
     const Path *path = task && is_resend(task) ? run->net->paths[number] : NULL;
     Connection *connection = path ? connection_to(pump, path->lanes) : NULL;
-    if (connection && list_empty(&connection->out)) {
-        uint8_t *frame = connection_append(pump, connection, lone_bytes(task, path));
+    Buffer *buffer = connection && list_empty(&connection->out) ? buffer_try(pump, lone_bytes(task, path)) : NULL;
+    if (buffer) {
+        uint8_t *frame = buffer->bytes;
+        connection->moved_s = clock_s(pump);
+        list_put(&connection->out, &buffer->node);
         Header header = header_for(task);
         net_address(run->net, number, &header, frame);
         frame_seal(pump, load(pump, task, header, frame + head_bytes(&header)), frame);

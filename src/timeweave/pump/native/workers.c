@@ -272,6 +272,7 @@ static bool watch(int epoll, int fd, uint32_t events) {
 Pump *pump_new(Hash hash, uint64_t seed, int threads, Limits limits) {
     /* Loading a library can switch subnormal numbers off. Workers inherit this thread's mode. */
     fesetenv(FE_DFL_ENV);
+    pump_has_memory(0); /* which sets the reserve aside */
     Pump *pump = zeroed(sizeof(Pump));
     pump->hash = hash;
     pump->seed = seed;

@@ -12,7 +12,7 @@ from timeweave.protocol.calls import HostCall
 from timeweave.protocol.exchange.experts.layout import instalments, lay_out
 from timeweave.protocol.exchange.experts.paths import TokenPaths
 from timeweave.protocol.exchange.experts.rings import Rings
-from timeweave.protocol.exchange.tables import Tables
+from timeweave.protocol.exchange.tables import Tables, frame_bytes_for
 from timeweave.protocol.slices import Slice
 from timeweave.protocol.world import World
 from timeweave.pump.tables import RECEIVE
@@ -60,8 +60,11 @@ class TokenTables:
                 return error
 
         def made(tables: Tables | Exception) -> None:
-            self._rings.keep()
-            done(tables)
+            try:
+                self._rings.keep()
+                done(tables)
+            except MemoryError as error:
+                done(error)
 
         self._world.offload(work, made)
 
@@ -80,7 +83,7 @@ def _tables(call: HostCall, part: Slice, number: int, rings: Rings) -> Tables:
     summary, me, hosts = part.summary, call.roster.me, len(call.roster.hosts)
     if len(summary.domains) != hosts:
         raise TimeweaveError(f"version {summary.version} has no rule for these hosts' tokens")
-    sizes_bytes = summary.frame_bytes, summary.sum_room_bytes
+    sizes_bytes = frame_bytes_for(call, summary), summary.sum_room_bytes
     instalment = instalments(call.tokens)[number]
     program, ring_bytes = lay_out(call.tokens, me, summary.domains, *sizes_bytes, instalment)
     sent = program.sends
