@@ -1,24 +1,38 @@
 """Which host a refused lane belongs to."""
 
+import contextlib
+import time
+import weakref
+from types import SimpleNamespace
+
 import msgspec
 
 from tests.client.ranks import star
 from timeweave.agent.lanes import Directory
+from timeweave.protocol.site import Site
+from timeweave.pump.pump import Pump
 from timeweave.remote.messages import Cluster, Registration
 
 
-def load(directory, hosts, base=None, ports=()):
+def fabric_of(directory, hosts, base=None, ports=()):
     agents = [Registration(f"h{i}", port, "127.0.0.1", port) for i, port in enumerate(ports)]
     topology = msgspec.Raw(star(*[1] * hosts).to_json())
-    fabric = directory.fabric(Cluster(1, topology, 1.0, base, 9000, agents))
+    return directory.fabric(Cluster(1, topology, 1.0, base, 9000, agents))
+
+
+def lane_in(fabric):
     return fabric.describe(fabric.find(0, 1, {}, 0)).way
+
+
+def load(*arguments, **options):
+    return lane_in(fabric_of(*arguments, **options))
 
 
 def test_a_second_wiring_leaves_the_first_ones_lanes_their_names():
     directory = Directory(7000)
-    lane = load(directory, 2, "10.0.0.0")
+    lane = lane_in(in_use := fabric_of(directory, 2, "10.0.0.0"))
     load(directory, 3, "10.64.0.0")
-    assert directory.host_of(lane) == "h1"
+    assert directory.host_of(lane) == "h1" and in_use
 
 
 def test_only_a_restarted_agents_old_port_loses_its_name():
@@ -28,3 +42,16 @@ def test_only_a_restarted_agents_old_port_loses_its_name():
     assert directory.host_of(old) == "h1"
     new = load(directory, 2, ports=(3, 4))
     assert (directory.host_of(old), directory.host_of(new)) == (None, "h1")
+
+
+def test_an_idle_agent_keeps_no_more_than_two_wirings():
+    directory, made = Directory(7000), []
+    with contextlib.closing(Pump(1, 0)) as pump:
+        world, site = SimpleNamespace(pump=pump, now=time.monotonic), None
+        for hosts in range(2, 12):
+            fabric = fabric_of(directory, hosts, f"10.{4 * hosts}.0.0")
+            site = site or Site(world, "h0", 1, bytes(32), fabric, None)
+            site.load_fabric(fabric, newest=True)
+            made.append((weakref.ref(fabric), lane_in(fabric)))
+        assert [bool(each()) for each, _ in made] == [False] * 8 + [True] * 2
+        assert directory.host_of(made[0][1]) is None

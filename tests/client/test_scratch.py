@@ -54,3 +54,11 @@ def test_what_a_launch_gives_back_may_be_taken_again():
 
 def test_records_of_one_width_are_told_apart():
     assert dtype_name(np.dtype("i4,f4")) != dtype_name(np.dtype("f4,i4"))
+
+
+def test_launches_that_take_all_they_may_leave_room_for_one_more():
+    quota = Quota(768)
+    for launch in range(12):
+        while quota.take(f"job:{launch}:0"):
+            pass
+    assert all(quota.take("job:small:0") for _ in range(4))

@@ -27,14 +27,19 @@ class Host:
         self.rig, self.number = rig, number
         self.pump = Pump(1, threads)
         self.net = Net(self.pump, count, count, POLICY)
-        self.pump.open_group(GROUP, 0, number)
+        self.errors = []
+        self.ahead_s = 0.0  # of its clock, if it has no threads
+        self.pump.open_group(GROUP, 0, number, self.errors.append)
         self.pump.relay_room(1 << 30)
         self.far_ends = {}  # of connections in memory, by handle
         self.breaks = 0
 
+    @staticmethod
+    def way(*hosts):
+        return b"".join(map(lane_to, hosts))
+
     def path(self, *hosts):
-        way = b"".join(map(lane_to, hosts))
-        return self.net.add_path(hosts[-1], hosts, way, 0.0, 1e9)
+        return self.net.add_path(hosts[-1], hosts, self.way(*hosts), 0.0, 1e9)
 
     def start(self, builder, buffers, paths, step=0, tag=0, flags=0, window=inf, limit_s=inf):
         """The run has `whole` and `lost`, which say whether it has reported that."""
@@ -86,7 +91,7 @@ class Rig(ExitStack):
         self.now_s += TICK_S
         for host in self.hosts:
             if not self.threads:
-                host.pump.advance(self.now_s)
+                host.pump.advance(self.now_s + host.ahead_s)
             host.pump.dispatch(host)
 
     def until(self, done):

@@ -7,17 +7,15 @@ name in its own folder, so the next one can send to it, whatever namespaces the 
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import os
 import secrets
 import socket
-import termios
 import time
 import weakref
 from math import inf
 from pathlib import Path
 
-from timeweave.agent.pulse import keep_draining
+from timeweave.agent.pulse import keep_draining, unread_bytes
 from timeweave.remote.statedir import socket_file
 
 GAP_S = 1.0
@@ -85,7 +83,7 @@ class Watch:
             self._socket.connect(path)
 
     def look(self) -> None:
-        if not any(fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4))):
+        if not unread_bytes(self._socket):
             taken_after_s, now_s = self._sent_s, time.monotonic()
             if now_s > taken_after_s + GAP_S:
                 with contextlib.suppress(BlockingIOError):  # earlier agents have filled it

@@ -22,7 +22,7 @@ from msgspec.structs import astuple, replace
 
 from timeweave.agent import ipc
 from timeweave.agent.beacon import Beacon
-from timeweave.agent.pulse import Pulse
+from timeweave.agent.pulse import Pulse, unread_bytes
 from timeweave.agent.requests import SharedMemory, check_membership
 from timeweave.agent.sockets import GREETING_WAIT_S
 from timeweave.agent.sounding import Sounding
@@ -44,6 +44,8 @@ log = logging.getLogger(__name__)
 
 BUSY_S = 1.5 * POLL_S
 EXIT_S = 0.25  # in which a process that is ending has closed all of its sockets
+ANSWERS_BYTES = 1 << 20  # Linux usually grants 416 KiB, twice what a rank's open calls can be owed
+BEATS_BYTES = 16 << 10  # of that
 EXITED = "has left: its process exited or closed the group"
 BAD_REQUEST = (TimeweaveError, msgspec.DecodeError, RecursionError, UnicodeError, OSError)
 
@@ -78,6 +80,7 @@ class Connection:
         self._next_step = 0
         self._errand: asyncio.Task[None] | None = None  # the loop keeps no task alive
         sock.setblocking(False)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, ANSWERS_BYTES)
         self._loop.add_reader(sock.fileno(), self._read)
         self._stranger_timer = self._loop.call_later(GREETING_WAIT_S, self._close, "said nothing")
 
@@ -118,7 +121,8 @@ class Connection:
         if left_s < CLIENT_GIVES_UP_S - WARN_S:
             self._troubled_s = self._loop.time()
             self._door.reporter.wake()
-        self._send(ipc.Beat(left_s, trouble=shorten(trouble), slow_s=slow_s))
+        if unread_bytes(self._socket) < BEATS_BYTES:  # or its rank is busy, and the next will do
+            self._send(ipc.Beat(left_s, trouble=shorten(trouble), slow_s=slow_s))
 
     @property
     def troubled(self) -> bool:

@@ -8,7 +8,6 @@ import logging
 import os
 import resource
 import socket
-import threading
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -17,6 +16,7 @@ from pathlib import Path
 from timeweave.agent.clients import BUSY_S, Connection
 from timeweave.agent.presence import Reporter
 from timeweave.agent.sockets import accept_forever
+from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Membership
 from timeweave.protocol.agree.limits import RETIRE_WAIT_S
@@ -30,6 +30,7 @@ from timeweave.remote.statedir import AGENT_SOCKETS, StateDir
 log = logging.getLogger(__name__)
 
 BACKLOG = 4096
+SEATS_SHARE = 0.75  # of the descriptors; the rest are for other hosts, pulses and the controllers
 FAREWELL_S = 8.0  # the longest that a stopping agent waits for its groups and clients
 PAUSED_ROOT_S = 16.0  # or for a root, whose pause of 15 s must pass
 FAREWELL_POLL_S = 0.01
@@ -59,7 +60,7 @@ class Door:
         self._state, self._host = state, host
         self.holder = partial(state.holder, "ipc")
         self.revocations: Revocations = {}
-        self.seats = Quota(resource.getrlimit(resource.RLIMIT_NOFILE)[0])  # each is a descriptor
+        self.seats = Quota(int(SEATS_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]))
         self.connections: set[Connection] = set()
         heirs = cache / f"clients-{state.key(f'clients of {host}').hex()[:16]}"
         self.controllers = Controllers(state)
@@ -101,23 +102,20 @@ class Door:
 
     async def dial(self, controller: int) -> socket.socket:
         address = self._state.address_of(controller)
-        return await asyncio.to_thread(socket.create_connection, address, SILENCE_S)
+        return await crew.run(socket.create_connection, address, SILENCE_S)
 
     def ask(self, request: Join, then: Callable[[Membership | None], None]) -> None:
         """In a client's place. Returns at once; `then` gets the generation that has admitted it."""
-        loop = asyncio.get_running_loop()
 
-        def ask() -> None:
-            answer = Answer()
+        def ask() -> Answer:
             with (
-                contextlib.suppress(TimeweaveError),
+                contextlib.suppress(TimeweaveError, MemoryError),
                 contextlib.closing(Controllers(self._state)) as controllers,
             ):
-                answer = controllers.call("POST", PATH, request, into=Answer, timeout_s=3 * POLL_S)
-            with contextlib.suppress(RuntimeError):  # the loop may have closed
-                loop.call_soon_threadsafe(then, answer.membership)
+                return controllers.call("POST", PATH, request, into=Answer, timeout_s=3 * POLL_S)
+            return Answer()
 
-        threading.Thread(target=ask, daemon=True).start()
+        crew.run(ask).add_done_callback(lambda asked: then(asked.result().membership))
 
     async def see_out(self) -> None:
         """End every group so that it can resume on the next agent.

@@ -13,7 +13,7 @@ from urllib.parse import quote
 
 import msgspec
 
-from timeweave.agent.lanes import Directory
+from timeweave.agent.lanes import Directory, unpack_lane
 from timeweave.agent.surveyor import Surveyor
 from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
@@ -22,6 +22,7 @@ from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.node import Node
 from timeweave.protocol.slices import Slice
 from timeweave.protocol.telemetry.open_calls import open_calls
+from timeweave.pump.pump import Lane
 from timeweave.remote.addressing import check_neighbour_table
 from timeweave.remote.admin import DEFAULT_JOB
 from timeweave.remote.connection import Controllers
@@ -56,6 +57,7 @@ log = logging.getLogger(__name__)
 CALL_TIMEOUT_S = 15.0
 RETRY_S = 0.5
 LEAVE_S = 1.0
+CONFIRM_S = 1.0  # for the controllers to say where an agent that refuses is now
 GATHER_S = 0.1  # link measurements this close together cause one replan
 STALL_S, MAX_STALLS = 0.25, 4
 FETCHES_AT_ONCE = 8
@@ -133,17 +135,43 @@ class Errands:
 
     async def prepare(self, membership: Membership) -> None:
         """Make sure that every member can be addressed."""
-        async with self._refreshing:
+
+        def is_stale() -> bool:
             assert self._cluster
             known = {(agent.host, agent.incarnation) for agent in self._cluster.agents}
             hosts = self.node.site.fabric.topology.index
             flat = not self._cluster.address_base
-            if any(
+            return any(
                 member.host not in hosts
                 or (flat and (member.host, member.incarnation) not in known)
                 for member in membership.members
-            ):
-                await self._refresh()
+            )
+
+        await self._refresh_if(is_stale)
+
+    def refused(self, lane: Lane) -> None:
+        """Nothing listens at a lane's end. A relay may not know that its agent has moved."""
+        assert self._cluster
+        if not (host := self.directory.host_of(lane)):
+            return
+        relays = self.node.services.peers.knocks.relays_to(host)
+        if self._cluster.address_base or not relays or self._is_fellow(host):
+            self.node.host_refused(host)
+        else:
+            self._keep_running(f"refused {host}", partial(self._confirm_refusal, lane))
+
+    def _is_fellow(self, host: str) -> bool:
+        """Whether it is in a group here, for which its address was made sure of."""
+        return any(host in group.context.roster.hosts for group in self.node.groups.values())
+
+    async def _confirm_refusal(self, lane: Lane) -> None:
+        try:
+            await asyncio.wait_for(self._refresh_if(lambda: True), CONFIRM_S)
+        except (TimeweaveError, TimeoutError):
+            if unpack_lane(lane).port != self._registration.port:
+                return  # agents here take any free port, so only its silence can tell
+        if host := self.directory.host_of(lane):
+            self.node.host_refused(host)
 
     def reach(self, membership: Membership, done: Callable[[], object]) -> None:
         async def prepare() -> None:
@@ -204,7 +232,9 @@ class Errands:
 
     async def _call(self, *request: Any, through: Controllers | None = None, **options: Any) -> Any:
         controllers = through or self._controllers
-        return await crew.run(partial(controllers.call, *request, timeout_s=CALL_TIMEOUT_S, **options))
+        return await crew.run(
+            partial(controllers.call, *request, timeout_s=CALL_TIMEOUT_S, **options)
+        )
 
     async def _pause(self, error: TimeweaveError) -> None:
         log.warning("controllers", extra={"error": str(error)})
@@ -214,7 +244,7 @@ class Errands:
         cluster: Cluster = await self._call("GET", "/v1/cluster", into=Cluster)
         self._cluster = cluster
         fabric = self.directory.fabric(cluster)
-        self.on_locations(self.directory.locations(fabric.topology.wiring))
+        self.on_locations(self.directory.locations(fabric))
         return fabric
 
     async def _refresh(self) -> None:
@@ -222,12 +252,21 @@ class Errands:
 
     async def _catch_up(self, revision: int, peers: Collection[str] = ()) -> None:
         """Make sure of the present topology, and that these hosts can be addressed."""
-        async with self._refreshing:
+
+        def is_stale() -> bool:
             assert self._cluster
             flat = peers and not self._cluster.address_base
             unknown = flat and set(peers).difference(agent.host for agent in self._cluster.agents)
-            if unknown or revision != self._cluster.revision:
-                await self._refresh()
+            return bool(unknown) or revision != self._cluster.revision
+
+        await self._refresh_if(is_stale)
+
+    async def _refresh_if(self, is_stale: Callable[[], bool]) -> None:
+        """Whoever needs nothing of the controllers waits for nobody who does."""
+        if is_stale():
+            async with self._refreshing:
+                if is_stale():
+                    await self._refresh()
 
     async def _send_heartbeat(self, revoked: str) -> HeartbeatAnswer:
         site = self.node.site

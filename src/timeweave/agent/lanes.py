@@ -6,6 +6,7 @@ import socket
 import struct
 from functools import lru_cache
 from typing import NamedTuple
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from timeweave.model.routes import Route
 from timeweave.model.topology import Topology
@@ -43,23 +44,30 @@ def _topology(text: bytes, slowdown: float) -> Topology:
     return decode_topology(text).slowed(slowdown)
 
 
+class _Owner(NamedTuple):
+    host: str
+    place: Place | None  # where its agent then was, if its lanes depend on that
+    wiring: str
+
+
 class Directory:
     """Builds fabrics from what the controllers say, and remembers whose each lane is."""
 
     def __init__(self, port: int) -> None:
         self._port = port
-        # With where the host's agent then was, if its lanes depend on that.
-        self._hosts: dict[Lane, tuple[str, Place | None]] = {}
+        self._hosts: dict[Lane, _Owner] = {}
         self._places: dict[str, Place] = {}
-        self._fabrics: dict[str, tuple[object, Fabric, Locations]] = {}
+        # Each lasts as long as the protocol keeps it.
+        self._fabrics: WeakValueDictionary[str, Fabric] = WeakValueDictionary()
+        self._bases: WeakKeyDictionary[Fabric, tuple[object, Locations]] = WeakKeyDictionary()
 
     def host_of(self, lane: Lane) -> str | None:
         """None for a restarted agent's old port, whose refusals say nothing of the new one."""
-        host, place = self._hosts.get(lane[:-1] + bytes(1), ("", None))
-        return host if host and place in (None, self._places.get(host)) else None
+        owner = self._hosts.get(lane[:-1] + bytes(1))
+        return owner.host if owner and owner.place in (None, self._places.get(owner.host)) else None
 
-    def locations(self, wiring: str) -> Locations:
-        return self._fabrics[wiring][2]
+    def locations(self, fabric: Fabric) -> Locations:
+        return self._bases[fabric][1]
 
     def fabric(self, cluster: Cluster) -> Fabric:
         """The same object for as long as nothing that it depends on changes."""
@@ -69,20 +77,26 @@ class Directory:
         }
         basis = topology, cluster.mtu, cluster.address_base or places
         known = self._fabrics.get(topology.wiring)
-        if known and known[0] == basis:
-            return known[1]
+        if known and self._bases[known][0] == basis:
+            return known
 
-        self._hosts = {lane: known for lane, known in self._hosts.items() if self.host_of(lane)}
+        self._hosts = {
+            lane: owner
+            for lane, owner in self._hosts.items()
+            if self.host_of(lane) and (owner.place or owner.wiring in self._fabrics)
+        }
         has_classes = bool(cluster.address_base) or topology.routing == "ecmp"
 
         def lane_of(route: Route) -> Lane:
-            route_class = fabric.table.route_class(route) if has_classes else 0
+            route_class = table.route_class(route) if has_classes else 0
             lane = pack_lane(*locations.ends(route), route_class or 0)
-            host = topology.names[fabric.table.head[route[-1]]]
-            self._hosts[lane] = host, None if cluster.address_base else places.get(host, ("", 0))
+            host = topology.names[table.head[route[-1]]]
+            place = None if cluster.address_base else places.get(host, ("", 0))
+            self._hosts[lane] = _Owner(host, place, topology.wiring)
             return lane
 
-        fabric = Fabric(topology, lane_of, cluster.mtu)
-        locations = Locations(topology, cluster, fabric.table, self._port)
-        self._fabrics[topology.wiring] = basis, fabric, locations
+        fabric = self._fabrics[topology.wiring] = Fabric(topology, lane_of, cluster.mtu)
+        table = fabric.table
+        locations = Locations(topology, cluster, table, self._port)
+        self._bases[fabric] = basis, locations
         return fabric

@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import threading
 import time
 from collections.abc import Collection
 from math import inf
@@ -20,6 +19,7 @@ import msgspec
 from cachetools import TTLCache
 
 from timeweave.agent.beacon import Beacon, Watch
+from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Membership
 from timeweave.protocol.liveness.processes import Processes, launch_of
@@ -189,7 +189,7 @@ class Reporter:
                 Seated(e.membership.group, e.membership.generation, e.ranks) for e in self._exits
             ]
             report, self._exits = Presence(self._host, seats, exits), []
-            threading.Thread(target=self._send, args=(report,), daemon=True).start()
+            crew.run(self._send, report)
 
     def _watch_heirs(self, clients: dict[str, Holder]) -> None:
         for heir in self._heirs.copy():
@@ -209,7 +209,7 @@ class Reporter:
 
     def _send(self, report: Presence) -> None:
         try:
-            with contextlib.suppress(TimeweaveError):
+            with contextlib.suppress(TimeweaveError, MemoryError):
                 self._controllers.call("POST", PRESENCE_PATH, report, timeout_s=2 * REPORT_S)
         finally:
             self._sending = False

@@ -43,6 +43,13 @@ def peer_pid(sock: socket.socket) -> int:
     return int.from_bytes(sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 4), sys.byteorder)
 
 
+def unread_bytes(sock: socket.socket) -> int:
+    """Of the buffer that it sends from, as the kernel counts them; 0 once it is closed."""
+    if sock.fileno() < 0:
+        return 0
+    return int.from_bytes(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+
+
 def keep_draining(sock: socket.socket) -> None:
     def drain() -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
@@ -91,7 +98,7 @@ class Pulse:
         """Since the latest time after which a byte was taken. Asking is what sends one."""
         now_s = time.monotonic()
         with contextlib.suppress(OSError):  # the process has gone, which its connections show
-            if not self._taken and any(fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4))):
+            if not self._taken and unread_bytes(self._socket):
                 self._unread_s = now_s
             else:
                 again = now_s > self._unread_s + GAP_S

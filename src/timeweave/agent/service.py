@@ -27,7 +27,7 @@ from timeweave.errors import TimeweaveError
 from timeweave.machine import allow_many_files, cores
 from timeweave.protocol.node import Node
 from timeweave.protocol.world import T
-from timeweave.pump.pump import Lane, Pump
+from timeweave.pump.pump import Pump
 from timeweave.remote.messages import Registration
 from timeweave.remote.statedir import StateDir
 
@@ -112,17 +112,13 @@ async def _serve(
     node = Node(RealWorld(pump, packets, dialer, errands), host, incarnation, key, fabric)
     errands.start(node)
 
-    def refused(lane: Lane) -> None:
-        if name := errands.directory.host_of(lane):
-            node.host_refused(name)
-
     def on_datagram(data: bytes, arrived_s: float) -> None:
         if data.startswith(STEERING_PREFIX):
             dialer.on_datagram(data)
         elif not errands.surveyor.hears(data):
             node.on_datagram(data, arrived_s)
 
-    transport.on_refused = refused
+    transport.on_refused = errands.refused
     transport.start()
     packets.listen(on_datagram)
     door.open(node, errands.prepare)

@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-from functools import partial
-from timeweave.agent.threads import crew, start_thread
 import fcntl
 import os
 import re
@@ -16,11 +14,13 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from timeweave.agent.probe import NAMELESS, bound_socket, probe
 from timeweave.agent.sockets import GREETING_BYTES
+from timeweave.agent.threads import crew, start_thread
 from timeweave.errors import TimeweaveError
 from timeweave.remote import survey
 from timeweave.remote.addressing import interfaces

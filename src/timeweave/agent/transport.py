@@ -15,6 +15,7 @@ from timeweave.agent.spinner import Spinner
 from timeweave.pump.pump import Lane, Pump
 
 REDIAL_S = 0.05
+REFUSALS = 4  # in a row that prove a death: a stray reset on the way looks like one
 
 
 class Transport:
@@ -35,6 +36,7 @@ class Transport:
         sockets.tune(listener)  # accepted connections inherit its options
         share_port(listener)  # probes of the way back leave from its port
         self.hashed = Dialer(pump, self._attach, host, key, port_book)
+        self._refusals: dict[Lane, int] = {}  # of lanes that are being dialled again
         self._early: list[tuple[bytes, int]] | None = []  # connections that came before the start
         sockets.accept_forever(listener, self._await_greeting)  # a survey may come first
 
@@ -58,12 +60,17 @@ class Transport:
             self._attach(lane, sock)
 
     def broken(self, handle: int, lane: Lane | None, cause: int) -> None:
-        if lane:
-            self.hashed.broken(lane, handle)
-        if lane and cause == errno.ECONNREFUSED:
-            self.on_refused(lane)
-        elif lane and cause in (errno.ECONNRESET, errno.EPIPE):
-            self._loop.call_later(REDIAL_S, self._pump.open, lane)  # a refusal tells of a death
+        if not lane:
+            return
+        self.hashed.broken(lane, handle)
+        refusals = self._refusals.pop(lane, 0) + 1
+        if cause == errno.ECONNREFUSED:
+            if refusals == REFUSALS:
+                self.on_refused(lane)
+                return
+            self._refusals[lane] = refusals
+        if cause in (errno.ECONNREFUSED, errno.ECONNRESET, errno.EPIPE):
+            self._loop.call_later(REDIAL_S, self._pump.open, lane)  # refusals tell of a death
 
     def output(self, handle: int) -> None:
         raise AssertionError("an agent has no connections in memory")

@@ -37,6 +37,9 @@ class Site:
         self.load_fabric(fabric, newest=True)
 
     def load_fabric(self, fabric: Fabric, newest: bool) -> None:
+        if newest and fabric.topology.wiring not in self.fabrics:
+            self._forget_old_fabrics()  # an agent with no group never sweeps
+            self.steer.sweep(self.slices)
         self.fabrics[fabric.topology.wiring] = fabric
         if newest:
             self.fabric, node = fabric, fabric.topology.index.get(self.host)
@@ -48,10 +51,13 @@ class Site:
         for version in self.slices.keys() - versions_in_use - names_in_use:
             del self.slices[version]
         if versions_in_use <= self.slices.keys():  # or one that is being fetched may need any
-            needed = {part.summary.wiring for part in self.slices.values()}
-            for wiring in self.fabrics.keys() - needed - {self.fabric.topology.wiring}:
-                del self.fabrics[wiring]
+            self._forget_old_fabrics()
         self.steer.sweep(self.slices)
+
+    def _forget_old_fabrics(self) -> None:
+        needed = {part.summary.wiring for part in self.slices.values()}
+        for wiring in self.fabrics.keys() - needed - {self.fabric.topology.wiring}:
+            del self.fabrics[wiring]
 
     def post(self, way: Way | None, message: Struct) -> None:
         """Send a datagram. With no way to take, it is lost like any other."""

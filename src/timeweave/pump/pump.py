@@ -14,7 +14,15 @@ from typing import Protocol, cast
 import numpy as np
 
 from timeweave.errors import TimeweaveError
-from timeweave.pump.library import HASH, Policy, Progress, Summary, address_of, native, require_memory
+from timeweave.pump.library import (
+    HASH,
+    Policy,
+    Progress,
+    Summary,
+    address_of,
+    native,
+    require_memory,
+)
 from timeweave.pump.limits import LIMITS
 from timeweave.pump.program import Program
 from timeweave.pump.tables import (
@@ -150,7 +158,13 @@ class Pump(_Handle):
         """Set how much it may hold for other hosts, if given. Returns how much it holds."""
         return native.pump_relay_room(self.address, room_bytes)
 
-    def open_group(self, group: int, first_step: int, position: int, on_error: Callable[[Exception], None] | None = None) -> None:
+    def open_group(
+        self,
+        group: int,
+        first_step: int,
+        position: int,
+        on_error: Callable[[Exception], None] | None = None,
+    ) -> None:
         """`on_error` hears of a run that has been refused memory, and so will never be whole."""
         self._on_error[group] = on_error
         native.pump_group(self.address, group, first_step, position)

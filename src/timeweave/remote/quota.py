@@ -5,17 +5,24 @@ from __future__ import annotations
 from collections import Counter
 from collections.abc import Iterable
 
+LAST_PARTS = 8
+
 
 class Quota:
-    """A launch may hold no more than it leaves free: half of `limit`, if it is alone."""
+    """A launch may hold no more than it leaves free: half of `limit`, if it is alone.
+
+    A few such launches would leave nothing, so the last quarter goes in far smaller parts.
+    """
 
     def __init__(self, limit: int, held_by: Iterable[str] = ()) -> None:
         """Holders are named by their groups."""
         self._held = Counter(map(_launch, held_by))
+        self._last = limit // 4
         self._free = limit - self._held.total()
 
     def take(self, group: str) -> bool:
-        if self._held[launch := _launch(group)] >= self._free:
+        parts = 1 if self._free > self._last else LAST_PARTS
+        if self._held[launch := _launch(group)] * parts >= self._free:
             return False
         self._held[launch] += 1
         self._free -= 1

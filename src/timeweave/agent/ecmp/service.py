@@ -8,8 +8,6 @@ and resets it. While the firewall remembers that, the probe starts nothing.
 from __future__ import annotations
 
 import asyncio
-from contextlib import suppress
-from timeweave.agent.threads import crew
 import errno
 import logging
 import socket
@@ -27,6 +25,7 @@ from timeweave.agent.ecmp.names import Names
 from timeweave.agent.ecmp.search import Search
 from timeweave.agent.ecmp.tracer import NEEDS, Probe, Tracer
 from timeweave.agent.probe import FAR, probe
+from timeweave.agent.threads import crew
 from timeweave.model.addresses import reverse
 from timeweave.remote.addressing import ANY
 from timeweave.remote.locations import Flow, Locations

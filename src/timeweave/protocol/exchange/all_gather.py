@@ -10,11 +10,11 @@ from timeweave.protocol.exchange.tables import (
     Tables,
     cut,
     due,
+    frame_bytes_for,
     matching,
     shard_frames,
     whole_buffers,
 )
-from timeweave.protocol.exchange.tables import frame_bytes_for
 from timeweave.protocol.exchange.ties import tie_copies
 from timeweave.protocol.slices import Slice
 from timeweave.pump.program import Builder

@@ -21,7 +21,7 @@ from timeweave.pump.program import Builder, Program
 LOCAL_PIECE_BYTES = 256 << 10  # of a copy or a sum inside the host, between looks at the sockets
 # The agent's one loop lays out all of a step's frames at once, and each takes 220 bytes.
 MANY_FRAMES = 1 << 18  # of one host, beyond which they grow
-MOST_SMALL_FRAMES = 1 << 20  # where they cannot
+SMALL_FRAME_BYTES, MOST_SMALL_FRAMES = 4096, 1 << 20  # where they cannot
 
 
 @dataclass
@@ -54,7 +54,7 @@ def frame_bytes_for(call: HostCall, summary: Summary) -> int:
         return max(planned, min(call.size * streams // MANY_FRAMES, tuning.MIN_FRAME_BYTES))
     frame_bytes = max(planned, call.tokens.whole_bytes if call.tokens else 0)
     frames = sum(map(len, call.data + call.out)) // frame_bytes
-    if frames > MOST_SMALL_FRAMES and frame_bytes < tuning.MIN_FRAME_BYTES and summary.relayed:
+    if frames > MOST_SMALL_FRAMES and frame_bytes < SMALL_FRAME_BYTES and summary.relayed:
         raise TimeweaveError(
             f"the call needs {frames} frames of {frame_bytes} bytes, and may have "
             f"{MOST_SMALL_FRAMES}: raise the relays' relay_buffer_bytes, or make smaller calls"

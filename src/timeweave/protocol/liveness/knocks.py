@@ -46,6 +46,10 @@ class Knocks:
             self._dialled[host, knock.behind] = knock
             site.world.pump.open(way[:LANE_BYTES], prod=True)
 
+    def relays_to(self, host: str) -> bool:
+        """Whether others wait to hear if it refuses."""
+        return any(dialled == host and behind for dialled, behind in self._dialled)
+
     def refused(self, host: str) -> None:
         for key in [key for key in self._dialled if key[0] == host]:
             if (knock := self._dialled.pop(key, None)) and knock.behind:

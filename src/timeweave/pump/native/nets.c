@@ -2,9 +2,12 @@
 #include "internal.h"
 
 #define DRIFT 1e-4       /* how fast two hosts' clocks may part */
+#define JUMP_S 0.1       /* by which a delay must pass its frame's round trip to show a new clock */
 #define LEAST_DELAY_S 1e-6
 #define NOISE_SHARE 0.4  /* the quantile of the delays that stands for them */
 #define NOISE_STEP 0.03  /* of that, with each frame */
+
+static const Floor UNKNOWN = {INFINITY, INFINITY, 0, 0};
 
 enum { FEW_SAMPLES = 8, MOST_HIDDEN_BYTES = 32 << 10 };
 enum { LINK_TRIPS = 8, NET_TRIPS = 128, NOISE_FRAMES = 64 }; /* in a running mean */
@@ -15,11 +18,10 @@ Net *pump_net(Pump *pump, int links, int hosts, const Policy *policy) {
     net->open_s = INFINITY, net->lost_s = -INFINITY;
     net->links = zeroed((size_t)((net->link_count = links) + hosts) * sizeof(Link));
     net->floors = zeroed((size_t)(net->host_count = hosts) * sizeof(Floor));
-    Floor unknown = {INFINITY, INFINITY, 0, 0};
     for (Link *link = net->links; link < net->links + links + hosts; link++)
         list_init(&link->waiting), list_init(&link->blocked), list_init(&link->counted), link->pace = 1;
-    for (int i = 0; i < hosts; i++) net->floors[i] = unknown;
-    for (int i = 0; i < HOP_CLASSES; i++) net->unexplained[i] = unknown;
+    for (int i = 0; i < hosts; i++) net->floors[i] = UNKNOWN;
+    for (int i = 0; i < HOP_CLASSES; i++) net->unexplained[i] = UNKNOWN;
     list_init(&net->node);
     list_init(&net->blocked);
     list_init(&net->counted);
@@ -168,12 +170,19 @@ static double own_time_s(const Path *path, const Header *answer) {
     return path->latency_s + answer->answered_length / path->bytes_per_s;
 }
 
+/* No part of a round trip is longer than the whole. If one seems so, its host has booted again. */
+static bool shows_new_clock(double delay_s, const Header *answer, double now_s) {
+    return delay_s > now_s - answer->sent_s + JUMP_S;
+}
+
 /* How much later than it might a frame reached a relay, by that relay's stamp in its lane. */
-static double relay_delay_s(Link *relay, const uint8_t *lane, double soonest_s, double now_s) {
+static double relay_delay_s(Link *relay, const Header *answer, const uint8_t *lane, double soonest_s,
+                            double now_s) {
     uint32_t stamp;
     memcpy(&stamp, lane + sizeof(uint64_t), sizeof stamp);
     uint32_t offset = stamp - ticks(soonest_s), least = relay->offset + ticks(DRIFT * (now_s - relay->offset_s));
-    relay->offset = !relay->offset_s || (int32_t)(offset - least) < 0 ? offset : least;
+    double delay_s = (int32_t)(offset - least) * STAMP_S;
+    relay->offset = !relay->offset_s || delay_s < 0 || shows_new_clock(delay_s, answer, now_s) ? offset : least;
     relay->offset_s = now_s;
     return (offset - relay->offset) * STAMP_S;
 }
@@ -192,7 +201,7 @@ static void note_legs(Net *net, const uint8_t *frame, const Task *task, int legs
         double late_s = delay_s;
         if (end < links && leg < answer.hops) {
             const uint8_t *lane = frame + sizeof answer + leg * LANE_BYTES;
-            late_s = relay_delay_s(&net->links[path->links[links + leg]], lane, soonest_s, now_s);
+            late_s = relay_delay_s(&net->links[path->links[links + leg]], &answer, lane, soonest_s, now_s);
         }
         if (tie_pays(task, path, first)) {
             draw(net, (Sample){(int32_t)answer.path, first, end, (float)(late_s - before_s)});
@@ -232,7 +241,9 @@ static void measure(Net *net, const uint8_t *frame, const Task *task, double arr
     }
     double own_s = own_time_s(path, answer);
     double there_s = answer->received_s - answer->sent_s - own_s;
-    lower(floor, there_s, arrived_s - answer->answered_s - path->latency_s, arrived_s);
+    double back_s = arrived_s - answer->answered_s - path->latency_s;
+    if (shows_new_clock(fmax(there_s - floor->there_s, back_s - floor->back_s), answer, now_s)) *floor = UNKNOWN;
+    lower(floor, there_s, back_s, arrived_s);
     Floor *unexplained = &net->unexplained[LESSER(path->link_count, HOP_CLASSES - 1)];
     double least_s = (floor->there_s + floor->back_s) / 2;
     lower(unexplained, least_s, 0, arrived_s);
