@@ -3,6 +3,7 @@
 import gc
 import random
 import time
+import weakref
 
 import numpy as np
 import pytest
@@ -232,3 +233,27 @@ def test_a_long_messages_memory_is_given_back(bed, monkeypatch):
         eventually(lambda: len(long_segments()) <= before)
         first.send(np.ones(1), 1, tag=9)
         listening.wait()
+
+
+@pytest.mark.cluster
+def test_routes_that_were_listening_go_with_their_subgroup(bed):
+    def work(group):
+        with group.subgroup(range(3)) as subgroup:
+            if group.rank == 1:
+                subgroup.send(np.ones(1), 0)
+            elif group.rank == 0:
+                subgroup.recv(np.ones(1))
+                routes.extend(
+                    weakref.ref(r.group._channel) for r in subgroup._pairs._routes.values()
+                )
+            else:
+                group.barrier()
+        if group.rank < 2:
+            group.barrier()
+        group.subgroup([group.rank]).close()  # a parent keeps its closed subgroups until the next
+
+    routes = []
+    with Job(bed, [1, 1, 1]).groups() as groups:
+        succeed(work, groups)
+        assert len(routes) == 2
+        eventually(lambda: gc.collect() >= 0 and not any(each() for each in routes))

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import logging
+import sys
 import threading
+import traceback
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -18,12 +20,7 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-
-class _ThreadState(threading.local):
-    is_calling_back = False
-
-
-_callbacks_lock, _thread_state = threading.RLock(), _ThreadState()
+_callbacks_lock = threading.RLock()
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,6 +41,16 @@ def when_done(future: Future, action: Callable[[], object]) -> None:
     future.add_done_callback(lambda _: once.pop()())
 
 
+def _call_back(callback: Callable[[Any], object], notifier: Notifier) -> None:
+    callback(notifier)
+
+
+def _is_calling_back() -> bool:
+    """From the stack, since Ctrl-C could leave a flag set. It is asked only after a failure."""
+    frames = traceback.walk_stack(sys._getframe())
+    return any(frame.f_code is _call_back.__code__ for frame, _ in frames)
+
+
 class Notifier:
     """An outcome that is set once, and the callbacks that wait for it."""
 
@@ -61,15 +68,7 @@ class Notifier:
             if self.outcome is None:
                 self.callbacks.append(callback)
                 return
-        self._call_back(callback)
-
-    def _call_back(self, callback: Callable[[Self], object]) -> None:
-        outer = _thread_state.is_calling_back
-        try:
-            _thread_state.is_calling_back = True
-            callback(self)
-        finally:
-            _thread_state.is_calling_back = outer
+        _call_back(callback, self)
 
     def run_callbacks(self, on_own_thread: bool) -> None:
         """For the group's own use, once `outcome` is set."""
@@ -77,7 +76,7 @@ class Notifier:
             callbacks, self.callbacks = self.callbacks, []
         for callback in callbacks:
             try:
-                self._call_back(callback)
+                _call_back(callback, self)
             except BaseException as error:
                 if not on_own_thread and not isinstance(error, Exception):
                     raise
@@ -85,7 +84,7 @@ class Notifier:
 
     @property
     def _way_of_looking(self) -> Way:
-        return Way.IN_CALLBACK if _thread_state.is_calling_back else Way.POLLED
+        return Way.IN_CALLBACK if _is_calling_back() else Way.POLLED
 
 
 class Pending(Notifier):
@@ -123,7 +122,7 @@ class Pending(Notifier):
             if type(outcome := self.outcome) is Receipt:
                 return outcome
             assert isinstance(outcome, CollectiveError)
-            if threading.get_ident() == self._starter and not _thread_state.is_calling_back:
+            if threading.get_ident() == self._starter and not _is_calling_back():
                 self.has_raised = True
             raise outcome
         except BaseException:

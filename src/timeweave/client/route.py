@@ -175,6 +175,7 @@ class Route:
         tag, length = HEADER.unpack_from(frame.data)
         end = HEADER.size + length
         if error := pending.error:
+            pending.has_raised = True  # to the route: it is no call of the program's
             if isinstance(error, OutcomeUnknown) and end <= reach:
                 payload = frame[HEADER.size : end]
                 self._pairs.doubt(self, int(pending.step), tag, payload, self.fail(error))
