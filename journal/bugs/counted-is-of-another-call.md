@@ -8,7 +8,7 @@ A tester, which was a model that had written none of the code, found it on 0.3.0
 
 **Fix.** `client/errors_met.py` notes an error when it reaches the program, with the way in which it did. A call that raised comes
 before one that was polled, and that before one seen in a callback. An error from a subgroup, or from before the last reform, is
-the answer only until another call starts.
+the answer until another call starts in the group that raised it.
 
 **Test.** `a_background_call_counts_and_the_next_does_not` in `tests/client/simulation/test_elastic.py`, which also catches the
 bug when it is planted again.

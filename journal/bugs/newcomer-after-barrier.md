@@ -7,9 +7,10 @@ and 0.
 
 **Cause.** If nothing had raised, any committed step was taken for the state.
 
-**Fix.** One rule, in `client/newcomer.py`: a rank has the state once a call or a send with its own data counts, and so does every
-broadcast or receive that was to bring it data. It covers subgroups and messages. The rank sends the steps and messages that are
-in doubt as conditions, and the reform applies them after it has settled those.
+**Fix.** One rule, in `client/newcomer.py`: a rank has the state once every broadcast or receive that was to bring it data has
+returned, and a call or a send with its own data counts ([a first version](newcomer-half-state.md) asked less). It covers
+subgroups and messages. The rank sends the steps and messages that are in doubt as conditions, and the reform applies them after
+it has settled those.
 
 **Test.** `a_barrier_brings_no_state` in `tests/client/simulation/test_programs.py`, which also catches the bug when it is planted
 again.

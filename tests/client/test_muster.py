@@ -47,3 +47,14 @@ def test_a_busy_process_is_not_waited_for_and_not_judged():
 
 def test_a_split_with_no_largest_side_is_left_to_the_blame():
     assert settle(["h0 h1", "h2 h3", "h4"])[0] == Contacts()
+
+
+def test_all_are_told_of_an_agent_whose_address_they_may_lack():
+    muster, members = Muster({1}), JOINS[:-1]
+    restarted = replace(JOINS[-1], incarnation=2)
+    muster.contacts(members, [Asking(each, 0, 0) for each in members], (), 0)
+    answered = replace(members[0], anchor=muster.anchor, reaches_anchor=True)
+    assert not muster.has_question_for(answered)
+    muster.contacts(members, [Asking(each, 0, 0) for each in (*members, restarted)], (), 0)
+    assert muster.anchor.fresh == ((restarted.host, 2),)
+    assert muster.has_question_for(answered)

@@ -137,7 +137,7 @@ def test_the_plainest_error_is_the_one_that_counted_is_about():
     for way in reversed([each for each in Way if each is not Way.RAISED_ELSEWHERE]):
         met.note(way, book, way.value)
         met.note(way, book, -1)
-        assert met.first() == (book, way.value)
+        assert met.in_question() == [(book, way.value)]
 
 
 @pytest.fixture
@@ -202,6 +202,37 @@ def test_one_connection_that_has_found_the_leader_spares_its_siblings_the_wait(
     for each in first, first.sibling():
         each.call("GET", "/")
     assert asked == [0, 1, 1]
+
+
+@pytest.mark.parametrize(
+    ("returned", "raised", "state_step"),
+    [
+        ("all_gather", "broadcast", None),
+        ("all_gather broadcast", "broadcast", None),
+        ("", "all_gather", None),
+        ("broadcast", "all_gather", 1),
+        ("all_gather broadcast", "barrier", -1),
+    ],
+)
+def test_a_call_that_raised_may_have_cut_the_sharing_short(agent, returned, raised, state_step):
+    group = agent.group
+    group._newcomers["g"] = Newcomer()
+    calls = {
+        "all_gather": lambda: group.start.all_gather(np.zeros(2), np.ones(1)),
+        "broadcast": lambda: group.start.broadcast(np.zeros(1), root=1),
+        "barrier": group.start.barrier,
+    }
+    for name in returned.split():
+        pending = calls[name]()
+        agent.commit()
+        pending.wait()
+    pending = calls[raised]()
+    agent.hold()
+    agent.send(ipc.Failed("a fault", certain=False))
+    with pytest.raises(OutcomeUnknown):
+        pending.wait()
+    request, _ = reform(agent, agent.step)
+    assert (None if request.lacks_state else request.state_step) == state_step
 
 
 def test_half_of_a_call_does_not_end_a_newcomers_standing(agent):

@@ -51,8 +51,8 @@ class Sounding:
         return self._is_here or (self._test.reached if self._test else None)
 
     async def _begin(self, request: Join) -> None:
-        host, incarnation, survivors = self.anchor
-        members = (Member(host, incarnation, ()),)
+        host, incarnation, survivors, fresh = self.anchor
+        members = tuple(Member(*agent, ()) for agent in ((host, incarnation), *fresh))
         with contextlib.suppress(TimeweaveError):  # then this host has no evidence to give
             await self._door.prepare(Membership(request.job, request.group, 0, members))
             if not self._is_here and host in self._door.node.site.fabric.topology.index:

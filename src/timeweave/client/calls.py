@@ -86,7 +86,7 @@ class Calls:
             operation = channel.programs.apply(kind, outs, datas, options, key, self.label)
             pending = channel.submit(operation, self._awaited)
             if channel.ledger.met.elsewhere:
-                channel.ledger.met.elsewhere.clear()
+                channel.ledger.met.note_start()
             if self._standing.newcomers:
                 self._note_standing(kind, pending.step, options)
             return pending
@@ -100,7 +100,7 @@ class Calls:
         if kind is Compiler.broadcast:
             gives = type(options[0]) is int and options[0] in self._ranks
             gets = not gives or len(self._ranks) > 1
-        self._standing.note(self._channel.ledger, step, gives, gets)
+        self._standing.note(self._channel.ledger, step, gives, gets, is_message=False)
 
     def refuse(
         self, name: str, error: BaseException, outs: list[np.ndarray], datas: list[np.ndarray]

@@ -462,7 +462,7 @@ class Channel:
 
     def _has_lost_an_agent(self, verdict: ipc.Failed) -> bool:
         agents = (member.incarnation for member in self.seat.membership.members)
-        return self.agent.incarnation not in agents
+        return verdict.agent_gone or self.agent.incarnation not in agents
 
     def _new_attempt(self) -> Resumption:
         return Resumption(self.seat, self.ledger.committed, lambda: self._nudges.put(None))

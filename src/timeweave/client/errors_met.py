@@ -6,10 +6,13 @@ reaches the program is noted with the way in which it did, and the first of the 
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple, NoReturn, Protocol
 
 from timeweave.errors import OutcomeUnknown
+
+MAX_ELSEWHERE = 256  # errors in subgroups that the program has left behind
 
 
 class Way(IntEnum):
@@ -24,9 +27,13 @@ class Book(Protocol):
     """Numbers one generation's collectives, or its messages."""
 
     unreachable: tuple[str, ...]  # the hosts that their failure is blamed on
+    met: ErrorsMet
 
     def verdict(self, number: float) -> bool | None:
         """Whether that one counts, or None while that is not known."""
+
+    def has_returned(self, number: float) -> bool:
+        """Whether that one has ended well by itself, with no reform."""
 
 
 class Entry(NamedTuple):
@@ -36,6 +43,11 @@ class Entry(NamedTuple):
     @property
     def verdict(self) -> bool | None:
         return self.book.verdict(self.number)
+
+    @property
+    def has_returned(self) -> bool:
+        """To the program, which an exception may have prevented."""
+        return self.book.has_returned(self.number) and not self.book.met.has_raised_for(self)
 
 
 class Unknown:
@@ -51,35 +63,54 @@ class Unknown:
         return "Unknown"
 
 
+Elsewhere = dict[
+    tuple[str, str], Entry
+]  # by the group whose reform it is for, and that which raised
+
+
 class ErrorsMet:
     """In one generation of a group."""
 
-    def __init__(self, lineage: tuple[str, ...] = (), elsewhere: dict[str, Entry] | None = None):
-        """`elsewhere` is shared by a launch's groups, and is emptied whenever a call starts."""
+    def __init__(self, lineage: tuple[str, ...] = ("",), elsewhere: Elsewhere | None = None):
+        """`elsewhere` is shared by a launch's groups."""
         self.elsewhere = {} if elsewhere is None else elsewhere
-        self._lineage, self._is_over = lineage, False
+        self._lineage, self._name, self._is_over = lineage, lineage[-1], False
         self._met: dict[Way, Entry] = {}
+        self._raised: set[tuple[int, float]] = set()
 
     @property
     def has_raised(self) -> bool:
-        return any(way < Way.RAISED_ELSEWHERE for way in self._met.copy())
+        return bool(self._raised)
+
+    def has_raised_for(self, entry: Entry) -> bool:
+        return (id(entry.book), entry.number) in self._raised
 
     def note(self, way: Way, book: Book, number: float) -> None:
         entry = Entry(book, number)
         if not self._is_over:
             self._met.setdefault(way, entry)
         if way < Way.RAISED_ELSEWHERE:
-            for group in self._lineage if self._is_over else self._lineage[:-1]:
-                self.elsewhere.setdefault(group, entry)
+            self._raised.add((id(book), number))
+            for asker in self._lineage if self._is_over else self._lineage[:-1]:
+                self.elsewhere.setdefault((asker, self._name), entry)
+            self._drop(list(self.elsewhere)[:-MAX_ELSEWHERE])
 
-    def first(self) -> Entry | None:
-        met = self._met.copy()
-        if self._lineage and (entry := self.elsewhere.get(self._lineage[-1])):
-            met[Way.RAISED_ELSEWHERE] = entry
-        return met[min(met)] if met else None
+    def note_start(self) -> None:
+        """A call has started in this group, so the program has dealt with what raised in it."""
+        self._drop((asker, self._name) for asker in self._lineage)
+
+    def in_question(self) -> list[Entry]:
+        """Several only if each is the first of another subgroup, since then any may be meant."""
+        met = {way: [entry] for way, entry in self._met.copy().items()}
+        if others := [each for key, each in self.elsewhere.copy().items() if key[0] == self._name]:
+            met[Way.RAISED_ELSEWHERE] = others
+        return met[min(met)] if met else []
 
     def close(self) -> None:
         self._is_over = True
         self._met.clear()
-        for group in self._lineage[-1:]:
-            self.elsewhere.pop(group, None)
+        self._drop(key for key in list(self.elsewhere) if key[0] == self._name)
+
+    def _drop(self, keys: Iterable[tuple[str, str]]) -> None:
+        for key in keys:
+            self.elsewhere.pop(key, None)

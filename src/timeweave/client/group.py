@@ -24,7 +24,7 @@ from timeweave.client.bell import Shielded
 from timeweave.client.calls import Calls
 from timeweave.client.channel import FORKED, Channel
 from timeweave.client.environment import Identity, identify
-from timeweave.client.errors_met import Entry, ErrorsMet, Unknown
+from timeweave.client.errors_met import Elsewhere, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.hazards import own_hazards
@@ -165,7 +165,7 @@ class Group:
         self._subgroups: list[Group] = []
         # A route's calls are not the program's, which sees only their messages.
         kin = None if family_of(request.group) else parent
-        self._elsewhere: dict[str, Entry] = kin._elsewhere if kin else {}
+        self._elsewhere: Elsewhere = kin._elsewhere if kin else {}
         self._newcomers: dict[str, Newcomer] = kin._newcomers if kin else {}
         self._pid = os.getpid()
         self._admission: Admission | None = None  # these two until a reform has returned
@@ -189,7 +189,7 @@ class Group:
         self._channel.ledger.met = ErrorsMet(names, self._elsewhere)
         self._newcomers.pop(names[-1], None)
         if seat.is_newcomer and self.can_reform:
-            self._newcomers[names[-1]] = Newcomer()
+            self._newcomers[names[-1]] = Newcomer(len(answer.newcomers) < self.size)
         standing = Standing(names, self.generation, self._newcomers)
         if hasattr(self, "start"):
             self.start.follow(self._channel, standing)
@@ -428,13 +428,11 @@ class Group:
         departure = old.departure if old.failure else Departure.EXITED  # of its own accord
         pairs.close()
         old.close()
-        met = old.ledger.met.first()
+        blames = (each.book.unreachable for each in reversed(old.ledger.met.in_question()))
         request = old.seat.request(
             old.failure,
             progress=old.ledger.progress,
-            unreachable=old.unreachable
-            or pairs.unreachable
-            or (met.book.unreachable if met else ()),
+            unreachable=old.unreachable or pairs.unreachable or next(filter(None, blames), ()),
             messages=pairs.last_messages(),
             doubts=pairs.doubts(),
             departure=departure,
@@ -477,11 +475,11 @@ class Group:
 
     def _counted(self) -> bool:
         ledger = self._channel.ledger
-        if not (met := ledger.met.first()):
-            return True
-        if (verdict := met.verdict) is not None:
-            return verdict
-        if met.book in (ledger, self._pairs):
+        entries = ledger.met.in_question()
+        verdicts = {each.verdict for each in entries}
+        if verdicts <= {True} or verdicts == {False}:
+            return False not in verdicts
+        if entries[0].book in (ledger, self._pairs):
             return cast(bool, Unknown("the controllers no longer know how its generation ended"))
         return cast(bool, Unknown("it is a subgroup's, whose own reform() settles it"))
 

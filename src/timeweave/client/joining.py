@@ -128,8 +128,8 @@ class Joiner:
                     agent = None
             raise self._refusal(request, answer, time.monotonic() - start_s)
         except BaseException:
-            if self._attempt[0] and request.generation >= 0 and not stop:
-                self._agent = agent  # which stands in for this process, if it stops meanwhile
+            if request.generation >= 0 and not stop and (self._attempt[0] or not answer.left_out):
+                self._agent = agent  # which speaks for this process until it asks again
             elif agent is not None:
                 agent.close()
             raise

@@ -89,6 +89,9 @@ class Ledger:
             return False
         return True if self._settled or step <= self.returned else None
 
+    def has_returned(self, step: float) -> bool:
+        return step <= self.returned
+
     def note_held(self, message: ipc.Held) -> OpenCall:
         """Only the fact, which must be kept whatever becomes of the work that follows."""
         index = 0

@@ -109,9 +109,10 @@ class Pairs:
         transfer = Transfer(self, arrays[0], peer, int(tag), incoming)
         self.numbered = transfer.number
         self._hand_over(lambda: self._post(transfer), even_if_failed=True)
-        self.met.elsewhere.clear()
+        if self.met.elsewhere:
+            self.met.note_start()
         if self._standing.newcomers:
-            self._standing.note(self, transfer.number, gives=not incoming, gets=incoming)
+            self._standing.note(self, transfer.number, not incoming, incoming, is_message=True)
         return transfer
 
     def abort(self, reason: str) -> None:
@@ -139,7 +140,7 @@ class Pairs:
         """A call has raised, which began when `numbered` was this."""
         number = self.numbered if self.numbered > numbered_before else math.inf
         self.note_raised_at(number)
-        self._standing.note(self, number, gives=not incoming, gets=incoming)
+        self._standing.note(self, number, not incoming, incoming, is_message=True)
 
     def note_raised_at(self, number: float) -> None:
         self.met.note(Way.MESSAGE_RAISED, self, number)
@@ -151,6 +152,9 @@ class Pairs:
         if number in self._unfinished or (self.doubt_of(number) and not self._settled):
             return None
         return number not in self._lost
+
+    def has_returned(self, number: float) -> bool:
+        return bool(self.verdict(number)) and not self.doubt_of(number)
 
     def doubt_of(self, number: float) -> Message | None:
         return next(

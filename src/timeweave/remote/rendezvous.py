@@ -45,6 +45,7 @@ class Anchor(NamedTuple):
     host: str
     incarnation: int
     survivors: tuple[str, ...] = ()  # the hosts that have come
+    fresh: tuple[tuple[str, int], ...] = ()  # their agents that the others may have yet to hear of
 
 
 class Progress(msgspec.Struct, frozen=True):

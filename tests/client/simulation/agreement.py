@@ -219,9 +219,11 @@ class Generation:
         else:
             self._begin()
 
-    def _end(self, reason: str, blamed: tuple, resumable=False, departure=Departure.NONE) -> None:
+    def _end(
+        self, reason: str, blamed: tuple, resumable=False, departure=Departure.NONE, gone=False
+    ) -> None:
         if not self.verdict:
-            self.verdict, self._waiting_for = (reason, blamed, resumable, departure), set()
+            self.verdict, self._waiting_for = (reason, blamed, resumable, departure, gone), set()
             certain = not self._committed and self._kernel.random.random() < 0.7
             for client, seat in self._clients.items():
                 self._post(
@@ -257,7 +259,7 @@ class Generation:
         silent_s = {}
         for agent, member in zip(self.agents, self._membership.members, strict=True):
             if agent.dead and self._kernel.random.random() < 0.5:
-                self._end(f"host {agent.host} is dead: its agent has stopped", ())
+                self._end(f"host {agent.host} is dead: its agent has stopped", (), gone=True)
             own_s = [] if agent.dead else map(agent.node.silent_s, member.ranks)
             silent_s[agent.host] = max(now_s - min(agent.frozen_s, agent.cut_s), 0, *own_s)
         host = max(silent_s, key=silent_s.get)

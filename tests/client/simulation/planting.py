@@ -29,7 +29,7 @@ def outsiders_oust_members(monkeypatch):
     monkeypatch.setattr(generations, "_reform", reform)
 
 
-def nothing(*_):
+def nothing(*_, **__):
     return None
 
 

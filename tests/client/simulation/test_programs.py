@@ -122,6 +122,7 @@ def a_subgroups_call_raises_and_its_parent_reforms():
     def work(group):
         with group.subgroup(range(3)) as part:
             part.abort() if group.rank == 0 else fails(add_up, part)
+        group.subgroup(range(3), "another").barrier()
         return group.reform().counted, group.reform().counted
 
     with staged(3) as stage:
@@ -279,6 +280,19 @@ def an_agent_restarts_between_two_tries_of_a_reform():
     with staged(3) as stage, pytest.MonkeyPatch.context() as patch:
         patch.setattr(joining.Joiner, "_ask", interrupt)
         expect(stage.results(stage.launch(work, range(3))), 3, 3, 3)
+
+
+def a_rank_is_slow_to_try_its_reform_again():
+    def work(group):
+        group.barrier()
+        if group.rank == 2:
+            group.arrival_timeout_s = 1
+            fails(group.reform)
+        stage.sleep(20)
+        return group.reform().members
+
+    with staged(3) as stage:
+        expect(stage.results(stage.launch(work, range(3))), *[(0, 1, 2)] * 3)
 
 
 def an_agent_pauses_as_its_rank_is_admitted():
@@ -459,8 +473,8 @@ def a_launch_whose_hosts_all_died_starts_elsewhere():
 
 
 def barriers_give(monkeypatch):
-    def note(self, book, number, gives, gets, real=newcomer.Standing.note):
-        real(self, book, number, True, gets)
+    def note(self, book, number, gives, gets, is_message, real=newcomer.Standing.note):
+        real(self, book, number, True, gets, is_message)
 
     monkeypatch.setattr(newcomer.Standing, "note", note)
 
@@ -480,11 +494,11 @@ def judged_before_the_settlement(monkeypatch):
 
 
 def errors_elsewhere_are_ignored(monkeypatch):
-    def first(self, real=errors_met.ErrorsMet.first):
+    def in_question(self, real=errors_met.ErrorsMet.in_question):
         self.elsewhere.clear()
         return real(self)
 
-    monkeypatch.setattr(errors_met.ErrorsMet, "first", first)
+    monkeypatch.setattr(errors_met.ErrorsMet, "in_question", in_question)
 
 
 def only_own_failures_are_forgotten(self):
@@ -550,6 +564,7 @@ BUGS = {
     ),
     a_reform_falls_into_a_restart: planting(deaths.Deaths, "is_restarting", nothing),
     an_agent_restarts_between_two_tries_of_a_reform: the_socket_is_dropped,
+    a_rank_is_slow_to_try_its_reform_again: the_socket_is_dropped,
     an_agent_pauses_as_its_rank_is_admitted: a_slow_agent_is_hung_up_on,
     subgroups_are_made_after_a_restart_with_no_controller: planting(
         offspring.Offspring, "advance", nothing
@@ -578,9 +593,7 @@ BUGS = {
 
 
 @pytest.mark.parametrize("scenario", BUGS, ids=lambda each: each.__name__)
-def test_the_program_ends_well(scenario, request):
-    if scenario in (a_rank_has_finished_before_a_restart, a_rank_finishes_during_a_restart):
-        request.applymarker(pytest.mark.xfail(strict=True, reason="a lost agent has no type"))
+def test_the_program_ends_well(scenario):
     scenario()
 
 

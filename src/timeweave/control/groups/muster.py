@@ -35,13 +35,16 @@ class Asking(NamedTuple):
 class Muster:
     """For one generation's end."""
 
-    def __init__(self) -> None:
+    def __init__(self, known: Collection[int] = ()) -> None:
+        """`known` are the incarnations of that generation's agents."""
         self.anchor: Anchor | None = None
+        self._known = known
         self._since_s = 0.0
         self._outnumbered: list[frozenset[str]] = []  # the sides of earlier anchors
 
     def has_question_for(self, join: Join) -> bool:
-        return bool(self.anchor) and _can_answer(join) and self._answer_of(join) is None
+        is_open = self._answer_of(join) is None or join.anchor != self.anchor
+        return bool(self.anchor) and _can_answer(join) and is_open
 
     def contacts(
         self, members: Sequence[Join], came: Sequence[Asking], blamed: Collection[str], now_s: float
@@ -83,6 +86,10 @@ class Muster:
                 first.host, first.incarnation, hosts * (len(hosts) <= MAX_NAMED_HOSTS)
             )
             self._since_s = now_s
+        if self.anchor:  # An agent can answer another only if it has its address.
+            agents = ((each.join.host, each.join.incarnation) for each in came)
+            fresh = {each for each in agents if each[1] not in self._known}.union(self.anchor.fresh)
+            self.anchor = self.anchor._replace(fresh=tuple(sorted(fresh)[:MAX_NAMED_HOSTS]))
         return bool(fit)
 
     def _answer_of(self, join: Join) -> bool | None:

@@ -100,7 +100,9 @@ class _Meeting:
         if record != self.record:
             self.record, self.encoded, self.broken = record, {}, record.broken if record else ""
             self.departure = record.departure if record else Departure.NONE
-            self.waiting, self.muster = Wait("its group has yet to hear of it"), Muster()
+            self.waiting = Wait("its group has yet to hear of it")
+            members = record.membership.members if record else ()
+            self.muster = Muster({member.incarnation for member in members})
             if record:  # one that was replaced must ask again, which a dead process cannot
                 self._forget_rivals(record)
             self.changed.notify()
