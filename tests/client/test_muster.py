@@ -1,5 +1,8 @@
 """Which hosts a reform keeps, from their answers on whether they reach the anchor."""
 
+from math import inf
+
+import pytest
 from msgspec.structs import replace
 
 from timeweave.control.groups.muster import PATIENCE_S, QUIET_S, Asking, Contacts, Muster
@@ -58,3 +61,26 @@ def test_all_are_told_of_an_agent_whose_address_they_may_lack():
     muster.contacts(members, [Asking(each, 0, 0) for each in (*members, restarted)], (), 0)
     assert muster.anchor.fresh == ((restarted.host, 2),)
     assert muster.has_question_for(answered)
+
+
+@pytest.mark.parametrize("keeps_asking", [False, True], ids=["paused", "unplugged"])
+@pytest.mark.parametrize("back_s", [4.6, 7, inf])
+def test_an_anchor_that_fails_midway_takes_no_late_host_with_it(keeps_asking, back_s):
+    """h0 is away from 0.5 s, when h3 and h4 come. A try fails after 4 s."""
+    muster, joins, began_s = Muster({1}), list(JOINS), {}
+    for tick in range(300):
+        now_s = tick / 10
+        is_away = 0.5 <= now_s < back_s
+        for i, join in enumerate(joins[: 3 if now_s < 0.5 else 5] if muster.anchor else ()):
+            since_s = began_s.setdefault((i, muster.anchor), now_s)
+            is_cut = is_away and (i == 0) != (muster.anchor.host == "h0")
+            if join.anchor != muster.anchor or not join.reaches_anchor:
+                answer = not is_cut or (False if now_s > since_s + 4 else None)
+                if i or keeps_asking or not is_away:
+                    joins[i] = replace(join, anchor=muster.anchor, reaches_anchor=answer)
+        quiet = is_away and not keeps_asking
+        came = [Asking(each, 0, 0.5 if quiet and not i else now_s) for i, each in enumerate(joins)]
+        contacts = muster.contacts(joins, came[: 3 if now_s < 0.5 else 5], (), now_s)
+        if contacts is not None and now_s >= 0.5:
+            break
+    assert contacts is not None and contacts.beyond <= {"h0"}

@@ -51,7 +51,7 @@ class Sounding:
         return self._is_here or (self._test.reached if self._test else None)
 
     async def _begin(self, request: Join) -> None:
-        host, incarnation, survivors, fresh = self.anchor
+        host, incarnation, survivors, fresh, _ = self.anchor
         members = tuple(Member(*agent, ()) for agent in ((host, incarnation), *fresh))
         with contextlib.suppress(TimeweaveError):  # then this host has no evidence to give
             await self._door.prepare(Membership(request.job, request.group, 0, members))

@@ -6,50 +6,69 @@ and a call or a send with its own data counts. The reform that settles those in 
 
 An error cuts the sharing short, whatever its verdict. And what a rank gives before anything has
 been brought to it may be a request for the state, so that must be a collective, and must return.
+
+If all are newcomers, they can be sharing only a checkpoint. That is over for good once a collective
+counts after something has been brought, and a receive whose error nobody has met is no part of it.
 """
 
 from __future__ import annotations
 
 from collections.abc import Callable
+from itertools import chain
+from typing import NamedTuple
 
 from timeweave.client.errors_met import Book, Entry
 
 LEAST_KEPT = 16  # entries, before a look for those that no longer matter
 
 
+class _Gift(NamedTuple):
+    entry: Entry
+    must_return: bool
+    ends_sharing: bool
+
+
+class _Receipt(NamedTuple):
+    entry: Entry
+    is_message: bool
+
+
 class Newcomer:
     def __init__(self, has_keepers: bool = True) -> None:
-        """With no keepers, nobody has a state to bring."""
-        self._may_be_asking, self._has_given = has_keepers, False
-        self._gifts: list[tuple[Entry, bool]] = []  # until one is enough; and if it must return
-        self._receipts: dict[tuple[str, int], list[Entry]] = {}  # by group and generation
+        self._has_keepers = has_keepers
+        self._has_asked = self._has_given = self._has_shared = False
+        self._gifts: list[_Gift] = []  # that may yet make a difference
+        self._receipts: dict[tuple[str, int], list[_Receipt]] = {}  # by group and generation
         self._noted, self._tidy_at = 0, LEAST_KEPT
 
     def note(
         self, place: tuple[str, int], entry: Entry, gives: bool, gets: bool, is_message: bool
     ) -> None:
         """A subgroup that has reformed on its own repeats what it failed to bring."""
-        gives = gives and not (self._has_given or (is_message and self._may_be_asking))
-        if gives:
-            self._gifts.append((entry, self._may_be_asking))
+        if self._has_shared:
+            return
+        is_early = self._has_keepers and not self._has_asked
+        ends_sharing = not self._has_keepers and self._has_asked and not (is_message or gets)
+        if gives and (ends_sharing or not (self._has_given or (is_message and is_early))):
+            self._gifts.append(_Gift(entry, is_early, ends_sharing))
+            self._noted += 1
         if gets:
             if place not in self._receipts:
                 self._receipts = {p: e for p, e in self._receipts.items() if p[0] != place[0]}
-            self._receipts.setdefault(place, []).append(entry)
-            self._may_be_asking = False
-        self._noted += gives + gets
+            self._receipts.setdefault(place, []).append(_Receipt(entry, is_message))
+            self._has_asked, self._noted = True, self._noted + 1
         if self._noted >= self._tidy_at:
             self._tidy()
 
     def _tidy(self) -> None:
-        self._has_given = self._has_given or any(
-            each.has_returned if must_return else each.verdict for each, must_return in self._gifts
-        )
-        self._gifts = [each for each in self._gifts if each[0].verdict is None]
+        for entry, must_return, ends_sharing in self._gifts:
+            if entry.has_returned if must_return else entry.verdict:
+                self._has_given, self._has_shared = True, self._has_shared or ends_sharing
+        self._gifts = [each for each in self._gifts if each.entry.verdict is None]
         self._receipts = {
             place: left
-            for place, entries in self._receipts.items()
-            if (left := [each for each in entries if not each.has_returned])
+            for place, receipts in self._receipts.items()
+            if (left := [each for each in receipts if not each.entry.has_returned])
         }
         self._noted = len(self._gifts) + sum(map(len, self._receipts.values()))
         self._tidy_at = 2 * self._noted + LEAST_KEPT
@@ -57,12 +76,16 @@ class Newcomer:
     def conditions(self, is_being_settled: Callable[[Book], bool]) -> list[Entry] | None:
         """What must count for it to have the state. None if it lacks that in any case."""
         self._tidy()
-        if self._receipts:
-            return None
-        in_doubt = (each for each, must_return in self._gifts if not must_return)
-        return (
-            [] if self._has_given else [e for e in in_doubt if is_being_settled(e.book)][:1] or None
+        lacks_some = any(
+            self._has_keepers or not is_message or entry.book.met.has_raised_for(entry)
+            for entry, is_message in chain(*self._receipts.values())
         )
+        if self._has_shared or (self._has_given and not lacks_some):
+            return []
+        enough = (
+            g.entry for g in self._gifts if g.ends_sharing or not (lacks_some or g.must_return)
+        )
+        return [entry for entry in enough if is_being_settled(entry.book)][:1] or None
 
 
 class Standing:

@@ -46,6 +46,7 @@ class Anchor(NamedTuple):
     incarnation: int
     survivors: tuple[str, ...] = ()  # the hosts that have come
     fresh: tuple[tuple[str, int], ...] = ()  # their agents that the others may have yet to hear of
+    round: int = 0  # each asks for a new try
 
 
 class Progress(msgspec.Struct, frozen=True):

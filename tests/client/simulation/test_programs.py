@@ -71,13 +71,30 @@ def a_subgroups_broadcast_fails():
     expect(is_still_a_newcomer(calls), False, True, True)
 
 
-def a_subgroups_receive_is_unanswered():
+def a_subgroups_receive_fails():
     def calls(group):
         add_up(group)
-        if group.rank == 2:
-            group.subgroup(range(3)).irecv(np.zeros(1), 0)
+        part = group.subgroup(range(3))
+        fails(part.recv, np.zeros(1), 0) if group.rank == 2 else part.abort()
 
     expect(is_still_a_newcomer(calls), False, False, True)
+
+
+def a_receive_stays_open_beside_the_steps():
+    def calls(group):
+        add_up(group)
+        group.subgroup(range(3)).irecv(np.zeros(1), (group.rank + 1) % 3)
+
+    expect(is_still_a_newcomer(calls), False, False, False)
+
+
+def a_later_step_fails_in_its_broadcast():
+    def calls(group):
+        group.broadcast(np.zeros(1))
+        add_up(group)
+        fails(group.broadcast, np.zeros(1)) if group.rank else group.abort()
+
+    expect(is_still_a_newcomer(calls), False, False, False)
 
 
 def the_only_calls_are_in_subgroups():
@@ -486,6 +503,10 @@ def subgroups_are_not_looked_at(monkeypatch):
     monkeypatch.setattr(newcomer.Standing, "__init__", start)
 
 
+def keepers_are_assumed(monkeypatch):
+    monkeypatch.setattr(group, "Newcomer", lambda _: newcomer.Newcomer(has_keepers=True))
+
+
 def judged_before_the_settlement(monkeypatch):
     def conditions(self, _, real=newcomer.Newcomer.conditions):
         return real(self, lambda _: False)
@@ -545,7 +566,9 @@ def new_agents_for_all(self, resumed, _):
 BUGS = {
     a_barrier_brings_no_state: barriers_give,
     a_subgroups_broadcast_fails: subgroups_are_not_looked_at,
-    a_subgroups_receive_is_unanswered: subgroups_are_not_looked_at,
+    a_subgroups_receive_fails: subgroups_are_not_looked_at,
+    a_receive_stays_open_beside_the_steps: keepers_are_assumed,
+    a_later_step_fails_in_its_broadcast: keepers_are_assumed,
     the_only_calls_are_in_subgroups: subgroups_are_not_looked_at,
     a_newcomers_first_call_raises_and_counts: judged_before_the_settlement,
     a_subgroups_call_raises_and_its_parent_reforms: errors_elsewhere_are_ignored,

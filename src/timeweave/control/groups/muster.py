@@ -3,6 +3,10 @@
 An error's blame is 20 s old, and a link may have healed or broken since. So each host tries to
 reach one of them, the *anchor*. It settles the matter if no fewer ranks do so than cannot.
 Otherwise one of the latter is the next anchor. A host that gives no answer is judged by the blame.
+
+Hosts answer at different times, and the fault may be the anchor's. So an anchor that stops asking
+is replaced. And a host's failure stands only if those who reach the anchor still do so, promptly,
+in a further *round*.
 """
 
 from __future__ import annotations
@@ -14,6 +18,8 @@ from timeweave.remote.rendezvous import POLL_S, Anchor, Join
 
 FIRST_PROTOCOL = 4  # whose clients answer
 MAX_ANCHORS = 3
+MAX_ROUNDS = 6  # for one anchor, after which nobody is judged
+PROMPT_S = 1.5  # an answer that takes longer may be of an anchor that has only just come back
 MAX_NAMED_HOSTS = 512  # that a search for a way is told to prefer as relays
 QUIET_S = 1.25 * POLL_S  # a process that has not asked again for this long is busy
 PATIENCE_S = 10.0  # for one that keeps asking, but whose agent cannot tell
@@ -41,6 +47,8 @@ class Muster:
         self._known = known
         self._since_s = 0.0
         self._outnumbered: list[frozenset[str]] = []  # the sides of earlier anchors
+        self._failed: set[str] = set()  # the hosts that could not reach it, before this round
+        self._reached: frozenset[str] = frozenset()  # in this round, at the last look
 
     def has_question_for(self, join: Join) -> bool:
         is_open = self._answer_of(join) is None or join.anchor != self.anchor
@@ -58,7 +66,18 @@ class Muster:
             return Contacts()
         answers = [(each, self._answer_of(each.join)) for each in came]
         reached = frozenset(each.join.host for each, answer in answers if answer)
-        beyond = frozenset(each.join.host for each, answer in answers if answer is False) - reached
+        assert self.anchor
+        if reached - self._reached and now_s > self._since_s + PROMPT_S:
+            self._failed.clear()
+        self._reached = reached
+        failing = {each.join.host for each, answer in answers if answer is False} - reached
+        if failing - self._failed:
+            if self.anchor.round >= MAX_ROUNDS:
+                return Contacts(reached)
+            self._failed |= failing
+            self._ask(self.anchor._replace(round=self.anchor.round + 1), now_s)
+            return None
+        beyond = frozenset(self._failed) - reached
         for each, _ in answers:
             since_s = max(self._since_s, each.first_s)
             is_due = now_s < min(max(each.last_s, since_s) + QUIET_S, since_s + PATIENCE_S)
@@ -67,7 +86,6 @@ class Muster:
         near, far = (sum(len(j.ranks) for j in members if j.host in s) for s in (reached, beyond))
         if near >= far:
             return Contacts(reached, beyond)
-        assert self.anchor
         self._outnumbered.append(reached | {self.anchor.host})
         return self.contacts(members, came, blamed, now_s)
 
@@ -75,25 +93,29 @@ class Muster:
         self, members: Sequence[Join], came: Sequence[Asking], blamed: Collection[str], now_s: float
     ) -> bool:
         tried = frozenset().union(*self._outnumbered)
-        untried = [join for join in members if join.host not in tried and _can_answer(join)]
+        asking = {each.join.host for each in came if now_s < each.last_s + QUIET_S} - tried
+        untried = [join for join in members if join.host in asking and _can_answer(join)]
         fit = [join for join in untried if join.host not in blamed] or untried
         if not fit:
             self.anchor = None
         elif not (self.anchor and any(self.anchor[:2] == (j.host, j.incarnation) for j in fit)):
             first = min(fit, key=lambda join: min(join.ranks))
             hosts = tuple(sorted({each.join.host for each in came}))
-            self.anchor = Anchor(
-                first.host, first.incarnation, hosts * (len(hosts) <= MAX_NAMED_HOSTS)
-            )
-            self._since_s = now_s
+            named = hosts * (len(hosts) <= MAX_NAMED_HOSTS)
+            self._ask(Anchor(first.host, first.incarnation, named), now_s)
+            self._failed.clear()
         if self.anchor:  # An agent can answer another only if it has its address.
             agents = ((each.join.host, each.join.incarnation) for each in came)
             fresh = {each for each in agents if each[1] not in self._known}.union(self.anchor.fresh)
             self.anchor = self.anchor._replace(fresh=tuple(sorted(fresh)[:MAX_NAMED_HOSTS]))
         return bool(fit)
 
+    def _ask(self, anchor: Anchor, now_s: float) -> None:
+        self.anchor, self._since_s, self._reached = anchor, now_s, frozenset()
+
     def _answer_of(self, join: Join) -> bool | None:
-        is_asked = self.anchor and join.anchor and join.anchor[:2] == self.anchor[:2]
+        asked, own = self.anchor, join.anchor
+        is_asked = asked and own and (own[:2], own.round) == (asked[:2], asked.round)
         return join.reaches_anchor if is_asked else None
 
 
