@@ -124,6 +124,16 @@ class ThreadState:
         setattr(getcurrent(), name, value)
 
 
+class Crew:
+    def __init__(self, kernel: Kernel) -> None:
+        self._kernel = kernel
+
+    def run(self, work, *arguments) -> asyncio.Future:
+        result = self._kernel.loop.create_future()
+        OWNER.get().spawn(lambda: result.set_result(work(*arguments)))
+        return result
+
+
 class Beacon:
     """And the watch on it, since a simulated process is its own pulse."""
 
@@ -283,6 +293,8 @@ def simulated(seed: object, hosts: int):
             (agent_socket, "own_beacon", cluster.own_pulse),
             (clients, "Beacon", SimpleNamespace(of=lambda fd: Beacon(cluster.pulse_of(fd)))),
             (door, "set", Connections),
+            (door, "crew", Crew(kernel)),
+            (presence, "crew", Crew(kernel)),
             (door, "Controllers", lambda _: Controllers(cluster)),
             (joining, "Controllers", lambda _: Controllers(cluster)),
             (joining, "os", SimpleNamespace(getpid=lambda: OWNER.get().pid)),
