@@ -7,6 +7,8 @@ from datetime import timedelta
 import pytest
 import torch
 import torch.distributed as dist
+from torch.distributed._functional_collectives import allow_inflight_collective_as_graph_input_ctx
+from torch.testing._internal.two_tensor import TwoTensor
 
 from timeweave.client.torch import experts
 
@@ -71,6 +73,58 @@ def keywords_and_futures(group):
     group.reduce_scatter(output=(first := data()), input=each()).wait()
     group._reduce_scatter_base(outputTensor=(second := data(1)), inputTensor=data()).wait()
     return values, reduced if rank == 1 else reduced.shape, first, second
+
+
+def wrapped_tensors(group):
+    def summed(tensor):
+        dist.all_reduce(tensor := tensor.detach().clone(), group=group)
+        dist.broadcast(tensor, 1, group)
+        return tensor
+
+    pair = summed(TwoTensor(data(), 2 * data()))
+    gradient = torch.func.grad(lambda x: (x * summed(x)).sum())(data())
+    shape = summed(data().to("meta")).shape
+    return pair.a, pair.b, gradient, torch.func.functionalize(summed)(data()), shape
+
+
+def eager_calls_as_a_graphs_inputs(group):
+    with allow_inflight_collective_as_graph_input_ctx():
+        time.sleep(0.1 * rank)
+        dist.all_reduce(total := data(), group=group, async_op=True)
+        doubled = 2 * torch.ops._c10d_functional.wait_tensor(total)
+        dist.all_reduce(total, group=group, async_op=True).wait()
+    return doubled, torch._C._distributed_c10d._get_work_registry_size()
+
+
+def a_split_group_outlives_its_parent(group):
+    parent = dist.new_group(backend=dist.get_backend(group))
+    child = parent.split_group(list(range(size)), group_name=f"child of {parent.group_name}")
+    dist.barrier(parent)
+    dist.destroy_process_group(parent)
+    child.allreduce(total := data()).wait()
+    return total
+
+
+def half_floats_are_rounded_once():
+    for dtype, terms in (torch.bfloat16, [256, 1, 1, 2]), (torch.float16, [6e4, 6e4, -6e4, -6e4]):
+        dist.all_reduce(sparse := torch.tensor([terms[rank]], dtype=dtype).to_sparse())
+        listed = [torch.tensor([term * (rank == 0)], dtype=dtype) for term in terms]
+        dist.group.WORLD.allreduce(listed).wait()
+        assert sparse.dtype == dtype and sparse.to_dense().item() == listed[1].item() == sum(terms)
+
+
+def a_call_that_says_it_is_awaited_goes_on_by_itself():
+    """Rank 0 is late for a meeting inside its host, and then waits for something else."""
+    pair, options = dist.new_group([0, 1]), dist.AllreduceOptions()
+    options.asyncOp = False
+    if rank < 2:
+        for _ in range(3):
+            dist.barrier(pair)
+        time.sleep(0.3 * (rank == 0))
+        work = pair.allreduce([data()], options)
+        assert rank or dist.recv(data(), 1) == 1
+        work.wait()
+        assert not rank or dist.send(data(), 0) is None
 
 
 def lazy_views_are_written():
@@ -164,9 +218,12 @@ torch.set_num_threads(1)
 gloo = dist.new_group(backend="gloo")
 for call in (
     *(compiled_messages, lazy_views, sparse_in_inference_mode),
-    *(numbers_from_tensors, keywords_and_futures),
+    *(numbers_from_tensors, keywords_and_futures, wrapped_tensors),
+    *(eager_calls_as_a_graphs_inputs, a_split_group_outlives_its_parent),
 ):
     torch.testing.assert_close(call(dist.group.WORLD), call(gloo), rtol=0, atol=0)
+half_floats_are_rounded_once()
+a_call_that_says_it_is_awaited_goes_on_by_itself()
 lazy_views_are_written()
 columns_are_exchanged()
 a_queued_receive_holds_up_no_other(source=2)

@@ -152,6 +152,31 @@ def test_a_chained_error_keeps_its_global_ranks(agent, group, other_agent):
         work.wait()
 
 
+def two_dtypes():
+    return [torch.ones(2), torch.ones(2, dtype=torch.int64)]
+
+
+def test_calls_of_several_parts_never_block(group):
+    assert not any(group.allreduce_coalesced(two_dtypes()).is_completed() for _ in range(70))
+
+
+def test_a_call_whose_second_part_fails_keeps_its_inputs(agent, group):
+    work = group.allreduce_coalesced(tensors := two_dtypes())
+    agent.commit()
+    agent.send(ipc.Failed("host b is dead"))
+    with pytest.raises(RuntimeError, match="host b is dead"):
+        work.wait()
+    assert [each.tolist() for each in tensors] == [[1, 1]] * 2
+
+
+def test_a_calls_event_ends_before_the_profiler_frees_it(agent, group):
+    with torch.profiler.profile():
+        work = direct(group, filled(0), filled(1))
+    assert work.entry.span.done()
+    agent.commit()
+    assert work.wait()
+
+
 def own_timeout(group, out, data):
     return group.all_to_all_single(out, data, [], [], MOMENT)
 

@@ -2,7 +2,8 @@
 
 A group numbers its ranks host by host, and takes one array each way. A call that has a list of
 arrays, or another order of ranks, runs on a packed copy. A *row* is what goes to, or comes from,
-one rank: a list of arrays.
+one rank: a list of arrays. A `packed` call does so in any case, and so writes no result until all
+parts of its work have succeeded.
 """
 
 from __future__ import annotations
@@ -88,14 +89,16 @@ class Collectives:
             return self.all_gather_single(wholes[0], shards[0])
         return self.all_gather(self._block_rows(wholes), shards)
 
-    def reduce_scatter_several(self, shards: Row, wholes: Row, op: str) -> Part:
-        if len(wholes) == 1 and self._in_order and op not in BITWISE:
+    def reduce_scatter_several(
+        self, shards: Row, wholes: Row, op: str, packed: bool = False
+    ) -> Part:
+        if len(wholes) == 1 and self._in_order and op not in BITWISE and not packed:
             return Part(self.start.reduce_scatter(shards[0], wholes[0], op))
         return self.reduce_scatter(shards, self._block_rows(map(np.ascontiguousarray, wholes)), op)
 
-    def all_reduce(self, outs: Row, datas: Row, op: str) -> Part:
-        """With no `outs`, this rank only contributes."""
-        if len(outs) == len(datas) == 1 and op not in BITWISE:
+    def all_reduce(self, outs: Row, datas: Row, op: str, packed: bool = False) -> Part:
+        """With no `outs`, this rank only contributes. If it is `packed`, they may be narrower."""
+        if len(outs) == len(datas) == 1 and op not in BITWISE and not packed:
             return Part(self.start.all_reduce(outs[0], datas[0], op))
         length, dtype = _length(datas), one_dtype(datas)
         if op not in BITWISE:

@@ -27,7 +27,7 @@ from timeweave.client.torch.operands import Footprint
 from timeweave.client.torch.work import Obstacles, Work
 from timeweave.errors import CollectiveError, InputError
 
-MAX_OPEN_WORKS = 48  # fewer than a group takes before it blocks
+MAX_OPEN_PARTS = 48  # with those of one more call, fewer than a group takes before it blocks
 MAX_FAILED_CALLS = 1024
 
 Start = Callable[[], Sequence[Part]]
@@ -70,7 +70,7 @@ def admit(work: Work) -> Obstacles:
 class Order:
     """One process group's calls."""
 
-    def __init__(self, most_open: int = MAX_OPEN_WORKS) -> None:
+    def __init__(self, most_open: int = MAX_OPEN_PARTS) -> None:
         self._most_open = most_open
         self._lock = threading.Lock()
         self._open: dict[Work, None] = {}  # the collectives that have started, oldest first
@@ -83,7 +83,7 @@ class Order:
     ) -> None:
         """`lane` is None for a collective. Raises what `start` raises, if it is called here."""
         with self._lock:
-            crowded = lane is None and len(self._open) >= self._most_open
+            crowded = lane is None and self._open and self._in_the_way()
             if not (blocks or earlier or crowded or lane in self._backlogs):
                 self._begin(work, start, earlier, lane)
                 return
@@ -151,6 +151,12 @@ class Order:
             if not (is_input or overlap([out], kept) or overlap([out, *inner], busy)):
                 poison([out], inner)
 
+    def _in_the_way(self) -> Work | None:
+        """The oldest open collective, if there is no room for another."""
+        started = list(self._open)
+        parts = sum(len(work.parts) for work in started)
+        return started[0] if parts >= self._most_open else None
+
     def _begin(self, work: Work, start: Start, earlier: Obstacles, lane: Hashable) -> None:
         if work.operands.unawaited and all(each.error is None for each, _ in earlier):
             for result in work.operands.unawaited:
@@ -164,8 +170,8 @@ class Order:
         while True:
             work, start, earlier = backlog[0]
             try:
-                while lane is None and len(started := list(self._open)) >= self._most_open:
-                    started[0].join()
+                while lane is None and (oldest := self._in_the_way()):
+                    oldest.join()
                 work.follow(earlier)
                 self._begin(work, start, earlier, lane)
             except Exception as error:

@@ -19,7 +19,7 @@ import torch.distributed as dist
 from torch import Tensor
 from torch._C._distributed_c10d import Backend
 
-from timeweave.client.torch import NAME, sparse, terms
+from timeweave.client.torch import NAME, dispatcher, sparse, terms
 from timeweave.client.torch.collectives import Collectives, Part, Row
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.launching import launch
@@ -66,7 +66,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def __init__(self, runner: Runner, store: dist.Store) -> None:
         super().__init__(runner.rank, runner.group.size)
         self.timeweave, self._store = runner.group, store
-        self._runner, self._run = runner, runner.collective
+        self._runner = runner
         # This declares the device. Only C++ can implement a `Backend`, so this object stands in.
         self._register_backend(torch.device("cpu"), self.CUSTOM, None)
 
@@ -171,7 +171,8 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         def start(calls: Collectives, outs: Tensors, datas: Tensors) -> Parts:
             for shards, wholes in _by_dtype(outs, datas):
                 by = Reduction(op, shards[0].dtype)
-                yield calls.reduce_scatter_several(views(shards), by.operands(wholes), by.name)
+                given = views(shards), by.operands(wholes), by.name
+                yield calls.reduce_scatter_several(*given, packed=len(outs) > 1)
 
         outs, datas, opts = list(outputs), list(inputs), opts or _DEFAULTS
         op = Op.of(opts.reduceOp)
@@ -198,7 +199,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         def start(calls: Collectives, outs: Tensors, _: Tensors) -> Parts:
             for (alike,) in _by_dtype(outs):
                 by = Reduction(op, alike[0].dtype)
-                yield calls.all_reduce(views(alike), by.operands(alike), by.name)
+                yield calls.all_reduce(views(alike), by.operands(alike), by.name, len(outs) > 1)
 
         outs, opts = list(tensors), opts or _DEFAULTS
         op = Op.of(opts.reduceOp)
@@ -264,15 +265,15 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     @_call()
     def send(self, tensors: Tensors, dstRank: int, tag: int) -> Work:
-        return self._runner.message(tensors, index(dstRank), index(tag), incoming=False)
+        return self._message(list(tensors), index(dstRank), index(tag), incoming=False)
 
     @_call()
     def recv(self, tensors: Tensors, srcRank: int, tag: int) -> Work:
-        return self._runner.message(tensors, index(srcRank), index(tag), incoming=True)
+        return self._message(list(tensors), index(srcRank), index(tag), incoming=True)
 
     @_call()
     def recv_anysource(self, tensors: Tensors, tag: int) -> Work:
-        return self._runner.message(tensors, None, index(tag), incoming=True)
+        return self._message(list(tensors), None, index(tag), incoming=True)
 
     alltoall_base = all_to_all_single
     _allgather_base = all_gather_single
@@ -360,6 +361,25 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def options(self) -> Backend.Options:
         return Backend.Options(NAME, self._runner.timeout)
 
+    def _run(self, name: str, outs: Tensors, datas: Tensors, *rest: Any, **named: Any) -> Work:
+        runner = self._runner
+        if not dispatcher.is_wrapped(tensors := outs if datas is outs else [*outs, *datas]):
+            return runner.collective(name, outs, datas, *rest, **named)
+
+        def call(swap: dispatcher.Swap) -> Work:
+            lists = {key: swap(some) for key, some in named.items()}
+            return runner.collective(name, swap(outs), swap(datas), *rest, **lists)
+
+        return runner.call_unwrapped(tensors, named.get("results", outs), call)
+
+    def _message(self, tensors: Tensors, peer: int | None, tag: int, incoming: bool) -> Work:
+        runner = self._runner
+        if not dispatcher.is_wrapped(tensors):
+            return runner.message(tensors, peer, tag, incoming)
+        return runner.call_unwrapped(
+            tensors, tensors, lambda swap: runner.message(swap(tensors), peer, tag, incoming)
+        )
+
     def _reduce(self, name: str, outs: Tensors, datas: Tensors, opts: Any, root: int = -1) -> Work:
         op = Op.of(opts.reduceOp)
 
@@ -367,7 +387,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
             if name == "reduce":
                 calls.place(root)
             by = Reduction(op, datas[0].dtype)
-            part = calls.all_reduce(views(outs[:1]), [by.combined(datas)], by.name)
+            part = calls.all_reduce(views(outs[:1]), [by.combined(datas)], by.name, len(datas) > 1)
             yield _copied(part, outs[:1], [[out] for out in outs[1:]])
 
         agreed = describe(name, terms.each(datas[:1]), op.kind, root)

@@ -13,7 +13,7 @@ import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from types import CodeType, FrameType
@@ -36,6 +36,8 @@ _OWN_FOLDER = os.path.dirname(__file__)
 _capacity = os.environ.get("TORCH_FR_BUFFER_SIZE") or os.environ.get("TORCH_NCCL_TRACE_BUFFER_SIZE")
 _entries: deque[Entry] = deque(maxlen=max(int(_capacity or 2000), 0))
 _record_ids, _group_ids = itertools.count(), itertools.count(FIRST_GROUP_ID)
+_open_spans: set[torch.futures.Future] = set()
+_spans_lock = threading.RLock()
 logs: weakref.WeakSet[Log] = weakref.WeakSet()
 
 
@@ -62,10 +64,8 @@ class Entry:
             self.completed_ns = time.time_ns()
             if not self.peers:
                 self.log.completed = self.sequence[0]
-        if self.span:  # the profiler lets an event overlap others if another thread ends it
-            ending = threading.Thread(target=self.span.set_result, args=[None])
-            ending.start()
-            ending.join()
+        if self.span:
+            _end_spans([self.span])
             self.span = None
 
     def spelled_out(self, with_stack: bool) -> dict[str, Any]:
@@ -164,9 +164,31 @@ def add_to(
 
 def _span(name: str, tensors: Sequence[Tensor]) -> torch.futures.Future:
     future = torch.futures.Future()
-    event = torch.autograd._record_function_with_args_enter(f"{NAME}:{name}", *tensors)
-    torch.ops.profiler._call_end_callbacks_on_jit_fut._RecordFunction(event, future)
+    with _spans_lock:
+        event = torch.autograd._record_function_with_args_enter(f"{NAME}:{name}", *tensors)
+        torch.ops.profiler._call_end_callbacks_on_jit_fut._RecordFunction(event, future)
+        _open_spans.add(future)
     return future
+
+
+def _end_spans(spans: Iterable[torch.futures.Future]) -> None:
+    """The profiler lets an event overlap others if another thread ends it."""
+    with _spans_lock:
+        for span in _open_spans.intersection(spans):
+            _open_spans.discard(span)
+            ending = threading.Thread(target=span.set_result, args=[None])
+            ending.start()
+            ending.join()
+
+
+def _stop_profiler(stock: Callable[[], Any] = profiler._disable_profiler) -> Any:
+    """It frees its events, so one that ended later would write into whatever is there by then."""
+    with _spans_lock:
+        _end_spans(_open_spans)
+        return stock()
+
+
+profiler._disable_profiler = _stop_profiler
 
 
 def _stack(frame: FrameType | None) -> list[tuple[CodeType, int]]:

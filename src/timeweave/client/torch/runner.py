@@ -17,7 +17,7 @@ import torch
 from timeweave.client.arguments import RefusedCall
 from timeweave.client.group import Group
 from timeweave.client.route import without_reform
-from timeweave.client.torch import entering, terms
+from timeweave.client.torch import dispatcher, entering, terms
 from timeweave.client.torch.collectives import Collectives, Part
 from timeweave.client.torch.entering import enters
 from timeweave.client.torch.local.neighbours import Neighbours
@@ -67,13 +67,18 @@ class Runner:
         return self.timeouts.of_group
 
     def part(self, ranks: Sequence[int], name: str, timeout: timedelta) -> Runner | None:
-        """For a subgroup of these ranks, in this order; None if this is not among them."""
+        """For a subgroup of these ranks, in this order; None if this is not among them.
+
+        It outlives this one: PyTorch destroys each process group by itself.
+        """
         places = [self.calls.place(rank) for rank in ranks]
         if not 0 < len(places) == len(set(places)):
             raise InputError(f"a group's ranks must be given once each, not as {list(ranks)}")
         group = self.group.subgroup(places, name)
         if group is None:
             return None
+        with contextlib.suppress(ValueError):  # another thread was opening a route
+            self.group._subgroups.remove(group)
         numbers = {self.group.members[place]: number for number, place in enumerate(places)}
         names = [self._names[place] for place in places]
         return Runner(group, [numbers[member] for member in group.members], names, timeout)
@@ -124,8 +129,9 @@ class Runner:
             self._refuse(work, error)
         if not awaited and (work.entry.span or work.is_packed):
             work.when_done(_nothing)  # so that it ends on time, even if nobody waits
-        elif not awaited and self._local:
+        elif self._local:
             self._local.watch()
+        dispatcher.register(work, operands.outs)
         return work
 
     @enters
@@ -147,6 +153,7 @@ class Runner:
         except BaseException as error:
             self._refuse(work, error)
         work.when_done(_nothing)  # so that it lets go of its tensor, even if nobody waits
+        dispatcher.register(work, work.operands.outs + work.operands.datas)
         return work
 
     @enters
@@ -163,6 +170,15 @@ class Runner:
             self._refuse(work, error)
         work.settle()
         return result
+
+    def call_unwrapped(
+        self, tensors: Tensors, results: Tensors, call: Callable[[dispatcher.Swap], Work]
+    ) -> Work:
+        if not (works := dispatcher.unwrapped(tensors, call)):
+            works = [Work(self, Operands((), ()), ())]
+            works[0].settle()
+        works[-1].results = results  # it ends last, and fails if another does
+        return works[-1]
 
     @contextlib.contextmanager
     def refusing(self) -> Iterator[None]:

@@ -24,7 +24,9 @@ def all_reduce(calls: Collectives, tensors: Sequence[Tensor], op: str) -> list[P
 
 
 def _all_reduce(calls: Collectives, tensors: Sequence[Tensor], op: str) -> list[Part]:
-    own = sum(tensors[1:], tensors[0].detach()).coalesce()
+    dtype = tensors[0].dtype
+    wide = torch.float32 if dtype in (torch.float16, torch.bfloat16) else dtype
+    own = sum((tensor.to(wide) for tensor in tensors[1:]), tensors[0].detach().to(wide)).coalesce()
     entries = np.empty(calls.size, np.int64)
     first = calls.all_gather_single(entries, np.array([own._nnz()], np.int64)).finish()
 

@@ -11,6 +11,7 @@ import numpy as np
 import torch
 from torch.distributed import ReduceOp
 
+from timeweave.client.experts.rows import sum_type
 from timeweave.errors import InputError
 from timeweave.protocol.sums import StandardFloats
 
@@ -122,13 +123,14 @@ class Reduction:
             return views((tensor * self._factor).to(tensor.dtype) for tensor in tensors)
 
     def combined(self, tensors: Sequence[torch.Tensor]) -> np.ndarray:
-        """One operand that stands for them all."""
+        """One operand that stands for them all. That of several 16-bit floats has 32 bits."""
         first, *rest = self.operands(tensors)
         if not rest:
             return first
         if self.name not in _UFUNCS:
             raise InputError("it cannot average a list of tensors")
         with StandardFloats():
+            first = first.astype(sum_type(first.dtype), copy=False)
             return np.asarray(reduce(_UFUNCS[self.name], rest, first))
 
 
@@ -157,9 +159,10 @@ def pack(arrays: Iterable[np.ndarray], flat: np.ndarray) -> np.ndarray:
 
 def unpack(flat: np.ndarray, arrays: Iterable[np.ndarray]) -> None:
     start = 0
-    for array in arrays:
-        array[...] = flat[start : start + array.size].reshape(array.shape)
-        start += array.size
+    with StandardFloats():  # it may round
+        for array in arrays:
+            array[...] = flat[start : start + array.size].reshape(array.shape)
+            start += array.size
 
 
 def blocks(array: np.ndarray, counts: Sequence[int]) -> list[np.ndarray]:

@@ -14,6 +14,7 @@ from torch import Tensor
 
 from timeweave.client.bell import Bell
 from timeweave.client.pending import Receipt
+from timeweave.client.torch import dispatcher
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.entering import enters, may_enter
@@ -39,7 +40,7 @@ class Work(dist.Work):  # type: ignore[misc]
     parts: Sequence[Part] = ()
     timeout: timedelta | None = None  # the call's own, in place of the process group's
     entry: Entry | None = None
-    has_ended = excused = False
+    has_ended = excused = is_registered = False
     error: Exception | None = None
     # Only a message has this. It says why it can no longer succeed, which the group's failure
     # need not: one rank's exit leaves the others their messages.
@@ -52,7 +53,7 @@ class Work(dist.Work):  # type: ignore[misc]
         self.runner, self.operands, self.outs = runner, operands, operands.outs
         self.thread = threading.current_thread()
         self.receipts: list[Receipt] = []
-        self._results = results
+        self.results = results
         self._lock = threading.RLock()
         self._actions: list[Callable[[], object]] = []
 
@@ -63,6 +64,8 @@ class Work(dist.Work):  # type: ignore[misc]
         if self.error:
             self.tell()
             raise self.error
+        if self.is_registered:
+            dispatcher.unregister(self)
         return True
 
     def is_completed(self) -> bool:
@@ -79,7 +82,7 @@ class Work(dist.Work):  # type: ignore[misc]
 
     def result(self) -> list[Tensor]:
         self.wait()
-        return list(self._results)
+        return list(self.results)
 
     def _source_rank(self) -> int:
         self.wait()
@@ -95,7 +98,7 @@ class Work(dist.Work):  # type: ignore[misc]
             if self.error:
                 inner.set_exception(self.error)
             else:
-                inner.set_result(list(self._results))
+                inner.set_result(list(self.results))
 
         # C++ takes `set_exception` for a value, and DDP crashes on it. Raising in `then` is an
         # error on both sides.

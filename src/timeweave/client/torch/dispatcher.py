@@ -1,0 +1,85 @@
+"""What PyTorch's dispatcher and bindings do for a call on a backend that is written in C++."""
+
+from __future__ import annotations
+
+import itertools
+import weakref
+from collections.abc import Callable, Iterable, Sequence
+from typing import TYPE_CHECKING, Any
+
+import torch
+from torch import Tensor
+from torch._C import _distributed_c10d as native
+from torch._subclasses import FakeTensor
+
+if TYPE_CHECKING:
+    from timeweave.client.torch.work import Work
+
+Swap = Callable[[Sequence[Tensor]], list[Tensor]]
+
+_numbers = itertools.count()
+_waiting: dict[int, Callable[[list[Tensor]], None]] = {}
+_registered: weakref.WeakKeyDictionary[Work, list[Tensor]] = weakref.WeakKeyDictionary()
+
+_library = torch.library.Library("timeweave", "FRAGMENT")
+_library.define("unwrap(Tensor[] tensors, int call) -> ()")
+_library.impl("unwrap", lambda tensors, call: _waiting[call](tensors), "CPU")
+_library.impl("unwrap", lambda tensors, call: None, "Meta")
+
+
+def is_wrapped(tensors: Iterable[Any]) -> bool:
+    """Whether any has no memory of its own, as inside `torch.func` or in a wrapper subclass."""
+    transforming = torch._C._are_functorch_transforms_active()
+    for tensor in tensors:
+        if not isinstance(tensor, Tensor):
+            return False
+        if transforming or tensor.is_meta:
+            return True
+        if (
+            type(tensor).__torch_dispatch__ is not Tensor.__torch_dispatch__
+            and not hasattr(tensor, "trigger_wait")
+            and (isinstance(tensor, FakeTensor) or not tensor.data_ptr())
+        ):
+            return True
+    return False
+
+
+def unwrapped(tensors: Iterable[Tensor], call: Callable[[Swap], Work]) -> list[Work]:
+    """Make the call on what these wrap: not at all if they are meta tensors, and twice for pairs.
+
+    It is given a function that swaps the caller's tensors for those.
+    """
+    distinct, number, works = {id(tensor): tensor for tensor in tensors}, next(_numbers), []
+
+    def kernel(plain: list[Tensor]) -> None:
+        inner = dict(zip(distinct, plain, strict=True))
+        works.append(call(lambda some: [inner[id(tensor)] for tensor in some]))
+
+    _waiting[number] = kernel
+    try:
+        with torch.no_grad():
+            torch.ops.timeweave.unwrap(list(distinct.values()), number)
+    finally:
+        del _waiting[number]
+    return works
+
+
+def register(work: Work, tensors: list[Tensor]) -> None:
+    """Within `allow_inflight_collective_as_graph_input_ctx`, `wait_tensor` waits for any call."""
+    if native._allow_inflight_collective_as_graph_input():
+        _registered[work] = tensors = [tensor for tensor in tensors if not tensor.is_sparse]
+        work.is_registered = True
+        for tensor in tensors:
+            native._register_work(tensor, work)
+
+
+def unregister(work: Work) -> None:
+    """Python can do that only by waiting for all calls on a storage, so the last of them does."""
+    own = _registered.pop(work, ())
+    others = (
+        each for other, some in list(_registered.items()) if not other.is_success() for each in some
+    )
+    busy = {tensor.untyped_storage()._cdata for tensor in others}
+    for tensor in own:
+        if tensor.untyped_storage()._cdata not in busy:
+            torch.ops._c10d_functional.wait_tensor(tensor)
