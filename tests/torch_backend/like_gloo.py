@@ -10,7 +10,7 @@ import torch.distributed as dist
 from torch.distributed._functional_collectives import allow_inflight_collective_as_graph_input_ctx
 from torch.testing._internal.two_tensor import TwoTensor
 
-from timeweave.client.torch import experts
+from timeweave.client.torch import experts, probes
 
 dist.init_process_group("timeweave", timeout=timedelta(minutes=2))
 rank, size = dist.get_rank(), dist.get_world_size()
@@ -96,13 +96,14 @@ def eager_calls_as_a_graphs_inputs(group):
     return doubled, torch._C._distributed_c10d._get_work_registry_size()
 
 
-def a_split_group_outlives_its_parent(group):
-    parent = dist.new_group(backend=dist.get_backend(group))
-    child = parent.split_group(list(range(size)), group_name=f"child of {parent.group_name}")
+def a_split_group_outlives_its_parent():
+    parent = dist.new_group()
+    child = parent.split_group(list(range(size)), group_name="child")
     dist.barrier(parent)
     dist.destroy_process_group(parent)
-    child.allreduce(total := data()).wait()
-    return total
+    child.allreduce(total := torch.ones(1)).wait()
+    assert total.item() == size
+    child.shutdown()
 
 
 def half_floats_are_rounded_once():
@@ -122,9 +123,11 @@ def a_call_that_says_it_is_awaited_goes_on_by_itself():
             dist.barrier(pair)
         time.sleep(0.3 * (rank == 0))
         work = pair.allreduce([data()], options)
-        assert rank or dist.recv(data(), 1) == 1
+        if rank == 0:
+            dist.recv(data(), 1)
         work.wait()
-        assert not rank or dist.send(data(), 0) is None
+        if rank == 1:
+            dist.send(data(), 0)
 
 
 def lazy_views_are_written():
@@ -182,7 +185,23 @@ def a_queued_send_hears_of_its_own_peers_exit():
         with pytest.raises(RuntimeError, match="rank 2"):
             send.wait()
     dist.barrier()
-    assert dist.send(x, 0) is None if rank == 1 else rank or receive.wait()
+    if rank == 1:
+        dist.send(x, 0)
+    assert rank or receive.wait()
+
+
+def a_group_is_destroyed_with_a_send_in_line():
+    group, x, probes.PATIENCE_S = dist.new_group(), data(), 0
+    if rank == 0:
+        receive, send = dist.irecv(x, 1), dist.isend(x, 2, group)
+        time.sleep(0.3)
+        dist.destroy_process_group(group)
+        with pytest.raises(RuntimeError):
+            send.wait()
+    dist.barrier()
+    if rank == 1:
+        dist.send(x, 0)
+    assert rank or receive.wait()
 
 
 def diagnostics():
@@ -219,9 +238,10 @@ gloo = dist.new_group(backend="gloo")
 for call in (
     *(compiled_messages, lazy_views, sparse_in_inference_mode),
     *(numbers_from_tensors, keywords_and_futures, wrapped_tensors),
-    *(eager_calls_as_a_graphs_inputs, a_split_group_outlives_its_parent),
+    eager_calls_as_a_graphs_inputs,
 ):
     torch.testing.assert_close(call(dist.group.WORLD), call(gloo), rtol=0, atol=0)
+a_split_group_outlives_its_parent()
 half_floats_are_rounded_once()
 a_call_that_says_it_is_awaited_goes_on_by_itself()
 lazy_views_are_written()
@@ -230,6 +250,7 @@ a_queued_receive_holds_up_no_other(source=2)
 a_queued_receive_holds_up_no_other(source=None)
 a_messages_timeout_reaches_its_future()
 a_queued_send_hears_of_its_own_peers_exit()
+a_group_is_destroyed_with_a_send_in_line()
 subnormal_sums()
 diagnostics()
 dist.barrier()

@@ -5,6 +5,7 @@ import os
 import random
 import sys
 import time
+import weakref
 from datetime import timedelta
 from pathlib import Path
 
@@ -123,6 +124,9 @@ def idle_memory(rank):
         time.sleep(0.05)
     dist.all_reduce(total, group=group)
     assert (total == 16).all()
+    mapping = weakref.ref(group._runner._local._commons)
+    dist.destroy_process_group(group)
+    assert mapping() is None
 
 
 def step_until_failure(rank):

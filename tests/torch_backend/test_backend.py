@@ -137,6 +137,14 @@ def test_a_killed_host_raises_in_every_survivor(tmp_path, wrapper):
         assert re.search(r"\bb\b", (tmp_path / f"error{rank}").read_text().splitlines()[0])
 
 
+def test_a_frozen_rank_is_reported_in_30_s_to_calls_behind_another_groups(bed, tmp_path):
+    with bed.launch([sys.executable, str(HERE / "frozen_behind.py"), str(tmp_path)]):
+        eventually((tmp_path / "queued").exists, timeout_s=200)
+        errors = [tmp_path / "collective", tmp_path / "send"]
+        eventually(lambda: all(path.exists() and path.read_text() for path in errors), timeout_s=30)
+    assert all("rank 2 on host b" in path.read_text() for path in errors)
+
+
 def test_a_frozen_rank_is_reported_in_30_s_though_the_timeout_is_30_minutes(bed, tmp_path):
     script = HERE / "train_until_failure.py"
     with bed.launch([sys.executable, str(script), "ring", str(tmp_path)]):

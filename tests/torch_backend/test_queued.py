@@ -177,6 +177,26 @@ def test_a_calls_event_ends_before_the_profiler_frees_it(agent, group):
     assert work.wait()
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("tracer", ["jit", "make_fx"])
+def test_a_tracer_that_would_drop_a_call_is_refused(group, tracer):
+    from torch.fx.experimental.proxy_tensor import make_fx
+
+    def summed(x):
+        group.allreduce(x)
+        return x + 1
+
+    with pytest.raises(RuntimeError, match="cannot be traced"):
+        torch.jit.trace(summed, filled(1)) if tracer == "jit" else make_fx(summed)(filled(1))
+
+
+def test_autograd_notices_a_gather_into_a_saved_tensor(agent, group):
+    loss = (torch.ones(2, requires_grad=True) * (out := torch.ones(2))).sum()
+    group.all_gather_single(out, torch.ones(1))
+    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+        loss.backward()
+
+
 def own_timeout(group, out, data):
     return group.all_to_all_single(out, data, [], [], MOMENT)
 

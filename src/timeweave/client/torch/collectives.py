@@ -8,6 +8,7 @@ parts of its work have succeeded.
 
 from __future__ import annotations
 
+import contextlib
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from itertools import chain
@@ -181,6 +182,17 @@ class Collectives:
         if listed != given:
             raise InputError(f"this rank's place in the list has {listed} elements, not {given}")
         return np.empty((self.size, max(map(_length, rows))), one_dtype([*chain(*rows), *own]))
+
+
+def subgroup_apart(
+    group: Group, places: Sequence[int], name: str, timeout_s: float | None = None
+) -> Group | None:
+    """One that `group` neither waits for nor closes, when it is closed itself."""
+    subgroup = group.subgroup(places, name, timeout_s)
+    if subgroup:
+        with contextlib.suppress(ValueError):  # another thread was opening a route
+            group._subgroups.remove(subgroup)
+    return subgroup
 
 
 def _length(row: Row) -> int:

@@ -12,11 +12,14 @@ from torch import Tensor
 from torch._C import _distributed_c10d as native
 from torch._subclasses import FakeTensor
 
+from timeweave.errors import InputError
+
 if TYPE_CHECKING:
     from timeweave.client.torch.work import Work
 
 Swap = Callable[[Sequence[Tensor]], list[Tensor]]
 
+_PROXY = torch._C._TorchDispatchModeKey.PROXY
 _numbers = itertools.count()
 _waiting: dict[int, Callable[[list[Tensor]], None]] = {}
 _registered: weakref.WeakKeyDictionary[Work, list[Tensor]] = weakref.WeakKeyDictionary()
@@ -27,18 +30,26 @@ _library.impl("unwrap", lambda tensors, call: _waiting[call](tensors), "CPU")
 _library.impl("unwrap", lambda tensors, call: None, "Meta")
 
 
+def refuse_tracing() -> None:
+    """A tracer would record no call, and its graph would go on without the other ranks' data."""
+    if torch._C._is_tracing() or torch._C._get_dispatch_mode(_PROXY) is not None:
+        raise InputError("it cannot be traced: use torch.compile")
+
+
 def is_wrapped(tensors: Iterable[Any]) -> bool:
     """Whether any has no memory of its own, as inside `torch.func` or in a wrapper subclass."""
     transforming = torch._C._are_functorch_transforms_active()
     for tensor in tensors:
         if not isinstance(tensor, Tensor):
             return False
+        if isinstance(tensor, FakeTensor):
+            raise InputError("its tensors are fake")
         if transforming or tensor.is_meta:
             return True
         if (
             type(tensor).__torch_dispatch__ is not Tensor.__torch_dispatch__
             and not hasattr(tensor, "trigger_wait")
-            and (isinstance(tensor, FakeTensor) or not tensor.data_ptr())
+            and not tensor.data_ptr()
         ):
             return True
     return False

@@ -47,6 +47,7 @@ def _call(**synonyms: str) -> Callable[[Method], Method]:
             if named:
                 named = {synonyms.get(name, name): value for name, value in named.items()}
             try:
+                dispatcher.refuse_tracing()
                 return method(self, *given, **named)
             except CollectiveError:
                 raise
@@ -367,7 +368,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
             return runner.collective(name, outs, datas, *rest, **named)
 
         def call(swap: dispatcher.Swap) -> Work:
-            lists = {key: swap(some) for key, some in named.items()}
+            lists: Any = {key: swap(some) for key, some in named.items()}
             return runner.collective(name, swap(outs), swap(datas), *rest, **lists)
 
         return runner.call_unwrapped(tensors, named.get("results", outs), call)

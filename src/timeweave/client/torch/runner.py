@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import os
 import threading
-import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from copy import copy
 from datetime import timedelta
@@ -18,22 +17,23 @@ from timeweave.client.arguments import RefusedCall
 from timeweave.client.group import Group
 from timeweave.client.route import without_reform
 from timeweave.client.torch import dispatcher, entering, terms
-from timeweave.client.torch.collectives import Collectives, Part
+from timeweave.client.torch.collectives import Collectives, Part, subgroup_apart
 from timeweave.client.torch.entering import enters
 from timeweave.client.torch.local.neighbours import Neighbours
 from timeweave.client.torch.operands import Operands, Tensors
 from timeweave.client.torch.order import Order, admit
+from timeweave.client.torch.probes import SendProbe
 from timeweave.client.torch.recorder import Log
 from timeweave.client.torch.tensors import view
 from timeweave.client.torch.timeouts import Timeouts
 from timeweave.client.torch.work import Work
-from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError
 from timeweave.remote.rendezvous import name_ranks, renumber
 
 UNSET = timedelta(milliseconds=-1)
 EARLIER_CALL = "an earlier call on the same tensor"  # an error has global ranks from here on
-PROBE_TAG, PROBE_S = 1 << 62, 5.0  # PyTorch's own tags have 32 bits
+# After these, as on Gloo, autograd refuses an output that it had saved before.
+VERSIONED = frozenset({"all_gather", "gather", "reduce_scatter"})
 
 T = TypeVar("T")
 Start = Callable[[Collectives, Tensors, Tensors], Iterable[Part]]  # given outputs and inputs
@@ -74,11 +74,9 @@ class Runner:
         places = [self.calls.place(rank) for rank in ranks]
         if not 0 < len(places) == len(set(places)):
             raise InputError(f"a group's ranks must be given once each, not as {list(ranks)}")
-        group = self.group.subgroup(places, name)
+        group = subgroup_apart(self.group, places, name)
         if group is None:
             return None
-        with contextlib.suppress(ValueError):  # another thread was opening a route
-            self.group._subgroups.remove(group)
         numbers = {self.group.members[place]: number for number, place in enumerate(places)}
         names = [self._names[place] for place in places]
         return Runner(group, [numbers[member] for member in group.members], names, timeout)
@@ -131,6 +129,8 @@ class Runner:
             work.when_done(_nothing)  # so that it ends on time, even if nobody waits
         elif self._local:
             self._local.watch()
+        if name in VERSIONED:
+            torch.autograd.graph.increment_version(outs)
         dispatcher.register(work, operands.outs)
         return work
 
@@ -263,7 +263,7 @@ class Runner:
 
     def _send(self, work: Work, place: int, tag: int) -> None:
         operands, group = work.operands, self.group
-        work.doom = _Probe(group, place)
+        work.doom, work.places = SendProbe(group, place), (group.rank, place)
 
         def begin() -> list[Part]:
             self._check_values(operands.datas)
@@ -274,7 +274,7 @@ class Runner:
     def _receive(self, work: Work, place: int | None, tag: int) -> None:
         """If its tensor is in use, it goes ahead on other memory, and holds up no other message."""
         operands, irecv = work.operands, self.group.irecv
-        work.doom = _nothing
+        work.doom, work.places = _nothing, ()
 
         def start(outs: Tensors, _: Tensors) -> list[Part]:
             return [Part(irecv(view(outs[0]), place, tag))]
@@ -294,6 +294,8 @@ class Runner:
         self.order.join()
         self.excuse(any_thread=True)
         self.group.close()
+        if self._local:
+            self._local.close()
 
     def _check_values(self, tensors: Tensors) -> None:
         for tensor in tensors if self._refuses_nan else ():
@@ -308,28 +310,6 @@ class Runner:
             raise error
         finally:
             work.tell()
-
-
-class _Probe:
-    """Says why a send that is still queued cannot succeed, if so.
-
-    The group tells only of the first rank to leave. From then on, empty messages go ahead of the
-    send, for no receive, and fail as it would.
-    """
-
-    def __init__(self, group: Group, place: int) -> None:
-        self._group, self._place = group, place
-        self._latest: Transfer | None = None
-
-    def __call__(self) -> CollectiveError | None:
-        if not self._group.failure:
-            return None
-        if (latest := self._latest) and (
-            not latest.done() or latest.error or time.monotonic() < latest.started_s + PROBE_S
-        ):
-            return latest.error
-        self._latest = self._group.isend(np.empty(0, np.uint8), self._place, PROBE_TAG)
-        return None
 
 
 def _aside(action: Callable[[], object]) -> None:

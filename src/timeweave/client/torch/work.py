@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -19,6 +20,7 @@ from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.entering import enters, may_enter
 from timeweave.client.torch.operands import Operands
+from timeweave.client.torch.probes import Lookout
 from timeweave.client.torch.recorder import Entry
 from timeweave.errors import OutcomeUnknown
 
@@ -45,6 +47,7 @@ class Work(dist.Work):  # type: ignore[misc]
     # Only a message has this. It says why it can no longer succeed, which the group's failure
     # need not: one rank's exit leaves the others their messages.
     doom: Callable[[], object] | None = None
+    places: Sequence[int] | None = None  # a message's ranks to look out for while it is queued
     _begun: Bell | None = None  # only if it waits in a backlog
     _cause: Runner | None = None  # of an earlier call, with which it failed
 
@@ -164,27 +167,27 @@ class Work(dist.Work):  # type: ignore[misc]
 
     def follow(self, earlier: Obstacles) -> None:
         """Block until these calls have ended. Raises CollectiveError once this one has no hope."""
-        runner = self.runner
+        if not earlier:
+            return
+        runner, places = self.runner, self.places
+        lookout = Lookout(runner.group, range(runner.group.size) if places is None else places)
 
         def check() -> None:
             for work, must_succeed in earlier:
                 if must_succeed and work.error:
                     self._cause = work.runner
                     runner.break_after(work.error)
-            if reason := self.doom() if self.doom else runner.group.failure:
+            if reason := (self.doom() if self.doom else runner.group.failure) or lookout.failure():
                 runner.break_for(str(reason))
 
-        for work, _ in earlier:
-            if work.has_ended:
-                continue
-            if work.runner is runner and not (work.doom or self.doom):
-                work.join()  # it has this one's peers and timeout
-                continue
-            timeout_s = (self.timeout or runner.timeout).total_seconds()
-            if not work.ends_within(timeout_s, check):
-                runner.break_behind(work.runner, timeout_s)
-        if earlier:
-            check()
+        timeout_s = (self.timeout or runner.timeout).total_seconds()
+        with contextlib.closing(lookout):
+            for work, _ in earlier:
+                if work.runner is runner and not (work.doom or self.doom):
+                    work.join()  # it has this one's peers and timeout
+                elif not work.has_ended and not work.ends_within(timeout_s, check):
+                    runner.break_behind(work.runner, timeout_s)
+        check()
 
     def begin(self, parts: Sequence[Part]) -> None:
         with self._lock:

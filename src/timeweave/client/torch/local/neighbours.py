@@ -200,6 +200,12 @@ class Neighbours:
             if at_once:
                 self._nudges.put(None)
 
+    def close(self) -> None:
+        """Let go of the shared memory, once no call is open."""
+        with self.lock:
+            self._latest = self._commons = self._file = None
+            self.sides = []
+
     def _reduce(
         self, kind: str, out: np.ndarray, data: np.ndarray, op: str, first: int, fits: bool
     ) -> LocalCall | Pending:

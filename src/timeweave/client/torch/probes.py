@@ -1,0 +1,81 @@
+"""How a call that is still queued hears of faults. Agents look for them only in calls that run."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import threading
+import time
+from collections.abc import Sequence
+
+import numpy as np
+
+from timeweave.agent.ipc import MAX_TIMEOUT_S
+from timeweave.client.bell import Bell
+from timeweave.client.group import Group
+from timeweave.client.torch.collectives import subgroup_apart
+from timeweave.client.transfer import Transfer
+from timeweave.errors import CollectiveError
+from timeweave.remote.rendezvous import renumber
+
+PATIENCE_S = 2.0  # most queues are shorter, and the rest of the 30 s are enough to find a fault
+PROBE_TAG, PROBE_S = 1 << 62, 5.0  # PyTorch's own tags have 32 bits
+
+
+class Lookout:
+    """It waits for these ranks in a barrier that they never come to, in a subgroup of its own.
+
+    That fails if one of them dies, freezes or is cut off.
+    """
+
+    def __init__(self, group: Group, places: Sequence[int]) -> None:
+        self._group, self._places = group, sorted(set(places))
+        self._due_s = time.monotonic() + PATIENCE_S if len(self._places) > 1 else math.inf
+        self._failure: str | None = None
+        self._bell, self._closed = Bell(), False
+
+    def failure(self) -> str | None:
+        if time.monotonic() > self._due_s:
+            self._due_s = math.inf
+            threading.Thread(target=self._watch, name="timeweave-lookout", daemon=True).start()
+        return self._failure
+
+    def close(self) -> None:
+        self._closed, self._due_s = True, math.inf
+        self._bell.ring()
+
+    def _watch(self) -> None:
+        with contextlib.suppress(CollectiveError):  # the group itself hears of its agent's end
+            own = subgroup_apart(
+                self._group, self._places, f"lookout {self._group.rank}", MAX_TIMEOUT_S
+            )
+            assert own
+            with own:
+                barrier = own.start.barrier()
+                barrier.add_done_callback(lambda _: self._bell.ring())
+                self._bell.until(lambda: self._closed or barrier.done())
+                if barrier.error:
+                    self._failure = renumber(str(barrier.error), self._places)
+                own.abort("its call is no longer queued")
+
+
+class SendProbe:
+    """Says why a send cannot succeed, if so.
+
+    The group tells only of the first rank to leave it. From then on, empty messages go ahead of the
+    send, for no receive, and fail as it would.
+    """
+
+    def __init__(self, group: Group, place: int) -> None:
+        self._group, self._place = group, place
+        self._latest: Transfer | None = None
+
+    def __call__(self) -> CollectiveError | None:
+        if not self._group.failure:
+            return None
+        if (latest := self._latest) and (
+            not latest.done() or latest.error or time.monotonic() < latest.started_s + PROBE_S
+        ):
+            return latest.error
+        self._latest = self._group.isend(np.empty(0, np.uint8), self._place, PROBE_TAG)
+        return None
