@@ -7,6 +7,10 @@ Found by a tester, a model that had written none of the code. Short steps, and s
 **Fix.** A step opens no faster than its part of each ceiling allows, and what it has not paid for delays the host's next one. That also holds a
 published plan to the ceilings of a slowed testbed.
 
+**Wrong guesses.** The first fix passed the script, but not the simulator: a host that only receives never reported its link's load, so
+advice allowed 8 times the ceiling. Senders now count such links. And a plan's share did not show how many groups divide a ceiling, since a
+rival that slows every route alike causes no replan, so the controllers count them.
+
 **Cost.** None without `max_gbps`. With it, a call with counts takes each of a link's senders to have as much as itself until advice comes.
 
 **Test.** `test_steps_keep_to_a_links_ceiling` in `tests/simulated/test_ceilings.py`.

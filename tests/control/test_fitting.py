@@ -152,6 +152,18 @@ def test_a_subgroup_joins_its_launchs_job_before_the_whole_group_has_called(serv
     assert (orders.job, orders.weight) == ("train", 9)
 
 
+def test_groups_are_told_how_many_divide_a_ceiling(service, monkeypatch):
+    links = tuple(Link(host, "s", 100, max_gbps=10 if host == "h2" else None) for host in HOSTS)
+    use(service, monkeypatch, Topology(tuple(map(Host, HOSTS)), links, (Switch("s"),)))
+    pairs = ["h0", "h2"], ["h1", "h2"], ["h0", "h1"]
+    roots = [service.root("job", pair, PlanKey("all-to-all", SIZE, True)) for pair in pairs]
+    for root in roots:
+        versions_of(service, root)
+    assert [root.sync().crowd for root in roots] == [2, 2, 1]
+    roots[1].leave()
+    assert roots[0].sync().crowd == 1
+
+
 def ring(count=6):
     hosts = tuple(Host(f"h{n}") for n in range(count))
     return Topology(hosts, tuple(Link(f"h{n}", f"h{(n + 1) % count}", 100) for n in range(count)))

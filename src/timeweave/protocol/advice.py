@@ -40,11 +40,13 @@ class Steering(msgspec.Struct, array_like=True, frozen=True):
     closed: tuple[int, ...] = ()  # links that are drained
     silent: tuple[int, ...] = ()  # hosts that the controllers do not hear, and are poor relays
     shapes: tuple[str, ...] = ()  # of the job's submitted workloads
+    crowd: int = 1  # groups that divide the ceilings of its links
 
     @classmethod
     def of(cls, orders: GroupOrders) -> Steering:
         lists = tuple(orders.drained_links), tuple(orders.silent_hosts), tuple(orders.shapes)
-        return cls(tuple(orders.coordinators), orders.job, orders.weight, orders.wiring, *lists)
+        head = tuple(orders.coordinators), orders.job, orders.weight, orders.wiring
+        return cls(*head, *lists, orders.crowd)
 
 
 class Doing(msgspec.Struct, array_like=True):

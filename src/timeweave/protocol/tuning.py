@@ -36,8 +36,7 @@ LEAD_SPENT = 0.33  # of that, which a step above its planned speed gives back wh
 LAGGARDS = 0.05  # of a group's hosts, that must catch up with its common time; the others wait
 # A wrong estimate must not fail a step, so no pace is slower than both. Windows still guard links.
 LONGEST_PACE_S, LONGEST_PACE_RATIO = 10.0, 10
-LEAST_CEILING_SHARE = 1 / 8  # that a step takes of a `max_gbps` unadvised, however small its job's
-LONGEST_DEBT_S = 2.0  # for which earlier steps may hold a step back on such a link
+LONGEST_DEBT_S = 2.0  # for which earlier steps may hold a step back on a link with `max_gbps`
 
 # A sender's reflexes, which are rules of pump/native/paths.c
 POLICY = Policy(

@@ -102,6 +102,7 @@ class GroupOrders(msgspec.Struct):
     submitted: bool = False  # its job has asked for a schedule on these hosts
     silent_hosts: list[int] = []  # outside the group, by number: as relays they are probably dead
     shapes: list[str] = []  # of the workloads that its job has submitted, on any hosts
+    crowd: int = 1  # the most groups on one of its links that has a `max_gbps`
 
 
 class Poll(msgspec.Struct):

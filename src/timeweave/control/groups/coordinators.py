@@ -16,6 +16,7 @@ from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
 
 LIST_LENGTH = 3
+MOST_CROWD = 8  # more groups seldom step at once, and each slows the short steps of all the others
 
 
 @dataclass(frozen=True)
@@ -69,6 +70,15 @@ class Coordinators:
     def remove(self, group: str) -> None:
         if circle := self._circles.pop(group, None):
             self._users[circle.groups.pop(group).links] -= 1
+
+    def crowds(self) -> np.ndarray:
+        """How many groups may use each link, as far as that counts; 0 if it has no `max_gbps`."""
+        return self._users.clip(max=MOST_CROWD) * (self._cluster.topology.ceiling < np.inf)
+
+    def crowd(self, group: str, crowds: np.ndarray) -> int:
+        """The most on any of a group's links."""
+        circle = self._circles.get(group)
+        return int(crowds[circle.groups[group].links].max(initial=1)) if circle else 1
 
     def review(self) -> None:
         """Call it when agents have come or gone."""

@@ -52,6 +52,7 @@ class Served:
     job: str
     needs: dict[PlanKey, Need]
     shapes: tuple[str, ...] = ()  # by which it could join a job
+    crowd: int = 1  # as in its orders
     orders: GroupOrders | None = None  # None once they may have changed
 
     @property
@@ -90,11 +91,12 @@ class Assignments:
         self._to_review: dict[Need, None] = {}
         self._unplaced: dict[str, None] = {}  # groups
         self._epoch, self._wiring, self._reviewed_s = -1, "", 0.0
+        self._crowds = np.zeros(0, int)
         self._largest: set[str] = set()  # jobs, at the last review
 
     def update(self) -> None:
         """Follow the records. A job's new version may in turn change what serves its groups."""
-        if self._epoch != self._cluster.epoch:
+        if changed := self._epoch != self._cluster.epoch:
             self._follow_cluster()
         while self._plans or self._jobs or self._groups.changed or self._moved or self._due:
             for key in _drained(self._plans):
@@ -107,8 +109,11 @@ class Assignments:
                 self._place(name)
             for need in _drained(self._due):
                 self._judge(need)
-        for name in _drained(self._unplaced):
+        placed = list(_drained(self._unplaced))
+        for name in placed:
             self._coordinate(name)
+        if placed or changed:
+            self._count_crowds(placed)
 
     def review(self, for_s: float = np.inf) -> bool:
         """Returns whether there is more to review. With no limit, unsettled shares count too."""
@@ -334,6 +339,17 @@ class Assignments:
         for group in self.coordinators.place(name, Footprint(served.hosts, links)):
             if group in self.served:
                 self._reissue(group)
+
+    def _count_crowds(self, placed: list[str]) -> None:
+        before, crowds = self._crowds, self.coordinators.crowds()
+        self._crowds = crowds
+        if not (crowds.any() or before.any()):
+            return
+        for name in placed if np.array_equal(before, crowds) else self.served:
+            served, crowd = self.served.get(name), self.coordinators.crowd(name, crowds)
+            if served and served.crowd != crowd:
+                served.crowd = crowd
+                self._reissue(name)
 
     def _reissue(self, group: str) -> None:
         self.served[group].orders = None

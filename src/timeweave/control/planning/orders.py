@@ -114,6 +114,7 @@ class Orders:
             submitted=any(it.hosts == served.hosts for it in active.submitted) if active else False,
             silent_hosts=cluster.silent_outside(served.hosts),
             shapes=[it.shape for it in active.submitted] if active else [],
+            crowd=served.crowd,
         )
         if self._factors_tag[0] != cluster.epoch:
             self._factors_tag = cluster.epoch, digest(cluster.measured)

@@ -1,4 +1,4 @@
-"""Keeps a step below the links' `max_gbps` for as long as no coordinator's advice does.
+"""Keeps a step below the links' `max_gbps`, before a coordinator's advice and between steps.
 
 No queue shows that a ceiling has been passed, and a short step is over before any advice. So a step
 opens no faster than its part of each such link allows, and what it has still not paid for when it
@@ -42,9 +42,7 @@ def own_times(choices: Choices, sends: np.ndarray, planned: np.ndarray) -> Times
 
 
 def _times(choices: Choices, links: np.ndarray, sizes: np.ndarray) -> Times:
-    topology = choices.fabric.topology
-    share = (choices.rate[links] / topology.rate[links]).clip(tuning.LEAST_CEILING_SHARE, 1)
-    times_s = sizes / (topology.ceiling[links] * share * choices.fabric.efficiency)
+    times_s = sizes / (choices.fabric.topology.ceiling[links] * choices.fabric.efficiency)
     return dict(zip(links.tolist(), times_s.tolist(), strict=True))
 
 
@@ -65,7 +63,8 @@ class Debts:
             return -min(wait_s, tuning.LONGEST_DEBT_S) * speed, speed
         return min(lead, 1 - span_s * speed), speed
 
-    def charge(self, times: Times, began_s: float) -> None:
+    def charge(self, times: Times, began_s: float, span_s: float) -> None:
+        """`span_s` is what its timetable took. Advice knows better, if it made that shorter."""
         for link, time_s in times.items():
             paid_s = min(self._paid_s.get(link, -inf), began_s + tuning.LONGEST_DEBT_S)
-            self._paid_s[link] = max(paid_s, began_s) + time_s
+            self._paid_s[link] = max(paid_s, began_s) + min(time_s, span_s)

@@ -29,7 +29,7 @@ class Sending:
         self._least_speed = least_speed
         self._held = 0.0  # how far advice has put the timetable back, in all
         self.whole, self._reports = False, True
-        self.confirmed, self.advised = brief, False
+        self.confirmed = brief
         self.refused_s: dict[int, float] = {}  # when each peer last had no room for a frame
 
     def confirm(self) -> None:
@@ -45,6 +45,11 @@ class Sending:
         shift = earlier.run.progress().position_s - self.run.progress().position_s
         self.run.pace(self._speed, self._limit, shift)
 
+    @property
+    def left_s(self) -> float:
+        """Until its timetable ends. The last frames leave before that."""
+        return max(1 - self.run.progress().position_s, 0) / self._speed
+
     def reroute(self, slow: Mapping[int, float]) -> None:
         if (route := self.dealer.route(slow, self.flow.haste)) is not self.run.route:
             self.run.reroute(route)
@@ -53,7 +58,7 @@ class Sending:
         """Keep the group's time, so that the hosts' frames reach each link in turn, as planned."""
         if self.brief or pace.step != self.step or not pace.speed > 0:
             return
-        self._speed, self.advised = max(pace.speed, self._least_speed), True
+        self._speed = max(pace.speed, self._least_speed)
         shift = pace.position + pace.speed * age_s - self.run.progress().position_s
         # No advice may hold a step for longer than its slowest pace would take.
         self._held += max(-shift, 0)
