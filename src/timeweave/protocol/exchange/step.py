@@ -49,12 +49,13 @@ class Step:
             flags |= _LAZY if number % tuning.SAMPLED_STEPS else 0
         least = 1 / max(tuning.LONGEST_PACE_S, tuning.LONGEST_PACE_RATIO * self.planned_s)
         lead, speed = 1.0 if compiled.brief else lead, max(speed, least)
-        self._ceilings, self._began_s = compiled.ceilings, sender.now()
-        if self._ceilings:
+        if ceilings := compiled.ceilings:
+            ceilings = {link: it * flow.party.steering.crowd for link, it in ceilings.items()}
+            self._began_s = sender.now()
             opening = compiled.share, lead, speed, self._began_s
-            lead, speed = sender.debts.opening(self._ceilings, *opening)
+            lead, speed = sender.debts.opening(ceilings, *opening)
             least = min(least, speed)
-        pace = lead, speed, compiled.unconfirmed
+        self._ceilings, pace = ceilings, (lead, speed, compiled.unconfirmed)
         self._run = Run(
             compiled.program,
             sender.paths.net,
@@ -115,11 +116,12 @@ class Step:
     def close(self, committed: bool) -> None:
         """Returns once the ranks' buffers are no longer touched."""
         if self._sender.remove(self._sending):
+            if self._ceilings and committed:
+                span_s = self._sender.now() + self._sending.left_s - self._began_s
+                self._sender.debts.charge(self._ceilings, self._began_s, span_s)
             log, lengths = self._run.stop(retire=committed), self._program.send_lengths
             paths, now_s = self._sender.paths.paths, self._sender.now()
             self.sent = Sent(self.sent_bytes, self.topology, paths, now_s, log, lengths)
-            if self._ceilings and committed and not self._sending.advised:
-                self._sender.debts.charge(self._ceilings, self._began_s)
             del self._on_whole
 
     def returned(self) -> None:
