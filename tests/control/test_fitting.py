@@ -96,13 +96,17 @@ def test_a_dispatch_of_the_submitted_tokens_takes_the_jobs_schedule(tokens, toke
     assert not takes(demand, asked_for(_key(6, 3, *classes), 0))
 
 
-def test_a_new_group_on_the_jobs_hosts_asks_before_it_runs_a_short_call():
-    steering = Steering(shapes=(Demand("all-gather", HOSTS, (1, 1, 1), 48).shape,))
+def test_a_short_call_that_fits_its_job_takes_no_other_schedule_unlabelled(monkeypatch):
+    monkeypatch.setattr(Versions, "_is_short", lambda *_: True)
+    steering = Steering(outlines=(Demand("all-gather", HOSTS, (1, 1, 1), 48).outline,))
     versions = Versions(ROSTER, {}, bequest(Table(1, {DIRECT_KEY: "v"}, [], [], steering), ROSTER))
     versions.activate(versions.table.revision, replace=False)
     versions.want("all-gather 48", 48)
     assert "all-gather 48" in versions.wanted.keys() - versions.table.active.keys()
-    assert versions.borrow("all-gather 48")
+    versions.assign([], steering, submitted=True)
+    versions.want("all-to-all 48", 48)
+    assert versions.borrow("all-gather 48") and versions.borrow("all-to-all 48")
+    assert versions.table.borrowed == ["all-gather 48"]
 
 
 def use(service, monkeypatch, topology):

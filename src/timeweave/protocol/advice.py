@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from timeweave.protocol.fabric import Way
-from timeweave.remote.messages import GroupOrders
+from timeweave.remote.messages import GroupOrders, Outline
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=3600)]
 BY_LINK = np.dtype([("link", "<u4"), ("value", "<f4")])
@@ -39,12 +39,12 @@ class Steering(msgspec.Struct, array_like=True, frozen=True):
     wiring: str = ""
     closed: tuple[int, ...] = ()  # links that are drained
     silent: tuple[int, ...] = ()  # hosts that the controllers do not hear, and are poor relays
-    shapes: tuple[str, ...] = ()  # of the job's submitted workloads
+    outlines: tuple[Outline, ...] = ()  # of the job's submitted workloads
     crowd: int = 1  # groups that divide the ceilings of its links
 
     @classmethod
     def of(cls, orders: GroupOrders) -> Steering:
-        lists = tuple(orders.drained_links), tuple(orders.silent_hosts), tuple(orders.shapes)
+        lists = tuple(orders.drained_links), tuple(orders.silent_hosts), tuple(orders.outlines)
         head = tuple(orders.coordinators), orders.job, orders.weight, orders.wiring
         return cls(*head, *lists, orders.crowd)
 

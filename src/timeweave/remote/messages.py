@@ -11,6 +11,8 @@ from timeweave.model.experts import Experts
 from timeweave.model.membership import Membership
 from timeweave.model.workload import Collective
 
+SIMILAR_SIZES = 2  # a call within this factor of its job's size takes the job's schedule
+
 
 def digest(value: object) -> str:
     return hashlib.sha256(msgspec.msgpack.encode(value)).hexdigest()[:16]
@@ -58,6 +60,27 @@ class PlanKey(msgspec.Struct, frozen=True):
     calls: tuple[int, int] | None = None  # their least and greatest `size` as a workload gives it
 
 
+class Outline(msgspec.Struct, frozen=True, array_like=True):
+    """As much of a submitted workload as decides which calls take its schedule."""
+
+    shape: str
+    collective: Collective
+    size: int  # for a matrix, the mean of its rows
+    any_counts: bool  # it has a matrix, or is `varying`
+    top_k: int  # 0 unless it has experts
+
+    def serves(self, key: PlanKey) -> bool:
+        """Whether some call of this kind fits it, in a group of its shape."""
+        top_k, size = key.experts.top_k if key.experts else 0, self.size
+        if key.direct or (self.collective, self.top_k) != (key.collective, top_k):
+            return False
+        least, most = key.calls or (key.size, key.size)
+        if key.varying and not top_k:  # all calls with counts are one kind, smaller ones too
+            return self.any_counts or least <= SIMILAR_SIZES * size
+        largest = size if self.collective == "reduce-scatter" else SIMILAR_SIZES * size
+        return size > 0 and least <= largest and size <= SIMILAR_SIZES * most
+
+
 class GroupReport(msgspec.Struct):
     """By a group's root. POST /v1/groups/reports takes a list of them, and answers with Heard.
 
@@ -101,7 +124,7 @@ class GroupOrders(msgspec.Struct):
     job: str = ""  # the groups that have the same one share one `weight`
     submitted: bool = False  # its job has asked for a schedule on these hosts
     silent_hosts: list[int] = []  # outside the group, by number: as relays they are probably dead
-    shapes: list[str] = []  # of the workloads that its job has submitted, on any hosts
+    outlines: list[Outline] = []  # of the workloads that its job has submitted, on any hosts
     crowd: int = 1  # the most groups on one of its links that has a `max_gbps`
 
 

@@ -113,7 +113,7 @@ class Orders:
             job=served.job,
             submitted=any(it.hosts == served.hosts for it in active.submitted) if active else False,
             silent_hosts=cluster.silent_outside(served.hosts),
-            shapes=[it.shape for it in active.submitted] if active else [],
+            outlines=[it.outline for it in active.submitted] if active else [],
             crowd=served.crowd,
         )
         if self._factors_tag[0] != cluster.epoch:

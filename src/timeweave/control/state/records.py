@@ -17,7 +17,7 @@ from timeweave.model.experts import Experts
 from timeweave.model.membership import Membership
 from timeweave.model.workload import Collective
 from timeweave.remote.admin import NamedLink
-from timeweave.remote.messages import PlanKey, digest, shape_of
+from timeweave.remote.messages import Outline, PlanKey, digest, shape_of
 
 MESSAGE_COST_S = 1e-5  # what an agent spends on a frame
 
@@ -66,6 +66,12 @@ class Demand(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True, d
     @cached_property
     def shape(self) -> str:
         return shape_of(self.hosts, self.ranks)
+
+    @cached_property
+    def outline(self) -> Outline:
+        size, top_k = self.size or self.matrix_size, self.experts.top_k if self.experts else 0
+        any_counts = self.size is None or (self.varying and size > 0)
+        return Outline(self.shape, self.collective, size, any_counts, top_k)
 
     @cached_property
     def place(self) -> Place:

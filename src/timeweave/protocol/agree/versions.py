@@ -20,7 +20,7 @@ from timeweave.protocol.calls import Roster, plan_key, plan_size
 from timeweave.protocol.exchange.direct import origin, summarize, use_of
 from timeweave.protocol.exchange.passes import can_carry, passes_needed
 from timeweave.protocol.slices import Slice, Summary
-from timeweave.remote.messages import Assignment, PlanKey, seats_of, shape_of
+from timeweave.remote.messages import Assignment, Outline, PlanKey, seats_of, shape_of
 
 DIRECT_KEY = "direct"
 REGROWTH = 8  # a schedule suits calls of up to this many times its size
@@ -33,7 +33,7 @@ def bequest(table: Table, roster: Roster) -> str:
     It is marked if the new group's calls may fit their job, so that none takes it unasked.
     """
     direct = origin(table.active.get(DIRECT_KEY, ""))
-    submitted = direct and shape_of(*seats_of(roster.membership)) in table.steering.shapes
+    submitted = direct and _outlines(table.steering, roster)
     return direct + _SUBMITTED * bool(submitted)
 
 
@@ -51,6 +51,12 @@ def outgrows(size: int, summary: Summary) -> bool:
     is_direct = origin(summary.version) != summary.version
     far_larger = size >= REGROWTH * summary.size and not summary.from_matrix
     return (is_direct or far_larger) and not _is_short_on(size, summary)
+
+
+def _outlines(steering: Steering, roster: Roster) -> list[Outline]:
+    """Those of its job's workloads that are for a group like this one."""
+    shape = steering.outlines and shape_of(*seats_of(roster.membership))
+    return [outline for outline in steering.outlines if outline.shape == shape]
 
 
 @dataclass
@@ -192,8 +198,9 @@ class Versions:
     def borrow(self, key: str) -> bool:
         """While no version comes, run on the nearest size's, or else on the direct schedule."""
         wanted, active, self._unanswered = self._kinds[key].key, self.table.active, True
-        if self._is_short(wanted):  # so it needs no plan of its own, and is no fallback
-            return self._revise({key: use_of(active[DIRECT_KEY], self._roster, wanted.collective)})
+        if self._is_short(wanted):  # so it is no fallback, unless its job has a schedule for it
+            direct = use_of(active[DIRECT_KEY], self._roster, wanted.collective)
+            return self._revise({key: direct}, lent=self._may_fit_job(wanted))
         own = (version for version in active.values() if origin(version) == version)
         usable = [
             summary
@@ -213,6 +220,11 @@ class Versions:
         return DIRECT_KEY in active and self._revise(
             {key: use_of(active[DIRECT_KEY], self._roster, wanted.collective)}, lent=True
         )
+
+    def _may_fit_job(self, key: PlanKey) -> bool:
+        if self._steering == Steering():  # it has had no orders yet
+            return self._inherits and self._submitted
+        return any(outline.serves(key) for outline in _outlines(self._steering, self._roster))
 
     def _is_short(self, key: PlanKey) -> bool:
         if key.experts or not (direct := self.table.active.get(DIRECT_KEY)):
