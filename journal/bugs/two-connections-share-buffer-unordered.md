@@ -9,4 +9,4 @@ Found by a tester, a model that had written none of the code. The second summed 
 **Test.** `test_a_call_waits_for_one_of_another_connection` in `tests/client/test_hazards.py`.
 
 **Failed try.** At first a program that aborted, connected again and reused its arrays failed for ever; an existing test showed it. A new
-`connect()` now frees the buffers of calls that have already failed.
+`connect()` now disregards calls that have already failed.

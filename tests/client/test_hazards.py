@@ -67,6 +67,20 @@ def test_closing_a_group_does_not_hide_its_failed_call(agents, monkeypatch):
         second.group.start.all_to_all(np.zeros(8, np.uint8), out)
 
 
+def test_only_a_later_connection_may_reuse_a_failed_calls_buffer(agents, tmp_path):
+    first, second = agents
+    out, data = np.zeros(8, np.uint8), np.ones(8, np.uint8)
+    first.group.start.all_to_all(out, data)
+    first.group.abort()
+    with contextlib.closing((later := ScriptedAgent(StateDir(tmp_path), name="later")).group):
+        pending = later.group.start.all_to_all(out, data)
+        later.commit()
+        pending.wait()
+        later.socket.close()
+    with pytest.raises(CollectiveError, match="earlier call on the same buffer failed"):
+        second.group.start.all_to_all(np.zeros(8, np.uint8), out)
+
+
 def test_a_call_waits_for_one_of_another_connection(agents):
     first, second = agents
     middle = np.zeros(8, np.uint8)

@@ -201,13 +201,19 @@ def test_ranks_in_a_message_are_renumbered():
 
 @pytest.mark.cluster
 def test_a_message_that_is_moving_is_not_late(tmp_path):
-    """Each takes about 2 s. The receive is from any rank, and the last length is foreseen."""
+    """Each takes about 2 s. The receive is from any rank, and the last is a request."""
 
     def work(group):
         group.barrier()
         group.arrival_timeout_s, data = 1.0, np.ones(5_000_000, np.uint8)
         for _ in range(4):
             group.recv(data) if group.rank else group.send(data, 1)
+        if group.rank:
+            group.recv(data)
+            group.send(np.ones(1), 0)
+        else:
+            group.isend(data, 1)
+            group.recv(np.ones(1), 1)
 
     with (
         api.up(star(1, 1), tmp_path, slowdown=5000, workers=1) as slow,

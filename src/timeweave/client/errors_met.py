@@ -85,6 +85,11 @@ class ErrorsMet:
     def has_raised_for(self, entry: Entry) -> bool:
         return (id(entry.book), entry.number) in self._raised
 
+    @property
+    def has_seen(self) -> bool:
+        """Whether the program's own course has met an error, and not just a callback."""
+        return any(way < Way.IN_CALLBACK for way in self._met.copy()) or bool(self.elsewhere)
+
     def note(self, way: Way, book: Book, number: float) -> None:
         entry = Entry(book, number)
         if not self._is_over:

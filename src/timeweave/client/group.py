@@ -27,7 +27,7 @@ from timeweave.client.environment import Identity, identify
 from timeweave.client.errors_met import Elsewhere, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
-from timeweave.client.hazards import own_hazards
+from timeweave.client.hazards import CLOSED, Hazards, own_calls
 from timeweave.client.joining import Admission, Joiner, Seat
 from timeweave.client.memory import allocate
 from timeweave.client.newcomer import Newcomer, Standing
@@ -159,9 +159,7 @@ class Group:
         self._identity = identity
         self._request = request
         self._joiner = Joiner(identity)
-        self._hazards = own_hazards()
-        if not parent:
-            self._hazards.start_afresh()
+        self._hazards: Hazards = parent._hazards if parent else Hazards(own_calls())
         self._subgroups: list[Group] = []
         # A route's calls are not the program's, which sees only their messages.
         kin = None if family_of(request.group) else parent
@@ -484,11 +482,22 @@ class Group:
         return cast(bool, Unknown("it is a subgroup's, whose own reform() settles it"))
 
     def _forget_failures(self) -> None:
-        """The program now repeats what has failed, here or in a subgroup, on the same buffers."""
-        if self._channel.failure:
-            self._hazards.forget(self._channel)
+        """A program that has met an error now repeats what has failed, on the same buffers.
+
+        One that has met none would read a subgroup's failed output as a result.
+        """
+        met = self._channel.ledger.met
+        self._hazards.forget(self._channel)
+        if met.has_seen:
+            self._hazards.forget(CLOSED)
+        self._forget_failures_below(met.has_seen)
+
+    def _forget_failures_below(self, repeats: bool) -> None:
         for subgroup in self._subgroups:
-            subgroup._forget_failures()
+            channel = subgroup._channel
+            if channel.failure and (repeats or channel.ledger.met.has_seen):
+                self._hazards.forget(channel)
+            subgroup._forget_failures_below(repeats)
 
     def abort(self, reason: str = "no reason given") -> None:
         """Break the group now, from any thread. Every rank's calls fail, naming this rank."""
@@ -505,7 +514,7 @@ class Group:
         self._channel.close()
         self._hazards.close(self._channel)
         if not _open_groups and "/" not in self._request.group:  # no call can follow
-            self._hazards.forget(self._channel)
+            self._hazards.forget(CLOSED)
         self._channel.ledger.met.close()
         self._newcomers.pop(self._request.group, None)
         self._joiner.close()

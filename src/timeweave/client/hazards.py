@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import os
 from functools import cache
+from weakref import WeakSet
 
 import numpy as np
 
@@ -22,8 +23,12 @@ CLOSED = object()  # in place of such a call's group
 
 
 class Hazards:
-    def __init__(self) -> None:
-        self.calls: dict[OpenCall, object] = {}  # open or failed, each with its group
+    """One connection's view, which its subgroups share."""
+
+    def __init__(self, calls: dict[OpenCall, object]) -> None:
+        self.calls = calls  # all of the process's, open or failed, each with its group
+        # A program that connects again after a failure repeats what failed, as after a reform.
+        self._bygone = WeakSet(call for call in calls.copy() if call.pending.outcome)
         self._spared: dict[object, list[np.ndarray]] = {}  # the inputs of calls that never started
 
     def wait(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> None:
@@ -34,7 +39,7 @@ class Hazards:
         used = outs + datas
         for call, owner in self.calls.copy().items():
             earlier, pending = call.operation, call.pending
-            if not pending.has_raised and (
+            if not (pending.has_raised or call in self._bygone) and (
                 overlap(earlier.outs, used) or overlap(earlier.datas, outs)
             ):
                 pending.let_end()
@@ -58,17 +63,11 @@ class Hazards:
             kept += earlier.datas + (earlier.outs if call.delivered else [])
         poison(outs, kept)
 
-    def start_afresh(self) -> None:
-        """A program that connects again after a failure repeats what failed, as after a reform."""
-        for call in self.calls.copy():
-            if isinstance(call.pending.outcome, CollectiveError):
-                self.calls.pop(call, None)
-
     def forget(self, group: object) -> None:
-        """The program repeats what has failed in it, and in the groups that it has closed."""
+        """The program repeats what has failed in it, or in all that are CLOSED."""
         self._spared.pop(group, None)
         for call, owner in self.calls.copy().items():
-            if owner is group or owner is CLOSED:
+            if owner is group:
                 self.calls.pop(call, None)
 
     def close(self, group: object) -> None:
@@ -85,8 +84,8 @@ class Hazards:
 
 
 @cache
-def own_hazards() -> Hazards:
-    return Hazards()
+def own_calls() -> dict[OpenCall, object]:
+    return {}
 
 
-os.register_at_fork(after_in_child=own_hazards.cache_clear)
+os.register_at_fork(after_in_child=own_calls.cache_clear)

@@ -270,10 +270,11 @@ class Pairs:
             self._hand_over(lambda: self._fail_if_open(transfer, Failure(reason)))
 
     def _serving(self, transfer: Transfer) -> list[Route]:
+        """In both directions, since an answer may follow from a message that is still moving."""
         if transfer.peer is None:
-            return [route for route in list(self._routes.values()) if route.incoming]
-        route = self._routes.get((transfer.peer, transfer.incoming))
-        return [route] if route else []
+            return list(self._routes.values())
+        routes = (self._routes.get((transfer.peer, incoming)) for incoming in (False, True))
+        return list(filter(None, routes))
 
     def act(
         self, route: Route | None, action: Callable[[], object], even_if_failed: bool = False

@@ -13,7 +13,6 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import msgspec
-from greenlet import getcurrent
 
 from tests.client.ranks import star
 from tests.client.simulation.agreement import Node
@@ -26,12 +25,10 @@ from timeweave.client import (
     group,
     joining,
     pairs,
-    pending,
     resuming,
     route,
     transfer,
 )
-from timeweave.client.hazards import Hazards
 from timeweave.control.groups import attendance, deaths, rendezvous
 from timeweave.control.groups import presence as sightings
 from timeweave.control.storage.store import Entry
@@ -112,16 +109,6 @@ class Connections(dict):
 
     def discard(self, connection) -> None:
         self.pop(connection, None)
-
-
-class ThreadState:
-    """Each simulated thread's own. They share one real thread, which outlives the story."""
-
-    def __getattr__(self, name: str) -> object:
-        return getattr(getcurrent(), name, False)
-
-    def __setattr__(self, name: str, value: object) -> None:
-        setattr(getcurrent(), name, value)
 
 
 class Crew:
@@ -298,8 +285,7 @@ def simulated(seed: object, hosts: int):
             (door, "Controllers", lambda _: Controllers(cluster)),
             (joining, "Controllers", lambda _: Controllers(cluster)),
             (joining, "os", SimpleNamespace(getpid=lambda: OWNER.get().pid)),
-            (pending, "_thread_state", ThreadState()),
-            (group, "own_hazards", lambda: vars(OWNER.get()).setdefault("hazards", Hazards())),
+            (group, "own_calls", lambda: vars(OWNER.get()).setdefault("calls", {})),
             (presence, "Watch", lambda _, name: Beacon(kernel.processes[int(name) - 1])),
             (group, "_open_groups", SimpleNamespace(copy=set, add=id, discard=id)),
         ]:

@@ -292,3 +292,16 @@ def test_a_route_is_settled_once_for_ends_that_come_apart():
         later, owed = verdicts.settle_messages(owed, end(1, later_saw), {0})
         assert first == later == (Message(0, 0, 1, 7),) * (first_saw == 7)
         assert verdicts.settle_messages(owed, [], {0, 1}) == ((), ())
+
+
+def test_a_routine_reform_does_not_hide_a_subgroups_failed_call():
+    def work(group):
+        partial, part = np.zeros(1), group.subgroup(range(2))
+        part.start.all_reduce(partial, np.ones(1)) if group.rank else part.abort()
+        stage.sleep(2)
+        group.reform()
+        group.all_reduce(np.zeros(1), partial)
+
+    with staged(2) as stage:
+        for error in stage.results(stage.launch(work, range(2))):
+            assert "earlier call on the same buffer failed" in str(error)
