@@ -2,6 +2,7 @@
 
 import gc
 import random
+import threading
 import time
 import weakref
 
@@ -13,6 +14,7 @@ from tests.waiting import eventually
 from timeweave import CollectiveError, InputError
 from timeweave.client import memory, pairs
 from timeweave.client.route import INLINE_BYTES, MAX_FORESEEN_BYTES, Forecast, Route
+from timeweave.client.transfer import Transfer
 from timeweave.model.faults import Fault
 from timeweave.remote.rendezvous import renumber
 from timeweave.testbed import api
@@ -263,3 +265,18 @@ def test_routes_that_were_listening_go_with_their_subgroup(bed):
         succeed(work, groups)
         assert len(routes) == 2
         eventually(lambda: gc.collect() >= 0 and not any(each() for each in routes))
+
+
+@pytest.mark.cluster
+def test_transfers_that_two_threads_start_at_once_have_their_own_verdicts(bed, monkeypatch):
+    together, start = threading.Barrier(2), Transfer.__init__
+    monkeypatch.setattr(Transfer, "__init__", lambda *given: (start(*given), together.wait())[0])
+    with Job(bed, [1, 1]).groups() as groups:
+        group = groups[0]
+        calls = [lambda: group.isend(np.ones(1), 0), lambda: group.irecv(np.ones(1), 1)]
+        sent, lost = succeed(lambda call: call(), calls)
+        sent.wait()
+        group.abort()
+        succeed(lambda each: each.reform(), groups)
+        verdicts = [each._pairs.verdict(each.number) for each in (sent, lost)]
+        assert verdicts == [True, False]

@@ -21,6 +21,7 @@ from __future__ import annotations
 
 import _thread
 import contextlib
+import itertools
 import math
 import os
 import threading
@@ -71,6 +72,7 @@ class Pairs:
         self.failure: str | None = None
         self.unreachable: tuple[str, ...] = ()  # the hosts that it is blamed on
         self.numbered = self._posted = 0  # of the transfers
+        self.numbers = itertools.count(1)
         self.met, self._standing = channel.ledger.met, standing
         self._settled = False
         self._lost: set[int] = set()  # those that failed and do not count
@@ -107,7 +109,7 @@ class Pairs:
             self._follow_group()
             raise CollectiveError(f"{reason} (the group is broken until reform())")
         transfer = Transfer(self, arrays[0], peer, int(tag), incoming)
-        self.numbered = transfer.number
+        self.numbered = max(self.numbered, transfer.number)
         self._hand_over(lambda: self._post(transfer), even_if_failed=True)
         if self.met.elsewhere:
             self.met.note_start()
@@ -347,7 +349,10 @@ class Pairs:
 
     def _post(self, transfer: Transfer) -> None:
         self._unfinished.add(transfer.number)
-        group, peer, self._posted = self.group, transfer.peer, transfer.number
+        # Another thread's may be overtaken, and then be interrupted before it is posted.
+        self._lost.update(range(self._posted + 1, transfer.number))
+        self._lost.discard(transfer.number)
+        group, peer, self._posted = self.group, transfer.peer, max(self._posted, transfer.number)
         if self.failure:
             self.end(transfer, CollectiveError(self.failure))
             return

@@ -36,7 +36,7 @@ class Transfer(Notifier):
         self.array, self.tag, self.incoming = array, tag, incoming
         self.peer = peer  # in a receive from any rank, None until the message has come
         self.counted = False  # it has returned, or a reform has found that it counts
-        self.started_s, self.number = time.monotonic(), pairs.numbered + 1
+        self.started_s, self.number = time.monotonic(), next(pairs.numbers)
         self._pairs, self._bell = pairs, Bell()
 
     def done(self) -> bool:
