@@ -12,5 +12,6 @@ fault, a new leader also gives the others time for a heartbeat.
 **Test.** `a_rank_is_busy_and_no_root_can_tell_it` in `tests/client/simulation/test_programs.py`, which also catches the bug when
 it is planted again.
 
-**What is left.** A rank whose call waits for the silent root is still waited for only 7.5 s, since it looks just like one that is
-cut off.
+**Related.** A rank whose call waited for the silent root was still dropped after 7.5 s. Waiting for its own deadline would have
+held the others for 23 s whenever it was really cut off. Now the answer to its agent's report ends that call, so the rank comes
+and is tested like any other (`a_late_ranks_call_waits_for_a_frozen_root`).

@@ -150,6 +150,12 @@ class Connection:
         if self._member:
             self._member.leave(self, reason, resumable=True)
 
+    def give_up(self, reason: str) -> None:
+        """The others are reforming, and no root can say so."""
+        if self._member and self.membership:
+            root = self.membership.members[0].host
+            self._member.give_up(f"{reason}, and host {root} has not been heard since")
+
     def stand_in(self) -> None:
         """Withdraw for a client that is still joining, or attach for it if it has been admitted."""
 

@@ -27,6 +27,7 @@ from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.remote.connection import Controllers
 from timeweave.remote.rendezvous import (
     PRESENCE_PATH,
+    Abandoned,
     Holding,
     Presence,
     Seated,
@@ -37,6 +38,7 @@ from timeweave.remote.rendezvous import (
 LOOK_S = 0.5
 REPORT_S = 2.0
 URGENT_REPORT_S = 1.0  # while a reform may be counting its grace
+HEIR_HOLDS_S = 25.0  # its launch's name, though it has not come back to this agent
 UNUSED_GROUPS, UNUSED_S = 256, 60.0  # how many closed ones are listed, and for how long
 
 
@@ -54,6 +56,8 @@ class Holder(Protocol):
     def troubled(self) -> bool: ...
 
     def silent_s(self) -> float: ...
+
+    def give_up(self, reason: str) -> None: ...
 
 
 class _Bequest(msgspec.Struct):
@@ -86,11 +90,12 @@ class Reporter:
         self._disturbed: set[str] = set()  # launches
         self._exits: list[_Bequest] = []  # yet to be reported
         self._unused: TTLCache[Holding, None] = TTLCache(UNUSED_GROUPS, UNUSED_S, time.monotonic)
-        self._reported_s, self._sending = -inf, False
+        self._started_s = self._reported_s = -inf
+        self._sending = False
         self._timer: asyncio.TimerHandle | None = None
 
     def start(self, processes: Processes) -> None:
-        self._processes = processes
+        self._processes, self._started_s = processes, time.monotonic()
         with contextlib.suppress(OSError, msgspec.DecodeError):
             bequests = msgspec.msgpack.decode(self._file.read_bytes(), type=list[_Bequest])
             self._file.unlink()
@@ -148,7 +153,10 @@ class Reporter:
 
     def holdings(self, group: str = "") -> list[Holding]:
         """The places that this host's processes hold, in this group or else in any but routes."""
-        holders: list[Holder | Heir] = [*self._clients, *(h for h in self._heirs if not h.client)]
+        # An heir may have closed the group while no agent ran, so it counts only until it is back.
+        back = {each.beacon.name for each in self._clients if each.beacon}
+        heirs = self._heirs if time.monotonic() < self._started_s + HEIR_HOLDS_S else ()
+        holders: list[Holder | Heir] = [*self._clients, *(h for h in heirs if h.name not in back)]
         places = [] if group else list(self._unused)
         for each in holders:
             its = each.membership
@@ -189,7 +197,7 @@ class Reporter:
                 Seated(e.membership.group, e.membership.generation, e.ranks) for e in self._exits
             ]
             report, self._exits = Presence(self._host, seats, exits), []
-            crew.run(self._send, report)
+            crew.run(self._send, report).add_done_callback(lambda sent: self._tell(sent.result()))
 
     def _watch_heirs(self, clients: dict[str, Holder]) -> None:
         for heir in self._heirs.copy():
@@ -207,9 +215,18 @@ class Reporter:
         self._heirs.remove(heir)
         self._processes.detach(heir)  # type: ignore[arg-type]
 
-    def _send(self, report: Presence) -> None:
+    def _send(self, report: Presence) -> list[Abandoned]:
         try:
-            with contextlib.suppress(TimeweaveError, MemoryError):
-                self._controllers.call("POST", PRESENCE_PATH, report, timeout_s=2 * REPORT_S)
+            return self._controllers.call(
+                "POST", PRESENCE_PATH, report, into=list[Abandoned], timeout_s=2 * REPORT_S
+            )
+        except (TimeweaveError, MemoryError, msgspec.DecodeError):
+            return []
         finally:
             self._sending = False
+
+    def _tell(self, abandoned: list[Abandoned]) -> None:
+        reasons = {(group, generation): reason for group, generation, reason in abandoned}
+        for each in list(self._clients) if reasons else ():
+            if (its := each.membership) and (reason := reasons.get((its.group, its.generation))):
+                each.give_up(reason)

@@ -45,6 +45,7 @@ class NoAgent(CollectiveError):
     """Nothing answered, as while an agent restarts."""
 
     stopping = False  # one did answer, that it is stopping in order
+    silent = False  # one is there, and may be paused
 
 
 class AgentSocket:
@@ -60,7 +61,7 @@ class AgentSocket:
         self._shared: dict[int, weakref.ref[MemoryFile]] = {}
         self._freed: list[int] = []
         self._rests = self._futile_rests = self._crowded_rests = 0
-        deadline, stopping = time.monotonic() + timeout_s, False
+        deadline, stopping, silent = time.monotonic() + timeout_s, False, False
         while True:
             try:
                 self._pulse = own_pulse(), own_beacon()
@@ -75,6 +76,8 @@ class AgentSocket:
                     self.incarnation = welcome.incarnation
                     return
                 stopping = True
+            except TimeoutError:
+                silent = True
             except (OSError, EOFError):
                 pass
             except BaseException:
@@ -89,7 +92,7 @@ class AgentSocket:
                     f"container with its own network namespace, {state.path / AGENT_SOCKETS} must "
                     "be the agent's own folder and not a copy, which it must be able to write to"
                 )
-                absence.stopping = stopping
+                absence.stopping, absence.silent = stopping, silent
                 raise absence
             time.sleep(RETRY_S)
 

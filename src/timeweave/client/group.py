@@ -484,10 +484,10 @@ class Group:
     def _forget_failures(self) -> None:
         """A program that has met an error now repeats what has failed, on the same buffers.
 
-        One that has met none would read a subgroup's failed output as a result.
+        One that has met none would read a failed output as a result.
         """
         met = self._channel.ledger.met
-        self._hazards.forget(self._channel)
+        self._hazards.close(self._channel)
         if met.has_seen:
             self._hazards.forget(CLOSED)
         self._forget_failures_below(met.has_seen)

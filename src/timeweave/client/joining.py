@@ -30,6 +30,7 @@ from timeweave.remote.rendezvous import PATH, POLL_S, Answer, Join, name_ranks, 
 DECISION_S = 10.0  # a member's time for the grace and a failover, beyond its wait for others
 GREETING_S = 1.0
 AWAY_S = 3.0  # for which a rank renews its sign of life after its agent has stopped in order
+PAUSED_S = 16.0  # or while it is silent, since a pause of 15 s must pass
 REFUSED_PAUSE_S = 0.1  # so that a program which just asks again does not flood the controllers
 
 Admission = tuple[AgentSocket, Answer]
@@ -41,6 +42,7 @@ class Joiner:
     def __init__(self, identity: Identity) -> None:
         self.waiting = "no controller answered"
         self.has_agent, self._away_until_s = True, 0.0
+        self._silent_s = math.inf  # since when its agent has been
         self.alive_s: float | None = None  # when all whom a resumption lacks last were
         self.dead_agents: tuple[int, ...] = ()
         self.answer = Answer()  # the latest
@@ -65,14 +67,14 @@ class Joiner:
         deadline = math.inf if stop else start_s + request.patience_s
         request = replace(request, process=f"{_PROCESS}.{os.getpid()}", protocol=ipc.PROTOCOL)
         agent, self._agent, answer = self._agent, None, Answer()
-        self._away_until_s = start_s + AWAY_S * request.resuming
+        self._away_until_s, self._silent_s = start_s + AWAY_S * request.resuming, math.inf
         try:
             while not answer.final and not (stop and stop()):
                 left_s = deadline - time.monotonic()
                 if agent is None:
                     if time.monotonic() < self._away_until_s:
                         self._ask_for_time(request)
-                    elif request.resuming:
+                    elif request.resuming or 0 <= time.monotonic() - self._silent_s < PAUSED_S:
                         self._ask_for_time(replace(request, stranded=True))
                     if not (agent := self._find_agent(left_s, request.generation >= 0)):
                         continue
@@ -89,6 +91,9 @@ class Joiner:
                         self._ask_for_time(request)
                 except TimeoutError:  # it may be paused, and the rank admitted meanwhile
                     welcome = None
+                    if request.generation >= 0:
+                        self._silent_s = time.monotonic() - timeout_s
+                        self._ask_for_time(replace(request, stranded=True))
                 except (OSError, EOFError):
                     welcome = None
                     agent.hang_up()
@@ -175,7 +180,7 @@ class Joiner:
             return agent.dial(controller, timeout_s)
 
     def _ask_for_time(self, request: Join) -> None:
-        """Its agent is restarting in order, so a reform should not go on without it just yet."""
+        """Its agent is restarting or paused, so a reform should not go on without it just yet."""
         sign = replace(request, ticket=self._sign_ticket, ready=False, resuming=True)
         with contextlib.suppress(Unavailable):
             self._ask(sign, GREETING_S)
@@ -191,10 +196,11 @@ class Joiner:
                 raise
             if absence.stopping:
                 self._away_until_s = time.monotonic() + AWAY_S
+            self._silent_s = min(self._silent_s, time.monotonic()) if absence.silent else math.inf
             self.waiting = f"the agent of host {self._identity.host} did not return"
             self.has_agent = False
             return None
-        self.has_agent = True
+        self.has_agent, self._silent_s = True, math.inf
         self._use_network_of(agent)
         return agent
 

@@ -90,7 +90,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     unused: tuple[int, ...] | None = ()  # the keys of its subgroups with no step; None if too many
     awaited: tuple[Awaited, ...] = ()  # in a sign of life
     departure: Departure = Departure.NONE  # if `failure` is only that a rank has gone
-    stranded: bool = False  # its agent is long away, so this sign puts off no resumption's end
+    stranded: bool = False  # its agent is silent or long away, so no resumption waits for this
     anchor: Anchor | None = None  # as in the last answer
     reaches_anchor: bool | None = None  # None until its agent can tell
 
@@ -146,6 +146,14 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     ranks: tuple[int, ...]
     alive: bool = True  # else it is frozen, which has yet to end that generation
     closed: bool = False  # it has left a subgroup that never made a step
+
+
+class Abandoned(NamedTuple):
+    """Answers Presence: a generation that its other ranks have left, with no root to say so."""
+
+    group: str
+    generation: int
+    reason: str
 
 
 def launch_name(group: str) -> str:

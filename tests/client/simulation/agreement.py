@@ -11,6 +11,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from tests.client.simulation.kernel import OWNER
 from tests.simulation.job import require
 from timeweave.errors import InputError
 from timeweave.model.membership import Departure
@@ -129,9 +130,10 @@ class Generation:
             self._clients[client].timeout_s = timeout_s
 
     def call(self, client, calls) -> None:
-        if client in self._clients and not self.verdict:
+        if client in self._clients:
             self._clients[client].calls.append(calls)
-            self._begin()
+            if not self.verdict:
+                self._begin()
 
     def leave(self, client, reason, resumable=False, blamed=(), departure=Departure.NONE) -> None:
         if seat := self._clients.get(client):
@@ -143,6 +145,11 @@ class Generation:
                 seat.agent,
                 lambda: self._end(words, blamed, resumable, departure),
             )
+
+    def give_up(self, reason: str) -> None:
+        for client in self._at(OWNER.get()):
+            del self._clients[client]
+            client.failed(reason, False, ())
 
     def retire(self, reason: str) -> None:
         self._retiring = reason

@@ -15,7 +15,8 @@ from tests.client.simulation.planting import (
 )
 from tests.client.simulation.programs import Program, staged
 from tests.simulation.job import Violation, require
-from timeweave import CollectiveError
+from timeweave import CollectiveError, connect
+from timeweave.agent import presence
 from timeweave.client import (
     agent_socket,
     channel,
@@ -28,6 +29,7 @@ from timeweave.client import (
 )
 from timeweave.control.groups import archive, attendance, deaths, generations, rendezvous
 from timeweave.model.membership import Departure
+from timeweave.remote.rendezvous import Holding
 
 
 def expect(found, *wanted):
@@ -165,9 +167,30 @@ def an_old_subgroups_call_has_failed_unseen():
     def work(group):
         buffer, part = np.ones(1), group.subgroup(range(2))
         part.start.all_reduce(buffer, buffer).join() if group.rank else part.abort()
+        fails(group.barrier) if group.rank else group.abort()
         group.reform()
         group.all_reduce(buffer, buffer)
         return buffer[0]
+
+    with staged(2) as stage:
+        expect(stage.results(stage.launch(work, range(2))), 2, 2)
+
+
+def a_routine_reform_follows_a_failure_that_nobody_met():
+    def work(group):
+        out = np.zeros(1)
+        if group.rank:
+            group.start.all_reduce(out, np.ones(1))
+        stage.sleep(1)
+        if not group.rank:
+            group.abort()
+        stage.sleep(1)
+        group.reform()
+        fails(group.all_reduce, np.zeros(1), out)
+        group.reform()
+        out[:] = 1
+        group.all_reduce(out, out)
+        return out[0]
 
     with staged(2) as stage:
         expect(stage.results(stage.launch(work, range(2))), 2, 2)
@@ -196,6 +219,24 @@ def a_rank_is_busy_and_no_root_can_tell_it():
             process.freeze()
         stage.cluster.agents["h4"].cut_s = stage.kernel.now()  # the model's verdicts need no root
         stage.cluster.world.after(15, setattr, stage.cluster.agents["h4"], "cut_s", inf)
+        expect(stage.results(programs[1:]), *[(1, 2, 3, 4)] * 4)
+
+
+def a_late_ranks_call_waits_for_a_frozen_root():
+    def work(group):
+        group.barrier()
+        stage.sleep(15 if group.rank == 4 else 5)
+        if group.rank == 4:
+            fails(group.barrier)
+            agent.cut_s = inf  # which stood for the root's silence
+        return group.reform().members
+
+    with staged(5) as stage:
+        programs, agent = stage.launch(work, range(5)), stage.cluster.agents["h4"]
+        stage.kernel.run(4)
+        for process in programs[0], stage.cluster.agents["h0"]:
+            process.freeze()
+        agent.cut_s = stage.kernel.now()
         expect(stage.results(programs[1:]), *[(1, 2, 3, 4)] * 4)
 
 
@@ -310,6 +351,43 @@ def a_rank_is_slow_to_try_its_reform_again():
 
     with staged(3) as stage:
         expect(stage.results(stage.launch(work, range(3))), *[(0, 1, 2)] * 3)
+
+
+def an_agent_is_paused_as_a_reform_begins():
+    def work(group):
+        stage.sleep(5)
+        return group.reform().members
+
+    with staged(4) as stage:
+        programs, agent = stage.launch(work, range(4)), stage.cluster.agents["h2"]
+        stage.cluster.world.after(4, agent.freeze)
+        stage.cluster.world.after(18, agent.thaw)
+        expect(stage.results(programs), *[(0, 1, 2, 3)] * 4)
+
+
+def a_group_is_closed_while_an_agent_is_away():
+    def work(first):
+        with first:
+            first.barrier()
+            stage.sleep(2)
+        stage.sleep(8)
+        own = first._identity
+        again = connect(
+            10,
+            state_dir=own.state.path,
+            host=own.host,
+            launch="launch",
+            job="default",
+            ranks=own.ranks,
+            size=2,
+        )
+        return add_up(again)
+
+    with staged(2) as stage:
+        programs = stage.launch(work, range(2))
+        stage.kernel.run(1)
+        stage.cluster.restart_agent("h1", away_s=3)
+        expect(stage.results(programs), 2, 2)
 
 
 def an_agent_pauses_as_its_rank_is_admitted():
@@ -526,6 +604,10 @@ def only_own_failures_are_forgotten(self):
     self._hazards.forget(self._channel)
 
 
+def heirs_hold_the_name(self, name="", real=presence.Reporter.holdings):
+    return real(self, name) or [Holding(name, 0, heir.ranks) for heir in self._heirs]
+
+
 def the_socket_is_dropped(monkeypatch):
     dropped = property(nothing, lambda _, agent: agent and agent.close())
     monkeypatch.setattr(joining.Joiner, "_agent", dropped, raising=False)
@@ -578,6 +660,14 @@ BUGS = {
     ),
     a_rank_reforms_in_place_of_making_a_subgroup: planting(offspring.Offspring, "abandon", nothing),
     a_rank_is_busy_and_no_root_can_tell_it: no_holdings,
+    a_routine_reform_follows_a_failure_that_nobody_met: planting(
+        group.Group, "_forget_failures", only_own_failures_are_forgotten
+    ),
+    a_late_ranks_call_waits_for_a_frozen_root: planting(presence.Reporter, "_tell", nothing),
+    an_agent_is_paused_as_a_reform_begins: planting(joining, "PAUSED_S", 0),
+    a_group_is_closed_while_an_agent_is_away: planting(
+        presence.Reporter, "holdings", heirs_hold_the_name
+    ),
     a_rank_is_slow_to_hear_of_a_reform: no_holdings,
     and_a_new_leader_is_slow_to_hear_of_it: planting(attendance, "HOLDING_LIFE_S", 0),
     the_smaller_side_comes_first: no_holdings,

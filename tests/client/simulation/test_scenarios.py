@@ -362,7 +362,7 @@ def _ignore_farewells(monkeypatch):
     monkeypatch.setattr(deaths.Deaths, "hear_agent", hear)
 
 
-no_reports = planting(presence.Reporter, "_send", nothing)
+no_reports = planting(presence.Reporter, "_send", lambda *_: [])
 no_stand_in = planting(clients.Connection, "stand_in", nothing)
 endless_patience = planting(Sightings, "silent_s", lambda *_: 0.0)
 calls_never_start = planting(ledger.Ledger, "step_since", lambda *_: inf)
@@ -403,7 +403,9 @@ BUGS = {
     ),
     the_leader_is_cut_off_during_a_reform: _ignore_the_term,
     the_leader_pauses_during_a_reform: planting(rendezvous, "STALL_S", inf),
-    a_host_misses_a_death_while_the_root_is_frozen: planting(attendance, "UNTOLD_S", 0),
+    a_host_misses_a_death_while_the_root_is_frozen: together(
+        planting(attendance, "UNTOLD_S", 0), planting(presence.Reporter, "_tell", nothing)
+    ),
     a_rank_is_interrupted_while_a_new_subgroup_resumes: planting(
         resuming.Resumption, "_depart", nothing
     ),

@@ -184,8 +184,7 @@ async def join_group(leader: Leader, request: web.Request) -> object:
 
 @endpoint("POST", rendezvous.PRESENCE_PATH, settles=False)
 async def note_presence(leader: Leader, request: web.Request) -> object:
-    leader.rendezvous.note_presence(await _body(request, rendezvous.Presence))
-    return {}
+    return leader.rendezvous.note_presence(await _body(request, rendezvous.Presence))
 
 
 @endpoint("POST", "/v1/groups/sync")

@@ -15,11 +15,17 @@ from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.generations import Record
 from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, Sightings
 from timeweave.model.membership import Member
-from timeweave.remote.rendezvous import POLL_S, Join, launch_name
+from timeweave.remote.rendezvous import POLL_S, Join, Seated, launch_name
 
 SIGN_LIFE_S = 2 * POLL_S
-UNTOLD_S = 7.5  # for ranks whose call is held up, and that nobody can tell of a failure
+UNTOLD_S = 7.5  # for ranks whose call is held up, until their agents have been told of the reform
 ATTACHING_S = 1.0  # from a generation's forming until its agents know of it
+
+
+def is_rootless(record: Record, failed: Iterable[Join]) -> bool:
+    """Whether no rank of the first host is known to have seen the generation end."""
+    root = set(record.membership.members[0].ranks)
+    return all(root.isdisjoint(join.ranks) for join in failed)
 
 
 class Attendance:
@@ -30,6 +36,8 @@ class Attendance:
         self._term_s = time.monotonic()
         self._formed_s: TTLCache[str, float]
         self._formed_s = TTLCache(MAX_GROUPS, ATTACHING_S + HOLDING_LIFE_S, time.monotonic)
+        self._held_up_s: TTLCache[tuple[str, int, tuple[int, ...]], float]
+        self._held_up_s = TTLCache(MAX_GROUPS, UNTOLD_S, time.monotonic)
 
     def note_forming(self, group: str) -> None:
         self._formed_s[group] = time.monotonic()
@@ -40,7 +48,6 @@ class Attendance:
         joins: Sequence[Join],
         signs: Sequence[Join],
         failed: Sequence[Join],
-        waited_s: float,
         is_new: bool,
     ) -> set[int]:
         """The ranks that a reform should wait for. `failed` are those that have seen a failure.
@@ -54,16 +61,17 @@ class Attendance:
         failed = turn_round(old, failed)
         beyond = cut_off(failed)
         blamed = beyond.union(*(join.unreachable for join in failed))
-        alive = {rank for join in signs if join.host not in beyond for rank in join.ranks}
+        heeded = (j for j in signs if j.host not in (blamed if j.stranded else beyond))
+        alive = {rank for join in heeded for rank in join.ranks}
         # One that is busy may have yet to hear that it is in this generation.
         oldest = max(old.generation - 1 - record.resumed, 0)
         here = {(join.host, join.ranks) for join in joins if join.generation >= 0}
-        rootless = all(set(old.members[0].ranks).isdisjoint(join.ranks) for join in failed)
+        rootless = is_rootless(record, failed)
         troubled: set[int] = set()
         for _, host, seat in self._sightings.awaiting_reform(old.group, SIGN_LIFE_S):
             if seat.generation < oldest or host in beyond or (host, seat.ranks) in here:
                 continue
-            if seat.ended or (rootless and waited_s < UNTOLD_S and host not in blamed):
+            if seat.ended or (rootless and host not in blamed and self._may_yet_hear(seat)):
                 alive.update(seat.ranks)
             troubled.update(seat.ranks)
         came = {rank for join in joins if record.has_member(join) for rank in join.ranks}
@@ -86,6 +94,12 @@ class Attendance:
             if is_new:
                 alive.update(self._yet_to_make(old.group, member))
         return alive
+
+    def _may_yet_hear(self, seat: Seated) -> bool:
+        """Its time runs from when a reform first found its call held up."""
+        now_s, key = time.monotonic(), (seat.group, seat.generation, seat.ranks)
+        since_s = self._held_up_s[key] = self._held_up_s.get(key, now_s)
+        return now_s < since_s + UNTOLD_S
 
     def _holders(self, record: Record, member: Member) -> Iterator[int]:
         old = record.membership

@@ -20,7 +20,7 @@ import msgspec
 from cachetools import TTLCache
 
 from timeweave.control.groups.archive import FORGOTTEN, PREFIX, Archive
-from timeweave.control.groups.attendance import SIGN_LIFE_S, Attendance
+from timeweave.control.groups.attendance import SIGN_LIFE_S, Attendance, is_rootless
 from timeweave.control.groups.blame import judge
 from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.generations import Record, Wait, decide, first_record
@@ -38,6 +38,7 @@ from timeweave.remote.rendezvous import (
     POLL_S,
     QUOTING,
     RESUME_POLL_S,
+    Abandoned,
     Answer,
     Awaited,
     Holding,
@@ -55,6 +56,7 @@ TICK_S = 0.02
 ARRIVAL_LIFE_S = 4 * POLL_S  # a process that has stopped asking is forgotten after this
 RIVAL_LIFE_S = 1.5 * POLL_S  # a process that has not asked again for this long has been replaced
 BRISK_S = 10.0  # a resumption that takes longer is waiting for ranks that are late
+ROOTS_TURN_S = 1.5  # in which a root that is well tells its hosts of a generation's end
 READ_EVERY_S = 0.25  # during a reform
 STALL_S = 1.0  # a tick that takes this long was deaf
 MAX_NAME_LENGTH = 900
@@ -91,6 +93,7 @@ class _Meeting:
     broken: str = ""  # why the present generation cannot resume
     departure: Departure = Departure.NONE  # if that is only since a rank has gone
     rivals: dict[str, str] = field(default_factory=dict)  # why each of these tickets is refused
+    rootless: bool = False  # a reform has been under way for a while with no word from the root
     muster: Muster = field(default_factory=Muster)
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
@@ -100,6 +103,7 @@ class _Meeting:
         if record != self.record:
             self.record, self.encoded, self.broken = record, {}, record.broken if record else ""
             self.departure = record.departure if record else Departure.NONE
+            self.rootless = False
             self.waiting = Wait("its group has yet to hear of it")
             members = record.membership.members if record else ()
             self.muster = Muster({member.incarnation for member in members})
@@ -250,11 +254,19 @@ class Rendezvous:
     def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
         self._sightings.note_holdings(host, holdings)
 
-    def note_presence(self, presence: Presence) -> None:
+    def note_presence(self, presence: Presence) -> list[Abandoned]:
+        """Returns the generations in which its calls wait in vain."""
         for seat in presence.seats:
             self._sightings.note(presence.host, seat)
         for seat in presence.exits:
             self.deaths.note_exit(presence.host, seat)
+        waiting = {(s.group, s.generation) for s in presence.seats if s.troubled and not s.ended}
+        return [
+            Abandoned(group, generation, meeting.broken)
+            for group, generation in sorted(waiting)
+            if (meeting := self._meetings.get(group)) and meeting.rootless and meeting.record
+            if meeting.record.membership.generation == generation
+        ]
 
     async def join(self, body: bytes, owner: str = "", line: asyncio.Future | None = None) -> bytes:
         """Answer a `Join` once it is admitted, or after POLL_S with what is missing.
@@ -410,8 +422,10 @@ class Rendezvous:
         running = False
         contacts: Contacts | None = Contacts()
         if record and members:
-            alive = self._attendance.awaited(record, joins, signs, failed, waited_s, meeting.is_new)
+            alive = self._attendance.awaited(record, joins, signs, failed, meeting.is_new)
             alive -= exits.keys()
+            is_due = bool(failed) and waited_s > ROOTS_TURN_S
+            meeting.rootless = is_due and is_rootless(record, failed)
             contacts = meeting.contacts(record, joins, now)
         elif record:
             alive, running = self._attendance.still_running(record, joins, signs)

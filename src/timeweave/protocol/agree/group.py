@@ -109,6 +109,11 @@ class Group:
         if not self.verdict:
             self._run(self.member.leave, client, Verdict(reason, blamed, resumable, departure))
 
+    def give_up(self, reason: str) -> None:
+        """As at a deadline of its own. The root, if this is it, ends the group itself."""
+        if not (self.verdict or self.root):
+            self._run(self.member.end, Verdict(reason))
+
     def set_arrival_timeout(self, client: Client, timeout_s: float) -> None:
         if not self.verdict:
             self.member.callers.set_arrival_timeout(client, timeout_s)
