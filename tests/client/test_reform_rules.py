@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import numpy as np
@@ -137,7 +138,7 @@ def test_the_plainest_error_is_the_one_that_counted_is_about():
     for way in reversed([each for each in Way if each is not Way.RAISED_ELSEWHERE]):
         met.note(way, book, way.value)
         met.note(way, book, -1)
-        assert met.in_question() == [(book, way.value)]
+        assert [each.number for each in met.in_question(0)] == [way.value]
 
 
 @pytest.fixture
@@ -186,6 +187,26 @@ def test_an_error_has_its_own_verdict_though_another_call_raised_first(agent, se
     assert raised.value.counted is None
     _, outcome = reform(agent, settled_step)
     assert (outcome.counted, raised.value.counted) == (False, settled_step == 0)
+
+
+@pytest.mark.parametrize("in_callback", [True, False], ids=["callback", "thread"])
+def test_a_background_call_that_raises_first_elsewhere_is_not_in_question(agent, in_callback):
+    def wait(pending):
+        with contextlib.suppress(OutcomeUnknown):
+            pending.wait()
+
+    background, step = agent.group.start.barrier(), agent.group.start.barrier()
+    agent.hold()
+    agent.send(ipc.Failed("a fault", certain=False))
+    step.let_end()
+    if in_callback:
+        background.add_done_callback(wait)
+    else:
+        with ThreadPoolExecutor(1) as thread:
+            thread.submit(wait, background)
+    with pytest.raises(CollectiveError):
+        step.wait()
+    assert reform(agent, settled_step=0)[1].counted is False
 
 
 def test_one_connection_that_has_found_the_leader_spares_its_siblings_the_wait(

@@ -2,10 +2,12 @@
 
 A failure ends every open call, also some that the program has not looked at. So each error that
 reaches the program is noted with the way in which it did, and the first of the plainest way wins.
+What has raised on the thread that reforms comes before what has on any other.
 """
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple, NoReturn, Protocol
@@ -39,6 +41,7 @@ class Book(Protocol):
 class Entry(NamedTuple):
     book: Book
     number: float  # infinite for one that never began
+    thread: int = 0  # that met its error
 
     @property
     def verdict(self) -> bool | None:
@@ -75,7 +78,7 @@ class ErrorsMet:
         """`elsewhere` is shared by a launch's groups."""
         self.elsewhere = {} if elsewhere is None else elsewhere
         self._lineage, self._name, self._is_over = lineage, lineage[-1], False
-        self._met: dict[Way, Entry] = {}
+        self._met: dict[tuple[Way, int], Entry] = {}  # by thread too
         self._raised: set[tuple[int, float]] = set()
 
     @property
@@ -88,12 +91,12 @@ class ErrorsMet:
     @property
     def has_seen(self) -> bool:
         """Whether the program's own course has met an error, and not just a callback."""
-        return any(way < Way.IN_CALLBACK for way in self._met.copy()) or bool(self.elsewhere)
+        return any(way < Way.IN_CALLBACK for way, _ in self._met.copy()) or bool(self.elsewhere)
 
     def note(self, way: Way, book: Book, number: float) -> None:
-        entry = Entry(book, number)
+        entry = Entry(book, number, threading.get_ident())
         if not self._is_over:
-            self._met.setdefault(way, entry)
+            self._met.setdefault((way, entry.thread), entry)
         if way < Way.RAISED_ELSEWHERE:
             self._raised.add((id(book), number))
             for asker in self._lineage if self._is_over else self._lineage[:-1]:
@@ -104,12 +107,15 @@ class ErrorsMet:
         """A call has started in this group, so the program has dealt with what raised in it."""
         self._drop((asker, self._name) for asker in self._lineage)
 
-    def in_question(self) -> list[Entry]:
+    def in_question(self, thread: int) -> list[Entry]:
         """Several only if each is the first of another subgroup, since then any may be meant."""
-        met = {way: [entry] for way, entry in self._met.copy().items()}
-        if others := [each for key, each in self.elsewhere.copy().items() if key[0] == self._name]:
-            met[Way.RAISED_ELSEWHERE] = others
-        return met[min(met)] if met else []
+        way = Way.RAISED_ELSEWHERE
+        met = [(key[0], each) for key, each in self._met.copy().items()]
+        met += [(way, each) for key, each in self.elsewhere.copy().items() if key[0] == self._name]
+        met = [each for each in met if each[0] <= way and each[1].thread == thread] or met
+        plainest = min((each[0] for each in met), default=way)
+        entries = [entry for each, entry in met if each == plainest]
+        return entries if plainest == way else entries[:1]
 
     def close(self) -> None:
         self._is_over = True

@@ -6,6 +6,7 @@ import functools
 import hashlib
 import itertools
 import os
+import threading
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
@@ -165,7 +166,7 @@ class Group:
         kin = None if family_of(request.group) else parent
         self._elsewhere: Elsewhere = kin._elsewhere if kin else {}
         self._newcomers: dict[str, Newcomer] = kin._newcomers if kin else {}
-        self._pid = os.getpid()
+        self._pid, self._asker = os.getpid(), 0  # the second is the thread that reforms
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
         self._closed = False
@@ -403,7 +404,7 @@ class Group:
             raise CollectiveError("the group is closed")
         if not self.can_reform:
             raise CollectiveError("the group was connected with can_reform=False")
-        entering = self._entering
+        entering, self._asker = self._entering, threading.get_ident()
         if entering is None or entering.error or (not self._admission and self._has_been_used):
             self._admission = self._admission or self._ask_to_reform(
                 has_state, min_size=min_size, admit=admit, discard=discard
@@ -426,7 +427,9 @@ class Group:
         departure = old.departure if old.failure else Departure.EXITED  # of its own accord
         pairs.close()
         old.close()
-        blames = (each.book.unreachable for each in reversed(old.ledger.met.in_question()))
+        blames = (
+            each.book.unreachable for each in reversed(old.ledger.met.in_question(self._asker))
+        )
         request = old.seat.request(
             old.failure,
             progress=old.ledger.progress,
@@ -473,7 +476,7 @@ class Group:
 
     def _counted(self) -> bool:
         ledger = self._channel.ledger
-        entries = ledger.met.in_question()
+        entries = ledger.met.in_question(self._asker)
         verdicts = {each.verdict for each in entries}
         if verdicts <= {True} or verdicts == {False}:
             return False not in verdicts

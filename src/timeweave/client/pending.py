@@ -126,7 +126,10 @@ class Pending(Notifier):
                 self.has_raised = True
             raise outcome
         except BaseException:
-            self._channel.ledger.note_raised(self.step)
+            if _is_calling_back():
+                self._note_look()
+            else:
+                self._channel.ledger.note_raised(self.step)
             raise
 
     def join(self, timeout_s: float | None = None) -> bool:

@@ -9,6 +9,7 @@ import numpy as np
 
 from timeweave.client.arguments import poison
 from timeweave.client.bell import Bell
+from timeweave.client.errors_met import Way
 from timeweave.client.pending import Notifier, Receipt
 from timeweave.errors import CollectiveError
 
@@ -60,7 +61,8 @@ class Transfer(Notifier):
         if isinstance(self.outcome, Receipt):
             return self.outcome
         assert self.outcome
-        self._pairs.note_raised_at(self.number)
+        if self._way_of_looking is not Way.IN_CALLBACK:
+            self._pairs.note_raised_at(self.number)
         raise self.outcome
 
     def join(self) -> None:

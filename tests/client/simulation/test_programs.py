@@ -593,9 +593,9 @@ def judged_before_the_settlement(monkeypatch):
 
 
 def errors_elsewhere_are_ignored(monkeypatch):
-    def in_question(self, real=errors_met.ErrorsMet.in_question):
+    def in_question(self, thread, real=errors_met.ErrorsMet.in_question):
         self.elsewhere.clear()
-        return real(self)
+        return real(self, thread)
 
     monkeypatch.setattr(errors_met.ErrorsMet, "in_question", in_question)
 
