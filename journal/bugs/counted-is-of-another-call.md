@@ -14,6 +14,7 @@ the answer until another call starts in the group that raised it.
 bug when it is planted again.
 
 **Related.** A loop that called in a subgroup and reformed its parent was always told true. It is now told the subgroup's verdict,
-or that it is unknown. Settling subgroups in the parent's reform was weighed and not built: every rank would have to report every
-subgroup, closed ones too. A blocking receive that raised `OutcomeUnknown` before a collective did had no verdict at all, so that
-error now has a `counted` of its own.
+or that it is unknown. At first a subgroup's step in doubt was always unknown, which a closed subgroup could never mend. Now every
+rank reports its latest subgroups (`client/descendants.py`), and the parent's reform settles that step by the subgroup's own rule.
+A blocking receive that raised `OutcomeUnknown` before a collective did had no verdict at all, so that error now has a `counted`
+of its own.

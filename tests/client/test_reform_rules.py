@@ -23,7 +23,7 @@ from timeweave.control.groups.rendezvous import Rendezvous
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.model.membership import Membership
 from timeweave.remote.connection import Controllers
-from timeweave.remote.rendezvous import Answer, Join, Message, Progress
+from timeweave.remote.rendezvous import Answer, Join, Message, Progress, SubgroupProgress
 from timeweave.remote.statedir import StateDir
 
 
@@ -69,6 +69,26 @@ def test_a_newcomer_is_judged_by_the_message_that_the_reform_counts(seen, newcom
         join(1, 0, hosts=2, doubts=doubts, state_messages=doubts),
     ]
     assert formed(launched(2), arrivals).newcomers == newcomers
+
+
+@pytest.mark.parametrize(
+    ("other", "ended", "hosts", "steps"),
+    [
+        (Progress(5, 5), False, 8, {7: 5}),
+        (Progress(4, 4), True, 8, {7: 4}),
+        (Progress(4, 5), True, 4, {7: 4}),
+        (Progress(4, 5), True, 8, {}),
+        (Progress(4, 4), False, 8, {}),
+    ],
+)
+def test_a_parent_settles_a_subgroups_step_only_if_that_is_sure(other, ended, hosts, steps):
+    arrivals = [
+        join(
+            0, 0, hosts=2, subgroups=(SubgroupProgress(7, Progress(4, 5), True, 1, (hosts,) * 2),)
+        ),
+        join(1, 0, hosts=2, subgroups=(SubgroupProgress(7, other, ended, 1),)),
+    ]
+    assert formed(launched(2), arrivals).subgroup_steps == steps
 
 
 def test_the_end_of_a_generation_is_kept_for_a_rank_that_it_left_out_and_no_longer():

@@ -24,8 +24,9 @@ from timeweave.client.arguments import Arrays, dtype_name, read_rank
 from timeweave.client.bell import Shielded
 from timeweave.client.calls import Calls
 from timeweave.client.channel import FORKED, Channel
+from timeweave.client.descendants import Descendants
 from timeweave.client.environment import Identity, identify
-from timeweave.client.errors_met import Elsewhere, ErrorsMet, Unknown
+from timeweave.client.errors_met import Book, Elsewhere, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.hazards import CLOSED, Hazards, own_calls
@@ -166,6 +167,7 @@ class Group:
         kin = None if family_of(request.group) else parent
         self._elsewhere: Elsewhere = kin._elsewhere if kin else {}
         self._newcomers: dict[str, Newcomer] = kin._newcomers if kin else {}
+        self._descendants: Descendants = kin._descendants if kin else Descendants()
         self._pid, self._asker = os.getpid(), 0  # the second is the thread that reforms
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
@@ -186,6 +188,8 @@ class Group:
         self._channel: Channel = Channel(agent, seat, self._hazards, parent)
         names = tuple(lineage(self._request.group))
         self._channel.ledger.met = ErrorsMet(names, self._elsewhere)
+        if names[1:] and self.can_reform:
+            self._descendants.add(seat.first, len(self.ranks), self._channel.ledger)
         self._newcomers.pop(names[-1], None)
         if seat.is_newcomer and self.can_reform:
             self._newcomers[names[-1]] = Newcomer(len(answer.newcomers) < self.size)
@@ -438,10 +442,15 @@ class Group:
             doubts=pairs.doubts(),
             departure=departure,
             unused=old.seat.offspring.unused(),
+            subgroups=self._descendants.report(self._request.group, self._books_in_doubt()),
             **self._claim_to_state(has_state),
             **options,
         )
         return self._joiner.join(request)
+
+    def _books_in_doubt(self) -> list[Book]:
+        entries = self._channel.ledger.met.in_question(self._asker)
+        return [each.book for each in entries if each.verdict is None]
 
     def _claim_to_state(self, has_state: bool | None) -> dict[str, Any]:
         """Fields of the request, from which the reform learns whether this is a newcomer."""
@@ -460,6 +469,8 @@ class Group:
         if (settled_step := answer.settled_step) is not None:
             try:
                 old.ledger.settle(settled_step)
+                steps, doubted = answer.subgroup_steps, self._books_in_doubt()
+                self._descendants.settle(self._request.group, steps, doubted)
             except MemoryError as error:
                 raise CollectiveError("no memory to complete a call that counts") from error
             self._pairs.settle(answer.messages)

@@ -84,7 +84,7 @@ class Joiner:
                     welcome = agent.greet(
                         request.group,
                         timeout_s,
-                        replace(request, messages=(), doubts=(), unused=()),
+                        replace(request, messages=(), doubts=(), unused=(), subgroups=()),
                     )
                     if welcome is None and request.generation >= 0:
                         self._away_until_s = time.monotonic() + AWAY_S

@@ -67,6 +67,10 @@ class Ledger:
         held = self.unknown[-1].last_step if self.unknown else self.committed
         return Progress(self.committed, held, self._certain)
 
+    @property
+    def has_ended(self) -> bool:
+        return self._last_possible < inf
+
     def add(self, operation: Operation, pending: Pending) -> OpenCall:
         call = OpenCall(operation, pending, self.numbered + 1)
         self.numbered = call.last_step
@@ -144,5 +148,5 @@ class Ledger:
                 call.deliver()
             if isinstance(error := call.pending.outcome, OutcomeUnknown):
                 error.counted = call.last_step <= settled_step
-        self._last_possible = min(settled_step, self._last_possible)
+        self._last_possible = min(settled_step, max(self.progress.held, self.returned))
         self._settled, self.unreachable = True, ()

@@ -57,6 +57,16 @@ class Progress(msgspec.Struct, frozen=True):
     failed: bool = False  # its agent said that no step after `committed` can have committed
 
 
+class SubgroupProgress(msgspec.Struct, frozen=True, array_like=True):
+    """The same of a subgroup's generation, for its parent's reform."""
+
+    key: int
+    progress: Progress
+    ended: bool  # here, so `progress` is final
+    own_ranks: int
+    shape: tuple[int, int] | None = None  # its hosts and ranks, if this process asks for a verdict
+
+
 class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     job: str
     group: str
@@ -90,6 +100,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     unused: tuple[int, ...] | None = ()  # the keys of its subgroups with no step; None if too many
     awaited: tuple[Awaited, ...] = ()  # in a sign of life
     departure: Departure = Departure.NONE  # if `failure` is only that a rank has gone
+    subgroups: tuple[SubgroupProgress, ...] = ()
     stranded: bool = False  # its agent is silent or long away, so no resumption waits for this
     anchor: Anchor | None = None  # as in the last answer
     reaches_anchor: bool | None = None  # None until its agent can tell
@@ -115,6 +126,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     dead_agents: tuple[int, ...] = ()  # incarnations for which no resumption need wait
     departure: Departure = Departure.NONE  # if a resumption is refused only since a rank has gone
     begun: tuple[int, ...] | None = ()  # the `unused` of all who resumed
+    subgroup_steps: dict[int, int] = {}  # by key: the last that counts, where asked and known
     noted: bool = (
         False  # a generation that admits the ticket will have been formed from this request
     )

@@ -15,7 +15,7 @@ from tests.client.simulation.planting import (
 )
 from tests.client.simulation.programs import Program, staged
 from tests.simulation.job import Violation, require
-from timeweave import CollectiveError, connect
+from timeweave import CollectiveError, OutcomeUnknown, connect
 from timeweave.agent import presence
 from timeweave.client import (
     agent_socket,
@@ -147,6 +147,34 @@ def a_subgroups_call_raises_and_its_parent_reforms():
     with staged(3) as stage:
         found = stage.results(stage.launch(work, range(3)))
     expect(found, (True, True), (False, True), (False, True))
+
+
+def a_subgroups_step_is_in_doubt_and_its_parent_reforms():
+    def work(group):
+        done = 0
+        while True:
+            buffer = np.ones(1)
+            try:
+                with group.subgroup(range(3)) as part:
+                    part.all_reduce(buffer, buffer)
+                done += 1
+            except CollectiveError as error:
+                doubts.append(isinstance(error, OutcomeUnknown))
+                counted = group.reform().counted
+                require(isinstance(counted, bool), "it was not told whether its call counts")
+                require(buffer[0] == (3 if counted else 1), "its buffer has another verdict")
+                return done + counted
+
+    doubts = []
+    for seed in range(12):
+        with staged(3, seed) as stage:
+            programs = stage.launch(work, range(3))
+            stage.kernel.run(0.3 + 0.1 * stage.kernel.random.random())
+            stage.cluster.agents["h2"].die()
+            stage.cluster.start_agent("h2")
+            steps = stage.results(programs)
+            expect(steps, *[int(steps[0])] * 3)
+    assert any(doubts)
 
 
 def a_call_from_before_the_reform_raises():
@@ -654,6 +682,9 @@ BUGS = {
     the_only_calls_are_in_subgroups: subgroups_are_not_looked_at,
     a_newcomers_first_call_raises_and_counts: judged_before_the_settlement,
     a_subgroups_call_raises_and_its_parent_reforms: errors_elsewhere_are_ignored,
+    a_subgroups_step_is_in_doubt_and_its_parent_reforms: planting(
+        generations, "settle_subgroups", lambda _: {}
+    ),
     a_call_from_before_the_reform_raises: errors_elsewhere_are_ignored,
     an_old_subgroups_call_has_failed_unseen: planting(
         group.Group, "_forget_failures", only_own_failures_are_forgotten

@@ -33,7 +33,7 @@ import msgspec
 
 from timeweave.control.groups.blame import judge
 from timeweave.control.groups.muster import Contacts
-from timeweave.control.groups.verdicts import Owed, settle_messages
+from timeweave.control.groups.verdicts import Owed, settle_messages, settle_subgroups
 from timeweave.model.membership import QUORUM, Departure, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import MAX_UNUSED, Join, Message, name_ranks
@@ -62,6 +62,7 @@ class Record(msgspec.Struct, frozen=True):
     unheard: dict[int, tuple[int, ...]] = {}  # by rank: generations of whose end it may yet ask
     entered: dict[int, int] = {}  # by rank: the generation that admitted its process, unless 0
     launch_size: int = 0
+    subgroup_steps: dict[int, int] = {}  # that were in doubt when it formed
     departure: Departure = Departure.NONE  # if it is `broken` only since a rank has gone
     begun: tuple[int, ...] | None = ()  # subgroups that some rank had made before it resumed
 
@@ -275,7 +276,8 @@ def _reform(
     kept = staying + [join for join in outsiders if join.host not in left_out]
     if not (staying and _are_enough(old, staying, _ranks(kept))):
         kept = [*members, *outsiders]  # whose calls fail until enough of them reach each other
-    return _next(record, kept, step, suspects)
+    following = _next(record, kept, step, suspects)
+    return msgspec.structs.replace(following, subgroup_steps=settle_subgroups(members))
 
 
 def _are_enough(old: Membership, members: Sequence[Join], ranks: set[int]) -> bool:

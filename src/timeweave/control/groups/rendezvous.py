@@ -167,7 +167,12 @@ class _Meeting:
             return msgspec.json.encode(answer)
         if settled not in self.encoded:
             answer = Answer(record.membership, settled, "", record.newcomers, record.resumptions)
-            answer = msgspec.structs.replace(answer, messages=record.counted, begun=record.begun)
+            answer = msgspec.structs.replace(
+                answer,
+                messages=record.counted,
+                begun=record.begun,
+                subgroup_steps=record.subgroup_steps,
+            )
             self.encoded[settled] = msgspec.json.encode(answer)
         return self.encoded[settled]
 
@@ -514,7 +519,8 @@ def _decode(body: bytes) -> Join:
     messages = chain(
         *join.messages, *join.doubts, *join.state_messages, [join.state_step], join.unused or ()
     )
-    if not all(-1 <= number < 1 << 62 for number in (*numbers, *first, *messages)):
+    parts = chain(*((each.key, each.progress.committed) for each in join.subgroups))
+    if not all(-1 <= number < 1 << 62 for number in (*numbers, *first, *messages, *parts)):
         raise InputError("a number in the request to join a group is out of range")
     if not join.launch_size and (not first or join.generation < 0):
         raise InputError("a request to join names neither a launch nor a subgroup")
