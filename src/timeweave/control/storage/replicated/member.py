@@ -45,6 +45,7 @@ from timeweave.errors import Unavailable
 log = logging.getLogger(__name__)
 
 BACK_OFF_S = 1.0
+SETTLE_S = 1.0  # in which a founder hears that it has a majority, and claims the lead
 MAX_GENERATION = 1 << (62 - GENERATION_SHIFT)
 COORDINATOR = 0  # recovery needs every controller anyway, so a fixed one can run it
 
@@ -312,7 +313,7 @@ class Member:
 
     async def _probe(self, generation: Generation) -> None:
         """Track the quorum, and who could lead."""
-        misses = 0
+        misses, settled_s = 0, time.monotonic() + SETTLE_S
         while True:
             ready = self.candidacy.rivals_by_hearsay()  # before the read, which a dead leader fails
             try:
@@ -326,7 +327,9 @@ class Member:
                 ready.discard(self.index)
                 if self.report().ready:
                     ready.add(self.index)
-                self.candidacy.rank(ready, controller_of(member.urls[0]) if member else None)
+                first = controller_of(member.urls[0]) if member else None
+                if first in ready or time.monotonic() > settled_s:
+                    self.candidacy.rank(ready, first)
             if self.candidacy.leader == self.index and not misses:
                 await generation.compact()
             self.changed.notify()
