@@ -1,5 +1,6 @@
 """What controllers keep across restarts, restores, skewed clocks and rotten files."""
 
+import asyncio
 import json
 import shutil
 import time
@@ -16,6 +17,7 @@ from tests.waiting import eventually
 from timeweave.cli import main
 from timeweave.control.seed import Seed
 from timeweave.control.state import catalog
+from timeweave.control.state.revocations import remind_leader
 from timeweave.errors import Unavailable
 from timeweave.remote import credentials
 from timeweave.remote.admin import Collect
@@ -71,6 +73,15 @@ def test_a_revocation_parts_earlier_grants_from_later_ones_whatever_the_clocks(
         command(service.state, "revoke", "skewed")
         assert not admits(early) and admits(grant(f"late{number}", -86_000))
     assert not admits(StateDir(tmp_path / "late1"))
+
+
+def test_a_controller_tells_the_leader_of_the_revocations_in_its_own_folder(service, tmp_path):
+    granted = service.state.grant("noted", tmp_path / "granted")
+    elsewhere = copy_of(service.state, tmp_path / "state")
+    elsewhere.note_revocation("noted", credentials.next_revocation(0))
+    assert admits(granted)
+    asyncio.run(remind_leader(elsewhere, lambda: True))
+    assert not admits(granted)
 
 
 def test_versions_keep_their_order_under_a_leader_whose_clock_is_behind(tmp_path, monkeypatch):

@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from timeweave.control.storage.lineage import KEPT_ERAS, Copy, Position, in_force
+from timeweave.control.storage.replicated import recovery
+from timeweave.control.storage.replicated.peers import GENERATION_SHIFT, Phase, Report
 from timeweave.errors import Unavailable
 
 EMPTY = Copy(Position())
@@ -95,3 +97,17 @@ def test_no_minority_of_disks_from_any_past_takes_back_a_commit(seed, count):
             bad.update(rng.sample(range(count), count - majority - len(bad)))
             for index in bad:
                 disks[index] = rng.choice(past[:3] if rng.random() < 0.3 else past)
+
+
+def test_an_earlier_releases_disk_is_a_stranger_if_most_never_heard_of_its_generation():
+    def chosen(*generations_and_promises):
+        reports = [
+            Report(index, "", Phase.WAITING, number << GENERATION_SHIFT, heard, 0, False, False, [])
+            for index, (number, heard) in enumerate(generations_and_promises)
+        ]
+        copies = {report.index: Copy(Position((), report.mirrored)) for report in reports}
+        return in_force(recovery._without_strangers(copies, reports), "ours")
+
+    assert chosen((3, 3), (3, 3), (9, 9)) == 0
+    assert chosen((3, 3), (3, 9), (9, 9)) == 2
+    assert chosen((0, 0), (0, 0), (9, 9)) == 2  # a restore
