@@ -42,6 +42,12 @@ def test_a_history_that_once_broke_a_promise(seed):
     assert run_history(seed) != OUTLASTED
 
 
+@pytest.mark.xfail(strict=True, raises=Violation, reason="links that are slow, or keep breaking")
+@pytest.mark.parametrize(("seed", "gateways"), [(504081, False), (2078, True)])
+def test_a_history_whose_harmless_fault_still_fails_a_step(seed, gateways):
+    run_history(seed, gateways=gateways)
+
+
 def before(patch, owner, name, meddle):
     real = getattr(owner, name)
 

@@ -226,10 +226,32 @@ def test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing(
 def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(victim):
     job = start(star(), "all-to-all", 170_000)  # planned for 2 s, and slowed to 35 s
     job.network.queue_bytes = 64 << 10
-    slow_down(job, 3, 0.065)
+    slow_down(job, 3, 0.075)
     job.network.at(24, partial(freeze_whole_host, job, victim))
     assert f"h{victim}" in finish(job)[1]
     assert job.network.now < 30
+
+
+@pytest.mark.xfail(strict=True, reason="that loss cannot be noticed in time, and has its own 30 s")
+def test_so_does_one_that_loses_it_just_before_they_end():
+    job = start(star(), "all-to-all", 170_000)
+    job.network.queue_bytes = 64 << 10
+    slow_down(job, 3, 0.075)
+    job.network.at(29.5, partial(freeze_whole_host, job, 2))
+    finish(job)
+    assert job.network.now < 30
+
+
+@pytest.mark.parametrize(("factor", "queue_bytes"), [(0.0264, 64 << 10), (0.0173, 64 << 10)])
+def test_a_step_that_starves_a_connection_fails_within_thirty_seconds(factor, queue_bytes):
+    job = start(star(), "all-to-all", 90_000)
+    job.network.queue_bytes = queue_bytes
+    job.network.at(0.7, partial(slow_down, job, 3, factor))
+    assert not any(finish(job)) or job.network.now < 30.7
+
+
+def test_a_blamed_host_behind_a_full_queue_is_told_again():
+    assert run_timed(138) == "failed in time"
 
 
 def test_a_pause_costs_only_time_in_a_long_step_that_has_not_slowed():

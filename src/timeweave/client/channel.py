@@ -472,14 +472,15 @@ class Channel:
         wishes = self._wishes
         attempt = self._attempt = self._new_attempt()
         self._enter(RESUMING)
-        due_s = self._deadline.interrupt(bool(self.ledger.open))
+        moving = self._all_called > self.ledger.committed
+        due_s = self._deadline.interrupt(bool(self.ledger.open), moving)
         if not wishes.reason:
             attempt.start()
         problem = ""
         while not (wishes.reason or attempt.ended or problem):
             with contextlib.suppress(Empty):
                 self._nudges.get(timeout=TICK_S)
-            problem = attempt.overdue(bool(self.ledger.open), due_s)
+            problem = attempt.overdue(self._deadline.called_s if self.ledger.open else None, due_s)
         if attempt.admission and not wishes.reason:
             self._resume(attempt.admission)
         else:

@@ -53,7 +53,7 @@ class Deadline:
         self.silent_s += waited_s
         return self.silent_s + waited_s > SILENCE_S or self.left_s < waited_s
 
-    def interrupt(self, has_calls: bool) -> float:
+    def interrupt(self, has_calls: bool, moving: bool = False) -> float:
         """An agent restarts. Returns by when the group must have resumed, if it is in trouble."""
         self._spend()
         now_s = self._ended_s = self._looked_s
@@ -62,6 +62,8 @@ class Deadline:
         troubled_s = max(CLIENT_GIVES_UP_S - self.left_s, untold_s)
         self._well_s = min(now_s - troubled_s, self._slow_since_s)
         self._doubted = bool(self.trouble)
+        if moving:  # so no rank has been late yet
+            self.called_s = now_s
         return now_s + self.left_s - RESUMED_CHANCE_S if self._doubted else inf
 
     def resume(self, has_calls: bool, moving: bool) -> ipc.Clocks:

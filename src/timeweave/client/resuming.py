@@ -34,7 +34,7 @@ class Resumption:
         self.joiner = seat.new_joiner()
         self.admission: Admission | None = None
         self._seat, self._progress, self._when_ended = seat, Progress(committed), when_ended
-        self._start_s = self._idle_s = self._asked_s = time.monotonic()
+        self._start_s = self._asked_s = time.monotonic()
         self._reason = ""  # why it has been given up
         self._departed, self._bell = False, Bell()
         self._lock = threading.Lock()
@@ -50,23 +50,24 @@ class Resumption:
         by_id = [ranks.get(each, each) for each in range(max(members) + 1)]
         return renumber(theirs, by_id) + "".join(quoted)
 
-    def overdue(self, has_calls: bool, due_s: float) -> str:
-        """Why it can wait no longer, if so. Ask at every tick."""
+    def overdue(self, called_s: float | None, due_s: float) -> str:
+        """Why it can wait no longer, if so. Ask at every tick.
+
+        `called_s` is since when an open call has waited for late ranks, before the restart too.
+        """
         if dead := set(self.joiner.dead_agents):
             for member in self._seat.membership.members:
                 if member.incarnation in dead:
                     return f"host {member.host} is dead: its agent has stopped"
         now_s, alive_s = time.monotonic(), self.joiner.alive_s
         if now_s > self._asked_s + STALL_S:
-            self._start_s = self._idle_s = now_s
+            self._start_s = now_s
         self._asked_s = now_s
         since_s = self._start_s if alive_s is None else max(alive_s, self._start_s - INHERITED_S)
         if now_s > min(since_s + RESUME_S, due_s):
             return self.problem
-        if not has_calls:
-            self._idle_s = now_s
         timeout_s = self._seat.arrival_timeout_s
-        if now_s > self._idle_s + max(timeout_s, RESUME_S):
+        if called_s is not None and now_s > max(called_s + timeout_s, self._start_s + RESUME_S):
             return f"late: {self.problem} within {timeout_s:g} s"
         return ""
 

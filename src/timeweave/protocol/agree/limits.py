@@ -16,6 +16,7 @@ MEMBER_GIVES_UP_S = 28.75  # without the root's verdict
 CLIENT_GIVES_UP_S = 29.25  # without its agent's
 LAST_LOOK_S, LAST_LOOKS_END_S = 28.5, 33.0  # into a slowed call, when a short silence fails it
 LAST_SILENCE_S, LONGEST_LAST_SILENCE_S = 4.0, 7.0  # that silence, on a fast way and on a slow one
+LAST_SLOWNESS_S = 16.0  # or another trouble that has lasted longer than a harmless pause
 SLOWED_RATIO = 4  # to its planned time, from which a call counts as slowed
 UNPROVEN_S = 0.5  # after a resumption: a silence that began by then may have begun before it
 UNPROVEN_STEP_S = 2.5  # the same for a step, whose first bytes may pass however slow the rest is

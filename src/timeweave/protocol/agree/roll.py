@@ -183,6 +183,10 @@ class Roll:
         """The longest that nothing has come from any one host, however old."""
         return now - min((peer.arrived_s for peer in self._peers.values()), default=now)
 
+    def is_lost(self, position: int) -> bool:
+        arrived_s = self._peers[position].arrived_s if position else -inf
+        return self._context.now() > arrived_s + limits.LAST_SLOWNESS_S
+
     def out_of_time(self, now: float, last_look_s: float) -> int | None:
         """The position of a host whose silence fails a slowed step now, if any."""
         peers = self._peers.items() if now > last_look_s else ()

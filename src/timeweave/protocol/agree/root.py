@@ -467,8 +467,10 @@ class Root:
         self.phase, self._ended_s = ENDED, self._now()
         self.watch.stop()
         self._tell(self._everyone)
-        blamed = set(self._verdict.blamed if self._verdict else ())  # they ask when they are back
-        self.untold = {i for i in self._everyone if roster.hosts[i] not in blamed}
+        # Those that are lost ask when they are back. One behind a full queue may not get through.
+        blamed = set(self._verdict.blamed if self._verdict else ())
+        lost = {i for i in self._everyone if roster.hosts[i] in blamed and self.roll.is_lost(i)}
+        self.untold = set(self._everyone) - lost
         self._repeat_soon()
         self._stopwatch.stop()
         site.world.follow(roster.id, GroupReport(roster.membership, [], [], "", 0))

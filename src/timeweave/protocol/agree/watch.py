@@ -90,10 +90,14 @@ class Watch:
         loss, slowness = self._loss, self._slowness
         if loss and now > loss.due_s:
             return loss
-        if not slowness or now < slowness.due_s:
+        if not slowness:
             return None
-        paused = max(self._context.carried.paused_s, self._context.clock.woke_s) > slowness.since_s
-        return None if paused and now < slowness.earliest_s + limits.ROOT_GIVES_UP_S else slowness
+        due_s, last_look_s = slowness.due_s, self._root.round.last_look_s
+        if max(self._context.carried.paused_s, self._context.clock.woke_s) > slowness.since_s:
+            due_s = max(due_s, slowness.earliest_s + limits.ROOT_GIVES_UP_S)
+        elif slowness.since_s < last_look_s - limits.LAST_SLOWNESS_S:
+            due_s = min(due_s, last_look_s)  # a crawling step starves its connections one by one
+        return slowness if now > due_s else None
 
     def _look(self) -> None:
         root, now = self._root, self._context.now()
