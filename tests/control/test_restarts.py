@@ -19,6 +19,7 @@ from timeweave.control.seed import Seed
 from timeweave.control.state import catalog
 from timeweave.control.state.revocations import remind_leader
 from timeweave.errors import Unavailable
+from timeweave.model.schedule_file import version_of
 from timeweave.remote import credentials
 from timeweave.remote.admin import Collect
 from timeweave.remote.connection import Controllers, Refused
@@ -106,7 +107,7 @@ def test_a_file_that_no_disk_has_is_made_again_before_it_is_acknowledged(service
             if file.name in {first, *(job.version for job in service.status().jobs)}:
                 rot(file)
         first = service.submit(name, size=SIZE).version
-        assert service.schedule(first)
+        assert version_of((service.folder / "data/blobs" / first).read_bytes()) == first
         service.call("DELETE", f"/v1/jobs/{name}")
 
 
