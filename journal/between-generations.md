@@ -70,6 +70,8 @@ the agent asks the controllers whether it has been.
 | Only when its program says so | Existing programs never do. In time no keeper is left, and they fall back to a checkpoint |
 | **After a step with its own data, unless a broadcast or receive is unfinished; the program may overrule that** | A state that travels in several all-gathers needs `has_state=False` |
 
+That guess has since given way to [one rule](bugs/newcomer-after-barrier.md), which a reform applies after it has settled what counts.
+
 ## The simulator
 
 `tests/client/simulation` runs the real client, door, reporter and rendezvous on greenlets, a simulated clock and real Unix

@@ -16,4 +16,4 @@ in `tests/client/test_reform_rules.py`.
 
 **Also.** Refusing the reform in place of keeping everybody was weighed: the ranks would repeat the same old blame for ever, even
 after the links had healed. The second test showed that in a split into three, the smaller sides outvoted the root of the largest.
-Only the side that stays votes now. **Cost.** Such a root is left out at its second verdict, after about 40 s.
+Only the side that stays votes now. **Cost.** A root whose link flaps is left out only at its second verdict.

@@ -15,5 +15,5 @@ when it is planted again. `tests/docs/test_elastic_loop.py` runs the loop as pri
 **Why the other order stays wrong.** Suppose that a step counts, the keeper raised in it, and a restarted rank is admitted. The
 keeper sends a state without that step and then applies it. The new process never had the sum, so no value of `counted` can give
 it that step. Saying false to readmitted ranks would have passed this one case, and broken the promise that a step from which any
-rank returned counts. The script was replaced by one with the same faults and the manual's order. That one does not fail on 0.3.0,
-whose fault here was in its manual.
+rank returned counts. So the tester's script still fails. A copy with the same faults and the manual's order passes, and the tests
+above take its place. The fault of 0.3.0 here was in its manual.
