@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from datetime import timedelta
 
 import numpy as np
@@ -97,11 +98,14 @@ def test_calls_on_a_functional_result_are_ordered(agent, group, other_agent, oth
 
 def test_a_queued_call_leaves_a_functional_results_wait_alone(agent, group, other_agent, other):
     registered = torch._C._distributed_c10d._get_work_registry_size
+    torch.ops._c10d_functional.wait_tensor(filled(0))  # its first use is slow
     before, result, first = registered(), functional(group, filled(1)), filled(0)
     ahead = direct(other, first, filled(1))
     direct(other, first, result)  # which does not block
     other_agent.commit()
     ahead.wait()
+    time.sleep(0.2)  # for the queue's thread to get there first
+    assert registered() == before + 1
     threading.Timer(0.3, agent.commit).start()
     assert (result + 0).tolist() == sent_by(other_agent) == [7] * 8
     assert registered() == before

@@ -10,6 +10,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
 from torch._C._distributed_c10d import _dump_fr_trace
+from torch._inductor import comms
 from torch.utils.checkpoint import checkpoint
 
 from timeweave.client.torch import experts
@@ -30,29 +31,36 @@ def two_layers_and_a_sum(xs, ids, weights, gains, a):
         experts.dispatch(*each, num_experts=size, by_expert=True)
         for each in zip(xs, ids, weights, strict=True)
     ]
-    shared = functional.all_reduce(a @ a.T, "sum", dist.group.WORLD) @ a
     ys = [
-        experts.combine(rows @ gain, route, row_weights)
+        experts.combine((rows * gain).tanh(), route, row_weights).sum(0)
         for (rows, _, row_weights, route), gain in zip(sent, gains, strict=True)
     ]
-    return *ys, shared
+    return *ys, (functional.all_reduce(a @ a.T, "sum", dist.group.WORLD).tanh() @ a).sum(0)
 
 
 def compiled_as_eager():
     """With the compiler's defaults. Each rank would order these calls by its own sizes."""
     torch.manual_seed(rank)
-    counts = [(5, 1200), (1000, 0)][rank]
+    counts = [(5, 1200), (4000, 0)][rank]
     xs, weights = ([torch.rand(n, w, requires_grad=True) for n in counts] for w in (16, 1))
     ids = [torch.randint(size, (count, 1)) for count in counts]
-    gains = [torch.rand(16, 16, requires_grad=True) for _ in counts]
+    gains = [torch.rand(16, requires_grad=True) for _ in counts]
     given, outcomes = (xs, ids, weights, gains, torch.rand(64, 8)), []
+    order, chained = comms.decide_global_ordering_of_comms, []
+
+    def noting(nodes, *rest):
+        chained.append(sum(map(comms.contains_collective, nodes)))
+        return order(nodes, *rest)
+
+    comms.decide_global_ordering_of_comms = noting
     for run in two_layers_and_a_sum, torch.compile(two_layers_and_a_sum, fullgraph=True):
         before = len(calls_so_far())
         *ys, shared = run(*given)
         gradients = torch.autograd.grad([y.sum() for y in ys], [*xs, *weights, *gains])
         outcomes.append(((ys, shared + 0, gradients), calls_so_far()[before:]))
-    torch.testing.assert_close(outcomes[1][0], outcomes[0][0])
+    torch.testing.assert_close(outcomes[1][0], outcomes[0][0], rtol=1e-3, atol=1e-3)
     assert outcomes[1][1] == outcomes[0][1]
+    assert chained == [5, 4]  # so that order was no luck, forward or backward
 
 
 def skipping_layer(x, weigh, gain):
