@@ -86,6 +86,10 @@ class Operands:
         return Footprint(self._written)
 
     @cached_property
+    def read(self) -> Footprint:
+        return Footprint(self.datas)
+
+    @cached_property
     def used(self) -> Footprint:
         return Footprint(self.outs if self.datas is self.outs else self.outs + self.datas)
 

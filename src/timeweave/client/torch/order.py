@@ -133,14 +133,17 @@ class Order:
 
     def mark_failed(self, work: Work, holds_result: bool) -> None:
         """Rule 3. It also spares what failed calls were to read, so that they can be repeated."""
-        inputs = Footprint(work.operands.datas)
-        spared, busy = list(self._failed_inputs), []
+        inputs, spared, busy, is_later = work.operands.read, list(self._failed_inputs), [], False
         for other in _unfinished.copy():
-            if other is work and not work.excused:
-                break  # later calls on its bytes fail with it
-            if other.error:
-                spared.append(Footprint(other.operands.datas))
-            elif other is not work:
+            if other is work:
+                if not work.excused:
+                    break  # later calls on its bytes fail with it
+                is_later = True
+            elif other.runner is work.runner and (is_later or other.error):
+                continue  # it fails with the group, or has been counted above
+            elif other.error:
+                spared.append(other.operands.read)
+            else:
                 busy += other.operands.used.arrays
         self._failed_inputs.append(inputs)
         kept = [array for each in spared for array in each.arrays]
