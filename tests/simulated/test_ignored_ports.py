@@ -8,6 +8,7 @@ import pytest
 
 from benchmarks import clusters, switches
 from benchmarks.simulated import Scene, hashing, simulate
+from timeweave.model.faults import Fault
 
 TOPOLOGY, STRUCK = switches.fabric(0), 10
 
@@ -30,3 +31,15 @@ def test_steps_are_sooner_than_any_blind_sender_could_be(seed):
     assert simulate(scene, lambda s, it: shares.append(s.time_s / least_blind_s(it.network))).ok
     assert median(shares[STRUCK - 3 : STRUCK]) < 1
     assert median(shares[-3:]) < 0.9
+
+
+@pytest.mark.parametrize("seed", range(1, 11))
+def test_steps_go_round_a_dead_uplink(seed):
+    """Each step but the first few is then about as quick as the other uplink allows."""
+    job = clusters.whole_cluster(TOPOLOGY, "all-to-all", 30_000 * len(TOPOLOGY.hosts))
+    link = TOPOLOGY.links[-1 - 6 * (seed % 2)]  # the root's rack's, or another's
+    cut = Fault("cut-link", 3, tail=link.tail, head=link.head, expect="complete")
+    result = simulate(
+        Scene(job, 10, [cut], slowdown=500, gap_s=0.05, ignores_ports=True, seed=seed)
+    )
+    assert result.ok and min(step.time_s for step in result.steps[-3:]) < 3 * result.steps[2].time_s

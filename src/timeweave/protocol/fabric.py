@@ -25,6 +25,7 @@ RELAY_COST = 4  # in links
 PENALTY_COST = 10_000
 TOO_LONG = 100.0  # the penalty of a link by which no answer would come in time
 MAX_TOO_LONG = 9  # such links in one search, so that together they cost less than a forbidden one
+FAR_RELAYS = 0.25  # of a detour's, since no pair of two small racks' addresses may work
 TREE_VARIANTS = 8
 MAX_CACHED_NODES = 1 << 16
 MAX_CACHED_PATHS = 1 << 15
@@ -128,6 +129,31 @@ class Fabric:
         if direct is not None and penalty(direct, penalties) <= penalty(relayed, penalties):
             return direct
         return relayed
+
+    def detour(
+        self, source: int, target: int, random: Random, no_relay: Collection[int] = ()
+    ) -> Path | None:
+        """A random path whose legs have other addresses, for switches that hash nothing else.
+
+        No hash lies between a host and those on its own switch, so those are the usual relays.
+        """
+        table, barred = self.table, {source, target, *no_relay}
+
+        def beside(host: int) -> list[int]:
+            links = (k for port in table.links_out[host] for k in table.links_out[table.head[port]])
+            nodes = {table.head[link] for link in links} - barred
+            return sorted(node for node in nodes if node < table.host_count)
+
+        anywhere = [host for host in range(table.host_count) if host not in barred]
+        relays = [
+            random.choice(
+                anywhere if anywhere and random.random() < FAR_RELAYS else [end, *beside(end)]
+            )
+            for end in (source, target)
+        ]
+        stops = dict.fromkeys([source, *relays, target])
+        legs = [self._route(a, b, {}, random) for a, b in pairwise(stops)]
+        return tuple(link for leg in legs for link in leg or ()) if all(legs) else None
 
     def quicker(self, path: Path, limit_s: float, find: Callable[[Penalties], Path | None]) -> Path:
         """This path, unless its round trip is over the limit and `find` has one that is not.

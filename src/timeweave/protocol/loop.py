@@ -16,7 +16,7 @@ from timeweave.protocol.fabric import Fabric, Way
 from timeweave.protocol.send.guard import Guarded
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sender import Sender
-from timeweave.protocol.slices import Slice
+from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.world import World
 from timeweave.pump.pump import Lane
 from timeweave.remote.messages import GroupOrders
@@ -56,6 +56,10 @@ class Loop:
 
     def slow_links(self, wiring: str) -> Mapping[int, float]:
         return self._senders[wiring].shunned if wiring in self._senders else {}
+
+    def bypass(self, wiring: str, host: int) -> Path | None:
+        """The path that frames take to a host, where switches leave them no other way."""
+        return self._senders[wiring].paths.bypasses.to(host) if wiring in self._senders else None
 
     def heed(self, steering: Steering) -> None:
         if steering.wiring in self._fabrics:

@@ -40,7 +40,7 @@ class Pong(Datagram, tag=8):
     source: Agent
     sent_s: float
     echo_s: float  # of the ping
-    by_spare: bool
+    by_spare: bool | None  # None if no ping asked for it, so it shows no way to work
     doubts: Doubts | None
 
 

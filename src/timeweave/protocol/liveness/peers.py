@@ -131,7 +131,7 @@ class Peer:
 
     def _send_reassurance(self) -> None:
         peers = self._peers
-        pong = Pong(peers.me, self._now(), self._echo_s, False, peers.doubts(self.watchers))
+        pong = Pong(peers.me, self._now(), self._echo_s, None, peers.doubts(self.watchers))
         self._site.post(self.way, pong)
         self._reassured_s = self._now()
 
@@ -150,7 +150,7 @@ class Peer:
         if self.answered_s < pong.echo_s <= self._pinged_s:
             self.answered_s, self.reply = pong.echo_s, None
             self.round_trip_s = min(arrived_s - pong.echo_s, timing.LONGEST_RETRY_S)
-            found = self.search.answered(pong.echo_s, pong.by_spare)
+            found = pong.by_spare is not None and self.search.answered(pong.echo_s, pong.by_spare)
             self._rest(self._pinged_s)
         self._hear(pong, arrived_s, found)
 

@@ -19,6 +19,7 @@ from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Path
 
 REMEMBERED_TRIES = 64
+PORT_TRIES = 5  # where switches hash; after these, two of three go by other addresses as well
 KNOWN_BAD = 4.0  # the price of a link that is believed slow; a struck one's is 1 at most
 
 
@@ -29,6 +30,7 @@ class Trip(NamedTuple):
     round_trip_s: float
     relays: Sequence[int] = ()  # on the way out
     rate_bytes_per_s: float = inf
+    by_address: bool = False  # other ports had not helped, so it may cross other links
 
 
 def avoiding(links: Collection[int]) -> dict[int, float]:
@@ -91,8 +93,10 @@ class WaySearch:
     def avoid(self, bad: dict[int, float]) -> None:
         if bad != self._bad:
             self._bad = bad
-            if penalty(self.trip.links, bad):
+            if penalty(self.trip.links, bad) and not self.trip.by_address:
+                tries = 0 if self._site.fabric.knows_routes else self._tries
                 self._take(self._choose(self._strikes))
+                self._tries = tries  # other links may be the same ones
             elif self._spare and penalty(self._spare.links, bad):
                 self._spare = None
 
@@ -120,7 +124,15 @@ class WaySearch:
             prices |= self._bad
         if not (out := site.path(fabric, site.host, self._host, prices, salt)):
             return Trip((), None, b"", 0.0)
+        detour, by_address = None, self._tries > PORT_TRIES and not fabric.knows_routes
+        if by_address and self._tries % 3:
+            me, host = fabric.table.tail[out[0]], fabric.table.head[out[-1]]
+            of_frames = site.steer.bypass(fabric.topology.wiring, host)
+            detour = (
+                of_frames if of_frames and self._tries % 3 == 1 else fabric.detour(me, host, random)
+            )
+        out = detour or out
         back, there = fabric.retrace(out, prices, salt) or (), fabric.describe(out)
         ways = fabric.way(out, salt), fabric.way(back, salt)
         rate = min(fabric.rate[link] for link in out + back)
-        return Trip(out + back, *ways, there.round_trip_s, there.relays, rate)
+        return Trip(out + back, *ways, there.round_trip_s, there.relays, rate, by_address)

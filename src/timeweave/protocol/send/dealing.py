@@ -99,7 +99,9 @@ class Dealer:
     def route(self, slow: Mapping[int, float], haste: int) -> Route:
         """`slow` has the share left of some links, and is replaced when it changes."""
         choices, neighbours = self.choices, self.choices.paths.neighbours
-        if (basis := (slow, haste, choices.paths.bundled, neighbours.changes)) != self._basis:
+        bypasses = choices.paths.bypasses
+        basis = slow, haste, choices.paths.bundled, neighbours.changes, bypasses.changes
+        if basis != self._basis:
             self._basis = basis
             numbers, added = self._deal(slow)
             shares, windows = choices.limits(slow, haste, self.paced.excess)
@@ -117,6 +119,10 @@ class Dealer:
                 tied = self._ties is not None and self._ties["leader"] >= 0
                 numbers = np.where(tied, numbers, neighbours.apply(numbers, choices, slow))
             spares = choices.spares(frozenset(link for link, left in slow.items() if not left))
+            numbers, spares = (
+                bypasses.apply(numbers),
+                None if spares is None else bypasses.apply(spares),
+            )
             most_turn_s = tuning.MOST_TURN * self.paced.span_s / haste
             self._route = Route(numbers, shares, windows, spares, most_turn_s)
         return self._route

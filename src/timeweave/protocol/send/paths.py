@@ -10,6 +10,7 @@ import numpy as np
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import link_type
 from timeweave.protocol.fabric import Fabric, salted
+from timeweave.protocol.send.bypasses import Bypasses
 from timeweave.protocol.send.neighbours import Neighbours
 from timeweave.protocol.slices import Path
 from timeweave.pump.pump import Lane, Net, Pump
@@ -26,7 +27,7 @@ class Paths:
         self.net = Net(pump, self.link_count + hosts, hosts, tuning.POLICY)
         self.net.set_ports([head < hosts for head in fabric.table.head])
         self.bundled = False  # whether the coordinator takes its lanes for blind
-        self.neighbours = Neighbours(self)
+        self.neighbours, self.bypasses = Neighbours(self), Bypasses(self)
         self.silent_hosts: tuple[int, ...] = ()
         self.paths: list[Path] = []
         self.packed: list[bytes] = []  # as reports name them

@@ -21,6 +21,7 @@ import numpy as np
 
 from timeweave.protocol import tuning
 from timeweave.protocol.fabric import penalty
+from timeweave.protocol.send.bypasses import SILENCE_S
 from timeweave.protocol.send.hails import Hails
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
@@ -273,6 +274,11 @@ class Repair:
             self._strikes[link] += 1
             self._struck_s[link] = now
             self._first_s.setdefault(link, now)
+        bypasses = self._paths.bypasses
+        if frame.unheard_s > SILENCE_S:
+            bypasses.give_up(number, sending.dealer.choices, now)
+        if (bypass := bypasses.instead(number)) != number:
+            return bypass
         return self._way_round(sending, number, frame, slow, now, or_equal=True)
 
     def _way_round(
@@ -305,7 +311,7 @@ class Repair:
             other = quick if all(self._strikes[link] < CONVINCING for link in quick) else other
         price = penalty(other, penalties)
         better = other != path and (price < own or (or_equal and price == own))
-        return self._paths.number(other) if better else number
+        return self._paths.bypasses.instead(self._paths.number(other)) if better else number
 
     def _penalties(self, slow: Slow, now: float) -> dict[int, float]:
         """A cable fails both ways, and its way back carries the acknowledgements.

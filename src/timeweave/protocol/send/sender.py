@@ -68,6 +68,7 @@ class Sender:
 
     def add(self, sending: Sending, planned_s: float) -> None:
         now = self.now()
+        self.paths.bypasses.test(self._world)
         self._counting &= bool(self._open)
         self.paced_count += not sending.brief
         # The sooner a long step is known, the sooner it has its share of the links.
