@@ -109,7 +109,7 @@ class Door:
 
         def ask() -> Answer:
             with (
-                contextlib.suppress(TimeweaveError, MemoryError),
+                contextlib.suppress(TimeweaveError, OSError, MemoryError),
                 contextlib.closing(Controllers(self._state)) as controllers,
             ):
                 return controllers.call("POST", PATH, request, into=Answer, timeout_s=3 * POLL_S)
