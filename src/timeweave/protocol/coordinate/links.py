@@ -44,6 +44,7 @@ class Links:
         self.probes, self._throughput = Probes(count), Throughput(count)
         self._busy_rounds = np.zeros(count, np.int64)  # in a row, in which frames waited at it
         self._silent_s = np.zeros(count)  # for how long it has had blame, and no frame has crossed
+        self._mending_s = np.zeros(count)  # in which connections across it may still be backed off
         self._low_s = np.zeros(count)  # the least that its frames have lately waited
         self._quick, self._late = Quick(count), Late(count)
 
@@ -127,8 +128,12 @@ class Links:
             self.blame.clear(link)
             self._throughput.rounds[link] = 0
             self.dead[link] = False
+            # A deep link's silence is as likely to have been its queue, which must not be excused.
+            self._mending_s[link] = tuning.POLICY.prod_until_s * ~self._deep[link]
 
     def learn(self, seen: Evidence, round_s: float) -> None:
+        self._mending_s -= seen.took_s
+        seen = replace(seen, excused=seen.excused | (self._mending_s > 0))
         blame, samples, deep = self.blame, seen.samples, self._deep
         use = seen.offered / self.rate / (1 - self.drain)
         # A link that is being drained has more to carry than it is offered.
@@ -353,13 +358,16 @@ class Links:
         strained = strained | deep & self._slow & (
             queue_s - others_s > tuning.FAIL_FRAMES * frame_s
         )
+        # Only a probe can clear a slow link whose frames hide its healing, even if it is not full.
+        least_use = tuning.TIGHT * (1 - tuning.SLOW_SPARE * self._lagging)
+        least_use[self._lagging & ~visible] = tuning.ROOMY
         outlook = Outlook(
             self.rate,
             use,
             room,
             most=np.where(below, self.nominal / self.rate - 1, np.inf),
             wanted=(below | self._file_is_doubted()) & ~(self._lagging & visible),
-            full=use > tuning.TIGHT * (1 - tuning.SLOW_SPARE * self._lagging),
+            full=use > least_use,
             strained=strained | self.dead | seen.lossy & ~below | seen.ending & self._lagging,
             idle=(self.rate != self.nominal) & (queue_s < idle_s),
             queue_s=np.where(deep, queue_s, np.nan),
