@@ -61,6 +61,12 @@ class Loop:
         """The path that frames take to a host, where switches leave them no other way."""
         return self._senders[wiring].paths.bypasses.to(host) if wiring in self._senders else None
 
+    def cleared_links(self, wiring: str, within_s: float) -> list[int]:
+        """Those that were known to be bad so lately, the latest first."""
+        cleared_s = self._senders[wiring].cleared_s if wiring in self._senders else {}
+        lately = (link for link, at_s in cleared_s.items() if at_s > self._world.now() - within_s)
+        return sorted(lately, key=lambda link: -cleared_s[link])
+
     def heed(self, steering: Steering) -> None:
         if steering.wiring in self._fabrics:
             self.sender(steering.wiring).heed(steering)

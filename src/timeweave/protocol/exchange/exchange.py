@@ -22,6 +22,7 @@ from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.site import Site
 
 MAX_FLOWS, MAX_COUNTS_SEEN = 64, 256
+BLAMED_S = 30.0  # the longest from a link's slowing to the error
 
 
 class Exchange:
@@ -70,10 +71,15 @@ class Exchange:
         self._site.steer.heed(steering)
 
     def slow_links(self) -> list[str]:
-        """Both directions of each cable, since a frame's delay may be its answer's."""
+        """For an error. Both directions of each cable, since a frame's delay may be its answer's.
+
+        A link too slow to carry reports is taken for dead, and for whole whenever an echo crosses
+        it. So the links that were bad while the step slowed count too.
+        """
         fabric, bad = self._site.fabric, self.bad_links()
         worst_first = sorted(bad, key=lambda link: (bad[link] or 1, link))
-        links = dict.fromkeys(link ^ back for link in worst_first for back in (0, 1))
+        cleared = self._site.steer.cleared_links(fabric.topology.wiring, BLAMED_S)
+        links = dict.fromkeys(link ^ back for link in worst_first + cleared for back in (0, 1))
         return [fabric.topology.link_name(link) for link in links if fabric.rate[link]]
 
     def bad_links(self) -> Mapping[int, float]:

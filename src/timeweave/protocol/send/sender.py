@@ -45,6 +45,7 @@ class Sender:
         self._advised: dict[int, float] = {}  # slow links, as the coordinator has them
         self._closed: tuple[int, ...] = ()
         self.shunned: Mapping[int, float] = {}  # the share left of all links known to be bad
+        self.cleared_s: dict[int, float] = {}  # when links last ceased to be among those
         self._watched = b""
         self._counting = False  # the pump's counts began while a step was open
         self._serials = count(1)
@@ -136,6 +137,7 @@ class Sender:
     def _reroute(self) -> None:
         dead = dict.fromkeys([*self._repair.suspects, *self._closed], 0.0)
         if (shunned := self._advised | dead) != self.shunned:
+            self.cleared_s |= dict.fromkeys(self.shunned.keys() - shunned.keys(), self.now())
             self.shunned = shunned
         for sending in self._open:
             sending.reroute(self.shunned)
