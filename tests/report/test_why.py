@@ -1,6 +1,7 @@
 """`why`, `status` and the metrics name the culprit, from real agents through a real controller."""
 
 import json
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -111,11 +112,22 @@ def test_a_slow_link_is_named_with_its_rate(bed):
             group.all_to_all(out, data)
             assert (out.reshape(6, -1) % 6 == np.c_[:6]).all()
 
+        def settles_near_a_fifth():
+            """One step's estimate may be out, as when a bucket lets a burst through."""
+            for _ in range(20):
+                told = re.findall(r"(?:h0->switch|switch->h0) at (\d+)%", command(bed, "status"))
+                if told and all(15 <= int(percent) <= 25 for percent in told):
+                    return True
+                succeed(step, groups)
+            return False
+
         succeed(step, groups)
         fault = bed.fault(Fault("degrade-link", tail="h0", head="switch", factor=0.2))
         for _ in range(4):
             succeed(step, groups)
         cause, status = main_cause(bed, "--job", "slowed")["cause"], command(bed, "status")
+        settled = settles_near_a_fifth()
         bed.undo(fault)
     assert "h0->switch at" in cause or "switch->h0 at" in cause
     assert "h0" in next(line for line in status.splitlines() if line.startswith("slow links"))
+    assert settled, status
