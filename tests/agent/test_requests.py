@@ -4,6 +4,7 @@ import os
 import tracemalloc
 
 import msgspec
+import numpy as np
 import pytest
 
 from timeweave.agent import ipc, requests
@@ -27,13 +28,16 @@ def test_calls_that_never_repeat_leave_nothing_behind(monkeypatch, collective, p
             assert memory.resolve(call, msgspec.msgpack.encode(call))[0].label == call.label
             if passing_segment:
                 memory.unshare(segment)
-        return tracemalloc.get_traced_memory()[0]
+        sizes = sorted(trace.size for trace in tracemalloc.take_snapshot().traces)
+        return sum(sizes), sum(sizes[:-1])  # and without the largest block
 
     tracemalloc.start()
     try:
+        batches = range(1, 201), range(201, 1201), range(1201, 2201)
+        totals, small = np.diff([held_bytes_after(numbers) for numbers in batches], axis=0).T
+        assert max(small) < 30_000
         # A table that is older than the trace may be rebuilt once, which looks like growth.
-        held = [held_bytes_after(range(first, first + 1000)) for first in (1, 1001, 2001)]
-        assert min(held[1] - held[0], held[2] - held[1]) < 30_000
+        assert min(totals) < 30_000
     finally:
         tracemalloc.stop()
         memory.clear()

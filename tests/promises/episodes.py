@@ -270,9 +270,7 @@ class Episodes:
         return [replace(first, lasts_s=12.0), replace(first, gap_s=12.8, lasts_s=12.0)]
 
     def _pauses_overlap(self) -> list[Blow]:
-        """They count as one, which is as long as a harmless one can be."""
-        each_s = (LONGEST_HARMLESS_S + 1) / 2
-        return [self._silence(each_s), replace(self._silence(each_s), gap_s=each_s - 1)]
+        return [self._silence(12.0), replace(self._silence(12.0), gap_s=11.0)]
 
     def _pauses_follow(self) -> list[Blow]:
         return [self._silence(12.0), replace(self._silence(12.0), gap_s=12.8)]

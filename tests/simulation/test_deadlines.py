@@ -44,7 +44,7 @@ def slow_down(job, index, factor=0.01):
 
 
 def choke(job, index):
-    """Too slow for a step to finish, unless it nearly has."""
+    """Too slow for the step to finish."""
     slow_down(job, index, 0.003)
 
 
@@ -66,7 +66,7 @@ def test_a_second_fault_does_not_restart_the_clock(first, victim, second, gap_s)
     finish(job)
     for client in (job.clients[i] for i in (1, 2, 4)):
         # A step over a slow link may finish in time, and the next then has its own 30 s.
-        began_s = max(FAULT_S, client.seen_s) if first in (slow_down, choke) else FAULT_S
+        began_s = max(FAULT_S, client.seen_s) if first is slow_down else FAULT_S
         assert began_s < FAULT_S + 30
         assert FAULT_S < client.failed_s < min(began_s, FAULT_S + gap_s) + 30
 

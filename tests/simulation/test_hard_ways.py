@@ -89,6 +89,14 @@ def test_questions_do_not_fill_a_link_that_crawls(seed):
     job = three_steps(links, "all-gather", 1000, seed, (1,) * 12, (1 << 20,) * 12)
     assert not any(finish(job))
     assert job.steps[2].duration_s < 3 * 4.4  # times that of its data; the first waits for slices
+    assert job.hosts[0].datagrams_sent < 30 * job.network.now
+
+
+def test_the_only_way_left_keeps_breaking_and_the_dead_one_is_slow_to_time_out(seed):
+    links = link("h0", "h1", 45e3, 0.13), link("h0", "s", 10e3, 1.3), link("s", "h1", 10e3, 0.13)
+    job = three_steps(links, "all-to-all", 250, seed, buffers=(1 << 20,) * 2)
+    job.network.factor[2:4], job.network.resets = (0, 0), 0.5
+    assert not any(finish(job))
 
 
 def test_all_soon_learn_of_a_root_that_dies_with_the_relays_on_their_ways(seed):

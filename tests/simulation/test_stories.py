@@ -11,7 +11,11 @@ WORKLOADS, STORIES = 20, 15
 @pytest.mark.parametrize("workload", range(WORKLOADS))
 def test_no_story_breaks_a_promise(workload):
     first = workload * SEEDS_A_WORKLOAD
-    assert "went on" in {run_story(seed) for seed in range(first, first + STORIES)}
+    outcomes = {run_story(seed) for seed in range(first, first + STORIES)}
+    for seed in range(first + STORIES, first + 4 * STORIES):  # only one in six completes
+        if len(outcomes) < 2:
+            outcomes.add(run_story(seed))
+    assert outcomes == {"completed", "went on"}
 
 
 @pytest.mark.parametrize("workload", range(5))
