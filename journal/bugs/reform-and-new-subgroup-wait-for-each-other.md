@@ -15,3 +15,6 @@ when it is planted again.
 
 **What is left.** A rank that has made the subgroup may still call in it, so it is only late there. The manual says to close it
 first.
+
+**Again.** Story 1174 showed the same with a subgroup that had failed on that rank alone, while the others waited to resume it.
+The request now lists only those in which the rank may yet call.

@@ -441,7 +441,7 @@ class Group:
             messages=pairs.last_messages(),
             doubts=pairs.doubts(),
             departure=departure,
-            unused=old.seat.offspring.unused(),
+            unused=old.seat.offspring.usable(),
             subgroups=self._descendants.report(self._request.group, self._books_in_doubt()),
             **self._claim_to_state(has_state),
             **options,

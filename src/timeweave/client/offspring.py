@@ -4,7 +4,7 @@ Each rank derives a subgroup on its own, at its own time, and all must name the 
 tells a resumption which of its subgroups have yet to step. Those keep the agents that they began
 with, and resume like any group. All others begin with the new agents, and need no controller.
 
-A reform is told the same, so that nobody waits in a subgroup for a rank that will never make it.
+A reform is told the same, so that nobody waits in a subgroup for a rank that will never call in it.
 """
 
 from __future__ import annotations
@@ -50,6 +50,11 @@ class Offspring:
         """The keys of those with no step yet. None if there have been too many to list."""
         self._tidy()
         return None if self._too_many else tuple(self._unused.copy())
+
+    def usable(self) -> tuple[int, ...] | None:
+        """Those of them in which this process may yet call."""
+        unused = self.unused()
+        return unused and tuple(key for key in unused if self._unused.get(key))
 
     def _tidy(self) -> None:
         for key, channel in self._unused.copy().items():

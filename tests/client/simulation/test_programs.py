@@ -234,6 +234,24 @@ def a_rank_reforms_in_place_of_making_a_subgroup():
         expect(stage.results(stage.launch(work, range(3)), within_s=10), *[(0, 1, 2)] * 3)
 
 
+def a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone():
+    """It has no agent to say so through, and the others take their error for a restart."""
+
+    def work(group):
+        group.barrier()
+        stage.sleep(1)
+        with group.subgroup(range(3)) as part:
+            if group.rank == 2:
+                stage.cluster.agents["h2"].die()
+                stage.cluster.start_agent("h2")
+            fails(part.barrier)
+        return group.reform().members
+
+    with staged(3) as stage, pytest.MonkeyPatch.context() as patch:
+        patch.setattr(channel.Channel, "_is_due_to_restart", lambda self, _: self.is_new_subgroup)
+        expect(stage.results(stage.launch(work, range(3)), within_s=20), *[(0, 1, 2)] * 3)
+
+
 def a_rank_is_busy_and_no_root_can_tell_it():
     def work(group):
         group.barrier()
@@ -690,6 +708,9 @@ BUGS = {
         group.Group, "_forget_failures", only_own_failures_are_forgotten
     ),
     a_rank_reforms_in_place_of_making_a_subgroup: planting(offspring.Offspring, "abandon", nothing),
+    a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone: planting(
+        offspring.Offspring, "usable", offspring.Offspring.unused
+    ),
     a_rank_is_busy_and_no_root_can_tell_it: no_holdings,
     a_routine_reform_follows_a_failure_that_nobody_met: planting(
         group.Group, "_forget_failures", only_own_failures_are_forgotten

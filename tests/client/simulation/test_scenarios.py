@@ -19,7 +19,16 @@ from tests.client.simulation.planting import (
 from tests.client.simulation.story import run_story
 from tests.simulation.job import Violation, require
 from timeweave.agent import clients, door, presence
-from timeweave.client import agent_socket, channel, group, ledger, newcomer, pairs, resuming
+from timeweave.client import (
+    agent_socket,
+    channel,
+    group,
+    ledger,
+    newcomer,
+    offspring,
+    pairs,
+    resuming,
+)
 from timeweave.control.groups import attendance, deaths, generations, rendezvous
 from timeweave.control.groups.presence import Sightings
 
@@ -406,8 +415,9 @@ BUGS = {
     a_host_misses_a_death_while_the_root_is_frozen: together(
         planting(attendance, "UNTOLD_S", 0), planting(presence.Reporter, "_tell", nothing)
     ),
-    a_rank_is_interrupted_while_a_new_subgroup_resumes: planting(
-        resuming.Resumption, "_depart", nothing
+    a_rank_is_interrupted_while_a_new_subgroup_resumes: together(
+        planting(resuming.Resumption, "_depart", nothing),
+        planting(offspring.Offspring, "abandon", nothing),
     ),
     an_all_reduce_is_interrupted: calls_never_start,
     a_send_is_interrupted: planting(pairs.Pairs, "verdict", lambda *_: False),
