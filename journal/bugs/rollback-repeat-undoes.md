@@ -4,8 +4,8 @@ Found by a tester, a model that had written none of the code. The first had take
 
 **Cause.** It was relative to a history that it reorders.
 
-**Fix.** The job remembers that its version came from such a rollback, and the leader names `previous`. A second one changes nothing, and says so. The
-controllers cannot tell a repeat from a wish to go back again.
+**Fix.** The leader names the job's `previous`, and such a rollback leaves that as it is. A second one changes nothing, and says so. The controllers
+cannot tell a repeat from a wish to go back again.
 
 **Test.** `test_a_rollback_that_is_repeated_goes_no_further`.
 

@@ -4,7 +4,10 @@ Found by a tester, a model that had written none of the code. The replan was not
 
 **Cause.** The command took the history's last entry for the present version.
 
-**Fix.** `previous` is the last version that was asked for, if a new topology has since replaced it. Replans for rates or shares do not count: they
-come at any time, and a rollback after a bad submit must still undo that submit.
+**Fix.** The job's record notes the version that it had when a submit, a publish or a new topology changed it. Replans for rates or shares
+note nothing: they come at any time, and a rollback after a bad submit must still undo that submit.
 
-**Test.** `test_a_rollback_after_a_new_topology_undoes_only_its_replan`.
+**Failed try.** I first worked `previous` out from the history, which was right only for one new topology as the very last change. A second tester
+showed a submit after a replan, and two topologies in a row.
+
+**Test.** `test_a_rollback_returns_to_what_the_job_had_before_the_last_change`.

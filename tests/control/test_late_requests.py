@@ -163,12 +163,21 @@ def test_a_rollback_that_is_repeated_goes_no_further(service):
     assert service.command("schedule", "rollback", "train")["version"] == good
 
 
-def test_a_rollback_after_a_new_topology_undoes_only_its_replan(service):
+@pytest.mark.parametrize("changes", ["apply", "apply apply", "apply submit", "drain submit"])
+def test_a_rollback_returns_to_what_the_job_had_before_the_last_change(service, changes):
     service.submit("train", size=SIZE, hosts=service.hosts[:2])
-    before = service.submit("train", size=SIZE).version
-    faster = msgspec.json.decode(service.topology.to_json())
-    for link in faster["links"]:
-        link["gbps"] *= 2
-    service.call("PUT", "/v1/topology", faster)
-    assert service.settle()["train"].version != before
-    assert service.command("schedule", "rollback", "train")["version"] == before
+    service.submit("train", size=SIZE)
+    faster, versions = msgspec.json.decode(service.topology.to_json()), []
+    for change in changes.split():
+        versions.append(service.settle()["train"].version)
+        if change == "apply":
+            for link in faster["links"]:
+                link["gbps"] *= 2
+            service.call("PUT", "/v1/topology", faster)
+        elif change == "drain":
+            service.call("POST", "/v1/drains", Drain(service.topology.switches[-1].name))
+        else:
+            service.submit("train", size=2 * SIZE)
+        assert service.settle()["train"].version not in versions
+    for _ in range(2):
+        assert service.command("schedule", "rollback", "train")["version"] == versions[-1]

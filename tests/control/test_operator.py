@@ -217,6 +217,28 @@ def test_a_parallel_cable_stays_closed_when_its_place_changes(service, how, afte
     assert [bool(size) for size in carried] == [name != "B" for name in after]
 
 
+@pytest.mark.parametrize("how", ["drained", "avoided"])
+def test_a_parallel_cable_is_still_closed_when_it_returns(service, how):
+    apply(service, bundle(*"ABC"))
+    if how == "drained":
+        drain(service, "5")
+    avoided = [("l0", "l1", 1), ("l1", "l0", 1)] * (how == "avoided")
+    service.submit("train", size=SIZE, avoid_links=avoided)
+    for names in ("AC", "A", "AC", "ACB"):
+        apply(service, bundle(*names))
+        carried = link_bytes(service.schedule(settled(service).version))[8::2]
+        assert [bool(size) for size in carried] == [name != "B" for name in names]
+        assert service.status().drained_links == ["l0->l1"] * (how == "drained")
+
+
+def test_undoing_the_drain_of_a_pair_leaves_that_of_one_of_its_cables(service):
+    apply(service, bundle(*"ABC"))
+    drain(service, "5")
+    drain(service, "l0:l1")
+    assert drain(service, "l0:l1", undo=True)["links"] == ["l0->l1"]
+    assert drain(service, "l0->l1", undo=True)["links"] == []
+
+
 def test_a_topology_is_refused_if_nothing_shows_whether_it_keeps_a_drained_cable(service):
     apply(service, bundle(*"ABC", addressed=False))
     drain(service, "5")
@@ -235,7 +257,9 @@ def test_cables_with_no_addresses_are_told_by_their_rates():
         return [it[2] for it in Recabling(pair(*old), pair(*new)).follow_all([("a", "b", place)])]
 
     assert follow((1, 2, 3), (2, 3), 1) == [0]
-    assert follow((1, 2, 3), (2, 3), 0) == []
+    (gone,) = follow((1, 2, 3), (2, 3), 0)
+    assert gone < 0 and follow((2, 3), (3,), gone) == [gone]
+    assert follow((2, 3), (2, 1.0, 3), gone) == [1]
     assert follow((1, 2), (2, 1), 0) == [1]
     assert follow((2, 2), (1, 2), 0) == [0]
     assert follow((2, 2), (2,), 1) == [1]
@@ -280,6 +304,17 @@ def test_the_drains_of_an_earlier_release_keep_their_meaning():
     stored = Stored(["s0"], ["l1"])
     stored.drain("s0", undo=True)
     assert stored.closed() == {"h2->l1", "h3->l1", "l1->s0", "l1->s1", "l1->s2"}
+
+
+def test_an_earlier_releases_drain_of_a_switch_ends_with_its_own_undo_alone():
+    stored = Stored(["s0"])
+    for target in ("l0:s0", "5"):
+        stored.drain(target)
+        stored.drain(target, undo=True)
+        assert stored.closed() == {"l0->s0", "l1->s0"}
+    stored.topology = fabric(racks=3)  # as that release applied it
+    stored.drain("s0", undo=True)
+    assert not stored.closed()
 
 
 @pytest.fixture

@@ -42,6 +42,14 @@ def test_another_clusters_disk_has_no_say_once_any_disk_has_this_secret():
     assert choice(EMPTY, foreign, EMPTY) == 1  # as after `rekey`, or in growing
 
 
+def test_another_clusters_disk_does_not_descend_from_this_ones_earlier_release():
+    earlier, foreign = Copy(Position((), 7)), after(Copy(Position((), 50)), 99, "theirs")
+    assert choice(foreign, earlier, earlier) == 1
+    assert choice(earlier, earlier, after(earlier, 9)) == 2
+    with pytest.raises(Unavailable, match="different histories"):
+        choice(foreign, earlier, EMPTY)
+
+
 def test_a_clone_that_went_its_own_way_is_outvoted():
     assert choice(after(MONDAY, 99), later(MONDAY, 12), later(MONDAY, 11)) == 1
 

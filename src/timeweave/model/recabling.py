@@ -2,11 +2,13 @@
 
 A link's name is its ends and its place among the cables between them. That place shifts when a
 parallel cable is added, removed or listed elsewhere, so cables are told by their addresses, and
-then by their rates and latencies.
+then by their rates and latencies. A cable that has gone has a *tag* of those for its place, below
+GONE, by which it is known if it returns.
 """
 
 from __future__ import annotations
 
+import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable
 from functools import cached_property
@@ -36,17 +38,22 @@ class Recabling:
             return name  # it was absent already
         if ends not in self._places:
             self._places[ends] = _match(old, new)
+        if name[2] < GONE:
+            stayed = self._places[ends].values()
+            back = (k for k, it in enumerate(new) if any(it[0]) or k not in stayed)
+            return (*name[:2], next((k for k in back if _tag(new[k]) == name[2]), name[2]))
         place = self._places[ends].get(name[2])
         return None if place is None else (*name[:2], place)
 
     def follow_all(self, names: Collection[Name]) -> tuple[Name, ...]:
-        """Their new names. One that is gone keeps its own, unless another cable has taken that.
+        """Their new names. One that is gone keeps its own only if it has nothing else to go by.
 
         Raises InDoubt if nothing shows which cable one of them is.
         """
         found, given = set(), set(names)
         for name in names:
-            old, new = (len(bundles.get(frozenset(name[:2]), ())) for bundles in self._bundles)
+            marks, later = (bundles.get(frozenset(name[:2]), []) for bundles in self._bundles)
+            old, new = len(marks), len(later)
             chosen = [(*name[:2], place) in given for place in range(old)]
             # It does not matter which is which if all are named, or just those past the new end.
             plain = all(chosen) or chosen == [place >= new for place in range(old)]
@@ -55,8 +62,10 @@ class Recabling:
                     f"one of the cables between {name[0]} and {name[1]}, and nothing shows which "
                     "of them the new topology keeps"
                 )
-            if moved[2] != GONE or name[2] >= new:
-                found.add(name if moved[2] == GONE else moved)
+            if moved[2] == GONE:
+                by_place = name[2] >= new and not any(marks[name[2]][0])
+                moved = name if by_place else (*name[:2], _tag(marks[name[2]]))
+            found.add(moved)
         return tuple(sorted(found))
 
     @cached_property
@@ -74,6 +83,12 @@ def _marks(link: Link) -> Marks:
     rates = link.gbps, (link.back_gbps or link.gbps) * link.duplex
     addresses = link.tail_address, link.head_address
     return addresses[::way], (*rates[::way], link.latency_us, link.max_gbps)
+
+
+def _tag(marks: Marks) -> int:
+    addresses, figures = marks
+    told_by = addresses if any(addresses) else [it and float(it) for it in figures]
+    return GONE - 1 - zlib.crc32(" ".join(str(it or "") for it in told_by).encode())
 
 
 def _match(old: list[Marks], new: list[Marks]) -> dict[int, int]:

@@ -148,6 +148,9 @@ class Assignments:
         self.update()
         return list(self._needs_of.get(demand, ()))
 
+    def knows(self, version: str) -> bool:
+        return version in self._keys_of
+
     def plans_with(self, version: str) -> list[Plan]:
         self.update()
         return [self._catalog.plans[key] for key in self._keys_of.get(version, ())]
@@ -184,6 +187,7 @@ class Assignments:
         """Make a plan the answer to a request of this job."""
         record = self._catalog.jobs[job]
         history = (*(old for old in record.history if old != plan.version), plan.version)
+        had = self._catalog.plans.get(record.plan)
         self._catalog.plans[plan.key] = replace(plan, acknowledged=True)
         self._catalog.jobs[job] = replace(
             record,
@@ -192,7 +196,7 @@ class Assignments:
             wanted=None,
             accepted=(),
             pin=None,
-            rolled_back=False,
+            previous=had.version if had and had.version != plan.version else record.previous,
             history=history[-MAX_HISTORY:],
         )
 
@@ -321,6 +325,8 @@ class Assignments:
         if need.plan and need.requested and need.answered:
             self.give(name, need.plan)
         elif need.plan and record and had and had.demand == demand:
+            if need.plan.version != had.version and self._is_for_earlier_topology(had, record):
+                record = replace(record, previous=had.version)
             catalog.jobs[name] = replace(record, plan=need.plan.key)
         if not np.array_equal(links, need.links):
             self._unplaced.update(dict.fromkeys(need.groups))
@@ -329,6 +335,11 @@ class Assignments:
             need.told = told
             for group in need.groups:
                 self._reissue(group)
+
+    def _is_for_earlier_topology(self, plan: Plan, job: Job) -> bool:
+        fit = job.pin.on(self._cluster.file) if job.pin else None
+        pinned_here = fit is not None and fit.plan == plan.key
+        return not pinned_here and (not plan.basis or plan.basis.topology != self._cluster.file)
 
     def _coordinate(self, name: str) -> None:
         served = self.served.get(name)

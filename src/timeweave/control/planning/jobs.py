@@ -285,24 +285,15 @@ class Jobs:
         self._catalog.jobs[name] = replace(job, submitted_at=self._catalog.stamp())
         self._assignments.give(name, plan)
         job, pin = self._catalog.jobs[name], Pin(plan.key, now.basis())
-        self._catalog.jobs[name] = replace(job, pin=pin, rolled_back=as_previous)
+        previous = plan.version if as_previous else job.previous  # so a repeat goes no further
+        self._catalog.jobs[name] = replace(job, pin=pin, previous=previous)
         self._planning.poke()
         return self.info(name)
 
     def _previous(self, job: Job) -> str:
-        """The version from before the last request that changed it, but for such a rollback.
-
-        A new topology is such a request. Replans for measured rates or for shares are not.
-        """
-        plan, given = self._catalog.plans.get(job.plan), "".join(job.history[-1:])
-        if job.rolled_back:
-            return given
-        if plan and plan.basis and plan.version != given:
-            then = [old.basis for old in self._assignments.plans_with(given)]
-            if job.pin:
-                then = [job.pin.basis]
-            if not any(basis and basis.topology == plan.basis.topology for basis in then):
-                return given
+        """An earlier release noted none, and it may have been collected."""
+        if self._assignments.knows(job.previous):
+            return job.previous
         return "".join(job.history[-2:-1])
 
     async def _in_worker(self, task: tasks.Task, into: type[T]) -> T:

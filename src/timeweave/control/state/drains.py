@@ -1,12 +1,14 @@
 """Drains, kept as the operator named them. What they close is worked out for each topology.
 
 A drain ends only with an undo of the same target, even if a topology lacks that target for a while.
-Cables between two nodes count as one target that can be named whole or one by one.
+`status` names a single cable by its ends, so an undo of `A:B` ends those of its cables if `A:B`
+itself is not drained.
 """
 
 from __future__ import annotations
 
 from collections.abc import Collection, Iterable, Sequence
+from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -15,7 +17,7 @@ from timeweave.control.state.records import ClusterSettings
 from timeweave.errors import InputError
 from timeweave.model.documents import require, unknown
 from timeweave.model.names import find_cables, named_links
-from timeweave.model.recabling import Recabling
+from timeweave.model.recabling import InDoubt, Recabling
 from timeweave.model.topology import Topology
 from timeweave.remote.admin import Drain, NamedLink
 
@@ -44,7 +46,7 @@ def changed_settings(topology: Topology, settings: ClusterSettings, drain: Drain
         return {
             "drained_hosts": _without(settings.drained_hosts, [target]),
             "drained_switches": _without(settings.drained_switches, [target]),
-            "drained_links": _unlisted(topology, settings.drained_links, target),
+            "drained_links": _unlisted(topology, settings, target),
         }
     if node is not None:
         field = "drained_hosts" if node < len(topology.hosts) else "drained_switches"
@@ -61,8 +63,15 @@ def carried_over(old: Topology, new: Topology, settings: ClusterSettings) -> dic
     followed = Recabling(old, new).follow_all
     listed = followed([k for k in settings.drained_links if switches.isdisjoint(k[:2])])
     of_switches = (k for k in settings.drained_links if not switches.isdisjoint(k[:2]))
+    cables: list[NamedLink] = []
+    for pair, of_pair in groupby(sorted(settings.drained_cables), lambda cable: cable[:2]):
+        try:
+            cables += followed(list(of_pair))
+        except InDoubt:
+            if pair not in settings.drained_pairs:  # whose drain then stands for theirs
+                raise
     return {
-        "drained_cables": followed(settings.drained_cables),
+        "drained_cables": tuple(cables),
         "drained_links": _with((*listed, *of_switches), _links_at(new, switches)),
     }
 
@@ -74,12 +83,17 @@ def _change_cable(
     cable, cables = _cable(names[2 * entry]), settings.drained_cables
     if not undo:
         return {"drained_cables": _with(cables, [cable])}
+    listed = settings.drained_links
+    if _whole_switches(topology, listed).isdisjoint(cable[:2]) or not (
+        cable in cables or cable[:2] in settings.drained_pairs
+    ):
+        listed = tuple(k for k in listed if _cable(k) != cable)
     if cable[:2] in settings.drained_pairs:  # the others between these two stay drained
         cables = _with(cables, (link for link in names if link[:2] == cable[:2]))
     return {
         "drained_pairs": _without(settings.drained_pairs, [cable[:2]]),
         "drained_cables": _without(cables, [cable]),
-        "drained_links": tuple(k for k in settings.drained_links if _cable(k) != cable),
+        "drained_links": listed,
     }
 
 
@@ -91,21 +105,26 @@ def _change_pair(
     pair = _cable((one, other, 0))[:2]
     if pair not in drained:
         find_cables(topology, one, other)
-    others = tuple(cable for cable in settings.drained_cables if cable[:2] != pair)
     if not undo:
-        return {"drained_pairs": _with(settings.drained_pairs, [pair]), "drained_cables": others}
+        return {"drained_pairs": _with(settings.drained_pairs, [pair])}
+    if pair in settings.drained_pairs:
+        return {"drained_pairs": _without(settings.drained_pairs, [pair])}
     return {
-        "drained_pairs": _without(settings.drained_pairs, [pair]),
-        "drained_cables": others,
+        "drained_cables": tuple(k for k in settings.drained_cables if k[:2] != pair),
         "drained_links": tuple(k for k in settings.drained_links if _cable(k)[:2] != pair),
     }
 
 
-def _unlisted(
-    topology: Topology, listed: tuple[NamedLink, ...], switch: str
-) -> tuple[NamedLink, ...]:
-    """`drained_links`, less a switch that it stands for. The other switches keep all of theirs."""
-    if switch not in _whole_switches(topology, listed):
+def _unlisted(topology: Topology, settings: ClusterSettings, switch: str) -> tuple[NamedLink, ...]:
+    """`drained_links`, less a switch that it stands for. The other switches keep all of theirs.
+
+    One that got further links since is listed only in part. Its undo can mean nothing else, unless
+    it has been drained by name.
+    """
+    listed = settings.drained_links
+    if switch not in {it.name for it in topology.switches} or (
+        switch in settings.drained_switches and switch not in _whole_switches(topology, listed)
+    ):
         return listed
     whole = _whole_switches(topology, listed) - {switch}
     # One whose neighbours are all drained looks drained itself, and was most likely never named.

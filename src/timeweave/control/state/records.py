@@ -194,7 +194,7 @@ class Job(msgspec.Struct, frozen=True):
     history: tuple[str, ...] = ()
     submitted_at: float = 0.0
     answered_weight: float = 1.0  # what `weight` returns to if `wanted` is turned down
-    rolled_back: bool = False  # it has its version from a rollback that named none
+    previous: str = ""  # its version before the last request, or topology, that changed that
     accepted: tuple[
         Request, ...
     ] = ()  # latest last; `wanted` returns to these if it is turned down

@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from timeweave.errors import Unavailable
 
@@ -73,6 +74,13 @@ class Copy(msgspec.Struct, frozen=True):
         return self.damaged or self.has_files or any(era.after for era in self.promise)
 
 
+def _apart(position: Position) -> Position:
+    """That of an earlier release's copy, on a line of its own."""
+    if position.lineage or not position.revision:
+        return position
+    return replace(position, lineage=(Era("earlier", 0, ""),))
+
+
 def in_force(copies: Mapping[int, Copy], cluster: str) -> int:
     """The controller whose copy to go on from. Raises Unavailable rather than guess.
 
@@ -96,7 +104,11 @@ def in_force(copies: Mapping[int, Copy], cluster: str) -> int:
 
     # After `rekey` no disk has this secret yet. Once one has, the others have no say.
     views = [copy.view for copy in copies.values()]
-    views = [v for v in views if v.lineage and v.lineage[-1].cluster == cluster] or views
+    if own := [view for view in views if view.lineage and view.lineage[-1].cluster == cluster]:
+        views = own
+    else:  # nothing then shows that a lineage began from this cluster's earlier release
+        views = list(map(_apart, views))
+        filled = {i: replace(copy, position=_apart(copy.position)) for i, copy in filled.items()}
     support = {i: sum(map(copy.position.in_line_with, views)) for i, copy in filled.items()}
     positions = {copy.position for index, copy in filled.items() if support[index]}
     ends = {
