@@ -239,7 +239,7 @@ hosts as silent. And just after a resumption that had waited 16 s for the contro
 labelled a fallback, which `fallbacks_labelled` does not expect.
 
 Two alarms were the check's own. Two pauses of 12 s that overlapped failed a step, but the manual counts them as one of 23 s. That
-episode now has two that last 14.5 s in all, and another has two of 12 s that are 0.8 s apart. On separate machines a barrier seemed to
+episode was cut to 14.5 s in all, and [later put back](bugs/changed-fault-tests.md). Another has two of 12 s that are 0.8 s apart. On separate machines a barrier seemed to
 return 13 ms early, on clocks that differed by 28 ms. We set the clocks, and gave the check no tolerance.
 
 On 256 machines, four of five hosts that had lost power came back just too late for one admitting reform. The next came 11 s after the

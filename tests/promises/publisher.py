@@ -18,6 +18,8 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.schedule_file import decode_schedule, version_of
 from timeweave.model.topology import Host
 from timeweave.model.workload import Workload
+from timeweave.protocol.agree.limits import SHORT_BYTES
+from timeweave.protocol.calls import plan_size
 from timeweave.remote.admin import JobInfo, JobRequest, Rollback, VersionInfo
 from timeweave.remote.connection import Controllers
 from timeweave.remote.statedir import StateDir
@@ -160,7 +162,9 @@ class Publisher(threading.Thread):
 
 def _short_bytes(workload: Workload) -> float:
     """At least half of a call's buffer crosses its host's ports, each with 256 KiB or 1 ms."""
-    if workload.collective != "all-to-all" or not workload.varying:
+    ranks = sum(workload.ranks)
+    direct_size = plan_size(SHORT_BYTES * len(workload.hosts) // ranks, ranks)
+    if (workload.collective, workload.varying, workload.size) != ("all-to-all", True, direct_size):
         return 0
     topology = workload.topology
     by_host = np.bincount(topology.tail, np.maximum(256 << 10, topology.rate / 1000))

@@ -18,6 +18,7 @@ STEPS = {
 SIZED = ("all-to-all", "all-gather", "reduce-scatter")
 NOTHING = xxh3_64_intdigest(b"")  # the digest of an empty block
 BORROW_AFTER_S = 5.0
+SHORT_WAIT_S = 1.0  # the same, for a short call that then runs on the direct schedule
 SIZE_SLACK = 16  # between a call and its plan: rounding, similar sizes, and wider partial sums
 
 
@@ -332,8 +333,10 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
                 own = call.called.kind, call.called.size
                 labels = [labelled.get(version) for version in versions]
                 others = set().union(*sizes.values()) - {own}
+                is_short = any(0 < own[1] <= short.get(version, 0) for version in versions)
+                wait_s = SHORT_WAIT_S if is_short else BORROW_AFTER_S
                 lent = any(sizes[version] - {own} for version in versions) or (
-                    (call.ended.at - step.start >= BORROW_AFTER_S or versions in borrowed)
+                    (call.ended.at - step.start >= wait_s or versions in borrowed)
                     and any(
                         short.get(v) or any(_fits(n, planned.get(v), 4) for _, n in others)
                         for v in versions

@@ -175,6 +175,18 @@ def relaunched(*steps):
 # The three ranks run a version that they have run before, for a call of another size.
 BORROWED = together(*(change(f"sum end {r}", fallback=True) for r in ALL))
 
+
+def on_direct(short_bytes, took_s):
+    """A call of 8 bytes is the first to run on the direct schedule, and is labelled."""
+    return together(
+        BORROWED,
+        add(record.Fetched("w", "verified", 4000, short_bytes=short_bytes, at=9)),
+        change("labels", fallbacks={"v": False, "w": False}),
+        *(change(f"sum call {r}", size=8) for r in ALL),
+        *(change(f"sum end {r}", versions=("w",), at=4 + took_s) for r in ALL),
+    )
+
+
 # That version has not run yet, but was planned for the size of the first call.
 NEWER = together(
     BORROWED,
@@ -233,6 +245,8 @@ DOCTORED = [
     ("messages_exact", messages(6, unknown=True)),
     ("messages_exact", messages(5, unsent=[5])),
     ("fallbacks_labelled", NEWER),
+    ("fallbacks_labelled", on_direct(short_bytes=8, took_s=0.9)),
+    ("fallbacks_labelled", on_direct(short_bytes=7, took_s=1.1)),
     ("controllers_answer", change("settle", controllers=5)),
     ("newcomers_expected", change("grow asks 1", admit=False)),
     ("newcomers_expected", change("grow 0", newcomers=[])),
@@ -332,6 +346,7 @@ DOCTORED = [
         LONE_BARRIER,
         lone_varying(*[safety.NOTHING] * 2),
         together(NEWER, delay(5, 5)),
+        on_direct(short_bytes=8, took_s=1.1),
         relaunched(29, 30),
         messages(5, 6),
         together(SIX_NOT_RECEIVED, change("shrink 1", unreceived=[6])),
