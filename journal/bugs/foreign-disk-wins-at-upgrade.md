@@ -9,5 +9,5 @@ the two sound disks voted for the stranger.
 
 **Test.** `test_another_clusters_disk_does_not_descend_from_this_ones_earlier_release`.
 
-**Left.** If all three were last written by 0.3.0, nothing names their cluster. A stranger is then noticed only if most disks have never heard of its
-generation.
+If all three were last written by 0.3.0, nothing names their cluster. A copy is then a stranger if most disks have never heard of its generation, or
+lack a record that it claims from before their own revision. One that shares every such record with them cannot be told.

@@ -119,3 +119,16 @@ def test_an_earlier_releases_disk_is_a_stranger_if_most_never_heard_of_its_gener
     assert chosen((3, 3), (3, 3), (9, 9)) == 0
     assert chosen((3, 3), (3, 9), (9, 9)) == 2
     assert chosen((0, 0), (0, 0), (9, 9)) == 2  # a restore
+
+
+def test_an_earlier_releases_disk_is_a_stranger_if_most_lack_its_old_records():
+    def chosen(*rows):
+        copies = [Copy(Position((), max(it)[0]), rows=frozenset(it)) for it in rows]
+        reports = [
+            Report(index, "", Phase.WAITING, 1, 0, 0, False, False, []) for index in range(3)
+        ]
+        return in_force(recovery._without_strangers(dict(enumerate(copies)), reports), "ours")
+
+    ours = [(1, 10), (2, 20), (3, 30)]
+    assert chosen(ours, ours[:2], [(1, 10), (2, 21), (9, 90)]) == 0
+    assert chosen(ours, ours[:2], [(1, 10), (3, 30), (9, 90)]) == 2

@@ -63,6 +63,7 @@ class Copy(msgspec.Struct, frozen=True):
     digest: int = 0  # of its records
     damaged: bool = False  # its records failed their checks, so it counts as empty
     has_files: bool = False
+    rows: frozenset[tuple[int, int]] = frozenset()  # if it has no lineage: revisions and hashes
 
     @property
     def view(self) -> Position:

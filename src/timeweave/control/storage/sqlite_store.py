@@ -112,12 +112,14 @@ class SqliteStore(Store):
     def describe(self) -> Copy:
         with self._lock:
             head, lineage = self._contents.head, self._contents.entries.get(LINEAGE_KEY)
+            unproven = [] if lineage else list(self._contents.entries.values())
         return Copy(
             Position.of(lineage.value if lineage else None, head.revision),
             Position.of(head.promise, 0).lineage,
             head.digest,
             self._damaged and not head.revision,
             bool(self._orphans),
+            frozenset((entry.revision, digest_of([entry])) for entry in unproven),
         )
 
     async def copy(self, revision: int, entries: list[Entry], deleted: list[str] | None) -> None:

@@ -104,15 +104,23 @@ async def _copies(peers: Sequence[Peer], reports: Sequence[Report]) -> dict[int,
 
 
 def _without_strangers(copies: dict[int, Copy], reports: Sequence[Report]) -> dict[int, Copy]:
-    """A copy of an earlier release has no lineage, but most disks have heard of its generation."""
-    heard = [report.promised for report in reports if report.mirrored]
-    return {
-        index: copy
-        if copy.position.lineage
-        or 2 * sum(n < generation_of(copy.position.revision) for n in heard) <= len(reports)
-        else Copy(Position())
-        for index, copy in copies.items()
-    }
+    """An earlier release's copy has no lineage. It counts as empty if most disks disprove it."""
+    promised = {report.index: report.promised for report in reports}
+
+    def disproves(index: int, copy: Copy) -> bool:
+        witness, revision = copies[index], copy.position.revision
+        seen = witness.position.revision
+        if generation_of(seen) != generation_of(revision):
+            return bool(seen) and promised[index] < generation_of(revision)
+        # Whatever a later copy has kept from before then, the witness must have too.
+        unknown = copy.rows - witness.rows if witness.rows and seen <= revision else ()
+        return any(at <= seen for at, _ in unknown)
+
+    def is_stranger(copy: Copy) -> bool:
+        against = sum(disproves(index, copy) for index in copies)
+        return not copy.position.lineage and 2 * against > len(copies)
+
+    return {i: Copy(Position()) if is_stranger(copy) else copy for i, copy in copies.items()}
 
 
 async def _promise(peer: Peer, order: Order) -> bool:
