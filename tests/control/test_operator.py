@@ -410,3 +410,17 @@ def test_new_wirings_reuse_the_addresses_of_forgotten_ones():
     full = ClusterSettings(wirings=(Wiring("old", "", "10.255.250.0", "10.255.255.0"),))
     with pytest.raises(InputError, match="no room"):
         addresses_for(fabric(), full, None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a drained host relays for jobs with ranks on it"
+)
+def test_a_drained_host_relays_nothing_for_its_own_job(service):
+    links = (Link("h0", "h1", 10), Link("h0", "h2", 100), Link("h1", "h2", 100))
+    apply(service, Topology(tuple(map(Host, HOSTS[:3])), links))
+    service.submit("train", size=3 * SIZE)
+    drain(service, "h2")
+    schedule = service.schedule(settled(service).version)
+    first_links = schedule.route_links[schedule.route_offsets[schedule.send_route]]
+    senders = schedule.workload.topology.tail[first_links]
+    assert not ((senders == 2) & (schedule.chunk_origin[schedule.send_chunk] != 2)).any()
