@@ -230,7 +230,8 @@ class Links:
         by_queue = np.maximum(frame / (queue_s.clip(0) + frame / rate), self._floors.rate[links])
         unpaced = (seen.unpaced | self._deep & ~self._slow)[links]
         asked = np.clip(offered, tuning.UNPACED * rate * unpaced + 1e-9, rate)
-        asked = np.where((self._deep & self.overrated)[links], rate, asked)
+        # Without a pace, a link may only be passing on what queues before it let through.
+        asked = np.where((self._deep & self.overrated & (seen.offered > 0))[links], rate, asked)
         busy &= blame.busy[links] & (took_s > tuning.STALL_S)
         busy[: tuning.BUSY_ROUNDS - 1] = False
         delivered = np.where(busy, np.maximum(most, by_queue) / asked, np.inf)
