@@ -152,6 +152,14 @@ def test_two_pauses_that_overlap_cost_only_time(first, second, offset_s):
     assert not job.run(FAULT_S + 60)
 
 
+@pytest.mark.xfail(strict=True, reason="until they end, they look like two hosts that are gone")
+def test_two_pauses_of_nearly_fifteen_seconds_each():
+    job = TimedJob()
+    job.stall(3, FAULT_S, 14.9)
+    job.stall(0, FAULT_S + 14.8, 14.9)
+    assert not job.run(FAULT_S + 60)
+
+
 @pytest.mark.parametrize("fault", ["stall", "cut"])
 def test_a_rank_that_called_in_time_behind_a_silent_agent_is_not_late(fault):
     job, rank = (job := TimedJob(arrival_timeout_s=30)), job.clients[2]

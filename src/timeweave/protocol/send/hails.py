@@ -26,6 +26,7 @@ from timeweave.pump.tables import SPARES
 
 SILENCE_S = 3.0  # of a peer, beyond one gap
 GAP_S, OWN_GAP_S = 0.5, 0.05  # between pairs to one peer, and to any: each costs two searches
+CLEARED_S = 6.0  # for which a crossing clears a link: it may have died after the peer fell silent
 SHARE = 0.5  # of a path, that all of a group's copies may take
 # A direct path that has the peer's frames may only be slow, and TCP would deliver them. But it
 # backs off at a full queue, so after long a few copies go by other connections along that path.
@@ -69,6 +70,7 @@ class Hails:
             since_s = now - float(frame["unheard_s"])
             if hailed.next_s < since_s:  # it has answered in between
                 hailed.tries.clear()
+            since_s = max(since_s, now - CLEARED_S)
             hailed.count, row = hailed.count + 1, int(frame["row"])
             find = partial(dealer.choices.find, int(peers[place]), hailed.count)
             found = find(penalties()), find(self._exploring(hailed.tries, since_s))
@@ -97,7 +99,10 @@ class Hails:
         return {link for part in parts if max(map(crossed_s, part)) < since_s for link in part}
 
     def _exploring(self, tries: Counter[int], since_s: float) -> Penalties:
-        """The noise keeps two dead links from leading the search round in a circle."""
+        """Each try doubles a price, so what is dead soon costs more than any long way round it.
+
+        The noise keeps two dead links from leading the search round in a circle.
+        """
         crossed_s, noise = self._paths.net.crossed_s, partial(self._random.uniform, 0.25, 1)
         most = max(tries.values(), default=0)
-        return {k: n / most * noise() for k, n in tries.items() if crossed_s(k) < since_s}
+        return {k: 2.0 ** (n - most) * noise() for k, n in tries.items() if crossed_s(k) < since_s}
