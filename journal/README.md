@@ -3,6 +3,8 @@
 Each entry is one design decision: the problem, the options with their numbers, and why one won. Its figures and file
 names are those of its time. [The manual](../README.md#documentation) describes the product as it is.
 
+[`bugs/`](bugs) has a file for each bug that has been found since 0.3.0: who found it, its cause, its fix and its test.
+
 | Subject | Entries |
 |---|---|
 | Schedules | [the file](schedule-file.md), [the verifier](verifier.md), [periods](periods.md) |

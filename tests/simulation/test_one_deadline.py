@@ -280,3 +280,20 @@ def test_a_pause_costs_a_root_little_for_each_idle_group(monkeypatch):
     stall(world, 4, 0, 5)
     network.run(STEPPING_S + 10)
     assert sum(pongs) < groups and len(looks) < 15 * groups
+
+
+def test_a_root_that_is_cut_off_calls_no_other_host_dead():
+    job = TimedJob()
+    job.network.at(FAULT_S, partial(cut_off, job, 0))
+    assert last_failure_s(job) < 30
+    assert "was cut off from most of the group" in job.clients[0].failure
+    assert all("h0" in client.failure for client in job.clients)
+    assert not any(f"h{number}" in job.clients[0].failure for number in range(1, 5))
+
+
+@pytest.mark.xfail(strict=True, reason="a pause is timed from the restart in which it began")
+def test_a_pause_that_begins_late_in_a_restart_costs_no_error():
+    job = TimedJob()
+    job.restart(3, FAULT_S, 15)
+    job.stall(1, FAULT_S + 14, 14)
+    assert not job.run(FAULT_S + 80)
