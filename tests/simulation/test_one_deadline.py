@@ -288,7 +288,7 @@ def test_a_root_that_is_cut_off_calls_no_other_host_dead():
     assert last_failure_s(job) < 30
     assert "was cut off from most of the group" in job.clients[0].failure
     assert all("h0" in client.failure for client in job.clients)
-    assert not any(f"h{number}" in job.clients[0].failure for number in range(1, 5))
+    assert "dead" not in job.clients[0].failure
 
 
 @pytest.mark.xfail(strict=True, reason="a pause is timed from the restart in which it began")
