@@ -74,6 +74,9 @@ constant that makes them pass is not thereby right. A version with a wider limit
 `LEAD_SPENT` went from 0.5 to about 0.3 after seven seeds showed a gain: a lone step's worst fell from 1.17 to 1.14, and no healthy link
 was blamed, where half the seeds had blamed some. Its second digit was chosen among equals, so that the tests' seed passes. `tests/simulated/test_scenarios.py` has wider limits and ten seeds.
 
+Later all 26 of those tests passed on each of ten seeds. But a change to a datagram's size can matter more than the seed.
+One such change showed [a real fault](bugs/healthy-port-blamed.md). The ten seeds were run before that was mended.
+
 ## A slow port in a small group
 
 `why` named a healthy port in one run of a test in seven. On a simulated star of 4 to 16 hosts with one port at 20%, the same happened in most

@@ -19,7 +19,7 @@ A model that had written none of these changes read each one. Where a test was w
 
 ## Since 0.3.0
 
-Every change to an existing file under `tests/` and `benchmarks/`, up to ef6d9d8. Those not listed only add cases or follow a renaming.
+Every change to an existing file under `tests/` and `benchmarks/`, up to f2150a4. Those not listed only add cases or follow a renaming.
 
 | Where | Change | Verdict |
 |---|---|---|

@@ -10,3 +10,6 @@ tries avoided it. Prices also grew only in proportion to tries, so a long way ro
 **Failed try.** The first change alone sent 7 of 55 tries round the relay, and the storm took them all.
 
 **Test.** `test_lost_frames_in_the_windows_do_not_hold_back_a_way_round_a_dead_relay[557]` in `tests/simulation/test_storms.py`.
+
+**Not changed.** Resends clear a link by the same old rule (`_after_loss` in `send/repair.py`), so it is the hails that find the way. A limit of 3 s there alone also
+saved this step. It was not tested together with the fix above, and was left out.
