@@ -40,3 +40,7 @@ Every change to an existing file under `tests/` and `benchmarks/`, up to f2150a4
 
 `fallbacks_labelled` now expects a wait of 1 s, not 5, before a short call runs labelled on the direct schedule. That is the manual's new rule, and without it
 a partition failed the short run by chance. A missing label is caught as before, and doctored records test both edges. Its author cannot be its second reader.
+
+A second reader, another model, found it looser than the manual. It accepts that wait of 1 s with no submitted job, or while controllers answer, and
+for a call of up to twice the threshold of a short one. Tightening it is still to do. That reader accepted the tests that were put back, and noted
+that their overlapping pauses last 23 s in all, where 27 s are promised.

@@ -424,3 +424,14 @@ def test_a_drained_host_relays_nothing_for_its_own_job(service):
     first_links = schedule.route_links[schedule.route_offsets[schedule.send_route]]
     senders = schedule.workload.topology.tail[first_links]
     assert not ((senders == 2) & (schedule.chunk_origin[schedule.send_chunk] != 2)).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last cable keeps its place")
+def test_the_last_cable_with_no_addresses_is_known_when_it_returns_in_another_place():
+    def pair(*rates):
+        return Topology((Host("a"), Host("b")), tuple(Link("a", "b", gbps) for gbps in rates))
+
+    cables = [("a", "b", 1)]
+    for old, new in ((25, 50), (25,)), ((25,), (50, 25)):
+        cables = list(Recabling(pair(*old), pair(*new)).follow_all(cables))
+    assert [cable[2] for cable in cables] == [0]

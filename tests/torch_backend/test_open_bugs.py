@@ -1,0 +1,93 @@
+"""Programs that 0.3.0 ran, and that fail now."""
+
+import sys
+
+import pytest
+
+from tests.torch_backend import test_backend
+from tests.torch_backend.test_backend import bed, run  # noqa: F401
+
+pytestmark = test_backend.pytestmark
+# ruff: noqa: F811
+
+FILLED_THROUGH_A_VIEW = """
+import torch, torch.distributed as dist, timeweave.client.torch.experts as experts
+dist.init_process_group("timeweave")
+ids = torch.tensor([[0], [1], [0], [1]])
+
+def layer(h, w):
+    x = torch.zeros(4, 2)
+    x[:3].copy_(h)
+    rows, _, own, route = experts.dispatch(x, ids, w, num_experts=2, by_expert=True)
+    return experts.combine(rows * 2, route, weights=own)
+
+h, w = torch.ones(3, 2, requires_grad=True), torch.ones(4, 1, requires_grad=True)
+torch.compile(layer, fullgraph=True, backend="aot_eager")(h, w).sum().backward()
+print("gradient", h.grad.sum().item())
+dist.destroy_process_group()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tracer's flags are stale")
+def test_tokens_that_are_filled_through_a_view_get_their_gradient(bed, tmp_path):
+    said = run(bed, tmp_path, [sys.executable, "-c", FILLED_THROUGH_A_VIEW], hosts=["b", "c"])
+    assert said.count("gradient 12.0") == 2, said
+
+
+# Rank 1 is late, so that rank 0's functional result is still in flight.
+IN_FLIGHT = """
+import signal, time, torch, torch.distributed as dist
+import torch.distributed._functional_collectives as functional
+dist.init_process_group("timeweave")
+rank, world = dist.get_rank(), dist.group.WORLD
+functional.all_reduce(torch.ones(2), "sum", world) + 0
+dist.barrier()
+signal.alarm(12)
+time.sleep(3 * rank)
+"""
+ON_A_REGISTERED_RESULT = """
+with functional.allow_inflight_collective_as_graph_input_ctx():
+    y = functional.all_reduce(torch.ones(2), "sum", world)
+    dist.all_reduce(y)
+    assert (y + 0).tolist() == [4, 4]
+"""
+ON_AN_EMPTY_RESULT = """
+sends, gets = [0, 2], [2 * rank] * 2
+y = functional.all_to_all_single(torch.ones(2), gets, sends, world)
+dist.all_to_all_single(torch.zeros(2), y, sends, gets)
+"""
+SELECTIVE_CHECKPOINT = """
+import torch, torch.distributed as dist, timeweave.client.torch.experts as experts
+from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts as selective
+dist.init_process_group("timeweave")
+ids = torch.tensor([[0], [1], [0], [1]])
+
+@torch.compile(fullgraph=True, backend="aot_eager")
+def layer(x, w):
+    rows, _, own, route = experts.dispatch(x, ids, w, num_experts=2, by_expert=True)
+    return experts.combine(rows * 2, route, weights=own)
+
+x, policy = torch.ones(4, 2, requires_grad=True), lambda: selective([torch.ops.aten.mm.default])
+checkpoint(layer, x, torch.ones(4, 1), use_reentrant=False, context_fn=policy).sum().backward()
+assert x.grad.sum() == 16
+"""
+
+
+def run_program(bed, folder, program):
+    ending = "dist.barrier()\ndist.destroy_process_group()"
+    run(bed, folder, [sys.executable, "-c", program + ending], hosts=["b", "c"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call waits for itself")
+def test_an_eager_call_takes_a_registered_functional_result(bed, tmp_path):
+    run_program(bed, tmp_path, IN_FLIGHT + ON_A_REGISTERED_RESULT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its maker is found by its bytes")
+def test_an_eager_call_takes_an_empty_functional_result(bed, tmp_path):
+    run_program(bed, tmp_path, IN_FLIGHT + ON_AN_EMPTY_RESULT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the graph keeps `with_effects`")
+def test_a_selective_checkpoint_takes_compiled_experts(bed, tmp_path):
+    run_program(bed, tmp_path, SELECTIVE_CHECKPOINT)
