@@ -297,3 +297,12 @@ def test_a_pause_that_begins_late_in_a_restart_costs_no_error():
     job.restart(3, FAULT_S, 15)
     job.stall(1, FAULT_S + 14, 14)
     assert not job.run(FAULT_S + 80)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each generation has a fresh grace")
+def test_a_rolling_restart_does_not_put_off_the_arrival_timeout():
+    job = TimedJob(arrival_timeout_s=10)
+    job.network.at(FAULT_S, partial(setattr, job.clients[4], "is_late", True))
+    for turn in range(24):
+        job.restart(turn % 4, FAULT_S + 1 + 2.5 * turn, 0.5)
+    assert last_failure_s(job) < 30

@@ -91,3 +91,35 @@ def test_an_eager_call_takes_an_empty_functional_result(bed, tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the graph keeps `with_effects`")
 def test_a_selective_checkpoint_takes_compiled_experts(bed, tmp_path):
     run_program(bed, tmp_path, SELECTIVE_CHECKPOINT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Inductor reruns the fake kernel")
+def test_the_default_compiler_takes_padded_tokens(bed, tmp_path):
+    program = FILLED_THROUGH_A_VIEW.replace("x[:3].copy_(h)", "x[:3] = h")
+    settings = {"TORCHINDUCTOR_CACHE_DIR": str(tmp_path), "TORCHINDUCTOR_COMPILE_THREADS": "1"}
+    command = [sys.executable, "-c", program.replace("aot_eager", "inductor")]
+    assert run(bed, tmp_path, command, hosts=["b", "c"], env=settings).count("gradient 12.0") == 2
+
+
+PLAIN_CHECKPOINT = """
+import torch, torch.distributed as dist, timeweave.client.torch.experts as experts
+from torch.utils.checkpoint import checkpoint
+dist.init_process_group("timeweave")
+torch.manual_seed(dist.get_rank())
+router = torch.nn.Linear(8, 4)
+
+@torch.compile(fullgraph=True, backend="aot_eager")
+def layer(x):
+    weights, ids = router(x).softmax(-1).topk(2)
+    rows, _, own, route = experts.dispatch(x, ids, weights, num_experts=4, by_expert=True)
+    return experts.combine(rows.tanh(), route, weights=own)
+
+for _ in range(40):
+    x = torch.randn(256, 8, requires_grad=True)
+    checkpoint(layer, x, use_reentrant=False).sum().backward()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the saved key's length varies")
+def test_a_checkpoint_takes_compiled_experts(bed, tmp_path):
+    run_program(bed, tmp_path, PLAIN_CHECKPOINT)

@@ -78,3 +78,21 @@ def test_two_restarts_that_overlap_fail_no_call():
         stage.cluster.restart_agent("h2", away_s=15)
         errors = stage.results(programs)
         require(not any(errors), f"they ended with {errors}")
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a rank with no agent is waited for")
+def test_an_agent_that_is_killed_during_a_restart_does_not_hold_up_the_reform():
+    def work(group):
+        with pytest.raises(CollectiveError):
+            while True:
+                group.barrier()
+                stage.sleep(0.05)
+        return group.reform().members
+
+    with staged(5) as stage:
+        programs = stage.launch(work, range(5))
+        stage.kernel.run(3)
+        stage.cluster.restart_agent("h1", away_s=5)
+        stage.kernel.run(2)
+        stage.cluster.agents["h2"].die()
+        assert stage.results(programs[:1], within_s=12) == [(0, 1, 3, 4)]
