@@ -195,3 +195,18 @@ def test_a_death_is_reported_soon_while_the_group_resumes(bed, victim):
             bed.heal()
             for group in groups:
                 group.close()
+
+
+@pytest.mark.xfail(raises=CollectiveError, reason="the host never hears of the restart")
+def test_a_host_that_is_cut_off_while_the_root_restarts_does_not_call_it_dead(tmp_path):
+    with (
+        api.up(star(1, 1, 1, 1), tmp_path, slowdown=100, workers=1) as shaped,
+        Job(shaped, [1] * 4).groups() as groups,
+    ):
+        succeed(lambda group: group.barrier(), groups)
+        shaped.fault(Fault("cut-link", tail="h2", head="switch", duration_s=12))
+        calls = [group.start.barrier() for group in groups]
+        time.sleep(0.7)
+        shaped.fault(Fault("restart-agent", host="h0"))
+        for call in calls:
+            call.wait()

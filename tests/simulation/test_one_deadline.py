@@ -306,3 +306,14 @@ def test_a_rolling_restart_does_not_put_off_the_arrival_timeout():
     for turn in range(24):
         job.restart(turn % 4, FAULT_S + 1 + 2.5 * turn, 0.5)
     assert last_failure_s(job) < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is dated from the old trouble")
+def test_a_restart_that_is_over_does_not_make_a_later_pause_fatal():
+    job = TimedJob(block=1 << 18)  # planned for 4 s
+    job.network.run(FAULT_S - 1)
+    job.network.run(FAULT_S + 5, lambda: any(c.member.step for c in job.clients[:1]))
+    began_s = job.network.now
+    job.restart(1, began_s + 0.2, 8)
+    job.stall(3, began_s + 14, 14)
+    assert not job.run(began_s + 45)

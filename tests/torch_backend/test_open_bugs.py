@@ -123,3 +123,37 @@ for _ in range(40):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the saved key's length varies")
 def test_a_checkpoint_takes_compiled_experts(bed, tmp_path):
     run_program(bed, tmp_path, PLAIN_CHECKPOINT)
+
+
+NESTED_REGION = """
+import torch, torch.distributed as dist, timeweave.client.torch.experts as experts
+dist.init_process_group("timeweave")
+torch.manual_seed(dist.get_rank())
+
+class Layer(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.router, self.expert = torch.nn.Linear(8, 4), torch.nn.Linear(8, 8)
+
+    @torch.compiler.nested_compile_region
+    def forward(self, x):
+        weights, ids = self.router(x).softmax(-1).topk(2)
+        rows, _, own, route = experts.dispatch(x, ids, weights, num_experts=4, by_expert=True)
+        return experts.combine(self.expert(rows).tanh(), route, weights=own)
+
+layers = torch.nn.ModuleList([Layer(), Layer()])
+
+@torch.compile(fullgraph=True, backend="aot_eager")
+def model(x):
+    for layer in layers:
+        x = x + layer(x)
+    return x
+
+model(torch.randn(6, 8, requires_grad=True)).square().mean().backward()
+assert all(each.grad is not None for each in layers.parameters()), "no gradient"
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a region with effects is untracked")
+def test_experts_in_a_nested_compile_region_get_their_gradients(bed, tmp_path):
+    run_program(bed, tmp_path, NESTED_REGION)
