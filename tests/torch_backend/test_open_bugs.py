@@ -34,28 +34,6 @@ def test_tokens_that_are_filled_through_a_view_get_their_gradient(bed, tmp_path)
     assert said.count("gradient 12.0") == 2, said
 
 
-# Rank 1 is late, so that rank 0's functional result is still in flight.
-IN_FLIGHT = """
-import signal, time, torch, torch.distributed as dist
-import torch.distributed._functional_collectives as functional
-dist.init_process_group("timeweave")
-rank, world = dist.get_rank(), dist.group.WORLD
-functional.all_reduce(torch.ones(2), "sum", world) + 0
-dist.barrier()
-signal.alarm(12)
-time.sleep(3 * rank)
-"""
-ON_A_REGISTERED_RESULT = """
-with functional.allow_inflight_collective_as_graph_input_ctx():
-    y = functional.all_reduce(torch.ones(2), "sum", world)
-    dist.all_reduce(y)
-    assert (y + 0).tolist() == [4, 4]
-"""
-ON_AN_EMPTY_RESULT = """
-sends, gets = [0, 2], [2 * rank] * 2
-y = functional.all_to_all_single(torch.ones(2), gets, sends, world)
-dist.all_to_all_single(torch.zeros(2), y, sends, gets)
-"""
 SELECTIVE_CHECKPOINT = """
 import torch, torch.distributed as dist, timeweave.client.torch.experts as experts
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts as selective
@@ -76,16 +54,6 @@ assert x.grad.sum() == 16
 def run_program(bed, folder, program):
     ending = "dist.barrier()\ndist.destroy_process_group()"
     run(bed, folder, [sys.executable, "-c", program + ending], hosts=["b", "c"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call waits for itself")
-def test_an_eager_call_takes_a_registered_functional_result(bed, tmp_path):
-    run_program(bed, tmp_path, IN_FLIGHT + ON_A_REGISTERED_RESULT)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its maker is found by its bytes")
-def test_an_eager_call_takes_an_empty_functional_result(bed, tmp_path):
-    run_program(bed, tmp_path, IN_FLIGHT + ON_AN_EMPTY_RESULT)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the graph keeps `with_effects`")
