@@ -121,7 +121,7 @@ class Rank:
                 list(outcome.members),
                 list(group.hosts),
                 outcome.committed_step,
-                outcome.counted,
+                outcome.counted if isinstance(outcome.counted, bool) else None,
                 outcome.rejoined,
                 buffers_changed=self._hashes(in_place) != before,
                 in_place=in_place and in_place.got(),

@@ -49,7 +49,7 @@ class Joined(RankEvent):
     members: list[int]
     hosts: list[str]
     committed_step: int | None = None  # None after connect(), like the next two
-    counted: bool | None = None
+    counted: bool | None = None  # None also where reform() does not know
     rejoined: bool | None = None
     buffers_changed: bool = False  # since the last calls ended; the one below aside
     in_place: list[int] | None = (

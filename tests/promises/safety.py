@@ -19,6 +19,7 @@ SIZED = ("all-to-all", "all-gather", "reduce-scatter")
 NOTHING = xxh3_64_intdigest(b"")  # the digest of an empty block
 BORROW_AFTER_S = 5.0
 SHORT_WAIT_S = 1.0  # the same, for a short call that then runs on the direct schedule
+ELECTION_S = 10.0  # after such a fault, by when the agents have found a leader again
 SIZE_SLACK = 16  # between a call and its plan: rounding, similar sizes, and wider partial sums
 
 
@@ -152,7 +153,7 @@ def buffers(history: History) -> Iterator[str]:
         spared = in_place or (call.called.chained and call.after_error)  # a retry reads it
         if call.outcome == "failed" and not spared and not call.ended.all_bits_set:
             yield f"{call}: failed, but its output could pass for a result"
-        void = call.raised and call.reformed and not call.reformed.counted
+        void = call.raised and call.reformed and call.reformed.counted is False
         if in_place and void and call.reformed.in_place != call.called.sent:
             yield f"{call}: does not count, but its input was changed"
         if call.reformed and call.reformed.buffers_changed:
@@ -238,8 +239,10 @@ def reform_settles(history: History) -> Iterator[str]:
             still_new = call.called.rank in set(entered.newcomers) & set(call.reformed.newcomers)
             if call.reformed.rejoined != (missed or still_new):
                 yield f"{call}: `rejoined` is wrong in generation {call.reformed.generation}"
-            if counts and not call.reformed.counted:
+            if counts and call.reformed.counted is False:
                 yield f"{call}: was told that a step which counts does not"
+            if call.reformed.counted is None and not missed:
+                yield f"{call}: was told no verdict by the reform that ended its generation"
     yield from _misnumbered(history)
 
 
@@ -314,6 +317,15 @@ def _fits(size: int, planned: int | None, slack: int) -> bool:
     return bool(planned) and 1 / slack < size / planned < slack
 
 
+def _may_wait_in_vain(history: History, generation: Generation, at: float) -> bool:
+    """Whether its job may have been submitted by then, and a fault may have hidden the leader."""
+    job = generation.group.partition(".")[0]
+    asks = (each for each in history.all(record.Asked) if each.job == job and not each.refused)
+    return any(each.at - record.REQUEST_LIMIT_S <= at for each in asks) and any(
+        not outage.on_links and outage.overlaps(at - ELECTION_S, at) for outage in history.outages
+    )
+
+
 def fallbacks_labelled(history: History) -> Iterator[str]:
     """A receipt says fallback if and only if the controllers do, or its version was borrowed.
 
@@ -334,7 +346,8 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
                 labels = [labelled.get(version) for version in versions]
                 others = set().union(*sizes.values()) - {own}
                 is_short = any(0 < own[1] <= short.get(version, 0) for version in versions)
-                wait_s = SHORT_WAIT_S if is_short else BORROW_AFTER_S
+                unheard = is_short and _may_wait_in_vain(history, generation, call.ended.at)
+                wait_s = SHORT_WAIT_S if unheard else BORROW_AFTER_S
                 lent = any(sizes[version] - {own} for version in versions) or (
                     (call.ended.at - step.start >= wait_s or versions in borrowed)
                     and any(

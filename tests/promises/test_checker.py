@@ -176,10 +176,11 @@ def relaunched(*steps):
 BORROWED = together(*(change(f"sum end {r}", fallback=True) for r in ALL))
 
 
-def on_direct(short_bytes, took_s):
+def on_direct(short_bytes, took_s, submitted="g"):
     """A call of 8 bytes is the first to run on the direct schedule, and is labelled."""
     return together(
         BORROWED,
+        add(record.Asked(submitted, 64, "v64", at=1)),
         add(record.Fetched("w", "verified", 4000, short_bytes=short_bytes, at=9)),
         change("labels", fallbacks={"v": False, "w": False}),
         *(change(f"sum call {r}", size=8) for r in ALL),
@@ -247,6 +248,8 @@ DOCTORED = [
     ("fallbacks_labelled", NEWER),
     ("fallbacks_labelled", on_direct(short_bytes=8, took_s=0.9)),
     ("fallbacks_labelled", on_direct(short_bytes=7, took_s=1.1)),
+    ("fallbacks_labelled", on_direct(short_bytes=8, took_s=1.1, submitted="other")),
+    ("fallbacks_labelled", together(on_direct(8, 1.1), drop("first contr", "second contr"))),
     ("controllers_answer", change("settle", controllers=5)),
     ("newcomers_expected", change("grow asks 1", admit=False)),
     ("newcomers_expected", change("grow 0", newcomers=[])),
@@ -307,6 +310,7 @@ DOCTORED = [
     ("reform_agrees", change("grow 1", members=[0, 1])),
     ("reform_agrees", change("shrink 1", committed_step=1)),
     ("reform_settles", change("shrink 1", counted=False)),
+    ("reform_settles", change("shrink 1", counted=None)),
     ("reform_settles", change("shrink 0", counted=True)),
     ("reform_settles", change("shrink 0", rejoined=True)),
     ("reform_settles", change("whole end 0", step=3)),
