@@ -1,0 +1,158 @@
+"""PyTorch's registry of the calls on each storage, which `wait_tensor` empties and waits for."""
+
+import gc
+import threading
+import weakref
+
+import pytest
+
+from tests.torch_backend import test_queued
+from tests.torch_backend.test_in_flight import agent, direct, filled, group, other_agent  # noqa: F401
+from tests.torch_backend.test_queued import functional, other, sent_by  # noqa: F401
+from tests.waiting import eventually
+from timeweave.agent import ipc
+
+torch = pytest.importorskip("torch")
+
+pytestmark = test_queued.pytestmark
+# ruff: noqa: F811
+
+OPEN = pytest.mark.xfail(strict=True, reason="the backend's own waits block, or are lost")
+
+
+@pytest.fixture
+def in_flight():
+    from torch.distributed import _functional_collectives as collectives
+
+    with collectives.allow_inflight_collective_as_graph_input_ctx():
+        yield
+
+
+def wait_tensor(tensor):
+    return torch.ops._c10d_functional.wait_tensor(tensor)
+
+
+def registered():
+    return torch._C._distributed_c10d._get_work_registry_size()
+
+
+@OPEN
+def test_a_call_writes_a_result_in_flight(agent, group, in_flight):
+    before, result = registered(), functional(group, filled(1))
+    work = direct(group, result, filled(1))
+    agent.commit(3)
+    agent.commit(5)
+    assert work.wait() and (result + 0).tolist() == [5] * 8 and registered() == before
+
+
+@OPEN
+def test_calls_on_parts_of_a_result_do_not_wait(agent, group, other_agent, other, in_flight):
+    result = functional(group, filled(1))
+    agent.commit(3)
+    result.trigger_wait()
+    first, second = (
+        direct(group, result[:4], filled(1)[:4]),
+        direct(other, result[4:], filled(1)[:4]),
+    )
+    other_agent.commit(5)
+    assert second.wait() and not first.is_completed()
+    threading.Timer(0.1, agent.commit).start()
+    assert (result[:] + 0).tolist() == [7] * 4 + [5] * 4
+
+
+@OPEN
+def test_a_call_on_none_of_a_results_bytes_does_not_wait(agent, group, other_agent, other):
+    result = functional(group, filled(1))
+    for each in group, other:
+        work = direct(each, filled(0)[:0], result[:0])
+    other_agent.commit()
+    assert work.wait()
+    threading.Timer(0.1, agent.commit).start()
+    assert (result + 0).tolist() == [7] * 8
+    agent.commit()
+
+
+@OPEN
+def test_a_wait_is_for_its_own_call_alone(agent, group, other_agent, other, in_flight):
+    """The other is registered by PyTorch, as an in-place functional collective is."""
+    whole = torch.zeros(16, dtype=torch.uint8)
+    torch._C._distributed_c10d._set_allow_inflight_collective_as_graph_input(False)
+    torch._C._distributed_c10d._register_work(whole, slow := direct(other, whole[8:], filled(1)))
+    torch._C._distributed_c10d._set_allow_inflight_collective_as_graph_input(True)
+    work = direct(group, whole[:8], filled(1))
+    agent.commit()
+    (late := threading.Timer(3, other_agent.commit)).start()
+    assert work.wait() and not slow.is_completed()
+    late.cancel()
+    threading.Timer(0.1, other_agent.commit).start()
+    assert wait_tensor(whole).tolist() == [7] * 16
+
+
+def test_a_call_that_is_repeated_in_another_group_succeeds(
+    agent, group, other_agent, other, in_flight
+):
+    failing = direct(group, tensor := filled(0), filled(1))
+    agent.send(ipc.Failed("host b is dead"))
+    with pytest.raises(RuntimeError, match="host b is dead"):
+        failing.wait()
+    work = direct(other, tensor, filled(1))
+    other_agent.commit()
+    assert work.wait() and tensor.tolist() == [7] * 8
+    with pytest.raises(RuntimeError, match="host b is dead"):  # as on Gloo
+        wait_tensor(tensor)
+
+
+@OPEN
+def test_a_reduce_is_waited_for_where_it_only_reads(agent, group, in_flight):
+    work = group.reduce(tensor := torch.ones(2), root=1)
+    (late := threading.Timer(0.3, agent.commit)).start()
+    wait_tensor(tensor)
+    has_ended = work.is_completed()
+    late.join()
+    assert has_ended
+
+
+@OPEN
+def test_a_failed_result_is_never_passed_on_or_read(agent, group, other):
+    result, first = functional(group, filled(1)), direct(group, filled(0), filled(1))
+    agent.send(ipc.Failed("host b is dead"))
+    with pytest.raises(RuntimeError, match="host b is dead"):
+        first.wait()
+    for use in lambda: direct(other, filled(0), result).wait(), lambda: result + 0:
+        with pytest.raises(RuntimeError, match="host b is dead"):
+            use()
+
+
+def test_another_backends_result_is_waited_for(agent, group, other):
+    from torch.distributed._functional_collectives import AsyncCollectiveTensor
+
+    class Foreign(torch.distributed.Work):
+        def wait(self, timeout=None):
+            whole[8:] = 9
+            return True
+
+    whole = torch.zeros(16, dtype=torch.uint8)
+    direct(other, whole[:8], filled(1))
+    torch._C._distributed_c10d._register_work(whole, foreign := Foreign())  # noqa: F841
+    direct(group, filled(0), AsyncCollectiveTensor(whole[8:]))
+    assert sent_by(agent) == [9] * 8
+
+
+@pytest.mark.parametrize("on_thread", [False, True])
+def test_a_result_that_nobody_waits_for_is_freed_by_the_next_call(agent, group, on_thread):
+    def pass_on():
+        result = functional(group, filled(1))
+        kept.extend([weakref.ref(result.elem), direct(group, filled(0), result).get_future()])
+
+    kept = []
+    if on_thread:
+        (thread := threading.Thread(target=pass_on)).start()
+        thread.join()
+    else:
+        pass_on()
+    agent.commit()
+    agent.commit()
+    kept.pop().wait()
+    direct(group, filled(0), filled(1))
+    agent.commit()
+    eventually(lambda: gc.collect() >= 0 and kept[0]() is None, timeout_s=10)
