@@ -7,7 +7,7 @@ import pytest
 from tests.torch_backend import test_backend
 from tests.torch_backend.test_backend import bed, run  # noqa: F401
 
-pytestmark = test_backend.pytestmark
+pytestmark = [*test_backend.pytestmark, pytest.mark.any_torch]
 # ruff: noqa: F811
 
 # Rank 1 is late, so that rank 0's functional result is still in flight.
@@ -39,11 +39,9 @@ def run_program(bed, folder, program):
     run(bed, folder, [sys.executable, "-c", program + ending], hosts=["b", "c"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call waits for itself")
 def test_an_eager_call_takes_a_registered_functional_result(bed, tmp_path):
     run_program(bed, tmp_path, IN_FLIGHT + ON_A_REGISTERED_RESULT)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its maker is found by its bytes")
 def test_an_eager_call_takes_an_empty_functional_result(bed, tmp_path):
     run_program(bed, tmp_path, IN_FLIGHT + ON_AN_EMPTY_RESULT)

@@ -114,9 +114,10 @@ def test_a_queued_call_leaves_a_functional_results_wait_alone(agent, group, othe
 def test_a_functional_result_that_is_only_passed_on_is_let_go(agent, group):
     registered = torch._C._distributed_c10d._get_work_registry_size
     before = registered()
-    direct(group, filled(0), functional(group, filled(1)))
+    work = direct(group, filled(0), functional(group, filled(1)))
     agent.commit()
-    assert sent_by(agent) == [7] * 8 and registered() == before
+    assert agent.view(agent.commit().buffers[0].data).tolist() == [7] * 8
+    assert work.wait() and registered() == before
 
 
 @pytest.mark.parametrize("watcher", ["future", "thread"])

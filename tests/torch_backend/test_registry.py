@@ -17,8 +17,6 @@ torch = pytest.importorskip("torch")
 pytestmark = test_queued.pytestmark
 # ruff: noqa: F811
 
-OPEN = pytest.mark.xfail(strict=True, reason="the backend's own waits block, or are lost")
-
 
 @pytest.fixture
 def in_flight():
@@ -36,7 +34,6 @@ def registered():
     return torch._C._distributed_c10d._get_work_registry_size()
 
 
-@OPEN
 def test_a_call_writes_a_result_in_flight(agent, group, in_flight):
     before, result = registered(), functional(group, filled(1))
     work = direct(group, result, filled(1))
@@ -45,7 +42,6 @@ def test_a_call_writes_a_result_in_flight(agent, group, in_flight):
     assert work.wait() and (result + 0).tolist() == [5] * 8 and registered() == before
 
 
-@OPEN
 def test_calls_on_parts_of_a_result_do_not_wait(agent, group, other_agent, other, in_flight):
     result = functional(group, filled(1))
     agent.commit(3)
@@ -60,7 +56,6 @@ def test_calls_on_parts_of_a_result_do_not_wait(agent, group, other_agent, other
     assert (result[:] + 0).tolist() == [7] * 4 + [5] * 4
 
 
-@OPEN
 def test_a_call_on_none_of_a_results_bytes_does_not_wait(agent, group, other_agent, other):
     result = functional(group, filled(1))
     for each in group, other:
@@ -72,7 +67,6 @@ def test_a_call_on_none_of_a_results_bytes_does_not_wait(agent, group, other_age
     agent.commit()
 
 
-@OPEN
 def test_a_wait_is_for_its_own_call_alone(agent, group, other_agent, other, in_flight):
     """The other is registered by PyTorch, as an in-place functional collective is."""
     whole = torch.zeros(16, dtype=torch.uint8)
@@ -102,7 +96,6 @@ def test_a_call_that_is_repeated_in_another_group_succeeds(
         wait_tensor(tensor)
 
 
-@OPEN
 def test_a_reduce_is_waited_for_where_it_only_reads(agent, group, in_flight):
     work = group.reduce(tensor := torch.ones(2), root=1)
     (late := threading.Timer(0.3, agent.commit)).start()
@@ -112,7 +105,6 @@ def test_a_reduce_is_waited_for_where_it_only_reads(agent, group, in_flight):
     assert has_ended
 
 
-@OPEN
 def test_a_failed_result_is_never_passed_on_or_read(agent, group, other):
     result, first = functional(group, filled(1)), direct(group, filled(0), filled(1))
     agent.send(ipc.Failed("host b is dead"))

@@ -3,13 +3,11 @@
 from __future__ import annotations
 
 import itertools
-import weakref
 from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Any
 
 import torch
 from torch import Tensor
-from torch._C import _distributed_c10d as native
 from torch._subclasses import FakeTensor
 
 from timeweave.errors import InputError
@@ -22,7 +20,6 @@ Swap = Callable[[Sequence[Tensor]], list[Tensor]]
 _PROXY = torch._C._TorchDispatchModeKey.PROXY
 _numbers = itertools.count()
 _waiting: dict[int, Callable[[list[Tensor]], None]] = {}
-_registered: weakref.WeakKeyDictionary[Work, list[Tensor]] = weakref.WeakKeyDictionary()
 
 _library = torch.library.Library("timeweave", "FRAGMENT")
 _library.define("unwrap(Tensor[] tensors, int call) -> ()")
@@ -73,24 +70,3 @@ def unwrapped(tensors: Iterable[Tensor], call: Callable[[Swap], Work]) -> list[W
     finally:
         del _waiting[number]
     return works
-
-
-def register(work: Work, tensors: list[Tensor]) -> None:
-    """Within `allow_inflight_collective_as_graph_input_ctx`, `wait_tensor` waits for any call."""
-    if native._allow_inflight_collective_as_graph_input():
-        _registered[work] = tensors = [tensor for tensor in tensors if not tensor.is_sparse]
-        work.is_registered = True
-        for tensor in tensors:
-            native._register_work(tensor, work)
-
-
-def unregister(work: Work) -> None:
-    """Python can do that only by waiting for all calls on a storage, so the last of them does."""
-    own = _registered.pop(work, ())
-    others = (
-        each for other, some in list(_registered.items()) if not other.is_success() for each in some
-    )
-    busy = {tensor.untyped_storage()._cdata for tensor in others}
-    for tensor in own:
-        if tensor.untyped_storage()._cdata not in busy:
-            torch.ops._c10d_functional.wait_tensor(tensor)

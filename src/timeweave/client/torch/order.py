@@ -21,11 +21,11 @@ from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 
 from timeweave.client.arguments import overlap, poison
-from timeweave.client.torch import entering
+from timeweave.client.torch import entering, registry
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.operands import Footprint
 from timeweave.client.torch.work import Obstacles, Work
-from timeweave.errors import CollectiveError, InputError
+from timeweave.errors import InputError
 
 MAX_OPEN_PARTS = 48  # with those of one more call, fewer than a group takes before it blocks
 MAX_FAILED_CALLS = 1024
@@ -40,25 +40,15 @@ os.register_at_fork(after_in_child=_unfinished.clear)  # they never end in the c
 
 def admit(work: Work) -> Obstacles:
     """Note a new call. Returns those that it must follow. It takes no lock of the call's group."""
-    operands, earlier = work.operands, {}
-    results, operands.unawaited = operands.unawaited, []
-    for result in results:
-        # PyTorch's wait would block the caller, or on another thread be lost to the program.
-        place = Footprint([result.elem])
-        makers = [each for each in _unfinished.copy() if Footprint(each.outs).meets(place)]
-        earlier.update(dict.fromkeys(makers))
-        if makers:
-            operands.unawaited.append(result)
-        else:  # it has ended, or is another backend's
-            try:
-                result.trigger_wait()
-            except CollectiveError as error:
-                work.runner.break_after(error)
-    if _unfinished:
-        clashing = (each for each in _unfinished.copy() if each.operands.clashes(operands))
-        earlier.update(dict.fromkeys(clashing))
+    registry.clear_finished()
+    operands, obstacles = work.operands, []
+    makers = [maker for result in operands.unawaited for maker in registry.makers(result)]
+    if _unfinished or makers:
+        # Nothing excuses a failure from which the result has yet to be awaited.
+        for each in dict.fromkeys(makers) | _unfinished.copy():
+            if each.operands.clashes(operands) and not each.is_success():
+                obstacles.append((each, each in makers or not each.excused))
     _unfinished[work] = None
-    obstacles = [(each, not each.excused) for each in earlier if not each.is_success()]
     for each, _ in obstacles:
         if each.runner is not work.runner and not entering.may_enter(each.runner):
             raise InputError(
@@ -85,7 +75,7 @@ class Order:
         with self._lock:
             crowded = lane is None and self._open and self._in_the_way()
             if not (blocks or earlier or crowded or lane in self._backlogs):
-                self._begin(work, start, earlier, lane)
+                self._begin(work, start, lane)
                 return
             work.defer()
             if lane in self._backlogs:
@@ -160,10 +150,7 @@ class Order:
         parts = sum(len(work.parts) for work in started)
         return started[0] if parts >= self._most_open else None
 
-    def _begin(self, work: Work, start: Start, earlier: Obstacles, lane: Hashable) -> None:
-        if work.operands.unawaited and all(each.error is None for each, _ in earlier):
-            for result in work.operands.unawaited:
-                result.trigger_wait()  # it is there, and PyTorch keeps its call until this
+    def _begin(self, work: Work, start: Start, lane: Hashable) -> None:
         parts = start()
         if lane is None:
             self._open[work] = None
@@ -176,7 +163,7 @@ class Order:
                 while lane is None and (oldest := self._in_the_way()):
                     oldest.join()
                 work.follow(earlier)
-                self._begin(work, start, earlier, lane)
+                self._begin(work, start, lane)
             except Exception as error:
                 work.refuse(error)
             with self._lock:

@@ -16,7 +16,7 @@ import torch
 from timeweave.client.arguments import RefusedCall
 from timeweave.client.group import Group
 from timeweave.client.route import without_reform
-from timeweave.client.torch import dispatcher, entering, terms
+from timeweave.client.torch import dispatcher, entering, registry, terms
 from timeweave.client.torch.collectives import Collectives, Part, subgroup_apart
 from timeweave.client.torch.entering import enters
 from timeweave.client.torch.local.neighbours import Neighbours
@@ -131,7 +131,7 @@ class Runner:
             self._local.watch()
         if name in VERSIONED:
             torch.autograd.graph.increment_version(outs)
-        dispatcher.register(work, operands.outs)
+        registry.register(work, operands.outs if results is None else operands.datas)
         return work
 
     @enters
@@ -153,7 +153,8 @@ class Runner:
         except BaseException as error:
             self._refuse(work, error)
         work.when_done(_nothing)  # so that it lets go of its tensor, even if nobody waits
-        dispatcher.register(work, work.operands.outs + work.operands.datas)
+        if incoming or not hasattr(tensors[0], "trigger_wait"):  # reading that would wait for it
+            registry.register(work, work.operands.outs + work.operands.datas)
         return work
 
     @enters
@@ -292,6 +293,7 @@ class Runner:
     @enters
     def _close(self) -> None:
         self.order.join()
+        registry.clear_finished()
         self.excuse(any_thread=True)
         self.group.close()
         if self._local:

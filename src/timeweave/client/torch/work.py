@@ -15,7 +15,7 @@ from torch import Tensor
 
 from timeweave.client.bell import Bell
 from timeweave.client.pending import Receipt
-from timeweave.client.torch import dispatcher
+from timeweave.client.torch import registry
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.entering import enters, may_enter
@@ -42,7 +42,7 @@ class Work(dist.Work):  # type: ignore[misc]
     parts: Sequence[Part] = ()
     timeout: timedelta | None = None  # the call's own, in place of the process group's
     entry: Entry | None = None
-    has_ended = excused = is_registered = False
+    has_ended = excused = False
     error: Exception | None = None
     # Only a message has this. It says why it can no longer succeed, which the group's failure
     # need not: one rank's exit leaves the others their messages.
@@ -62,13 +62,14 @@ class Work(dist.Work):  # type: ignore[misc]
 
     def wait(self, timeout: timedelta | None = None) -> bool:
         """Raises CollectiveError. Running out of `timeout`, where given, breaks the group."""
+        if registry.is_only_looked_at(self):
+            return True
         if not self.has_ended:
             self._wait(timeout)
         if self.error:
             self.tell()
             raise self.error
-        if self.is_registered:
-            dispatcher.unregister(self)
+        registry.clear_finished()
         return True
 
     def is_completed(self) -> bool:
