@@ -1,12 +1,23 @@
-# A drained cable with no addresses comes back open, and its drain closes another
+# A drained cable with no addresses came back open, and its drain closed another
 
-**Open.** Found by a tester, a model that had written none of the code. The second of two parallel cables was drained, left the topology,
+Found by a tester, a model that had written none of the code. The second of two parallel cables was drained, left the topology,
 and returned as the first. It then carried all 32 MiB.
 
-**Cause.** In `model/recabling.py`, a cable with no addresses that was last in its bundle keeps its place and gets no tag, though its rates
-tell it apart.
+**Cause.** `model/recabling.py` fell back on a cable's place wherever its marks said nothing, or it had been the last.
 
-**To try.** No fix has been tried. Tag it by its rates whenever they differ from those of the cables that stay.
+**Fix.** A cable that leaves always gets a tag, and a change that has two readings is refused. A random test that knows each cable found more of the
+kind: twins that shared one tag, a cable that was exchanged for another, and one that returned looking like an edit. Reading found four more:
 
-**Test.** `test_the_last_cable_with_no_addresses_is_known_when_it_returns_in_another_place` in `tests/control/test_operator.py`, which is
-expected to fail.
+- A pin was followed by its schedule's rates, which are shares, and so by place. It now goes by the file that it was pinned on, which is kept.
+- An upload or rollback for another order of the cables was taken by place. It is refused, and a rollback to the job's own carried pin changes nothing.
+- `job submit` of a folder with its own topology named avoided cables by their places there.
+- Measured rates stayed with the place.
+
+**What no file shows.** Twins that change places, and a cable with no addresses that is exchanged in place, which looks like an edit of its rate. A pin is
+matched in one leap from its own file, so an edit of rates and then a reordering look like one edit to it.
+
+**Not a bug.** A pin that takes a detour is set aside if a new wiring's switches no longer offer that route. Its frames could not go that way.
+
+**Cost.** More topologies are refused while a single cable is drained or avoided, such as one that drops the last of two twins.
+
+**Test.** `tests/control/test_recabling.py`, and `test_the_last_cable_with_no_addresses_is_known_when_it_returns_in_another_place`.

@@ -262,9 +262,9 @@ def test_cables_with_no_addresses_are_told_by_their_rates():
     assert follow((2, 3), (2, 1.0, 3), gone) == [1]
     assert follow((1, 2), (2, 1), 0) == [1]
     assert follow((2, 2), (1, 2), 0) == [0]
-    assert follow((2, 2), (2,), 1) == [1]
-    with pytest.raises(InDoubt):
-        follow((2, 2), (2,), 0)
+    for place in (0, 1):
+        with pytest.raises(InDoubt):
+            follow((2, 2), (2,), place)
 
 
 class Stored:
@@ -426,7 +426,6 @@ def test_a_drained_host_relays_nothing_for_its_own_job(service):
     assert not ((senders == 2) & (schedule.chunk_origin[schedule.send_chunk] != 2)).any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last cable keeps its place")
 def test_the_last_cable_with_no_addresses_is_known_when_it_returns_in_another_place():
     def pair(*rates):
         return Topology((Host("a"), Host("b")), tuple(Link("a", "b", gbps) for gbps in rates))

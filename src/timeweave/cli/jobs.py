@@ -82,10 +82,12 @@ def submit(
 
     cluster = service.call("GET", "/v1/cluster", into=Cluster)
     has_own = any((workload_dir / file).exists() for file in FILE_NAMES)
-    topology = None if has_own else decode_topology(bytes(cluster.topology))
-    workload = load_workload(workload_dir, topology)
+    topology = decode_topology(bytes(cluster.topology))
+    workload = load_workload(workload_dir, None if has_own else topology)
     weight = weight or load_run(workload_dir, workload.topology).weight
-    request = msgspec.structs.replace(request_for(workload), weight=weight, wait=not no_wait)
+    request = msgspec.structs.replace(
+        request_for(workload, topology), weight=weight, wait=not no_wait
+    )
     service.show_job(service.call("PUT", _job_path(name), request, into=admin.JobInfo))
 
 

@@ -140,8 +140,11 @@ class Leader:
     ) -> admin.JobInfo:
         """An old version is checked like an upload, since the topology may have changed."""
         plan = self.versions.find(request.version)
+        name = request.job or plan.job
+        if self.jobs.has_carried(name, plan.version):
+            return self.jobs.keep_pin(name, change, as_previous)
         schedule = await self.catalog.blobs.get(plan.version)
-        return await self.jobs.publish(request.job or plan.job, schedule, change, as_previous)
+        return await self.jobs.publish(name, schedule, change, as_previous)
 
     def status(self) -> admin.Status:
         self.planning.catch_up()

@@ -55,10 +55,12 @@ class Jobs:
     async def submit(self, name: str, request: JobRequest, change: Change) -> JobInfo:
         self._check_name(name)
         if change.outcome is None:
-            demand = await self._demand(request)
+            topology, demand = self._cluster.topology, await self._demand(request)
             async with AsyncExitStack() as files:
                 if request.matrix:
                     await files.enter_async_context(self._catalog.stored(request.matrix))
+                if demand.avoid_links and topology is not self._cluster.topology:
+                    raise Refused("the topology changed while the request was being checked", 409)
                 change.once(subject_of(name), lambda: self._accept(name, demand, request))
         else:
             demand = self._accepted(name, msgspec.json.decode(change.outcome, type=str))
@@ -139,6 +141,23 @@ class Jobs:
             )
             plan = next((old for old in known if old.job == name), (known or [plan])[0])
             return change.once(subject_of(name), lambda: self._pin(name, plan, as_previous))
+
+    def has_carried(self, name: str, version: str) -> bool:
+        """Whether the job's pin is to this version, and runs here in other numbers."""
+        job = self._catalog.jobs.get(name)
+        if not (job and job.pin) or job.wanted:
+            return False
+        fit, pinned = job.pin.on(self._cluster.file), self._catalog.plans[job.pin.plan]
+        return pinned.version == version and bool(fit and fit.plan not in ("", job.pin.plan))
+
+    def keep_pin(self, name: str, change: Change, as_previous: bool) -> JobInfo:
+        def keep() -> JobInfo:
+            if as_previous:
+                job = self._catalog.jobs[name]
+                self._catalog.jobs[name] = replace(job, previous=self.info(name).pin)
+            return self.info(name)
+
+        return change.once(subject_of(name), keep)
 
     def info(self, name: str, review: bool = True) -> JobInfo:
         self._planning.refresh()

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.records import Basis, Fit, Pin
+from timeweave.control.storage.files import Lost, NoSuchBlob
 from timeweave.control.workers import tasks
 from timeweave.control.workers.pool import Pool
 from timeweave.errors import InputError, TimeweaveError
@@ -54,7 +55,10 @@ class Pins:
         catalog, file, text = self._catalog, self._cluster.file, self._cluster.text
         pinned = catalog.plans[pin.plan]
         try:
-            task = tasks.Carry(await catalog.blobs.get(pinned.version), text, pin.basis)
+            schedule = await catalog.blobs.get(pinned.version)
+            task = tasks.Carry(schedule, text, pin.basis)
+            with contextlib.suppress(Lost, NoSuchBlob):  # earlier releases did not keep it
+                task.pinned_on = await catalog.blobs.get(pin.basis.topology)
             carried = await self._pool.run(task, tasks.Carried, CARRY_LIMIT_S)
             basis = replace(carried.basis, topology=file)
             if not carried.schedule:

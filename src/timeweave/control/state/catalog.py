@@ -189,6 +189,7 @@ class Catalog:
         named.update(wiring.file for row in self.settings.values() for wiring in row.wirings)
         named.update(job.wanted.matrix for job in self.jobs.values() if job.wanted)
         named.update(it.demand.matrix for job in self.jobs.values() for it in job.accepted)
+        named.update(job.pin.basis.topology for job in self.jobs.values() if job.pin)
         for plan in self.plans.values():
             named.update((plan.version, plan.demand.matrix))
         for key in {entry.key for entry in listed} - set(map(blob_key, named)):

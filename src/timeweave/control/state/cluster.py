@@ -20,6 +20,7 @@ from timeweave.control.state.records import ClusterSettings, Demand, Wiring
 from timeweave.errors import Unavailable
 from timeweave.model.documents import require
 from timeweave.model.names import find_host, named_links
+from timeweave.model.recabling import Recabling
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
 from timeweave.remote.admin import HostInfo, NamedLink
@@ -82,7 +83,7 @@ class ClusterState:
         self._derive()
 
     def replace_topology(self, topology: Topology, file: str, base: str | None) -> None:
-        """`file` is its JSON, already stored. Drains and measurements carry over by name."""
+        """`file` is its JSON, already stored. Drains and measurements follow their cables."""
         settings = self.settings
         wiring = Wiring(topology.wiring, file, *addresses_for(topology, settings, base))
         if wiring in settings.wirings[-1:]:
@@ -98,9 +99,13 @@ class ClusterState:
             first_base=first_base(settings, wiring.address_base),
             **drains.carried_over(self.topology, topology, settings),
         )
-        # A factor is relative to the rate at which it was measured.
+        follow = Recabling(self.topology, topology).follow
         for node, row in list(self._catalog.factors.items()):
-            self._store_factors(node, (f for f in row if rate.get(f[0]) == old_rate.get(f[0], 0)))
+            moved = ((follow(link), old_rate.get(link), factor) for link, factor in row)
+            # A factor is relative to the rate at which it was measured.
+            self._store_factors(
+                node, ((k, f) for k, was, f in moved if k and rate.get(k, 0) == was)
+            )
         self._adopt(topology, topology.to_json())
         for table in (self._catalog.agents, self._catalog.coordinators):
             for host in table.keys() - hosts:

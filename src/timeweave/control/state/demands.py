@@ -9,6 +9,7 @@ from timeweave.control.state.records import MESSAGE_COST_S, Demand
 from timeweave.model.documents import require
 from timeweave.model.matrix_file import check_matrix
 from timeweave.model.names import find_host, named_links
+from timeweave.model.recabling import GONE, Recabling
 from timeweave.model.schedule_file import version_of
 from timeweave.model.topology import Topology
 from timeweave.model.workload import Workload
@@ -57,9 +58,17 @@ def demand_of(workload: Workload) -> tuple[Demand, bytes]:
     return demand, matrix
 
 
-def request_for(workload: Workload) -> JobRequest:
+def request_for(workload: Workload, cluster: Topology | None = None) -> JobRequest:
+    """The `cluster` may list its parallel cables otherwise than the workload's own topology."""
     demand, matrix = demand_of(workload)
     fields = asdict(demand)
+    follow = Recabling(workload.topology, cluster or workload.topology).follow
+    fields["avoid_links"] = tuple(map(follow, demand.avoid_links))
+    for (tail, head, _), link in zip(demand.avoid_links, fields["avoid_links"], strict=True):
+        require(
+            link and link[2] != GONE,
+            f"avoid_links: nothing shows which link of the cluster {tail}->{head} is",
+        )
     fields["matrix"] = matrix or None  # the bytes, where a demand has their hash
     del fields["matrix_size"]
     return JobRequest(**fields)

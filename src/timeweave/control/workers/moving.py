@@ -15,12 +15,14 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.topology import Topology
 from timeweave.protocol.cutter import DEAD_BYTES_PER_S
 
+ABSENT = "", "", 0
+
 
 def link_numbers(old: Topology, new: Topology) -> np.ndarray:
-    """For each link of `old`, its number in `new`, or -1."""
+    """For each link of `old`, its number in `new`, or -1 if it has gone or is in doubt."""
     index = {name: link for link, name in enumerate(named_links(new)) if new.rate[link]}
     follow = Recabling(old, new).follow
-    numbers = [index.get(follow(name) or name, -1) for name in named_links(old)]
+    numbers = [index.get(follow(name) or ABSENT, -1) for name in named_links(old)]
     return np.where(old.rate > 0, np.array(numbers, np.int64), -1)
 
 
@@ -31,10 +33,10 @@ def renumbered(values: np.ndarray, numbers: np.ndarray, count: int, rest: float)
     return placed
 
 
-def moved(schedule: Schedule, cluster: Topology) -> Schedule:
-    """Not yet verified. Raises InputError if the cluster lacks something that it uses."""
+def moved(schedule: Schedule, cluster: Topology, link: np.ndarray) -> Schedule:
+    """By `link_numbers`, and not yet verified. Raises InputError if something it uses has gone."""
     workload, old = schedule.workload, schedule.workload.topology
-    link, node = link_numbers(old, cluster), _node_numbers(old, cluster)
+    node = _node_numbers(old, cluster)
     routes, send_route = np.unique(schedule.send_route, return_inverse=True)
     hops = np.diff(schedule.route_offsets)
     used = schedule.route_links[np.repeat(np.isin(np.arange(len(hops)), routes), hops)]

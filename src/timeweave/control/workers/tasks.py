@@ -52,6 +52,7 @@ class Carry(msgspec.Struct, tag=True):
     schedule: bytes
     topology: bytes
     basis: Basis  # the pin's
+    pinned_on: bytes = b""  # the topology of that, if its file is still kept
 
 
 class Cut(msgspec.Struct, tag=True):

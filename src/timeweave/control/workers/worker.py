@@ -163,6 +163,10 @@ def check(task: tasks.Check) -> tasks.Checked:
         "the schedule was planned for other hosts, switches or links than this cluster's",
     )
     require(
+        not _has_moved(link_numbers(workload.topology, topology)),
+        "the schedule was planned for another order of this cluster's parallel cables",
+    )
+    require(
         _has_buffers(schedule, topology),
         "the schedule was planned for larger relay buffers than this cluster's",
     )
@@ -174,16 +178,22 @@ def check(task: tasks.Check) -> tasks.Checked:
 
 def carry(task: tasks.Carry) -> tasks.Carried:
     schedule, topology = decode_schedule(task.schedule), _topology(task.topology)
-    before, count = schedule.workload.topology, len(topology.rate)
-    numbers = link_numbers(before, topology)
-    in_place = before.wiring == topology.wiring and (np.diff(numbers[numbers >= 0]) > 0).all()
+    # A schedule has the rates that it was planned for, by which no cable would be known.
+    before = decode_topology(task.pinned_on) if task.pinned_on else schedule.workload.topology
+    numbers, count = link_numbers(before, topology), len(topology.rate)
+    in_place = before.wiring == topology.wiring and not _has_moved(numbers)
+    in_place = in_place and bool((numbers[schedule.route_links] >= 0).all())
     if in_place and _has_buffers(schedule, topology):
         return tasks.Carried(b"", _verified_on(schedule, topology), task.basis)
-    schedule = moved(schedule, topology)
+    schedule = moved(schedule, topology, numbers)
     facts = _verified_on(schedule, topology)
     factors = renumbered(task.basis.factors, numbers, count, 1.0)
     basis = Basis("", pack_by_link(factors), pack_by_link(np.ones(count)))
     return tasks.Carried(encode_schedule(schedule), facts, basis)
+
+
+def _has_moved(numbers: np.ndarray) -> bool:
+    return bool(((numbers >= 0) & (numbers != np.arange(len(numbers)))).any())
 
 
 def _has_buffers(schedule: Schedule, cluster: Topology) -> bool:

@@ -1,0 +1,176 @@
+"""Whatever topologies are applied, a named cable stays the same one, or the change is refused."""
+
+import json
+import random
+import time
+from dataclasses import replace
+
+import pytest
+
+from benchmarks.service import link_bytes
+from tests.control.test_operator import HOSTS, SIZE, apply, bundle, drain, pinned, settled
+from timeweave.model.recabling import InDoubt, Recabling
+from timeweave.model.topology import Host, Link, Topology
+from timeweave.remote.connection import Refused
+
+
+class Cables:
+    """Parallel cables that are known by a number, which no file shows."""
+
+    def __init__(self, draw, rates, addressed):
+        self.draw = draw
+        self.rates = {it: rates[it % len(rates)] for it in range(5)}
+        self.addressed = {it for it in self.rates if draw.random() < addressed}
+        self.present = draw.sample(range(5), draw.randint(1, 5))
+
+    def topology(self, present, rates):
+        def link(it):
+            ends = [f"10.0.{it}.{end}" if it in self.addressed else None for end in (1, 2)]
+            way = self.draw.choice([1, -1])
+            return Link(*"ab"[::way], rates[it], 0, True, None, None, *ends[::way])
+
+        return Topology((Host("a"), Host("b")), tuple(map(link, present)))
+
+    def proposal(self, kinds):
+        """Other cables or rates. Those that look alike keep their order, with new ones last."""
+        draw, present, rates = self.draw, list(self.present), dict(self.rates)
+        away = [it for it in rates if it not in present]
+        for kind in draw.choice(kinds):
+            if kind == "-":
+                present = [it for it in present if draw.random() < 0.6]
+            elif kind == "+":
+                for it in draw.sample(away, draw.randint(0, len(away))):
+                    present.insert(draw.randint(0, len(present)), it)
+            elif kind == "~":
+                draw.shuffle(present)
+            else:
+                rates[draw.choice(list(rates))] = draw.uniform(1, 99)
+        looks = {it: (rates[it], it in self.addressed and it + 1) for it in rates}
+        age = [*self.present, *away]
+        turns = {
+            look: [it for it in age if it in present and looks[it] == look]
+            for look in looks.values()
+        }
+        return [turns[looks[it]].pop(0) for it in present], rates
+
+    def looks_edited(self, present):
+        """Cables were exchanged in place, or for twins, which only addresses could show."""
+        gone, come = set(self.present) - set(present), set(present) - set(self.present)
+        plain = (gone | come) - self.addressed
+        twins = any(self.rates[a] == self.rates[b] and {a, b} & plain for a in gone for b in come)
+        stayed = all(present.index(it) == self.present.index(it) for it in set(present) - come)
+        any_place = len(set(self.rates.values())) < 5  # as twins slide into the gaps
+        return twins or (plain and len(gone) == len(come) and (stayed or any_place))
+
+
+def story(seed, rates, addressed, kinds):
+    """Returns how many changes were accepted, and how many refused."""
+    draw = random.Random(seed)
+    cables, counts = Cables(draw, rates, addressed), [0, 0]
+    if len(set(rates)) < 5:  # a twin that has never been seen is not known from one that has
+        cables.present = list(range(5))
+    chosen = set(draw.sample(cables.present, draw.randint(1, min(3, len(cables.present)))))
+    names = [("a", "b", cables.present.index(it)) for it in chosen]
+    old = cables.topology(cables.present, cables.rates)
+    for _ in range(12):
+        present, rates = cables.proposal(kinds)
+        if cables.looks_edited(present):
+            continue
+        new = cables.topology(present, rates)
+        try:
+            names = Recabling(old, new).follow_all(names)
+        except InDoubt:
+            counts[1] += 1
+            continue
+        assert {present[name[2]] for name in names if name[2] >= 0} == chosen & set(present), seed
+        assert len(names) == len(chosen), seed
+        old, cables.present, cables.rates = new, present, rates
+        counts[0] += 1
+    return counts
+
+
+@pytest.mark.parametrize("addressed", [0, 0.5, 1])
+@pytest.mark.parametrize("rates", [(10, 25, 40, 50, 100), (25, 50), (25,)])
+def test_named_cables_are_followed_through_random_topologies(rates, addressed):
+    kinds = ["-", "+", "+", "~", "-~", "+~", "-+", "-+~"] + ["e"] * (
+        len(rates) == 5 or addressed == 1
+    )
+    counts = [story(seed, rates, addressed, kinds) for seed in range(300)]
+    accepted, refused = map(sum, zip(*counts, strict=True))
+    assert accepted > refused
+
+
+def test_cables_with_addresses_are_never_refused_for_leaving_or_returning():
+    assert not any(story(seed, (25,), 1, ["-~e", "+~e"])[1] for seed in range(200))
+
+
+def rated(*rates):
+    whole = bundle()
+    return replace(whole, links=(*whole.links, *(Link("l0", "l1", gbps) for gbps in rates)))
+
+
+def carried(service, job="train"):
+    return link_bytes(service.schedule(settled(service, job).version))[8::2].tolist()
+
+
+def checked(service, version):
+    """A pin stays in force until a worker has looked at it."""
+    deadline = time.monotonic() + 60
+    while (job := settled(service)).pinned and job.version == version:
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+    return job
+
+
+def test_a_drained_cable_that_may_have_returned_at_another_rate_is_refused(service):
+    apply(service, rated(25, 50))
+    drain(service, "5")
+    apply(service, rated(25))
+    for doubtful in (rated(40, 25), rated(50)):
+        with pytest.raises(Refused, match="that is away"):
+            apply(service, doubtful)
+    apply(service, rated(50, 25))
+    service.submit("train", size=SIZE)
+    assert list(map(bool, carried(service))) == [False, True]
+
+
+def test_a_pin_follows_cables_that_only_their_rates_tell_apart(service):
+    apply(service, rated(25, 50))
+    version = pinned(service)
+    before = carried(service)
+    apply(service, rated(50, 25))
+    assert checked(service, version).pinned and carried(service) == before[::-1] != before
+    assert service.command("schedule", "rollback", version)["pin"] == version
+    assert settled(service).pinned and carried(service) == before[::-1]
+
+
+def test_a_pin_is_set_aside_when_another_cable_takes_the_place_of_its_own(service):
+    apply(service, bundle(*"AB"))
+    version = pinned(service)
+    apply(service, bundle(*"AC"))
+    job = checked(service, version)
+    assert not job.pinned and "lacks" in job.pin_aside
+
+
+def test_a_schedule_for_another_order_of_the_cables_is_refused(service):
+    apply(service, bundle(*"AB"))
+    version = service.submit("train", size=SIZE).version
+    apply(service, bundle(*"BA"))
+    assert "another order" in service.command("schedule", "rollback", version, fails=True)
+
+
+def test_a_measured_rate_stays_with_its_cable(service):
+    apply(service, bundle(*"AB"))
+    service.call("POST", "/v1/links", {"wiring": bundle(*"AB").wiring, "factors": {8: 0.5}})
+    apply(service, bundle(*"BA"))
+    assert [it.link for it in service.status().slow_links] == [10]
+
+
+def test_a_folder_with_its_own_topology_avoids_the_cable_that_it_means(service, tmp_path):
+    avoided = [{"from": "l0", "to": "l1", "link": 4}]
+    workload = {"collective": "all-to-all", "size": SIZE, "hosts": HOSTS, "avoid_links": avoided}
+    (tmp_path / "workload.json").write_text(json.dumps(workload))
+    (tmp_path / "topology.json").write_bytes(bundle(*"AB").to_json())
+    apply(service, bundle(*"BA"))
+    service.command("job", "submit", "train", tmp_path)
+    assert list(map(bool, carried(service))) == [True, False]
