@@ -20,8 +20,9 @@ from timeweave.client.newcomer import Newcomer
 from timeweave.control.groups import archive
 from timeweave.control.groups.generations import REMEMBERED_GENERATIONS
 from timeweave.control.groups.rendezvous import Rendezvous
+from timeweave.control.groups.verdicts import Witness, sure_step
 from timeweave.control.storage.sqlite_store import SqliteStore
-from timeweave.model.membership import Membership
+from timeweave.model.membership import Member, Membership
 from timeweave.remote.connection import Controllers
 from timeweave.remote.rendezvous import Answer, Join, Message, Progress, SubgroupProgress
 from timeweave.remote.statedir import StateDir
@@ -72,23 +73,22 @@ def test_a_newcomer_is_judged_by_the_message_that_the_reform_counts(seen, newcom
 
 
 @pytest.mark.parametrize(
-    ("other", "ended", "hosts", "steps"),
+    ("other", "ended", "hosts", "step"),
     [
-        (Progress(5, 5), False, 8, {7: 5}),
-        (Progress(4, 4), True, 8, {7: 4}),
-        (Progress(4, 5), True, 4, {7: 4}),
-        (Progress(4, 5), True, 8, {}),
-        (Progress(4, 4), False, 8, {}),
+        (Progress(5, 5), False, 8, 5),
+        (Progress(4, 4), True, 8, 4),
+        (Progress(4, 5), True, 4, 4),
+        (Progress(4, 5), True, 8, None),
+        (Progress(4, 4), False, 8, None),
     ],
 )
-def test_a_parent_settles_a_subgroups_step_only_if_that_is_sure(other, ended, hosts, steps):
-    arrivals = [
-        join(
-            0, 0, hosts=2, subgroups=(SubgroupProgress(7, Progress(4, 5), True, 1, (hosts,) * 2),)
-        ),
-        join(1, 0, hosts=2, subgroups=(SubgroupProgress(7, other, ended, 1),)),
+def test_a_parent_settles_a_subgroups_step_only_if_that_is_sure(other, ended, hosts, step):
+    members = tuple(Member(f"h{host}", 1, (host,)) for host in range(hosts))
+    witnesses = [
+        Witness("h0", SubgroupProgress(7, Progress(4, 5), True, 1)),
+        Witness("h1", SubgroupProgress(7, other, ended, 1)),
     ]
-    assert formed(launched(2), arrivals).subgroup_steps == steps
+    assert sure_step(Membership("job", "group/part", 0, members), witnesses) == step
 
 
 def test_the_end_of_a_generation_is_kept_for_a_rank_that_it_left_out_and_no_longer():

@@ -6,7 +6,7 @@ from unittest.mock import MagicMock
 import msgspec
 import pytest
 
-from timeweave.control.groups import generations
+from timeweave.control.groups import archive, generations
 from timeweave.control.groups import rendezvous as module
 from timeweave.control.groups.rendezvous import Rendezvous
 from timeweave.control.leader import Leader
@@ -82,7 +82,7 @@ def test_a_deposed_leader_forms_no_group_and_its_tasks_end_with_its_term(tmp_pat
         term = asyncio.create_task(leader.keep_house())
         await Catalog(storage).open()
         (answer,) = await ask(leader.rendezvous, [request(0, 1)])
-        assert not answer.membership and await store.scan(module.PREFIX) == []
+        assert not answer.membership and await store.scan(archive.PREFIX) == []
         term.cancel()
         _, running = await asyncio.wait(asyncio.all_tasks() - others, timeout=5)
         assert not running

@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from timeweave.control.controller import Controller
-from timeweave.control.groups import archive, rendezvous
+from timeweave.control.groups import archive
 from timeweave.control.leader import Leader
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.records import Group
@@ -96,8 +96,8 @@ def test_old_groups_are_forgotten_in_short_terms_too_but_never_a_running_one(tmp
             await launch_in_a_new_term(group)
         del catalog.groups["running"]  # it has failed, and is about to reform
         await launch_in_a_new_term("i")
-        kept = [entry.key for entry in await store.scan(rendezvous.PREFIX)]
-        assert kept == [rendezvous.PREFIX + group for group in ("g", "h", "i", "world")]
+        kept = [entry.key for entry in await store.scan(archive.PREFIX)]
+        assert kept == [archive.PREFIX + group for group in ("g", "h", "i", "world")]
 
     asyncio.run(run())
 

@@ -128,6 +128,11 @@ class Channel:
         return None if self.departure and not self.failed_calls else self.failure
 
     @property
+    def has_left_a_resumption(self) -> bool:
+        """Then that may have been decided without this process hearing of it."""
+        return self._attempt is not None
+
+    @property
     def all_have_called(self) -> bool:
         """Whether it is known that the first open call waits for no rank."""
         calls = self.ledger.open.copy()

@@ -12,60 +12,69 @@ from typing import NamedTuple
 from xxhash import xxh3_64_intdigest
 
 from timeweave.client.errors_met import Book
+from timeweave.client.joining import Seat
 from timeweave.client.ledger import Ledger
-from timeweave.model.membership import Membership
-from timeweave.remote.rendezvous import SubgroupProgress
+from timeweave.remote.rendezvous import Message, Question, SubgroupProgress
 
 MAX_ENDED = 32  # generations that are remembered after their end
 MAX_REPORTED = 128
 
 
-class _Generation(NamedTuple):
-    membership: Membership
-    own_ranks: int
+class Descendant(NamedTuple):
+    """A subgroup, from one of its reforms to the next."""
+
+    seat: Seat
     ledger: Ledger
+
+    @property
+    def key(self) -> int:
+        first = self.seat.first
+        return xxh3_64_intdigest(f"{first.group} {first.generation}".encode()) >> 2
+
+    def report(self) -> SubgroupProgress:
+        ended = self.ledger.has_ended  # first, so that it is not said of an earlier progress
+        return SubgroupProgress(self.key, self.ledger.progress, ended, len(self.seat.ranks))
+
+    def question(self, message: Message | None = None) -> Question:
+        return Question(self.report(), self.seat.membership, message)
 
 
 class Descendants:
     """One for all of a launch's groups."""
 
     def __init__(self) -> None:
-        self._generations: dict[int, _Generation] = {}  # by key, oldest first
+        self._known: dict[Descendant, None] = {}  # oldest first
         self._tidy_at = 2 * MAX_ENDED
 
-    def add(self, first: Membership, own_ranks: int, ledger: Ledger) -> None:
-        key = xxh3_64_intdigest(f"{first.group} {first.generation}".encode()) >> 2
-        self._generations[key] = _Generation(first, own_ranks, ledger)
-        if len(self._generations) > self._tidy_at:
-            ended = [key for key, each in self._generations.copy().items() if each.ledger.has_ended]
-            for key in ended[:-MAX_ENDED]:
-                self._generations.pop(key, None)
-            self._tidy_at = 2 * len(self._generations) + MAX_ENDED
+    def add(self, descendant: Descendant) -> None:
+        self._known[descendant] = None
+        if len(self._known) > self._tidy_at:
+            ended = [each for each in self._known.copy() if each.ledger.has_ended]
+            for each in ended[:-MAX_ENDED]:
+                self._known.pop(each, None)
+            self._tidy_at = 2 * len(self._known) + MAX_ENDED
 
-    def _below(self, group: str) -> Iterator[tuple[int, _Generation]]:
-        known = self._generations.copy().items()
-        return (each for each in known if each[1].membership.group.startswith(f"{group}/"))
+    def _below(self, group: str) -> Iterator[Descendant]:
+        known = self._known.copy()
+        return (each for each in known if each.seat.first.group.startswith(f"{group}/"))
 
-    def report(self, group: str, in_doubt: Iterable[Book]) -> tuple[SubgroupProgress, ...]:
-        """Those in doubt come first, and then those that have ended, as after a fault."""
-        doubted = set(in_doubt)
+    def _doubted(self, group: str, in_doubt: Iterable[Book]) -> list[Descendant]:
+        books = set(in_doubt)
+        return [each for each in self._below(group) if each.ledger in books]
+
+    def reports(self, group: str) -> tuple[SubgroupProgress, ...]:
+        """Those that have ended, as after a fault, are the last to be left out."""
         reports = [
-            SubgroupProgress(
-                key,
-                ledger.progress,
-                ledger.has_ended,
-                own_ranks,
-                (len(first.members), first.size) if ledger in doubted else None,
-            )
-            for key, (first, own_ranks, ledger) in self._below(group)
-            if ledger.has_ended or ledger.numbered > first.committed_step
+            each.report()
+            for each in self._below(group)
+            if each.ledger.has_ended or each.ledger.numbered > each.seat.first.committed_step
         ]
-        reports.sort(key=lambda each: (each.shape is not None, each.ended))
-        return tuple(reports[-MAX_REPORTED:])
+        return tuple(sorted(reports, key=lambda each: each.ended)[-MAX_REPORTED:])
+
+    def questions(self, group: str, in_doubt: Iterable[Book]) -> tuple[Question, ...]:
+        return tuple(each.question() for each in self._doubted(group, in_doubt)[-MAX_REPORTED:])
 
     def settle(self, group: str, steps: Mapping[int, int], in_doubt: Iterable[Book]) -> None:
-        doubted = set(in_doubt)
-        for key, (_, _, ledger) in self._below(group):
-            if key in steps and ledger in doubted:
-                ledger.settle(steps[key])
-                ledger.committed = max(ledger.committed, steps[key])  # for its own reform
+        for each in self._doubted(group, in_doubt):
+            if each.key in steps:
+                each.ledger.settle(steps[each.key])

@@ -24,7 +24,7 @@ from timeweave.client.arguments import Arrays, dtype_name, read_rank
 from timeweave.client.bell import Shielded
 from timeweave.client.calls import Calls
 from timeweave.client.channel import FORKED, Channel
-from timeweave.client.descendants import Descendants
+from timeweave.client.descendants import Descendant, Descendants
 from timeweave.client.environment import Identity, identify
 from timeweave.client.errors_met import Book, Elsewhere, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
@@ -189,7 +189,7 @@ class Group:
         names = tuple(lineage(self._request.group))
         self._channel.ledger.met = ErrorsMet(names, self._elsewhere)
         if names[1:] and self.can_reform:
-            self._descendants.add(seat.first, len(self.ranks), self._channel.ledger)
+            self._descendants.add(Descendant(seat, self._channel.ledger))
         self._newcomers.pop(names[-1], None)
         if seat.is_newcomer and self.can_reform:
             self._newcomers[names[-1]] = Newcomer(len(answer.newcomers) < self.size)
@@ -434,6 +434,7 @@ class Group:
         blames = (
             each.book.unreachable for each in reversed(old.ledger.met.in_question(self._asker))
         )
+        questions = self._descendants.questions(self._request.group, self._books_in_doubt())
         request = old.seat.request(
             old.failure,
             progress=old.ledger.progress,
@@ -442,7 +443,8 @@ class Group:
             doubts=pairs.doubts(),
             departure=departure,
             unused=old.seat.offspring.usable(),
-            subgroups=self._descendants.report(self._request.group, self._books_in_doubt()),
+            subgroups=self._descendants.reports(self._request.group),
+            questions=questions + pairs.questions(),
             **self._claim_to_state(has_state),
             **options,
         )

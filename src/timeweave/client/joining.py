@@ -38,6 +38,11 @@ Admission = tuple[AgentSocket, Answer]
 _PROCESS = secrets.token_hex(6)
 
 
+def _without_lists(request: Join) -> Join:
+    """For the agent, whose messages are short."""
+    return replace(request, messages=(), doubts=(), unused=(), subgroups=(), questions=())
+
+
 class Joiner:
     def __init__(self, identity: Identity) -> None:
         self.waiting = "no controller answered"
@@ -81,11 +86,7 @@ class Joiner:
                 request = self._with_ticket(request, agent)
                 try:
                     timeout_s = max(min(left_s, 2 * POLL_S), GREETING_S)
-                    welcome = agent.greet(
-                        request.group,
-                        timeout_s,
-                        replace(request, messages=(), doubts=(), unused=(), subgroups=()),
-                    )
+                    welcome = agent.greet(request.group, timeout_s, _without_lists(request))
                     if welcome is None and request.generation >= 0:
                         self._away_until_s = time.monotonic() + AWAY_S
                         self._ask_for_time(request)

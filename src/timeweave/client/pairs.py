@@ -39,6 +39,7 @@ from timeweave.client.arguments import RefusedCall, check_buffers, per_rank, poi
 from timeweave.client.bell import Bell
 from timeweave.client.channel import FORKED, Channel
 from timeweave.client.copying import copy
+from timeweave.client.descendants import Descendant
 from timeweave.client.errors_met import Way
 from timeweave.client.joining import GREETING_S
 from timeweave.client.newcomer import Standing
@@ -47,7 +48,7 @@ from timeweave.client.route import ABORTED, Failure, Route, like
 from timeweave.client.transfer import CHECK_S, Transfer, Unreceived
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.membership import Departure
-from timeweave.remote.rendezvous import Message, route_family, shorten
+from timeweave.remote.rendezvous import Message, Question, route_family, shorten
 
 if TYPE_CHECKING:
     from timeweave.client.group import Group
@@ -171,6 +172,16 @@ class Pairs:
 
     def doubts(self) -> tuple[Message, ...]:
         return *self._doubts, *self._untaken
+
+    def questions(self) -> tuple[Question, ...]:
+        """About the doubts that a resumption of their route may have settled."""
+        doubts = {each.route: each for each in self.doubts()}
+        return tuple(
+            Descendant(channel.seat, channel.ledger).question(doubt)
+            for route in self._routes.values()
+            if (channel := route.group._channel).has_left_a_resumption
+            if (doubt := doubts.get(self._message(route, 0).route))
+        )
 
     def settle(self, counted: Collection[Message]) -> None:
         for message in self._doubts.keys() & counted:

@@ -64,7 +64,14 @@ class SubgroupProgress(msgspec.Struct, frozen=True, array_like=True):
     progress: Progress
     ended: bool  # here, so `progress` is final
     own_ranks: int
-    shape: tuple[int, int] | None = None  # its hosts and ranks, if this process asks for a verdict
+
+
+class Question(msgspec.Struct, frozen=True, array_like=True):
+    """Asks a parent's reform for the last step that counts of a subgroup's generation."""
+
+    own: SubgroupProgress
+    membership: Membership
+    message: Message | None = None  # that is in doubt, if the subgroup is its route
 
 
 class Join(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -101,6 +108,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     awaited: tuple[Awaited, ...] = ()  # in a sign of life
     departure: Departure = Departure.NONE  # if `failure` is only that a rank has gone
     subgroups: tuple[SubgroupProgress, ...] = ()
+    questions: tuple[Question, ...] = ()
     stranded: bool = False  # its agent is silent or long away, so no resumption waits for this
     anchor: Anchor | None = None  # as in the last answer
     reaches_anchor: bool | None = None  # None until its agent can tell

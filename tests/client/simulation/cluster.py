@@ -165,6 +165,8 @@ class Term(Process):
         if won := all(revisions.get(key, 0) == revision for key, revision in expect.items()):
             for key, value in changes.items():
                 self._entries[key] = Entry(key, value, revisions.get(key, 0) + 1)
+                if value is None:
+                    del self._entries[key]
         if self.kernel.random.random() < 0.03:
             raise Unavailable("the store's answer was lost")
         return won

@@ -27,7 +27,7 @@ from timeweave.client import (
     offspring,
     resuming,
 )
-from timeweave.control.groups import archive, attendance, deaths, generations, rendezvous
+from timeweave.control.groups import archive, attendance, deaths, endings, generations, rendezvous
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import Holding
 
@@ -700,9 +700,7 @@ BUGS = {
     the_only_calls_are_in_subgroups: subgroups_are_not_looked_at,
     a_newcomers_first_call_raises_and_counts: judged_before_the_settlement,
     a_subgroups_call_raises_and_its_parent_reforms: errors_elsewhere_are_ignored,
-    a_subgroups_step_is_in_doubt_and_its_parent_reforms: planting(
-        generations, "settle_subgroups", lambda _: {}
-    ),
+    a_subgroups_step_is_in_doubt_and_its_parent_reforms: planting(endings, "sure_step", nothing),
     a_call_from_before_the_reform_raises: errors_elsewhere_are_ignored,
     an_old_subgroups_call_has_failed_unseen: planting(
         group.Group, "_forget_failures", only_own_failures_are_forgotten

@@ -1,6 +1,7 @@
 """Keeps the number of stored group records bounded, since launches do not say when they end.
 
 A launch whose record goes leaves a trace of 20 bytes, so that its name is known to have been used.
+So does a subgroup that has had a step settled, which must not be settled again.
 """
 
 from __future__ import annotations
@@ -26,6 +27,15 @@ FORGOTTEN = "forgotten"  # in place of a launch's id, so that none of its proces
 Traces = dict[int, tuple[int, int]]  # by the hash of a name: its last generation and step
 
 
+def _decode(entry: Entry) -> Record:
+    return msgspec.msgpack.decode(entry.value, type=Record)
+
+
+def _needs_trace(record: Record) -> bool:
+    group = record.membership.group
+    return group == launch_name(group) or bool(record.settled) or record.last_step is not None
+
+
 class Archive:
     def __init__(
         self, store: Store, running: Callable[[], Iterable[str]], fence: Mapping[str, int]
@@ -34,14 +44,21 @@ class Archive:
         self._batches: dict[str, Traces] | None = None  # oldest first, once they have been read
         self._created = 0
 
-    async def last_of(self, group: str) -> Record | None:
-        """What is left of a launch's record, if it has been forgotten."""
-        if group == launch_name(group):
-            key = xxh3_64_intdigest(group.encode())
-            for traces in reversed((await self._read()).values()):
-                if last := traces.get(key):
-                    return Record(Membership("", group, last[0], (), last[1], FORGOTTEN))
-        return None
+    async def read(self, group: str) -> tuple[Record | None, int]:
+        """Its record, or what is left of it, with the revision."""
+        if entry := await self._store.get(PREFIX + group):
+            return _decode(entry), entry.revision
+        key = xxh3_64_intdigest(group.encode())
+        for traces in reversed((await self._read()).values()):
+            if last := traces.get(key):
+                return Record(Membership("", group, last[0], (), last[1], FORGOTTEN)), ABSENT
+        return None, ABSENT
+
+    async def write(self, group: str, record: Record, revision: int) -> bool:
+        """False if it is no longer at that revision, or another controller leads."""
+        key = PREFIX + group
+        changes = {key: msgspec.msgpack.encode(record)}
+        return await self._store.commit(changes, self._fence | {key: revision})
 
     async def note_new_record(self) -> None:
         """Now and then, keep only the latest records.
@@ -73,8 +90,7 @@ class Archive:
         return self._batches
 
     async def _leave_traces(self, entries: list[Entry]) -> None:
-        launches = (entry for entry in entries if "/" not in entry.key.removeprefix(PREFIX))
-        lasts = (msgspec.msgpack.decode(e.value, type=Record).membership for e in launches)
+        lasts = (each.membership for each in map(_decode, entries) if _needs_trace(each))
         traces = {
             xxh3_64_intdigest(last.group.encode()): (last.generation, last.committed_step)
             for last in lasts

@@ -16,7 +16,8 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
 6. A process of another launch never gets in. Nor does any new one while they look like a second
    launch that waits for the name, since nothing tells a replacement from one of those.
 7. A step counts only if a member saw it commit. Where those who came are too few to be sure that
-   none did, they are told so, and go on only if they ask to `discard` it.
+   none did, they are told so, and go on only if they ask to `discard` it. But if a parent's
+   reform has settled the step (see `endings`), that stands.
 8. After an agent's orderly restart the group *resumes*, unseen by its program: only with every
    member, and only if none of them has shown its program a failure, or has left.
 9. The same ranks on the same hosts keep their order, so a resumption renumbers nobody.
@@ -33,7 +34,7 @@ import msgspec
 
 from timeweave.control.groups.blame import judge
 from timeweave.control.groups.muster import Contacts
-from timeweave.control.groups.verdicts import Owed, settle_messages, settle_subgroups
+from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.membership import QUORUM, Departure, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import MAX_UNUSED, Join, Message, name_ranks
@@ -65,6 +66,7 @@ class Record(msgspec.Struct, frozen=True):
     subgroup_steps: dict[int, int] = {}  # that were in doubt when it formed
     departure: Departure = Departure.NONE  # if it is `broken` only since a rank has gone
     begun: tuple[int, ...] | None = ()  # subgroups that some rank had made before it resumed
+    last_step: int | None = None  # that counts, if a parent's reform has settled that
 
     def has_outlived(self, join: Join) -> bool:
         """Whether it comes from an earlier launch under this name."""
@@ -220,6 +222,8 @@ def _launch(
 
 
 def _last_counted_step(record: Record, members: Sequence[Join]) -> int:
+    if record.last_step is not None:
+        return record.last_step
     return max(record.membership.committed_step, *(join.progress.committed for join in members))
 
 
@@ -232,6 +236,7 @@ def _resume(record: Record, members: Sequence[Join]) -> Record:
         resumptions=record.resumptions + 1,
         resumed=record.resumed + 1,
         begun=tuple(sorted(begun)) if known else None,
+        last_step=record.last_step,
     )
 
 
@@ -259,7 +264,8 @@ def _reform(
     # No call returns until so many have seen its commit that any half of the group includes one.
     step = _last_counted_step(record, members)
     if (
-        _share(old, returning) < QUORUM
+        record.last_step is None
+        and _share(old, returning) < QUORUM
         and all(join.progress.held > step and not join.progress.failed for join in members)
         and not all(join.discard for join in members)
     ):
@@ -276,8 +282,7 @@ def _reform(
     kept = staying + [join for join in outsiders if join.host not in left_out]
     if not (staying and _are_enough(old, staying, _ranks(kept))):
         kept = [*members, *outsiders]  # whose calls fail until enough of them reach each other
-    following = _next(record, kept, step, suspects)
-    return msgspec.structs.replace(following, subgroup_steps=settle_subgroups(members))
+    return _next(record, kept, step, suspects)
 
 
 def _are_enough(old: Membership, members: Sequence[Join], ranks: set[int]) -> bool:

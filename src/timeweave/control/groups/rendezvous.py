@@ -15,21 +15,24 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 from math import inf
+from typing import cast
 
 import msgspec
 from cachetools import TTLCache
 
-from timeweave.control.groups.archive import FORGOTTEN, PREFIX, Archive
+from timeweave.control.groups.archive import FORGOTTEN, Archive
 from timeweave.control.groups.attendance import SIGN_LIFE_S, Attendance, is_rootless
 from timeweave.control.groups.blame import judge
 from timeweave.control.groups.deaths import Deaths
+from timeweave.control.groups.endings import settle_subgroups
 from timeweave.control.groups.generations import Record, Wait, decide, first_record
 from timeweave.control.groups.muster import Asking, Contacts, Muster
 from timeweave.control.groups.presence import Sightings
+from timeweave.control.groups.verdicts import with_routes_settled
 from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
-from timeweave.model.membership import Departure
+from timeweave.model.membership import Departure, Membership
 from timeweave.remote.connection import Refused
 from timeweave.remote.credentials import foreign
 from timeweave.remote.quota import Quota
@@ -242,10 +245,9 @@ class Rendezvous:
 
         Every commit expects the revisions in `fence`.
         """
-        self._store, self._fence = store, dict(fence or {})
         self._sightings, self.deaths = Sightings(), Deaths()
         self._attendance = Attendance(self._sightings, self.deaths, running)
-        self._archive = Archive(store, running, self._fence)
+        self._archive = Archive(store, running, fence or {})
         self._launches: TTLCache[str, Record | None]  # as their subgroups last read them
         self._launches = TTLCache(MAX_MEETINGS, POLL_S, time.monotonic)
         self._meetings: dict[str, _Meeting] = {}
@@ -330,10 +332,8 @@ class Rendezvous:
     async def _write(self, group: str, meeting: _Meeting, record: Record) -> bool:
         revision, meeting.revision = meeting.revision, None
         assert revision is not None
-        key = PREFIX + group
-        changes = {key: msgspec.msgpack.encode(record)}
         try:
-            won = await self._store.commit(changes, self._fence | {key: revision})
+            won = await self._archive.write(group, record, revision)
         finally:
             self._launches.pop(group, None)
         await self._load(group, meeting)
@@ -374,14 +374,8 @@ class Rendezvous:
             del self._meetings[group]
             self._quota.give_back(group)
 
-    async def _read(self, group: str) -> tuple[Record | None, int]:
-        """With its revision."""
-        if entry := await self._store.get(PREFIX + group):
-            return msgspec.msgpack.decode(entry.value, type=Record), entry.revision
-        return await self._archive.last_of(group), ABSENT
-
     async def _load(self, group: str, meeting: _Meeting) -> None:
-        meeting.adopt(*await self._read(group))
+        meeting.adopt(*await self._archive.read(group))
 
     async def _consider(self, group: str, meeting: _Meeting) -> None:
         if meeting.needs_reading():
@@ -434,9 +428,12 @@ class Rendezvous:
             contacts = meeting.contacts(record, joins, now)
         elif record:
             alive, running = self._attendance.still_running(record, joins, signs)
-        outcome = decide(
-            record, joins, alive, quiet_s, waited_s, running, meeting.gave_up, contacts
-        )
+        facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts
+        outcome = decide(record, joins, *facts)
+        if isinstance(outcome, Record) and any(join.questions for join in joins):
+            steps = await settle_subgroups(self._archive, joins)
+            outcome = decide(record, [with_routes_settled(join, steps) for join in joins], *facts)
+            outcome = msgspec.structs.replace(cast(Record, outcome), subgroup_steps=steps)
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
             return
@@ -452,7 +449,7 @@ class Rendezvous:
             return {}
         if (launch := launch_name(group)) != group:
             if launch not in self._launches:
-                self._launches[launch] = (await self._read(launch))[0]
+                self._launches[launch] = (await self._archive.read(launch))[0]
             record = self._launches.get(launch)
         return self.deaths.exits(group, record.entered if record else {})
 
@@ -519,16 +516,29 @@ def _decode(body: bytes) -> Join:
     messages = chain(
         *join.messages, *join.doubts, *join.state_messages, [join.state_step], join.unused or ()
     )
-    parts = chain(*((each.key, each.progress.committed) for each in join.subgroups))
+    reports = *join.subgroups, *(each.own for each in join.questions)
+    parts = chain(
+        *((each.key, each.progress.committed) for each in reports),
+        *(each.message or () for each in join.questions),
+    )
     if not all(-1 <= number < 1 << 62 for number in (*numbers, *first, *messages, *parts)):
         raise InputError("a number in the request to join a group is out of range")
     if not join.launch_size and (not first or join.generation < 0):
         raise InputError("a request to join names neither a launch nor a subgroup")
+    if not all(_is_subgroup(each.membership, join.group) for each in join.questions):
+        raise InputError("a request to join asks about a group that is not one of its subgroups")
     if not all(join.first_members):
         raise InputError("a subgroup's host has no ranks")
     if join.first_hosts and len(join.first_hosts) != len(join.first_members):
         raise InputError("a subgroup's hosts and members differ in number")
     return join
+
+
+def _is_subgroup(its: Membership, parent: str) -> bool:
+    ranks = [rank for member in its.members for rank in member.ranks]
+    numbers = its.generation, its.committed_step, *ranks
+    is_named = its.group.startswith(f"{parent}/") and len(its.group) <= MAX_NAME_LENGTH
+    return is_named and 0 < len(ranks) <= MAX_RANKS and all(-1 <= n < 1 << 62 for n in numbers)
 
 
 def _other_size(meeting: _Meeting, join: Join) -> str:

@@ -7,10 +7,12 @@ same. Nothing that has returned is lost so, since both ends see a commit before 
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from timeweave.model.membership import QUORUM
+from msgspec.structs import replace
+
+from timeweave.model.membership import QUORUM, Membership
 from timeweave.remote.rendezvous import Join, Message, SubgroupProgress
 
 
@@ -19,6 +21,11 @@ class Owed(NamedTuple):
 
     rank: int  # a launch id
     last: Message  # that counts
+
+
+class Witness(NamedTuple):
+    host: str
+    report: SubgroupProgress
 
 
 def settle_messages(
@@ -38,24 +45,17 @@ def settle_messages(
     return tuple(each for each in doubts if last.get(each.route, ()) >= each), tuple(kept)
 
 
-def settle_subgroups(members: Sequence[Join]) -> dict[int, int]:
-    """The last step that counts of each subgroup that is asked about, as its own reform would say.
+def with_routes_settled(join: Join, steps: Mapping[int, int]) -> Join:
+    """A route's resumption may have counted a message, and its other end returned from that."""
+    asked = (each for each in join.questions if each.own.key in steps)
+    seen = (each.message._replace(number=steps[each.own.key]) for each in asked if each.message)
+    return replace(join, messages=(*join.messages, *seen))
 
-    None is given if those who know of it are too few to be sure that no rank returned from more.
-    """
-    shapes = {each.key: each.shape for join in members for each in join.subgroups if each.shape}
-    told: dict[int, list[tuple[str, SubgroupProgress]]] = {key: [] for key in shapes}
-    for join in members if shapes else ():
-        for each in join.subgroups:
-            told.get(each.key, []).append((join.host, each))
-    steps = {}
-    for key, (hosts, ranks) in shapes.items():
-        step = max(each.progress.committed for _, each in told[key])
-        final = [(host, each) for host, each in told[key] if each.ended]
-        if (
-            len({host for host, _ in final}) >= QUORUM * hosts
-            or sum(each.own_ranks for _, each in final) >= QUORUM * ranks
-            or any(each.progress.held <= step or each.progress.failed for _, each in final)
-        ):
-            steps[key] = step
-    return steps
+
+def sure_step(subgroup: Membership, witnesses: Sequence[Witness]) -> int | None:
+    """The last step that counts. None if they are too few to be sure that none returned more."""
+    step = max(subgroup.committed_step, *(each.progress.committed for _, each in witnesses))
+    final = [(host, each) for host, each in witnesses if each.ended]
+    share = subgroup.share(len(dict(final)), sum(each.own_ranks for _, each in final))
+    ruled_out = any(each.progress.held <= step or each.progress.failed for _, each in final)
+    return step if share >= QUORUM or ruled_out else None

@@ -1,0 +1,119 @@
+"""A verdict that anyone has been told is the verdict for everyone, whichever reform tells it."""
+
+from math import inf
+
+import numpy as np
+import pytest
+
+from tests.client.simulation import nested
+from tests.client.simulation.programs import staged
+from tests.simulation.job import require
+from timeweave import CollectiveError, OutcomeUnknown
+from timeweave.agent import clients
+from timeweave.client import joining
+from timeweave.control.groups import archive
+from timeweave.control.storage.store import Entry
+from timeweave.errors import Unavailable
+
+
+def test_a_parents_reform_keeps_the_verdict_of_its_subgroups():
+    """The rank on h0 alone hears that a step has committed, and is then cut off."""
+
+    def work(group):
+        replicas = group.subgroup(range(4))
+        replicas.barrier()
+        stage.sleep(5)
+        with pytest.raises(CollectiveError) as caught:
+            replicas.all_reduce(np.zeros(1), np.ones(1))
+        if group.rank:
+            replicas.reform()
+        stage.sleep(due_s - stage.kernel.now())
+        group.reform()
+        return getattr(caught.value, "counted", False)
+
+    def hear_alone(client, step, real=clients.Connection.decided):
+        is_first = client._node.site.host == "h0"
+        if is_first:
+            stage.cluster.agents["h0"].cut_s = stage.kernel.now()
+        return is_first and real(client, step)
+
+    with staged(4) as stage, pytest.MonkeyPatch.context() as patch:
+        due_s = stage.kernel.now() + 120
+        programs = stage.launch(work, range(4), timeout_s=600)
+        stage.kernel.run(3)
+        patch.setattr(clients.Connection, "decided", hear_alone)
+        stage.kernel.run(100)
+        stage.cluster.agents["h0"].cut_s = inf
+        verdicts = stage.results(programs)
+        assert all(isinstance(each, bool) for each in verdicts), verdicts
+        require(len(set(verdicts)) == 1, f"two verdicts: {verdicts}")
+
+
+def test_a_subgroups_reform_keeps_the_verdict_of_its_parents():
+    turns = [[(110, 1)], *[[(0, 0), (110, 1)]] * 3]
+    with staged(4) as stage:
+        verdicts = nested.Doubt(stage, {"h0"}, turns, depth=1).run()
+    assert (0, 1, False) in verdicts
+
+
+def test_a_step_is_not_settled_again_once_its_record_has_gone(monkeypatch):
+    def other_launches():
+        value = stage.cluster.entries[f"{archive.PREFIX}default:launch:0"].value
+        for key in (f"{archive.PREFIX}{number}" for number in range(3)):
+            stage.cluster.entries[key] = Entry(key, value, 9)
+        stage.kernel.loop.create_task(stage.cluster.term.rendezvous._archive.note_new_record())
+
+    def disturb():
+        stage.cluster.listed.append("default:launch:0")
+        stage.cluster.world.after(90, other_launches)
+
+    monkeypatch.setattr(archive, "KEPT_RECORDS", 2)
+    monkeypatch.setattr(archive, "FORGET_EVERY", 1)
+    turns = [*[[(110, 1)]] * 2, *[[(0, 1)]] * 2]
+    with staged(4) as stage:
+        verdicts = nested.Doubt(stage, {"h0", "h1"}, turns, depth=1).run(disturb)
+        assert not [key for key in stage.cluster.entries if key.count("/") > 1]
+    assert sorted(verdicts) == [(2, 1, False), (3, 1, False)]
+
+
+def test_a_message_that_returned_on_a_resumption_counts_for_the_end_that_missed_it(monkeypatch):
+    def work(group):
+        group.barrier()
+        stage.sleep(2)
+        if group.rank == 0:
+            group.send(np.ones(1), 1)
+            returned.append(True)
+            stage.cluster.world.after(0, stage.kill, 0, programs[0])
+            stage.sleep(1)
+        elif group.rank == 1:
+            with pytest.raises(OutcomeUnknown):
+                group.recv(np.zeros(1), 0)
+        else:
+            stage.sleep(30)
+        return group.reform().counted
+
+    def hear_alone(client, step, real=clients.Connection.decided):
+        if client._node.site.host == "h0":
+            real(client, step)
+            client._member._end("an agent is restarting", (), resumable=True)
+        return False
+
+    def lose_admissions(joiner, request, timeout_s, real=joining.Joiner._ask):
+        answer = real(joiner, request, timeout_s)
+        if answer.membership and request.resuming and request.host == "h1":
+            stage.sleep(timeout_s)
+            raise Unavailable("no controller answered")
+        return answer
+
+    returned = []
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(1)
+        monkeypatch.setattr(clients.Connection, "decided", hear_alone)
+        monkeypatch.setattr(joining.Joiner, "_ask", lose_admissions)
+        assert stage.results(programs[1:2]) == returned == [True]
+
+
+@pytest.mark.parametrize("seed", [0, 3, 8, 10, 15, 24])
+def test_a_random_order_of_reforms_gives_one_verdict(seed):
+    assert nested.run_story(seed)
