@@ -1,7 +1,8 @@
 """One of four ranks that compare random programs with Gloo. Run as: random_programs.py SEED...
 
 A program's calls are asynchronous, functional or compiled, in several groups, on views of one
-storage that differ by rank. On Timeweave few are waited for. On Gloo each runs alone, on copies.
+storage that differ by rank and may be empty. On Timeweave few are waited for, and with an odd seed
+PyTorch registers them all. On Gloo each runs alone, on copies.
 """
 
 import random
@@ -45,8 +46,19 @@ class Program:
         numbers = [self.own.randrange(-1000, 1000) for _ in range(ROWS * COLUMNS)]
         self.storage = torch.tensor(numbers).view(ROWS, COLUMNS)
         self.results, self.works, self.options = [], [], dist.AllreduceOptions()
+        self.open, self.seen, self.registers = [], [], seed % 2 == 1
 
     def run(self):
+        registered = torch._C._distributed_c10d._get_work_registry_size
+        before, registers = registered(), self.registers and not self.is_reference
+        with functional.allow_inflight_collective_as_graph_input_ctx(registers):
+            self.make_calls()
+            self.wait()
+        values = [each.tolist() for each in (self.storage, *self.results)]
+        assert self.is_reference or registered() == before
+        return values, self.seen
+
+    def make_calls(self):
         kinds = [getattr(self, name) for name in dir(self) if name.startswith("call_")]
         for _ in range(CALLS):
             call, index = self.shared.choice(kinds), self.shared.randrange(len(MEMBERS))
@@ -57,10 +69,10 @@ class Program:
             if self.works and pause < 0.1:
                 work = self.works[int(pick * len(self.works))]
                 (work if pause < 0.05 else work.get_future()).wait()
+            elif self.registers and 0.1 < pause < 0.15:
+                self.seen.append(torch.ops._c10d_functional.wait_tensor(self.storage).tolist())
             elif pause > 0.9 and not self.is_reference:
                 time.sleep(0.02 * pick)
-        self.wait()
-        return [each.tolist() for each in (self.storage, *self.results)]
 
     def wait(self):
         while self.works:
@@ -72,26 +84,33 @@ class Program:
         first = self.own.randint(0, COLUMNS - length)
         return lines[self.own.randrange(len(lines))][first : first + length]
 
-    def start(self, call, outs, datas):
+    def start(self, call, outs, datas, needs_next=False):
         if not self.is_reference:
             self.works.append(call(*outs, *datas))
             return
         copies = [each.clone(memory_format=torch.contiguous_format) for each in (*outs, *datas)]
-        call(*copies).wait()
+        self.open.append(call(*copies))
+        while self.open and not needs_next:
+            self.open.pop().wait()
         for out, copy in zip(outs, copies, strict=False):
             out.copy_(copy)
 
     def call_all_reduce(self, group, draws):
         self.options.reduceOp = draws.choice(OPS)
-        tensor = self.view(draws.randint(1, COLUMNS))
+        tensor = self.view(draws.randint(0, COLUMNS))
         self.start(lambda it: group.allreduce([it], self.options), [tensor], [])
 
     def call_broadcast(self, group, draws):
-        root, tensor = draws.randrange(group.size()), self.view(draws.randint(1, COLUMNS))
+        root, tensor = draws.randrange(group.size()), self.view(draws.randint(0, COLUMNS))
         self.start(lambda it: group.broadcast(it, root), [tensor], [])
 
+    def call_reduce(self, group, draws):
+        root, tensor = draws.randrange(group.size()), self.view(draws.randint(1, COLUMNS))
+        sides = ([tensor], []) if group.rank() == root else ([], [tensor])
+        self.start(lambda it: group.reduce(it, root), *sides)
+
     def call_all_gather(self, group, draws):
-        length = draws.randint(1, 3)
+        length = draws.randint(0, 3)
         self.start(group._allgather_base, [self.view(length * group.size())], [self.view(length)])
 
     def call_reduce_scatter(self, group, draws):
@@ -99,15 +118,33 @@ class Program:
         datas = [self.view(length) for _ in range(group.size())]
         self.start(lambda out, *its: group.reduce_scatter(out, its), [self.view(length)], datas)
 
+    def splits(self, group, draws):
+        """What this rank gets and sends. Either is often nothing at all."""
+        ranks = range(group.size())
+        most = [draws.choice([0, 3, 3]) for _ in ranks]
+        counts = [[draws.randint(0, most[to]) for to in ranks] for _ in ranks]
+        return [row[group.rank()] for row in counts], counts[group.rank()]
+
     def call_all_to_all(self, group, draws):
-        counts = [[draws.randint(0, 3) for _ in range(group.size())] for _ in range(group.size())]
-        splits = [row[group.rank()] for row in counts], counts[group.rank()]
+        splits = self.splits(group, draws)
         out, data = (self.view(sum(each)) for each in splits)
         self.start(lambda *its: group.alltoall_base(*its, *splits), [out], [data])
 
+    def call_there_and_back(self, group, draws):
+        """The program never waits for the functional result."""
+        gets, sends = self.splits(group, draws)
+        data = torch.arange(sum(sends)) + self.own.randrange(100)
+        there, out = functional.all_to_all_single(data, gets, sends, group), self.view(sum(sends))
+        self.start(lambda *its: group.alltoall_base(*its, sends, gets), [out], [there])
+
+    def call_ring(self, group, draws):
+        length, rank, size = draws.randint(0, COLUMNS), group.rank(), group.size()
+        self.start(lambda it: group.send([it], (rank + 1) % size, 2), [], [self.view(length)], True)
+        self.start(lambda it: group.recv([it], (rank - 1) % size, 2), [self.view(length)], [])
+
     def call_message(self, group, draws):
         source, destination = draws.sample(range(group.size()), 2)
-        tensor, tag = self.view(draws.randint(1, COLUMNS)), draws.randrange(2)
+        tensor, tag = self.view(draws.randint(0, COLUMNS)), draws.randrange(2)
         if group.rank() == source:
             self.start(lambda it: group.send([it], destination, tag), [], [tensor])
         elif group.rank() == destination:
