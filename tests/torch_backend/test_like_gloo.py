@@ -25,3 +25,37 @@ def test_only_some_ranks_pass_split_sizes(bed, tmp_path):
         "dist.all_to_all_single(torch.empty_like(data), data, splits, splits)"
     )
     run(bed, tmp_path, [sys.executable, "-c", program], hosts=["b", "c"])
+
+
+# Rank 1 joins the all-reduce, behind which rank 0's messages wait, only when it is told to.
+MANY_QUEUED = """
+import os, time, torch, torch.distributed as dist
+from timeweave.client.torch import probes
+dist.init_process_group("timeweave")
+probes.PATIENCE_S, rows, go = 0, torch.ones(600, 2), torch.ones(1)
+if dist.get_rank() == 0:
+    before = len(os.listdir("/proc/self/task"))
+    dist.all_reduce(rows, async_op=True)
+    sends = [dist.isend(row, 1, tag=tag) for tag, row in enumerate(rows[:400])]
+    futures = [dist.irecv(row, 1, tag=tag).get_future() for tag, row in enumerate(rows[400:])]
+    time.sleep(1)
+    threads = len(os.listdir("/proc/self/task")) - before
+    dist.send(go, 1, tag=1000)
+    torch.futures.wait_all(futures)
+    assert all(send.wait() for send in sends) and threads < 20, threads
+    assert rows[400:, 0].tolist() == list(range(200))
+else:
+    dist.recv(go, 0, tag=1000)
+    dist.all_reduce(rows)
+    for tag in reversed(range(400)):
+        dist.recv(row := torch.zeros(2), 0, tag=tag)
+        assert row.tolist() == [2, 2]
+    for tag in range(200):
+        dist.send(torch.full((2,), float(tag)), 0, tag=tag)
+dist.barrier()
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="each has threads of its own")
+def test_queued_messages_share_a_few_threads(bed, tmp_path):
+    run(bed, tmp_path, [sys.executable, "-c", MANY_QUEUED], hosts=["b", "c"])

@@ -232,6 +232,31 @@ def test_a_calls_own_timeout_reaches_its_future(group):
         own_timeout(group, filled(0), filled(1)).get_future().wait()
 
 
+@pytest.mark.xfail(strict=True, reason="the ending call writes what it worked out before")
+@pytest.mark.parametrize("change", ["call's", "group's"])
+def test_a_longer_timeout_survives_the_end_of_another(agent, group, monkeypatch, change):
+    """It is set just as the group's thread is about to put the old one back."""
+    from timeweave.client.group import Group
+
+    stock = Group.arrival_timeout_s
+
+    def set_late(self, seconds):
+        monkeypatch.setattr(Group, "arrival_timeout_s", stock)
+        if change == "group's":
+            group.set_timeout(10 * MINUTE)
+        else:
+            group.all_to_all_single(filled(0), filled(1), [], [], 10 * MINUTE)
+        stock.fset(self, seconds)
+
+    first = group.all_to_all_single(filled(0), filled(1), [], [], 2 * MINUTE)
+    assert isinstance(agent.receive(), ipc.SetTimeout)
+    monkeypatch.setattr(Group, "arrival_timeout_s", stock.setter(set_late))
+    ended = first.get_future()
+    agent.commit()
+    ended.wait()
+    assert agent.group.arrival_timeout_s >= 600
+
+
 @pytest.fixture
 def in_handler(monkeypatch):
     """`in_handler(action)` runs it in a signal's handler, in the middle of the next call."""
