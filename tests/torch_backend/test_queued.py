@@ -232,7 +232,6 @@ def test_a_calls_own_timeout_reaches_its_future(group):
         own_timeout(group, filled(0), filled(1)).get_future().wait()
 
 
-@pytest.mark.xfail(strict=True, reason="the ending call writes what it worked out before")
 @pytest.mark.parametrize("change", ["call's", "group's"])
 def test_a_longer_timeout_survives_the_end_of_another(agent, group, monkeypatch, change):
     """It is set just as the group's thread is about to put the old one back."""

@@ -30,21 +30,29 @@ class Timeouts:
 
     def set(self, timeout: timedelta) -> None:
         self.of_group = timeout
-        longest = max([timeout, *(own for own, _ in self._own.copy().values())])
-        self._group.arrival_timeout_s = min(max(longest.total_seconds(), 0) + EARLY_S, LONGEST_S)
+        self._tell_group()
 
     def limit(self, work: Work, timeout: timedelta) -> None:
         work.timeout = timeout = max(timeout, timedelta.resolution)
         self._own[work] = timeout, time.monotonic()
         work.when_done(lambda: self._lift(work))
-        if timeout > self.of_group:
-            self.set(self.of_group)
+        self._tell_group()
         if not self._watching.locked():
             threading.Thread(target=self._watch, name="timeweave-timeouts", daemon=True).start()
 
     def _lift(self, work: Work) -> None:
-        if self._own.pop(work)[0] > self.of_group:
-            self.set(self.of_group)
+        del self._own[work]
+        self._tell_group()
+
+    def _tell_group(self) -> None:
+        """Another thread may change them meanwhile. A lock would trap a signal's handler."""
+        told = None
+        while told != (longest := max([self.of_group, *self._own_timeouts()])):
+            told, seconds = longest, max(longest.total_seconds(), 0)
+            self._group.arrival_timeout_s = min(seconds + EARLY_S, LONGEST_S)
+
+    def _own_timeouts(self) -> list[timedelta]:
+        return [own for own, _ in self._own.copy().values()]
 
     def _watch(self) -> None:
         while self._own and self._watching.acquire(blocking=False):
