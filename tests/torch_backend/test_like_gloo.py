@@ -56,6 +56,5 @@ dist.barrier()
 """
 
 
-@pytest.mark.xfail(strict=True, reason="each has threads of its own")
 def test_queued_messages_share_a_few_threads(bed, tmp_path):
     run(bed, tmp_path, [sys.executable, "-c", MANY_QUEUED], hosts=["b", "c"])

@@ -8,7 +8,7 @@
 
 Most calls start at once. One that must wait, or that takes several stages, joins a backlog that a
 thread works through, and so do all that follow it in its *lane*: its group's collectives, or its
-sends to one rank with one tag.
+sends to one rank with one tag. A group's lanes of messages share one thread.
 """
 
 from __future__ import annotations
@@ -17,13 +17,14 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import partial
 
 from timeweave.client.arguments import overlap, poison
 from timeweave.client.torch import entering, registry
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.operands import Footprint
+from timeweave.client.torch.usher import Usher, Wake
 from timeweave.client.torch.work import Obstacles, Work
 from timeweave.errors import InputError
 
@@ -65,6 +66,7 @@ class Order:
         self._lock = threading.Lock()
         self._open: dict[Work, None] = {}  # the collectives that have started, oldest first
         self._backlogs: dict[Hashable, Backlog] = {}
+        self._collectives, self.messages = Usher(), Usher()  # only the first's job may block
         self._failed_inputs: deque[Footprint] = deque(maxlen=MAX_FAILED_CALLS)
         self.progress_s = 0.0  # when a collective last ended
 
@@ -82,8 +84,8 @@ class Order:
                 self._backlogs[lane].append((work, start, earlier))
                 return
             backlog = deque([(work, start, earlier)])
-            drain = partial(self._drain, lane, backlog)
-            threading.Thread(target=drain, name="timeweave-torch", daemon=True).start()
+            usher = self._collectives if lane is None else self.messages
+            usher.add(partial(self._drain, lane, backlog))
             self._backlogs[lane] = backlog
 
     def join(self) -> None:
@@ -156,13 +158,13 @@ class Order:
             self._open[work] = None
         work.begin(parts)
 
-    def _drain(self, lane: Hashable, backlog: Backlog) -> None:
+    def _drain(self, lane: Hashable, backlog: Backlog, wake: Wake) -> Iterator[object]:
         while True:
             work, start, earlier = backlog[0]
             try:
                 while lane is None and (oldest := self._in_the_way()):
                     oldest.join()
-                work.follow(earlier)
+                yield from work.following(earlier, wake)
                 self._begin(work, start, lane)
             except Exception as error:
                 work.refuse(error)

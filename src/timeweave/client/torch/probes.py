@@ -3,10 +3,9 @@
 from __future__ import annotations
 
 import contextlib
-import math
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
@@ -22,26 +21,53 @@ PATIENCE_S = 2.0  # most queues are shorter, and the rest of the 30 s are enough
 PROBE_TAG, PROBE_S = 1 << 62, 5.0  # PyTorch's own tags have 32 bits
 
 
-class Lookout:
+class Lookouts:
+    """A group's. The calls that are queued for the same ranks share one."""
+
+    def __init__(self, group: Group) -> None:
+        self._group, self._lock = group, threading.Lock()
+        self._posted: dict[tuple[int, ...], _Lookout] = {}
+
+    @contextlib.contextmanager
+    def on(self, places: Sequence[int]) -> Iterator[Callable[[], str | None]]:
+        """Gives a function that says which of these ranks is lost, if it is called now and then."""
+        key, due_s = tuple(sorted(set(places))), time.monotonic() + PATIENCE_S
+        lookout: _Lookout | None = None
+
+        def lost() -> str | None:
+            nonlocal lookout
+            if not lookout and len(key) > 1 and time.monotonic() > due_s:
+                with self._lock:
+                    lookout = self._posted.get(key) or _Lookout(self._group, key)
+                    self._posted[key] = lookout
+                    lookout.users += 1
+            return lookout.failure if lookout else None
+
+        try:
+            yield lost
+        finally:
+            if lookout:
+                with self._lock:
+                    lookout.users -= 1
+                    if not lookout.users:
+                        self._posted.pop(key).close()
+
+
+class _Lookout:
     """It waits for these ranks in a barrier that they never come to, in a subgroup of its own.
 
     That fails if one of them dies, freezes or is cut off.
     """
 
     def __init__(self, group: Group, places: Sequence[int]) -> None:
-        self._group, self._places = group, sorted(set(places))
-        self._due_s = time.monotonic() + PATIENCE_S if len(self._places) > 1 else math.inf
-        self._failure: str | None = None
+        self._group, self._places = group, places
+        self.users = 0
+        self.failure: str | None = None
         self._bell, self._closed = Bell(), False
-
-    def failure(self) -> str | None:
-        if time.monotonic() > self._due_s:
-            self._due_s = math.inf
-            threading.Thread(target=self._watch, name="timeweave-lookout", daemon=True).start()
-        return self._failure
+        threading.Thread(target=self._watch, name="timeweave-lookout", daemon=True).start()
 
     def close(self) -> None:
-        self._closed, self._due_s = True, math.inf
+        self._closed = True
         self._bell.ring()
 
     def _watch(self) -> None:
@@ -55,7 +81,7 @@ class Lookout:
                 barrier.add_done_callback(lambda _: self._bell.ring())
                 self._bell.until(lambda: self._closed or barrier.done())
                 if barrier.error:
-                    self._failure = renumber(str(barrier.error), self._places)
+                    self.failure = renumber(str(barrier.error), self._places)
                 own.abort("its call is no longer queued")
 
 

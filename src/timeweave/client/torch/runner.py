@@ -22,7 +22,7 @@ from timeweave.client.torch.entering import enters
 from timeweave.client.torch.local.neighbours import Neighbours
 from timeweave.client.torch.operands import Operands, Tensors
 from timeweave.client.torch.order import Order, admit
-from timeweave.client.torch.probes import SendProbe
+from timeweave.client.torch.probes import Lookouts, SendProbe
 from timeweave.client.torch.recorder import Log
 from timeweave.client.torch.tensors import view
 from timeweave.client.torch.timeouts import Timeouts
@@ -55,6 +55,7 @@ class Runner:
         in_order = global_ranks == sorted(global_ranks)
         self._among = "" if in_order else f" among {terms.abridge(str(global_ranks))}"
         self._refuses_nan = os.environ.get("TORCH_DIST_NAN_CHECK") == "1"
+        self.lookouts = Lookouts(group)
         self.timeouts = Timeouts(group, self.order, timeout)
 
     @property

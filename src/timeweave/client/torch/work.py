@@ -2,11 +2,11 @@
 
 from __future__ import annotations
 
-import contextlib
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import torch
@@ -20,14 +20,12 @@ from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.entering import enters, may_enter
 from timeweave.client.torch.operands import Operands
-from timeweave.client.torch.probes import Lookout
 from timeweave.client.torch.recorder import Entry
+from timeweave.client.torch.usher import POLL_S, Wake
 from timeweave.errors import OutcomeUnknown
 
 if TYPE_CHECKING:
     from timeweave.client.torch.runner import Runner
-
-POLL_S = 0.25
 
 Obstacles = list[tuple["Work", bool]]  # earlier calls on its memory, and whether each must succeed
 
@@ -136,13 +134,10 @@ class Work(dist.Work):  # type: ignore[misc]
                 self.parts[-1].pending.join()
             self.settle()
 
-    def ends_within(self, timeout_s: float, check: Callable[[], object] | None = None) -> bool:
-        """`check` is called now and then, and may raise."""
+    def ends_within(self, timeout_s: float) -> bool:
         ended, deadline_s = Bell(), time.monotonic() + timeout_s
         self.when_done(ended.ring)
         while not self.poll() and (left_s := deadline_s - time.monotonic()) > 0:
-            if check:
-                check()
             self._block(ended, lambda: self.has_ended, min(left_s, POLL_S))
         return self.has_ended
 
@@ -168,27 +163,39 @@ class Work(dist.Work):  # type: ignore[misc]
 
     def follow(self, earlier: Obstacles) -> None:
         """Block until these calls have ended. Raises CollectiveError once this one has no hope."""
+        if earlier:
+            bell = Bell()
+            for ahead in self.following(earlier, bell.ring):
+                self._block(bell, partial(getattr, ahead, "has_ended"), POLL_S)
+
+    def following(self, earlier: Obstacles, wake: Wake) -> Iterator[Work]:
+        """`follow`, which yields the call that it waits for. For a message it never blocks."""
         if not earlier:
             return
         runner, places = self.runner, self.places
-        lookout = Lookout(runner.group, range(runner.group.size) if places is None else places)
 
         def check() -> None:
             for work, must_succeed in earlier:
                 if must_succeed and work.error:
                     self._cause = work.runner
                     runner.break_after(work.error)
-            if reason := (self.doom() if self.doom else runner.group.failure) or lookout.failure():
+            if reason := (self.doom() if self.doom else runner.group.failure) or lost():
                 runner.break_for(str(reason))
 
         timeout_s = (self.timeout or runner.timeout).total_seconds()
-        with contextlib.closing(lookout):
+        with runner.lookouts.on(range(runner.group.size) if places is None else places) as lost:
             for work, _ in earlier:
                 if work.runner is runner and not (work.doom or self.doom):
                     work.join()  # it has this one's peers and timeout
-                elif not work.has_ended and not work.ends_within(timeout_s, check):
-                    runner.break_behind(work.runner, timeout_s)
-        check()
+                elif not work.has_ended:
+                    deadline_s = time.monotonic() + timeout_s
+                    work.when_done(wake)
+                    while not work.poll():
+                        if time.monotonic() > deadline_s:
+                            runner.break_behind(work.runner, timeout_s)
+                        check()
+                        yield work
+            check()
 
     def begin(self, parts: Sequence[Part]) -> None:
         with self._lock:
@@ -239,8 +246,18 @@ class Work(dist.Work):  # type: ignore[misc]
     @enters
     def _complete_later(self, complete: Callable[[], None]) -> None:
         self.when_done(lambda: _on_own_thread(complete))
-        if self.doom:  # a message's timeout runs only while something waits for it
-            threading.Thread(target=self.join, name="timeweave-message", daemon=True).start()
+        if self.doom:
+            self.runner.order.messages.add(self._attend)
+
+    def _attend(self, wake: Wake) -> Iterator[None]:
+        """A message's timeout runs only while something waits for it."""
+        self.when_done(wake)
+        since_s = None
+        while not self.has_ended:
+            if self.parts:
+                transfer: Any = self.parts[-1].pending
+                transfer._pairs.check(transfer, since_s := since_s or time.monotonic())
+            yield
 
     def tell(self) -> None:
         """This thread is about to see the error."""
