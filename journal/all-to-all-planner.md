@@ -98,4 +98,4 @@ Every new route costs a connection. So a replan keeps the running schedule's pat
 - Paths are fixed before epochs. Where a few large flows cross many relays, filling the pipeline costs a few percent.
 - A schedule for uniform counts cannot suit every matrix. The worst is a hot receiver with one weak port, in a rack whose uplinks
   are uneven the other way. Queues must then absorb overfull epochs.
-- If avoided links break every offered route of a pair and no relay joins it, planning fails, even if the switches have another path.
+- If avoided links break every offered route of a pair and no relay joins it, planning fails, even if the switches have another path. [No frame could take it](bugs/no-offered-route.md).

@@ -213,7 +213,7 @@ def test_a_drain_may_not_leave_only_a_route_that_switches_do_not_offer(service, 
 
 
 def test_a_job_gets_more_than_its_share_where_that_would_leave_it_no_schedule(service, monkeypatch):
-    monkeypatch.setattr(reach, "MOST_LISTED_LEAVES", 0)
+    monkeypatch.setattr(reach, "_as_near", lambda *_: True)  # so its claim lacks the relays
     use(service, monkeypatch, hashed())
     service.submit("neighbour", size=SIZE, hosts=["h4", "h5"])
     for cable in ("l0:s0", "l1:s1"):

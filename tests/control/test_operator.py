@@ -412,9 +412,6 @@ def test_new_wirings_reuse_the_addresses_of_forgotten_ones():
         addresses_for(fabric(), full, None)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a drained host relays for jobs with ranks on it"
-)
 def test_a_drained_host_relays_nothing_for_its_own_job(service):
     links = (Link("h0", "h1", 10), Link("h0", "h2", 100), Link("h1", "h2", 100))
     apply(service, Topology(tuple(map(Host, HOSTS[:3])), links))

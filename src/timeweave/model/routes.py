@@ -50,6 +50,7 @@ class RouteTable:
         size = len(topology.switches)
         detours = next((count for most, count in DETOUR_CLASSES if size <= most), 0)
         self._detours = detours if topology.routing == "static" else 0
+        self.has_detours = self._detours > 0
         self._part = topology if isinstance(topology, Part) else None
         self.entries = 0  # in all the trees so far
         self._trees: dict[int, list[Tree]] = {}

@@ -40,6 +40,12 @@ class Workload:
         """As a rule's. With no rule each host is a domain, and gets its own copy of a token."""
         return self.rule.domains if self.rule else tuple(range(len(self.hosts)))
 
+    @property
+    def gateways(self) -> list[int]:
+        """The hosts that the rule has pass tokens on: those with company in one of many domains."""
+        sizes = np.bincount(self.domains)[list(self.domains)]
+        return np.array(self.hosts)[(sizes > 1) & (sizes < len(self.hosts))].tolist()
+
     @cached_property
     def in_job(self) -> np.ndarray:
         """For each of the topology's hosts, whether it has ranks in the job."""

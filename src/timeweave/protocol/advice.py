@@ -38,7 +38,9 @@ class Steering(msgspec.Struct, array_like=True, frozen=True):
     weight: float = 1.0
     wiring: str = ""
     closed: tuple[int, ...] = ()  # links that are drained
-    silent: tuple[int, ...] = ()  # hosts that the controllers do not hear, and are poor relays
+    silent: tuple[
+        int, ...
+    ] = ()  # poor relays: hosts that the controllers do not hear, or have drained
     outlines: tuple[Outline, ...] = ()  # of the job's submitted workloads
     crowd: int = 1  # groups that divide the ceilings of its links
 

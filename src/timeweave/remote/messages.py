@@ -123,7 +123,7 @@ class GroupOrders(msgspec.Struct):
     coordinators: list[str] = []
     job: str = ""  # the groups that have the same one share one `weight`
     submitted: bool = False  # its job has asked for a schedule on these hosts
-    silent_hosts: list[int] = []  # outside the group, by number: as relays they are probably dead
+    silent_hosts: list[int] = []  # poor relays, by number: silent outsiders, and drained members
     outlines: list[Outline] = []  # of the workloads that its job has submitted, on any hosts
     crowd: int = 1  # the most groups on one of its links that has a `max_gbps`
 

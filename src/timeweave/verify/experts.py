@@ -31,8 +31,7 @@ def check_rule(workload: Workload) -> None:
             0 <= first <= position and rule.domains[first] == first,
             f"the domain of {names[hosts[position]]!r} is not named after its first host",
         )
-    sizes = np.bincount(rule.domains)[list(rule.domains)]
-    for host in np.array(hosts)[(sizes > 1) & (sizes < len(hosts))].tolist():
+    for host in workload.gateways:
         insist(workload.may_relay[host], f"the rule has {names[host]!r} relay, which it must not")
         insist(
             workload.topology.relay_buffer[host] >= workload.experts.least_buffer_bytes,

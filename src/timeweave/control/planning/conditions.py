@@ -33,7 +33,7 @@ class Standing(IntEnum):
     CURRENT = 0
     OTHER_SHARE = 1  # its links work as they did, but its shares differ, or further links are open
     OTHER_RATES = 2
-    BROKEN = 3  # it crosses a dead or drained link, or the wiring has changed
+    BROKEN = 3  # it crosses a dead link or something drained, or the wiring has changed
 
 
 class Yardstick:
@@ -81,20 +81,25 @@ class Conditions:
     has_siblings: bool = False
 
     def basis(self) -> Basis:
-        return Basis(self.file, pack_by_link(self.factors), pack_by_link(self.shares))
+        packed = pack_by_link(self.factors), pack_by_link(self.shares)
+        return Basis(self.file, *packed, self.reach.spared)
 
     @cached_property
     def problem(self) -> int:
         """Differs whenever the demand's own links do."""
         claim = self.reach.claim
-        return hash((self.file, claim.tobytes(), self.factors[claim].tobytes()))
+        return hash((self.file, claim.tobytes(), self.factors[claim].tobytes(), self.reach.spared))
 
     def breaks(self, plan: Plan) -> bool:
         facts = plan.facts
-        return facts.wiring != self.topology.wiring or not self.factors[facts.used].all()
+        if facts.wiring != self.topology.wiring:
+            return True
+        return not self.factors[facts.used].all() or bool(self._drained_relay(plan))
 
     def broken_link(self, plan: Plan) -> str:
         """Why a plan for this wiring is broken."""
+        if host := self._drained_relay(plan):
+            return f"it relays through {host}, which is drained"
         link = int(plan.facts.used[self.factors[plan.facts.used].argmin()])
         return f"it uses {self.topology.link_name(link)}, which is dead, drained or a silent host's"
 
@@ -126,6 +131,8 @@ class Conditions:
             opened &= ~then.working
         if (len(then.links) and opened.any()) or not self.has_buffers_for(plan.facts):
             return Standing.OTHER_SHARE
+        if not set(then.basis.no_relay).issubset(self.reach.spared):
+            return Standing.OTHER_SHARE
         hosts, planned = then.facts.buffers
         if then.facts.ratio > ROUGH_RATIO and len(hosts) and (self._buffers[hosts] > planned).any():
             return Standing.OTHER_SHARE
@@ -135,6 +142,14 @@ class Conditions:
     def has_buffers_for(self, facts: Facts) -> bool:
         hosts, planned = facts.buffers
         return not len(hosts) or bool((planned <= self._buffers[hosts]).all())
+
+    def _drained_relay(self, plan: Plan) -> str:
+        """Earlier releases noted no relays. In an all-to-all, they are among those with buffers."""
+        facts, index = plan.facts, self.topology.index
+        if not facts.packed_relays and plan.demand.collective != "all-to-all":
+            return "".join(self.reach.spared[:1])
+        relays = facts.relays if facts.packed_relays else facts.buffers.at
+        return next((host for host in self.reach.spared if index[host] in relays), "")
 
     @cached_property
     def _buffers(self) -> np.ndarray:

@@ -112,7 +112,7 @@ class Orders:
             coordinators=list(self._assignments.coordinators.of(name)),
             job=served.job,
             submitted=any(it.hosts == served.hosts for it in active.submitted) if active else False,
-            silent_hosts=cluster.silent_outside(served.hosts),
+            silent_hosts=cluster.poor_relays(served.hosts),
             outlines=[it.outline for it in active.submitted] if active else [],
             crowd=served.crowd,
         )

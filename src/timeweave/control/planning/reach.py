@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import product
 
 import numpy as np
@@ -16,12 +17,16 @@ from timeweave.model.topology import Topology
 MAX_CACHED = 16_384
 MOST_LISTED_LEAVES = 64  # with more, listing each pair's routes would hold the leader up
 
+Arc = tuple[int, int, list[int]]  # its ends, and the links that it stands for
+
 
 @dataclass(frozen=True, eq=False)
 class Reach:
     claim: np.ndarray  # link numbers, ascending
     hope: Hope  # that the claim rests on
     connected: bool = True  # False if it would be cut off even if they worked
+    spared: tuple[str, ...] = ()  # its drained hosts, which relay nothing
+    burdened: int = 0  # or how many it has, if nothing else joins it
 
     @property
     def cut_off(self) -> bool:
@@ -29,7 +34,11 @@ class Reach:
         return self.hope is not Hope.NONE
 
     def worse_connected_than(self, other: Reach) -> bool:
-        return self.cut_off > other.cut_off or self.connected < other.connected
+        return (
+            self.cut_off > other.cut_off
+            or self.connected < other.connected
+            or self.burdened > other.burdened
+        )
 
 
 class Reaches:
@@ -38,7 +47,8 @@ class Reaches:
     def __init__(self, cluster: ClusterState) -> None:
         self._cluster = cluster
         self._epoch, self._file, self._working = -1, b"", np.zeros(0, bool)
-        self._own: dict[Place, Reach] = {}  # those that need no other host
+        self._drained: set[str] = set()
+        self._own: dict[Place, Reach] = {}  # those that last while their claimed links work
         self._relayed: dict[Place, Reach] = {}
 
     def of(self, demand: Demand) -> Reach:
@@ -59,10 +69,12 @@ class Reaches:
     def _search(self, demand: Demand, hosts: list[int]) -> Reach:
         topology = self._cluster.topology
         barred = [topology.index[host] for host in demand.no_relay if host in topology.index]
-        for hope in Hope:
+        drained = tuple(filter(self._drained.__contains__, demand.hosts))
+        for hope, spared in product(Hope, dict.fromkeys([drained, ()])):
             usable = self._cluster.factors_for(demand, hope) > 0
-            if (links := claim(topology, hosts, usable, barred)) is not None:
-                return Reach(np.flatnonzero(links), hope)
+            no_relay = [*barred, *(topology.index[host] for host in spared)]
+            if (links := claim(topology, hosts, usable, no_relay)) is not None:
+                return Reach(np.flatnonzero(links), hope, True, spared, len(drained) - len(spared))
         # A sparse matrix may still have a schedule; otherwise the planner names the host.
         return Reach(np.flatnonzero(usable), Hope.SILENT_HOSTS, connected=False)
 
@@ -71,11 +83,13 @@ class Reaches:
         if self._epoch == cluster.epoch:
             return
         working = cluster.working > 0
+        if hosts := self._drained ^ cluster.drained_hosts:
+            self._own = {p: reach for p, reach in self._own.items() if hosts.isdisjoint(p[0])}
         if self._file != cluster.text or (working > self._working).any():
             self._own = {}
         elif (working != self._working).any():
             self._own = {p: reach for p, reach in self._own.items() if working[reach.claim].all()}
-        self._relayed = {}
+        self._relayed, self._drained = {}, cluster.drained_hosts
         self._epoch, self._file, self._working = cluster.epoch, cluster.text, working
 
 
@@ -97,10 +111,9 @@ def claim(
     links, complete = _shortest_paths(topology, hosts, switched, transit=switch)
     trunks = switch[tail] & switch[head] & (topology.rate > 0)
     if not usable[trunks].all() and not (complete and _as_near(topology, hosts, switched, trunks)):
-        offered = _Offered(topology, usable)
-        if len(offered.leaves) <= MOST_LISTED_LEAVES:
-            found = (offered.between(hosts, passing) for passing in (member & relays, relays))
-            return next((links | own for links in found if links is not None), None)
+        offered = _Offered(topology, usable, trunks)
+        found = (offered.between(hosts, passing) for passing in (member & relays, relays))
+        return next((links | own for links in found if links is not None), None)
     links |= own
     if complete or _shortest_paths(topology, hosts, links, transit=member & relays | switch)[1]:
         return links
@@ -123,40 +136,85 @@ def _as_near(
 class _Offered:
     """A graph in which hosts are joined only by routes that the fabric offers.
 
-    Each leaf is two nodes: one that its hosts send to, and one that sends to them.
+    Each leaf is two nodes: one that its hosts send to, and one that sends to them. Among many
+    leaves, only detours are listed. Leaves that keep a shortest path to the same others share a
+    third node, which leads to those.
     """
 
-    def __init__(self, topology: Topology, usable: np.ndarray) -> None:
+    def __init__(self, topology: Topology, usable: np.ndarray, trunks: np.ndarray) -> None:
+        self._trunks = trunks
         self._topology, self._usable, count = topology, usable, len(topology.hosts)
         self._ports = np.flatnonzero(usable & (np.minimum(topology.tail, topology.head) < count))
         ends = np.maximum(topology.tail, topology.head)[self._ports]
-        self.leaves: list[int] = np.unique(ends[ends >= count]).tolist()
+        self._leaves: list[int] = np.unique(ends[ends >= count]).tolist()
 
     def between(self, hosts: Sequence[int], relays: np.ndarray) -> np.ndarray | None:
         """The links of the paths with the fewest routes, or None if some pair has no path."""
-        topology, table, usable = (
-            self._topology,
-            shared_table(self._topology),
-            self._usable.tolist(),
-        )
-        nodes, count = len(topology.names), len(topology.hosts)
-        arcs = [
-            (table.tail[port] + nodes * (table.tail[port] >= count), table.head[port], [port])
+        topology, arcs = self._topology, self._arcs
+        count = len(topology.hosts)
+        transit = np.arange(2 * len(topology.names) + len(self._leaves)) >= count
+        transit[:count] = relays[:count]
+        tail, head = (np.array([arc[end] for arc in arcs], np.int64) for end in (0, 1))
+        on_path, complete = _on_shortest_paths(tail, head, hosts, transit)
+        if not complete:
+            return None
+        claimed = np.zeros(len(self._usable), bool)
+        claimed[[link for arc in np.flatnonzero(on_path).tolist() for link in arcs[arc][2]]] = True
+        if len(self._leaves) > MOST_LISTED_LEAVES:
+            ends = np.maximum(topology.tail, topology.head)[self._ports[claimed[self._ports]]]
+            leaves = np.unique(ends[ends >= count]).tolist()
+            if leaves:
+                trunks = self._usable & self._trunks
+                claimed |= _shortest_paths(
+                    topology, leaves, trunks, transit[: len(topology.names)]
+                )[0]
+        return claimed
+
+    @cached_property
+    def _arcs(self) -> list[Arc]:
+        table, nodes = shared_table(self._topology), len(self._topology.names)
+        usable = self._usable.tolist()
+        arcs: list[Arc] = [
+            (
+                table.tail[port] + nodes * (table.tail[port] >= table.host_count),
+                table.head[port],
+                [port],
+            )
             for port in self._ports.tolist()
         ]
-        for first, last in product(self.leaves, repeat=2):
+        pairs: Iterable[tuple[int, ...]] = product(self._leaves, repeat=2)
+        if len(self._leaves) > MOST_LISTED_LEAVES:
+            leaves, near = np.array(self._leaves), self._near()
+            pairs = map(tuple, leaves[np.argwhere(~near)].tolist() if table.has_detours else ())
+            rows, row_of = np.unique(near, axis=0, return_inverse=True)
+            arcs += (
+                (first, 2 * nodes + row, [])
+                for first, row in zip(self._leaves, row_of.ravel().tolist(), strict=True)
+            )
+            arcs += (
+                (2 * nodes + row, nodes + leaves[last], [])
+                for row, last in np.argwhere(rows).tolist()
+            )
+        for first, last in pairs:
             paths = [path for path in table.paths(first, last) if all(usable[k] for k in path)]
             if paths:
                 shortest = min(map(len, paths))
                 links = [link for path in paths if len(path) == shortest for link in path]
                 arcs.append((first, last + nodes, links))
-        transit = np.arange(2 * nodes) >= count
-        transit[:count] = relays[:count]
-        tail, head = (np.array([arc[end] for arc in arcs], np.int64) for end in (0, 1))
-        on_path, complete = _on_shortest_paths(tail, head, hosts, transit)
-        claimed = np.zeros(len(usable), bool)
-        claimed[[link for arc in np.flatnonzero(on_path).tolist() for link in arcs[arc][2]]] = True
-        return claimed if complete else None
+        return arcs
+
+    def _near(self) -> np.ndarray:
+        """For each first leaf and each last one, whether a path of the fewest hops is left."""
+        topology, leaves = self._topology, self._leaves
+        everywhere = np.ones(len(topology.names), bool)
+        now, whole = (
+            _levels(*_ends(topology, links), leaves, everywhere)
+            for links in (self._trunks & self._usable, self._trunks)
+        )
+        bits = np.bitwise_or.reduce(
+            [a[leaves] & b[leaves] for a, b in zip(now, whole, strict=False)]
+        )
+        return np.unpackbits(bits.view(np.uint8), 1, len(leaves), "little").T.astype(bool)
 
 
 def _ends(topology: Topology, links: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

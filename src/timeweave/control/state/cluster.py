@@ -6,7 +6,7 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from enum import IntEnum
 from typing import Any
 
@@ -193,8 +193,10 @@ class ClusterState:
     def is_live(self, host: str) -> bool:
         return host in self._catalog.agents and host not in self._silent
 
-    def silent_outside(self, members: Iterable[str]) -> list[int]:
-        return sorted(self.topology.index[host] for host in self._silent.difference(members))
+    def poor_relays(self, members: Collection[str]) -> list[int]:
+        """The silent hosts outside a group, and the drained ones in it, whose ports stay open."""
+        hosts = self._silent.difference(members) | self.drained_hosts.intersection(members)
+        return sorted(self.topology.index[host] for host in hosts)
 
     def hosts(self) -> list[HostInfo]:
         now_s, drained = time.monotonic(), self.drained_hosts

@@ -85,6 +85,7 @@ class Basis(msgspec.Struct, frozen=True):
     topology: str  # the name of its file
     packed_factors: bytes
     packed_shares: bytes
+    no_relay: tuple[str, ...] = ()  # the job's own hosts that were drained
 
     @property
     def factors(self) -> np.ndarray:
@@ -108,10 +109,11 @@ class Facts(msgspec.Struct, frozen=True, dict=True):
     bound_s: float
     ratio: float
     routes: int = 0  # that some send takes; each is a connection. 0 if it was not counted
-    # These three are empty in the records of earlier releases.
+    # These four are empty in the records of earlier releases.
     packed_load: bytes = b""
     packed_worth: bytes = b""
     packed_buffers: bytes = b""
+    packed_relays: bytes = b""
 
     @cached_property
     def used(self) -> np.ndarray:
@@ -132,6 +134,11 @@ class Facts(msgspec.Struct, frozen=True, dict=True):
     def buffers(self) -> Sparse:
         """By host, the bytes of relay buffer that it may fill."""
         return _unpack_sparse(self.packed_buffers)
+
+    @cached_property
+    def relays(self) -> np.ndarray:
+        """The hosts that pass on what they receive."""
+        return _unpack_sparse(self.packed_relays).at
 
 
 class Plan(msgspec.Struct, frozen=True, dict=True):

@@ -87,9 +87,9 @@ def _workload(problem: tasks.Problem, least_share: float = 0.0) -> Workload:
     # On very slow links a message costs more in headers than in an agent's time.
     headers_s = EDGE_BYTES / float(np.median(topology.rate[~closed])) if not closed.all() else 0
     cost_s = max(workload.message_cost_s, headers_s)
-    return check_workload(
-        replace(workload, varying=varying, avoid_links=avoided, message_cost_s=cost_s)
-    )
+    no_relay = {*workload.no_relay, *(topology.index[host] for host in basis.no_relay)}
+    workload = replace(workload, avoid_links=avoided, no_relay=tuple(sorted(no_relay)))
+    return check_workload(replace(workload, varying=varying, message_cost_s=cost_s))
 
 
 def _facts(schedule: Schedule, verdict: Verdict, buffers: np.ndarray) -> Facts:
@@ -114,7 +114,22 @@ def _facts(schedule: Schedule, verdict: Verdict, buffers: np.ndarray) -> Facts:
         pack_roughly(link_bytes / np.where(used, topology.rate, 1)),
         pack_roughly(_prices(schedule) * schedule.workload.rate),
         pack_by_link(buffers * entered * (verdict.relay_peak_bytes > 0)),
+        pack_by_link(_relays(schedule)),
     )
+
+
+def _relays(schedule: Schedule) -> np.ndarray:
+    """For each host, whether it passes on others' bytes, by a send or by the rule for tokens."""
+    workload, topology = schedule.workload, schedule.workload.topology
+    offsets, links = schedule.route_offsets, schedule.route_links
+    if workload.collective == "reduce-scatter":
+        inner, root = topology.head[links[offsets[1:] - 1]], schedule.chunk_target
+    else:
+        inner, root = topology.tail[links[offsets[:-1]]], schedule.chunk_origin
+    relays, hosts = np.zeros(len(topology.hosts), bool), inner[schedule.send_route]
+    relays[hosts[hosts != root[schedule.send_chunk]]] = True
+    relays[workload.gateways] = True
+    return relays
 
 
 def _prices(schedule: Schedule) -> np.ndarray:
