@@ -83,7 +83,7 @@ def _look(tensor: Tensor) -> list[Work]:
         works = [work for work in dict.fromkeys(found) if not work.has_ended or work.error]
         for work in works:
             native._register_work(tensor, work)
-    _clear_after(tensor, [work for work in works if not work.has_ended])
+    _clear_after(tensor, [work for work in works if not work.error])
     return works
 
 
