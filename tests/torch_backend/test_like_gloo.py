@@ -58,3 +58,13 @@ dist.barrier()
 
 def test_queued_messages_share_a_few_threads(bed, tmp_path):
     run(bed, tmp_path, [sys.executable, "-c", MANY_QUEUED], hosts=["b", "c"])
+
+
+@pytest.mark.xfail(strict=True, reason="C++ runs them, or reads a future's value as its own")
+def test_hooks(bed, tmp_path):
+    import torch
+
+    names = ["compressed_gradients"]
+    if hasattr(torch.distributed.ProcessGroup, "register_pre_hook"):
+        names += "calls", "nan_check"
+    run(bed, tmp_path, [sys.executable, HERE / "hooked.py", *names], hosts=["b", "c"])
