@@ -60,7 +60,6 @@ def test_queued_messages_share_a_few_threads(bed, tmp_path):
     run(bed, tmp_path, [sys.executable, "-c", MANY_QUEUED], hosts=["b", "c"])
 
 
-@pytest.mark.xfail(strict=True, reason="C++ runs them, or reads a future's value as its own")
 def test_hooks(bed, tmp_path):
     import torch
 

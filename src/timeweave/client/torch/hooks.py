@@ -9,7 +9,8 @@ from __future__ import annotations
 import json
 import pickle
 from datetime import timedelta
-from functools import wraps
+from functools import partial, wraps
+from types import SimpleNamespace
 from typing import Any
 
 import torch
@@ -68,6 +69,38 @@ def install() -> None:
     dist.monitored_barrier = c10d.monitored_barrier = monitored_barrier
     c10d._set_pg_timeout = set_timeout
     native._dump_fr_trace, native._dump_fr_trace_json = dump, dump_json
+    _extend_ddp()
+    if hasattr(native, "NanCheckHook"):
+        _extend_nan_check(native.NanCheckHook)
+
+
+def _extend_ddp() -> None:
+    """Its C++ hook needs a future of C++ tensors, which Python cannot make. Its twin does not."""
+    ddp: Any = torch.nn.parallel.DistributedDataParallel
+    stock = ddp._register_builtin_comm_hook
+
+    @wraps(stock)
+    def register(self: Any, comm_hook_type: Any) -> None:
+        if comm_hook_type == dist.BuiltinCommHookType.FP16_COMPRESS and _ours(self.process_group):
+            from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
+
+            self.register_comm_hook(self.process_group, default_hooks.fp16_compress_hook)
+        else:
+            stock(self, comm_hook_type)
+
+    ddp._register_builtin_comm_hook = register
+
+
+def _extend_nan_check(kind: Any) -> None:
+    stock = kind.attach
+
+    def attach(pg: Any) -> Any:
+        if not (pg is not None and _ours(pg)):
+            return stock(pg)
+        (checks := pg._runner.nan_checks).add(check := object())
+        return SimpleNamespace(remove=partial(checks.discard, check))
+
+    kind.attach = staticmethod(attach)
 
 
 def _ours(group: Any) -> Any:

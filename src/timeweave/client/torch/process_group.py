@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import timedelta
-from functools import wraps
+from functools import partial, wraps
 from itertools import islice
 from operator import index
 from typing import Any
@@ -24,6 +24,7 @@ from timeweave.client.torch.collectives import Collectives, Part, Row
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.launching import launch
 from timeweave.client.torch.monitored import monitored_barrier
+from timeweave.client.torch.observers import Hook, Observers
 from timeweave.client.torch.operands import Tensors
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.tensors import Op, Reduction, split_counts, view, views
@@ -35,6 +36,7 @@ Parts = Iterator[Part]
 Method = Callable[..., Work]
 
 _DEFAULTS = dist.ReduceOptions()
+_ROOTED = frozenset({"broadcast", "reduce", "gather", "scatter"})
 _FIELDS = {"op": "reduceOp", "root": "rootRank"}
 
 
@@ -62,12 +64,13 @@ def _call(**synonyms: str) -> Callable[[Method], Method]:
 @never_compiled
 class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     supports_splitting = supports_coalescing = supports_time_estimate = False
-    supports_reconfigure = supports_window = use_pg_for_symm_mem_rendezvous = False
+    supports_shrinking = supports_reconfigure = supports_window = False
+    use_pg_for_symm_mem_rendezvous = False
 
     def __init__(self, runner: Runner, store: dist.Store) -> None:
         super().__init__(runner.rank, runner.group.size)
         self.timeweave, self._store = runner.group, store
-        self._runner = runner
+        self._runner, self._observers = runner, Observers()
         # This declares the device. Only C++ can implement a `Backend`, so this object stands in.
         self._register_backend(torch.device("cpu"), self.CUSTOM, None)
 
@@ -327,6 +330,20 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def get_group_store(self) -> dist.Store:
         return self._store
 
+    if hasattr(dist.ProcessGroup, "register_pre_hook"):
+
+        def register_pre_hook(self, hook_id: int, hook: Hook) -> None:
+            self._observers.before[hook_id] = hook
+
+        def register_post_hook(self, hook_id: int, hook: Hook) -> None:
+            self._observers.after[hook_id] = hook
+
+        def unregister_pre_hook(self, hook_id: int) -> None:
+            self._observers.before.pop(hook_id, None)
+
+        def unregister_post_hook(self, hook_id: int) -> None:
+            self._observers.after.pop(hook_id, None)
+
     # What PyTorch keeps in a backend object, or asks of one.
     def getBackendName(self) -> str:
         return NAME
@@ -363,6 +380,22 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         return Backend.Options(NAME, self._runner.timeout)
 
     def _run(self, name: str, outs: Tensors, datas: Tensors, *rest: Any, **named: Any) -> Work:
+        if not (self._observers.before or self._observers.after):
+            return self._collective(name, outs, datas, *rest, **named)
+        opts, call = rest[0], partial(self._collective, name, outs, datas, *rest, **named)
+        root = opts.rootRank if name in _ROOTED else -1
+        return self._observers.around(name, outs, datas, opts.asyncOp, root, call)
+
+    def _message(self, tensors: Tensors, peer: int | None, tag: int, incoming: bool) -> Work:
+        call = partial(self._transfer, tensors, peer, tag, incoming)
+        if not (self._observers.before or self._observers.after):
+            return call()
+        name, outs, datas = ("recv", tensors, ()) if incoming else ("send", (), tensors)
+        return self._observers.around(name, outs, datas, True, -1 if peer is None else peer, call)
+
+    def _collective(
+        self, name: str, outs: Tensors, datas: Tensors, *rest: Any, **named: Any
+    ) -> Work:
         runner = self._runner
         if not dispatcher.is_wrapped(tensors := outs if datas is outs else [*outs, *datas]):
             return runner.collective(name, outs, datas, *rest, **named)
@@ -373,7 +406,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
         return runner.call_unwrapped(tensors, named.get("results", outs), call)
 
-    def _message(self, tensors: Tensors, peer: int | None, tag: int, incoming: bool) -> Work:
+    def _transfer(self, tensors: Tensors, peer: int | None, tag: int, incoming: bool) -> Work:
         runner = self._runner
         if not dispatcher.is_wrapped(tensors):
             return runner.message(tensors, peer, tag, incoming)

@@ -55,6 +55,7 @@ class Runner:
         in_order = global_ranks == sorted(global_ranks)
         self._among = "" if in_order else f" among {terms.abridge(str(global_ranks))}"
         self._refuses_nan = os.environ.get("TORCH_DIST_NAN_CHECK") == "1"
+        self.nan_checks: set[object] = set()  # in place of PyTorch's `NanCheckHook`s
         self.lookouts = Lookouts(group)
         self.timeouts = Timeouts(group, self.order, timeout)
 
@@ -301,9 +302,9 @@ class Runner:
             self._local.close()
 
     def _check_values(self, tensors: Tensors) -> None:
-        for tensor in tensors if self._refuses_nan else ():
+        for tensor in tensors if self._refuses_nan or self.nan_checks else ():
             if bool(torch.isnan(tensor).any()):
-                raise InputError("its input holds a NaN, and TORCH_DIST_NAN_CHECK is set")
+                raise InputError("its input holds a NaN, and PyTorch's check for them is on")
 
     def _refuse(self, work: Work, error: BaseException) -> NoReturn:
         try:

@@ -93,6 +93,9 @@ class Work(dist.Work):  # type: ignore[misc]
 
     source_rank = _source_rank
 
+    def _get_sequence_number(self) -> int:
+        return self.entry.sequence[0] if self.entry else 0
+
     def get_future(self) -> torch.futures.Future:
         inner = torch.futures.Future()
 
