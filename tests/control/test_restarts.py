@@ -4,6 +4,8 @@ import asyncio
 import json
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -26,6 +28,7 @@ from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.statedir import StateDir
 
 SIZE = 1 << 20
+WHILE_PLANNING = {"timeout_s": 60, "despite": (Unavailable, Refused)}
 RELEASE_0_3 = Path(__file__).parents[1] / "fixtures/0.3.0"
 
 
@@ -35,9 +38,9 @@ def command(state, *words):
     return result.output
 
 
-def admits(granted):
+def admits(granted, timeout_s=30):
     try:
-        return Controllers(granted).call("GET", "/v1/jobs") is not None
+        return Controllers(granted).call("GET", "/v1/jobs", timeout_s=timeout_s) is not None
     except Refused as refusal:
         assert "revoked" in str(refusal)
         return False
@@ -123,7 +126,7 @@ def test_lost_files_of_a_job_and_of_the_topology_are_made_again_at_a_start(tmp_p
         return service.call("GET", f"/v1/schedules/{version}", into=bytes, timeout_s=0.5)
 
     with service.running():
-        eventually(fetch, timeout_s=60, despite=(Unavailable, Refused))
+        eventually(fetch, **WHILE_PLANNING)
 
 
 def test_the_first_starts_flags_hold_until_there_is_a_topology(tmp_path):
@@ -158,3 +161,38 @@ def test_a_backup_of_0_3_restores_with_its_revocations_and_with_later_ones(tmp_p
             assert service.schedule(expected["version"])
             assert (admits(ann), admits(bob)) == (ann_is_admitted, False)
             command(state, "revoke", "ann")
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, reason="the leader answers before it has the others' notes")
+def test_after_a_restore_no_leader_admits_a_grant_that_any_controller_has_noted(tmp_path):
+    service = LocalService(tmp_path, leaf_spine(2, 2, 2), "--workers=1", count=3)
+    state, names = service.state, ("ann", "bob", "cy")
+    grants = [state.grant(name, tmp_path / name) for name in names]
+    folders = [copy_of(state, tmp_path / f"state-{name}") for name in names]
+    for name, folder in zip(names, folders, strict=True):
+        folder.note_revocation(name, credentials.next_revocation(0))
+    shutil.copytree(RELEASE_0_3 / "backup", tmp_path / "data-2")
+    with ExitStack() as stack, ThreadPoolExecutor() as threads:
+        stack.push(service)
+        for index, service.state in enumerate(folders):
+            service.start(index)
+        first_answers = threads.map(lambda it: admits(it, timeout_s=300), grants)
+        assert list(first_answers) == [False] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="only a version that a need holds is in use")
+def test_a_job_keeps_its_damaged_version_until_it_has_another(tmp_path):
+    service = ScriptedService(tmp_path)
+    with service.running():
+        service.submit("train", size=SIZE)
+        version = service.settle()["train"].version
+    rot(tmp_path / "data/blobs" / version)
+    scripts = [service.script(name, SIZE, "hang") for name in ("plan", "plan_fallback")]
+    with service.running():
+        eventually(lambda: service.status().queue.solving, timeout_s=60)
+        assert version not in service.call("POST", "/v1/schedules/collect", Collect())["collected"]
+    for script in scripts:
+        script.unlink()
+    with service.running():
+        eventually(lambda: service.schedule(service.settle()["train"].version), **WHILE_PLANNING)
