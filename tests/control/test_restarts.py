@@ -164,7 +164,6 @@ def test_a_backup_of_0_3_restores_with_its_revocations_and_with_later_ones(tmp_p
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, reason="the leader answers before it has the others' notes")
 def test_after_a_restore_no_leader_admits_a_grant_that_any_controller_has_noted(tmp_path):
     service = LocalService(tmp_path, leaf_spine(2, 2, 2), "--workers=1", count=3)
     state, names = service.state, ("ann", "bob", "cy")
@@ -181,7 +180,6 @@ def test_after_a_restore_no_leader_admits_a_grant_that_any_controller_has_noted(
         assert list(first_answers) == [False] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="only a version that a need holds is in use")
 def test_a_job_keeps_its_damaged_version_until_it_has_another(tmp_path):
     service = ScriptedService(tmp_path)
     with service.running():

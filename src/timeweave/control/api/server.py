@@ -256,5 +256,7 @@ async def serve(config: Config) -> None:
             ).start()
         log.info("listening", extra={"address": f"{host}:{port}", "tls": state.tls})
         if len(state.controllers) > 1:
-            run_until_closed(stack, remind_leader(state, lambda: controller.health().ready))
+            run_until_closed(
+                stack, remind_leader(state, lambda: controller.health().leader is not None)
+            )
         await controller.run()

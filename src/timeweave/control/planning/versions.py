@@ -75,10 +75,11 @@ class Versions:
     def _in_use(self) -> set[str]:
         self._planning.catch_up()
         needs, catalog = self._planning.assignments.needs.values(), self._catalog
-        pins = (job.pin for job in catalog.jobs.values() if job.pin)
-        pinned = (catalog.plans[key] for pin in pins for key in pin.plans)
+        keys = [job.plan for job in catalog.jobs.values() if job.plan]
+        keys += (key for job in catalog.jobs.values() if job.pin for key in job.pin.plans)
+        named = (catalog.plans[key] for key in keys)  # even if damaged: no record may dangle
         held = (need.plan for need in needs if need.plan)
-        return self._groups.versions_in_use() | {plan.version for plan in (*pinned, *held)}
+        return self._groups.versions_in_use() | {plan.version for plan in (*named, *held)}
 
 
 def _info(plan: Plan, in_use: bool) -> VersionInfo:

@@ -7,7 +7,10 @@ import contextlib
 import logging
 from collections.abc import Callable
 
+import msgspec
+
 from timeweave.control.state.cluster import ClusterState
+from timeweave.control.storage.store import NOTED_PREFIX, Store
 from timeweave.errors import TimeweaveError
 from timeweave.model.documents import require
 from timeweave.remote.connection import SILENCE_S, Controllers
@@ -21,12 +24,12 @@ MAX_NAMES = 8192  # they are one record, which must fit in one of etcd's request
 RETRY_S = 0.2
 
 
-async def remind_leader(state: StateDir, is_ready: Callable[[], bool]) -> None:
-    """Once, of those in this controller's folder, which the leader's may lack."""
+async def remind_leader(state: StateDir, has_leader: Callable[[], bool]) -> None:
+    """Once, of those in this controller's folder, which a recovery without it has missed."""
     noted = await asyncio.to_thread(state.revocations)
     while noted:
         await asyncio.sleep(RETRY_S)
-        if is_ready():
+        if has_leader():
             with contextlib.suppress(TimeweaveError), contextlib.closing(Controllers(state)) as api:
                 await asyncio.to_thread(
                     lambda: api.call("PUT", "/v1/revocations", noted, timeout_s=2 * SILENCE_S)
@@ -47,6 +50,11 @@ class Revocations:
         """A store that was restored from a backup lacks the later ones, but the folder has them."""
         if self._state:
             self.merge(await asyncio.to_thread(self._state.revocations))
+
+    async def recall(self, store: Store) -> None:
+        """The other controllers' folders have them too, and the last recovery has gathered them."""
+        if self._state and (noted := await store.get(NOTED_PREFIX + self._state.identity)):
+            self.merge(msgspec.msgpack.decode(noted.value, type=dict[str, int]))
 
     def merge(self, noted: dict[str, int]) -> None:
         if later := {name: at for name, at in noted.items() if at > self.names.get(name, 0)}:

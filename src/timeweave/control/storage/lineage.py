@@ -64,6 +64,7 @@ class Copy(msgspec.Struct, frozen=True):
     damaged: bool = False  # its records failed their checks, so it counts as empty
     has_files: bool = False
     rows: frozenset[tuple[int, int]] = frozenset()  # if it has no lineage: revisions and hashes
+    revoked: dict[str, int] = {}  # as noted in its controller's folder, which outlives a restore
 
     @property
     def view(self) -> Position:

@@ -39,8 +39,15 @@ from timeweave.control.storage.replicated.peers import (
     generation_of,
 )
 from timeweave.control.storage.sqlite_store import SqliteStore
-from timeweave.control.storage.store import ABSENT, FORMAT_KEY, FORMAT_VERSION, why_unreadable
+from timeweave.control.storage.store import (
+    ABSENT,
+    FORMAT_KEY,
+    FORMAT_VERSION,
+    NOTED_PREFIX,
+    why_unreadable,
+)
 from timeweave.errors import Unavailable
+from timeweave.remote.statedir import StateDir
 
 log = logging.getLogger(__name__)
 
@@ -59,7 +66,7 @@ class Member:
         mirror: SqliteStore,
         fetcher: Fetcher,
         promise_file: Path,
-        cluster: str,
+        state: StateDir,
     ) -> None:
         self.index, self.changed = neighbours.own_index, neighbours.changed
         self.neighbours = neighbours
@@ -67,7 +74,7 @@ class Member:
         self.generation: Generation | None = None  # while voting
         self.trouble = self._obstacle = ""
         self._etcd_address, self._setup, self._mirror = etcd_address, setup, mirror
-        self._fetcher, self._cluster = fetcher, cluster
+        self._fetcher, self._state, self._cluster = fetcher, state, state.identity
         self._sponsors = Sponsors(neighbours, mirror)
         self._promise_file = promise_file
         self._promised = 0
@@ -145,7 +152,8 @@ class Member:
         return self.report()
 
     async def describe(self, _: None) -> Copy:
-        return self._mirror.describe()
+        revoked = await asyncio.to_thread(self._state.revocations)
+        return msgspec.structs.replace(self._mirror.describe(), revoked=revoked)
 
     async def promise(self, order: Order) -> bool:
         self._check_waiting(order)
@@ -263,6 +271,8 @@ class Member:
             raise Unavailable("the copy to found from has changed")
         lineage = order.lineage or records.position.continued(self._cluster)
         values = records.values | {LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
+        if order.revoked:
+            values[NOTED_PREFIX + self._cluster] = msgspec.msgpack.encode(order.revoked)
         url = member_url(self.index, self._etcd_address)
         async with run_etcd(self._setup, url, [url]) as (etcd, ended):
             await race(ended, self._load_and_vote(self._generation(order.generation, etcd), values))

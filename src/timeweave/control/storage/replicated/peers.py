@@ -94,6 +94,7 @@ class Order(msgspec.Struct, frozen=True):
     lineage: Lineage = ()  # with the new era
     source: int | None = None  # the controller whose copy to found from
     position: Position | None = None  # of that copy
+    revoked: dict[str, int] = {}  # what any controller has noted
 
 
 class Records(msgspec.Struct, frozen=True):

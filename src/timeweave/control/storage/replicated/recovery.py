@@ -73,7 +73,9 @@ async def recover(
     if [report.life for report in final] != [report.life for report in halted]:
         raise Unavailable("a controller restarted during recovery")
 
-    copies = _without_strangers(await _copies(peers, final), reports)
+    described = await _copies(peers, final)
+    noted = dict(sorted(each for copy in described.values() for each in copy.revoked.items()))
+    copies = _without_strangers(described, reports)
     source = in_force(copies, cluster)
     position = copies[source].position
     mixed = any(report.is_earlier for report in final)
@@ -82,7 +84,9 @@ async def recover(
         able = [peer for peer in peers if copies[peer.index].position == position]
     else:
         lineage = position.continued(cluster)
-        orders = {r.index: Order(r.life, generation, lineage, source, position) for r in final}
+        orders = {
+            r.index: Order(r.life, generation, lineage, source, position, noted) for r in final
+        }
         answers = await asyncio.gather(*(_promise(peer, orders[peer.index]) for peer in peers))
         able = [peer for peer, has_room in zip(peers, answers, strict=True) if has_room]
         if 2 * len(able) <= len(peers):

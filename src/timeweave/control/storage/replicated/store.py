@@ -89,9 +89,7 @@ async def open_replica(
     etcd_address = peers.host_and_port(host, port + peers.ETCD_PORT_OFFSET)
     neighbours = Neighbours(everyone, index, Signal())
     fetcher = Fetcher(disk, neighbours.others, neighbours.works)
-    member = Member(
-        neighbours, etcd_address, setup, mirror, fetcher, data / "promised", state.identity
-    )
+    member = Member(neighbours, etcd_address, setup, mirror, fetcher, data / "promised", state)
     tls = credentials.context(ssl.Purpose.CLIENT_AUTH)
     await stack.enter_async_context(
         serve_peers(member, disk, bind_ip, port + peers.PEER_PORT_OFFSET, tls)
