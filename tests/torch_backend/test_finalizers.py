@@ -1,0 +1,102 @@
+"""The garbage collector runs a program's finalizers on any thread, in the middle of any call."""
+
+import gc
+import threading
+
+import pytest
+
+from tests.torch_backend import test_queued
+from tests.torch_backend.test_in_flight import agent, direct, filled, group, other_agent  # noqa: F401
+from tests.torch_backend.test_queued import other  # noqa: F401
+from tests.waiting import eventually
+
+pytestmark = test_queued.pytestmark
+# ruff: noqa: F811
+
+OPEN = pytest.mark.xfail(strict=True, reason="it is taken for a signal's handler, or hangs")
+
+
+class Garbage:
+    """It notes what its action returns or raises."""
+
+    def __init__(self, action, outcomes):
+        self.cycle, self.action, self.outcomes = self, action, outcomes
+
+    def __del__(self):
+        try:
+            self.outcomes.append(self.action())
+        except RuntimeError as error:
+            self.outcomes.append(error)
+
+
+@pytest.fixture
+def in_next_start(monkeypatch):
+    """`in_next_start(action)` runs it as the next call starts, on whichever thread."""
+    from timeweave.client.torch.collectives import Collectives
+
+    start = Collectives.all_to_all_single
+
+    def arm(action):
+        def interrupted(*given):
+            monkeypatch.setattr(Collectives, "all_to_all_single", start)
+            action()
+            return start(*given)
+
+        monkeypatch.setattr(Collectives, "all_to_all_single", interrupted)
+
+    return arm
+
+
+def collect(action, outcomes):
+    Garbage(action, outcomes)
+    gc.collect(0)
+
+
+@OPEN
+def test_a_collection_that_falls_due_in_a_call_comes_after_it(agent, group, in_next_start):
+    def fall_due():
+        Garbage(lambda: direct(group, filled(0), filled(2)), outcomes)
+        kept.extend([] for _ in range(thresholds[0] + 10))
+
+    outcomes, kept, thresholds = [], [], gc.get_threshold()
+    gc.collect()
+    in_next_start(fall_due)
+    first = direct(group, filled(0), filled(1))
+    eventually(lambda: outcomes, timeout_s=10)
+    for work in first, *outcomes:
+        agent.commit()
+        assert work.wait()
+    assert gc.get_threshold() == thresholds
+
+
+@OPEN
+@pytest.mark.parametrize("ends", [False, True])
+def test_a_wait_inside_a_call_never_breaks_the_group(agent, group, in_next_start, ends):
+    def finalize():
+        if ends:
+            threading.Thread(target=agent.commit).start()
+        collect(first.wait, outcomes)
+
+    outcomes, first = [], direct(group, filled(0), filled(1))
+    in_next_start(finalize)
+    second = direct(group, filled(0), filled(1))
+    for _ in range(2 - ends):
+        agent.commit()
+    assert second.wait() and first.wait()
+    assert outcomes == [True] if ends else "finalizer" in str(outcomes[0])
+
+
+@pytest.mark.parametrize("method", ["wait", "shutdown"])
+@OPEN
+def test_the_backends_thread_never_waits_for_itself(agent, group, in_next_start, method):
+    outcomes, tensor = [], filled(0)
+    direct(group, tensor, filled(1))
+    queued = direct(group, filled(0), tensor)
+    in_next_start(lambda: collect(getattr(queued if method == "wait" else group, method), outcomes))
+    agent.commit()
+    try:
+        agent.commit()
+    finally:
+        if not outcomes:  # so that the test ends
+            queued.refuse(RuntimeError())
+    assert queued.wait()
