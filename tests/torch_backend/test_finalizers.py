@@ -1,6 +1,7 @@
 """The garbage collector runs a program's finalizers on any thread, in the middle of any call."""
 
 import gc
+import math
 import threading
 
 import pytest
@@ -12,8 +13,6 @@ from tests.waiting import eventually
 
 pytestmark = test_queued.pytestmark
 # ruff: noqa: F811
-
-OPEN = pytest.mark.xfail(strict=True, reason="it is taken for a signal's handler, or hangs")
 
 
 class Garbage:
@@ -52,7 +51,6 @@ def collect(action, outcomes):
     gc.collect(0)
 
 
-@OPEN
 def test_a_collection_that_falls_due_in_a_call_comes_after_it(agent, group, in_next_start):
     def fall_due():
         Garbage(lambda: direct(group, filled(0), filled(2)), outcomes)
@@ -69,9 +67,15 @@ def test_a_collection_that_falls_due_in_a_call_comes_after_it(agent, group, in_n
     assert gc.get_threshold() == thresholds
 
 
-@OPEN
 @pytest.mark.parametrize("ends", [False, True])
-def test_a_wait_inside_a_call_never_breaks_the_group(agent, group, in_next_start, ends):
+def test_a_wait_inside_a_call_never_breaks_the_group(
+    agent, group, in_next_start, monkeypatch, ends
+):
+    from timeweave.client.torch import entering
+
+    monkeypatch.setattr(entering, "NESTED_WAIT_S", 30 if ends else 0.1)
+    monkeypatch.setattr(entering._thread, "gave_up_s", -math.inf)
+
     def finalize():
         if ends:
             threading.Thread(target=agent.commit).start()
@@ -87,7 +91,6 @@ def test_a_wait_inside_a_call_never_breaks_the_group(agent, group, in_next_start
 
 
 @pytest.mark.parametrize("method", ["wait", "shutdown"])
-@OPEN
 def test_the_backends_thread_never_waits_for_itself(agent, group, in_next_start, method):
     outcomes, tensor = [], filled(0)
     direct(group, tensor, filled(1))
@@ -100,3 +103,9 @@ def test_the_backends_thread_never_waits_for_itself(agent, group, in_next_start,
         if not outcomes:  # so that the test ends
             queued.refuse(RuntimeError())
     assert queued.wait()
+
+
+def test_a_programs_thread_may_begin_in_the_backend(agent, group):
+    (thread := threading.Thread(target=group.shutdown)).start()
+    thread.join()
+    assert group.timeweave.failure

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import os
-import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from copy import copy
 from datetime import timedelta
@@ -204,14 +203,14 @@ class Runner:
         if self.pid != os.getpid():
             raise CollectiveError("a group cannot be used in a process forked from its own")
         error = InputError("a signal's handler cannot use the group whose call it has interrupted")
-        _aside(lambda: self.tell_others(error))
+        entering.aside(lambda: self.tell_others(error))
         raise self.explain(error)
 
     def abort(self) -> None:
         self.excuse()
         reason = "PyTorch aborted the process group"
-        if entering.is_inside_any():
-            _aside(lambda: self.group.abort(reason))
+        if entering.is_inside_any() or entering.is_backends():
+            entering.aside(lambda: self.group.abort(reason))
         else:
             self.group.abort(reason)
 
@@ -220,12 +219,14 @@ class Runner:
 
         def abandon() -> None:
             self.group.abort("a signal's handler destroyed the process group")
-            self.shutdown()
+            self._close()
 
         if self.pid != os.getpid():
             self.group.close()
         elif entering.is_inside_any():
-            _aside(abandon)
+            entering.aside(abandon)
+        elif entering.is_backends():
+            entering.aside(self._close)
         else:
             self._close()
 
@@ -314,11 +315,6 @@ class Runner:
             raise error
         finally:
             work.tell()
-
-
-def _aside(action: Callable[[], object]) -> None:
-    """For a signal's handler, whose own thread may hold what `action` needs."""
-    threading.Thread(target=action, name="timeweave-leaving", daemon=True).start()
 
 
 def _nothing() -> None:

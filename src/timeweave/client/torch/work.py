@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -15,14 +16,14 @@ from torch import Tensor
 
 from timeweave.client.bell import Bell
 from timeweave.client.pending import Receipt
-from timeweave.client.torch import registry
+from timeweave.client.torch import entering, registry
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.entering import enters, may_enter
 from timeweave.client.torch.operands import Operands
 from timeweave.client.torch.recorder import Entry
 from timeweave.client.torch.usher import POLL_S, Wake
-from timeweave.errors import OutcomeUnknown
+from timeweave.errors import CollectiveError, OutcomeUnknown
 
 if TYPE_CHECKING:
     from timeweave.client.torch.runner import Runner
@@ -63,7 +64,10 @@ class Work(dist.Work):  # type: ignore[misc]
         if registry.is_only_looked_at(self):
             return True
         if not self.has_ended:
-            self._wait(timeout)
+            if may_enter(self.runner) and not entering.is_backends():
+                self._wait(timeout)
+            else:
+                self._wait_nested()
         if self.error:
             self.tell()
             raise self.error
@@ -245,6 +249,15 @@ class Work(dist.Work):  # type: ignore[misc]
         if timeout and not self.ends_within(timeout.total_seconds()):
             self.time_out(timeout)
         self.join()
+
+    def _wait_nested(self) -> None:
+        """No other rank is left waiting if this gives up, so the group stays whole."""
+        if self.runner.pid != os.getpid():
+            self.runner.refuse_entry()
+        if not entering.wait_briefly(lambda: self.has_ended, self.join):
+            raise CollectiveError(
+                "a signal's handler or a finalizer cannot wait for a call that it may be holding up"
+            )
 
     @enters
     def _complete_later(self, complete: Callable[[], None]) -> None:
