@@ -1,0 +1,258 @@
+"""Compiled experts under the compiler's other features, against the same sums without calls.
+
+Run as: compiled_experts.py BACKEND [CASE ...]. Each rank prints the cases that came out right.
+"""
+
+import copy
+import sys
+import traceback
+from datetime import timedelta
+from functools import partial
+
+import torch
+import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
+
+from timeweave.client.torch import experts
+
+EXPERTS, WIDTH = 4, 8
+CASES = {}
+recomputed = partial(checkpoint, use_reentrant=False)
+saving_products = partial(create_selective_checkpoint_contexts, [torch.ops.aten.mm.default])
+
+
+def case(function):
+    CASES[function.__name__] = function
+    return function
+
+
+def compiled(function, **options):
+    return torch.compile(function, **{"backend": sys.argv[1], "fullgraph": True} | options)
+
+
+class Layer(torch.nn.Module):
+    """Every rank has all the experts' gains, and uses its own. Without a group it uses them all."""
+
+    def __init__(self):
+        super().__init__()
+        self.router = torch.nn.Linear(WIDTH, EXPERTS)
+        self.gains = torch.nn.Parameter(torch.randn(EXPERTS, WIDTH))
+        self.group = None
+
+    def run_experts(self, rows, ids):
+        return (rows * self.gains[ids]).tanh()
+
+    def forward(self, x):
+        weights, ids = self.router(x).softmax(-1).topk(2)
+        if self.group is None:
+            return (self.run_experts(x[:, None], ids) * weights[..., None]).sum(1)
+        rows, ids, weights, route = experts.dispatch(
+            x, ids, weights, num_experts=EXPERTS, by_expert=True, group=self.group
+        )
+        return experts.combine(self.run_experts(rows, ids), route, weights)
+
+
+class Model(torch.nn.Module):
+    def __init__(self, body, kind=Layer):
+        super().__init__()
+        torch.manual_seed(0)
+        self.first, self.second, self.body = kind(), kind(), body
+
+    def forward(self, x):
+        return self.body(self.first, self.second, x)
+
+
+def outcome(model, run, x):
+    """The result and all gradients. Those of parameters are summed over the ranks."""
+    model.zero_grad()
+    y = run(x := x.detach().requires_grad_(x.requires_grad))
+    if y.requires_grad:
+        y.square().sum().backward()
+    sums = [torch.zeros_like(it) if it.grad is None else it.grad for it in model.parameters()]
+    return y, torch.zeros_like(x) if x.grad is None else x.grad, sums
+
+
+def check(group, model, prepare=compiled, counts=((5, 300),), frozen=False):
+    plain, found, expected = copy.deepcopy(model), [], []
+    model.first.group = model.second.group = group
+    run = prepare(model)
+    for each in counts:
+        torch.manual_seed(group.rank())
+        x = torch.randn(each[group.rank()], WIDTH, requires_grad=not frozen)
+        found.append(outcome(model, run, x))
+        expected.append(outcome(plain, plain, x))
+        for gradient in found[-1][2] + expected[-1][2]:
+            dist.all_reduce(gradient, group=group)
+    torch.testing.assert_close(found, expected, rtol=1e-3, atol=1e-3)
+
+
+def stacked(first, second, x):
+    return second(x + first(x))
+
+
+def side_by_side(first, second, x):
+    """Each rank would save memory by another order, and has no tokens for one of the layers."""
+    cut = x.shape[0] if x.shape[0] < 9 else 0
+    return torch.cat([first(x[:cut] * 2).exp(), second(x[cut:] * 3).exp()])
+
+
+def padded(first, second, x):
+    room = torch.zeros(x.shape[0] + 1, WIDTH)
+    room[:-1].copy_(x)
+    more = torch.zeros(x.shape[0] + 2, WIDTH)
+    more[:-1] = first(room)
+    return second(more)[:-2]
+
+
+@case
+def tokens_filled_through_a_view(group):
+    check(group, Model(padded))
+
+
+class FillingLayer(Layer):
+    def run_experts(self, rows, ids):
+        results = torch.zeros_like(rows * self.gains[ids].detach())
+        results[..., :3].copy_(super().run_experts(rows, ids)[..., :3])
+        return results
+
+
+@case
+def results_filled_through_a_view(group):
+    model = Model(lambda first, second, x: first(x), FillingLayer)
+    model.first.router.requires_grad_(False)
+    check(group, model, frozen=True)
+
+
+@case
+def exported_without_gradients_and_trained(group):
+    def export(model, decomposed):
+        with torch.no_grad():
+            program = torch.export.export(model, (torch.ones((5, 300)[group.rank()], WIDTH),))
+        return (program.run_decompositions() if decomposed else program).module()
+
+    for decomposed in False, True:
+        check(group, Model(stacked), partial(export, decomposed=decomposed))
+
+
+@case
+def nested_regions(group):
+    region = torch.compiler.nested_compile_region(lambda layer, x: layer(x))
+    for body in stacked, side_by_side:
+
+        def in_regions(first, second, x, body=body):
+            return body(lambda x: region(first, x), lambda x: region(second, x), x)
+
+        check(group, Model(in_regions))
+
+
+@case
+def checkpoint_outside(group):
+    """The routing travels in another form once a call has shown how much room it needs."""
+    counts = [(5, 300)] * 3
+    check(group, Model(stacked), lambda model: partial(recomputed, compiled(model)), counts)
+
+
+@case
+def selective_checkpoint_outside(group):
+    def prepare(model):
+        return partial(recomputed, compiled(model), context_fn=saving_products)
+
+    check(group, Model(stacked), prepare)
+
+
+@case
+def checkpoint_outside_with_one_rank_eager(group):
+    def prepare(model):
+        return partial(recomputed, compiled(model) if group.rank() else model)
+
+    check(group, Model(stacked), prepare)
+
+
+@case
+def branches(group):
+    def branch(layer, x):
+        return torch.cond(layer.gains.isfinite().all(), layer, lambda x: x * 2, (x,))
+
+    def body(first, second, x):
+        return side_by_side(lambda x: branch(first, x), lambda x: branch(second, x), x)
+
+    check(group, Model(body))
+
+
+@case
+def memory_budgets(group):
+    backend = sys.argv[1].replace("aot_eager", "aot_eager_decomp_partition")
+    for budget in 0, 0.3:
+        torch.compiler.reset()
+        with torch._functorch.config.patch(activation_memory_budget=budget):
+            check(group, Model(side_by_side), partial(compiled, backend=backend))
+
+
+class HeavyLayer(Layer):
+    """Each of its offsets fills a bucket, and the graph is cut there."""
+
+    def __init__(self):
+        super().__init__()
+        self.offsets = torch.nn.Parameter(torch.randn(40_000, WIDTH))
+
+    def run_experts(self, rows, ids):
+        return super().run_experts(rows + self.offsets.mean(0), ids)
+
+
+@case
+def ddp_with_several_buckets(group):
+    def prepare(model):
+        alone, _ = dist.new_subgroups(1)
+        return DistributedDataParallel(compiled(model), process_group=alone, bucket_cap_mb=1)
+
+    check(group, Model(stacked, HeavyLayer), prepare, counts=[(5, 300)] * 2)
+
+
+@case
+def equal_calls_and_unused_results(group):
+    def body(first, second, x):
+        y, again, unused = first(x), first(x * 1 if x.shape[0] < 9 else x), second(x)
+        return (y + again + (0 * unused if x.shape[0] < 9 else 0)).detach()
+
+    check(group, Model(body))
+
+
+class BreakingLayer(Layer):
+    def run_experts(self, rows, ids):
+        torch._dynamo.graph_break()
+        return super().run_experts(rows, ids)
+
+
+@case
+def frozen_layers_with_an_idle_rank(group):
+    model = Model(lambda first, second, x: stacked(first, second, x) * scale, BreakingLayer)
+    model.requires_grad_(False)
+    scale = torch.ones(WIDTH, requires_grad=True)
+    model.first.router.bias[:2] += 100
+    check(group, model, partial(compiled, fullgraph=False), frozen=True)
+
+
+@case
+def rank_whose_empty_inputs_need_no_gradient(group):
+    """Without `fullgraph`, as in eager code."""
+    model = Model(lambda first, second, x: first(x if x.shape[0] else x.detach()))
+    model.first.router.requires_grad_(False)
+    check(group, model, partial(compiled, fullgraph=False), counts=[(0, 5)])
+
+
+if __name__ == "__main__":
+    torch.set_num_threads(1)
+    dist.init_process_group("timeweave")
+    for name in sys.argv[2:] or CASES:
+        own_group = dist.new_group(timeout=timedelta(minutes=5))
+        torch.compiler.reset()
+        try:
+            CASES[name](own_group)
+            dist.barrier(own_group)
+            print(f"right: {name}\n", end="", flush=True)
+        except Exception:
+            print(f"wrong: {name}\n{traceback.format_exc()}", file=sys.stderr, flush=True)
+            own_group.abort()
+    dist.barrier()
+    dist.destroy_process_group()
