@@ -47,14 +47,11 @@ def said(launch):
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_compiled_experts_give_the_plain_result(said, case, request):
-    if case != "equal_calls_and_unused_results":
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError))
+def test_compiled_experts_give_the_plain_result(said, case):
     assert said.count(f"right: {case}\n") == 2
 
 
 @needs_inductor
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Inductor reruns the fake kernel")
 def test_the_default_compiler_takes_padded_tokens(launch):
     said = launch("compiled_experts.py", "inductor", "tokens_filled_through_a_view")
     assert said.count("right: ") == 2
@@ -63,6 +60,10 @@ def test_the_default_compiler_takes_padded_tokens(launch):
 @needs_inductor
 def test_the_default_compiler_keeps_every_call_in_its_place(launch):
     launch("uneven_experts.py", "inductor")
+
+
+def test_random_programs_give_the_plain_result(launch):
+    launch("random_experts.py", "aot_eager_decomp_partition", *range(8))
 
 
 def test_idle_experts_and_rare_rows(launch):
@@ -78,5 +79,5 @@ def test_the_shapes_of_a_dispatch_depend_on_its_arguments_alone():
 
     with torch._subclasses.FakeTensorMode(shape_env=ShapeEnv()):
         x, ids = torch.ones(3, 1), torch.zeros(3, 1, dtype=torch.int64)
-        results = operators.dispatch(x, ids, x, None, 8, 2, None, True, 0, False, "no such group")
+        results = operators.dispatch(x, ids, x, None, 8, 2, None, True, 0, "no such group", None)
     assert results[3].shape == (2,)

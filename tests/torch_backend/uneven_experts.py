@@ -49,7 +49,8 @@ def compiled_as_eager():
     order, chained = comms.decide_global_ordering_of_comms, []
 
     def noting(nodes, *rest):
-        chained.append(sum(map(comms.contains_collective, nodes)))
+        kernels = [node.node.op_overload for node in nodes if comms.contains_collective(node)]
+        chained.append(sum(each is not torch.ops.timeweave.keep.default for each in kernels))
         return order(nodes, *rest)
 
     comms.decide_global_ordering_of_comms = noting

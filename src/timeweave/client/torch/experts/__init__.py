@@ -10,13 +10,16 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor
+from torch._dynamo.symbolic_convert import InstructionTranslator
+from torch._dynamo.utils import _get_error_on_graph_break
 from torch.fx.experimental.symbolic_shapes import statically_known_true
 
 from timeweave.client.experts.arguments import read_placement
 from timeweave.client.experts.handle import Handle
 from timeweave.client.torch.experts import operators
 from timeweave.client.torch.experts.keys import find
-from timeweave.client.torch.experts.operators import BY_WEIGHTS, BY_X, RECORDING
+from timeweave.client.torch.experts.operators import RECORDING
+from timeweave.client.torch.experts.ordering import kept
 from timeweave.errors import InputError
 
 # It puts a call in the graph of a rank that needs no gradient, for the sake of those that do.
@@ -62,15 +65,15 @@ def combine(
     if eager:
         with find(route.key).runner.refusing():
             _check_tensors(results=results, weights=results if weights is None else weights)
-    recording = torch.is_grad_enabled()
-    trains = recording and (
-        results.requires_grad or (weights is not None and weights.requires_grad)
+    if _must_ask(results, weights):
+        if _may_leave_graph():
+            return _eager_combine(results, route, weights, wide)
+        # A graph cannot wait to hear whether others train. There, an idle rank supposes so.
+        if not link.requires_grad and (eager or statically_known_true(results.shape[0] == 0)):
+            link = link + _ANCHOR
+    sums, ticket = kept(
+        operators.combine(results, weights, route.key, link, bool(wide), False, None)
     )
-    # A graph cannot wait to hear whether others train. There, an idle rank supposes so.
-    joins = recording and not trains and (eager or statically_known_true(results.shape[0] == 0))
-    if joins and not link.requires_grad:
-        link = link + _ANCHOR
-    sums, ticket = operators.combine(results, weights, route.key, link, bool(wide), trains)
     return sums.detach() if eager and operators.step_of(ticket) < 0 else sums
 
 
@@ -132,19 +135,38 @@ def _dispatch(
             table.count,
             None if placement is None else table.ranks[:-1].tolist(),
         )
+    if (asks := _must_ask(x, weights)) and _may_leave_graph():
+        return _eager_dispatch(x, ids, weights, num_experts, placement, by_expert, group)
     count = len(placement) if num_experts is None else num_experts
     own = count // group.size() if placement is None else list(placement).count(group.rank())
-    flags = 0
-    if torch.is_grad_enabled():
-        flags = RECORDING | BY_X * x.requires_grad | BY_WEIGHTS * weights.requires_grad
-    anchor = _ANCHOR if eager and flags == RECORDING else None
-    options = count, own, placement, bool(by_expert), flags, flags != 0 and not eager
-    rows, row_ids, row_weights, *route = operators.dispatch(
-        x, ids, weights, anchor, *options, group.group_name
+    joins = eager and asks
+    options = count, own, placement, bool(by_expert), 0, group.group_name, None
+    rows, row_ids, row_weights, *route = kept(
+        operators.dispatch(x, ids, weights, _ANCHOR if joins else None, *options)
     )
-    if anchor is not None and find(route[1]).handle.flags == RECORDING:
+    if joins and find(route[1]).handle.flags == RECORDING:
         rows, row_weights = rows.detach(), row_weights.detach()
     return rows, row_ids, row_weights, *route
+
+
+_eager_dispatch, _eager_combine = map(torch.compiler.disable, (_dispatch, combine))
+
+
+def _must_ask(*inputs: Tensor | None) -> bool:
+    """Whether only the other ranks know if the call is to have a backward pass."""
+    needs = (each is not None and each.requires_grad for each in inputs)
+    return torch.is_grad_enabled() and not any(needs)
+
+
+def _may_leave_graph() -> bool:
+    return torch.compiler.is_dynamo_compiling() and _allows_breaks()
+
+
+@torch.compiler.assume_constant_result
+def _allows_breaks() -> bool:
+    tracer = InstructionTranslator.current_tx()
+    is_whole = tracer.one_graph or _get_error_on_graph_break()
+    return not is_whole and tracer.output.is_root_tracer()
 
 
 def _check_tensors(**given: object) -> None:

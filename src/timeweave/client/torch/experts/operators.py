@@ -8,27 +8,30 @@ forward, on the gradients that any of them needs, and going backward they move e
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor
 from torch._C._distributed_c10d import _resolve_process_group
-from torch.library import custom_op
 
 from timeweave.client.experts.arguments import read_placement
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.group import Group
 from timeweave.client.torch.experts.keys import Dispatched, find, make_key
-from timeweave.client.torch.experts.ordering import keep_in_order
+from timeweave.client.torch.experts.ordering import keep_in_order, kept, new_baton
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.tensors import view
 from timeweave.errors import InputError
 
 # A dispatch's flags: which inputs need a gradient, and whether autograd is recording at all.
 BY_X, BY_WEIGHTS, RECORDING = 1, 2, 4
+
+custom_op = partial(torch.library.custom_op, mutates_args=(), tags=torch.Tag.flexible_layout)
+_library = torch.library.Library("timeweave", "FRAGMENT")
 
 
 def runner_of(group: Any) -> Runner:
@@ -80,7 +83,7 @@ def _link(x: Tensor) -> Tensor:
     return x.new_empty((x.shape[0], 0), dtype=torch.float32)
 
 
-@custom_op("timeweave::dispatch", mutates_args=())
+@custom_op("timeweave::dispatch")
 def dispatch(
     x: Tensor,
     ids: Tensor,
@@ -91,13 +94,12 @@ def dispatch(
     placement: Sequence[int] | None,
     by_expert: bool,
     flags: int,
-    portable: bool,
     group_name: str,
-) -> list[Tensor]:
+    after: Tensor | None,
+) -> tuple[Tensor, Tensor, Tensor, Tensor, Tensor, Tensor, Tensor]:
     """Rows, their ids and weights, and the fields of a Route.
 
     The compiler's caches know only the arguments, so `own_experts` is one, for the results' shapes.
-    Inductor follows new sizes through an operator with an effect only if it has one result.
     """
     runner = runner_of(_resolve_process_group(group_name))
 
@@ -110,43 +112,41 @@ def dispatch(
     rows, row_ids, row_weights, handle = runner.call_directly("dispatch", (x, ids, weights), call)
     counts = torch.from_numpy(handle.expert_counts).clone()
     sides = torch.from_numpy(row_ids).clone(), _copied(row_weights, weights)
-    return [rows, *sides, counts, make_key(runner, handle, portable), _link(x)]
+    return rows, *sides, counts, make_key(runner, handle), _link(x), new_baton()
 
 
 @dispatch.register_fake
-def _(x: Tensor, ids: Tensor, weights: Tensor, *options: Any) -> list[Tensor]:
-    _, _, own_experts, _, by_expert, _, portable, _ = options
-    new_size = torch.library.get_ctx().new_dynamic_size
-    count = new_size()
+def _(x: Tensor, ids: Tensor, weights: Tensor, *options: Any) -> tuple[Tensor, ...]:
+    _, _, own_experts, _, by_expert, *_ = options
+    count = torch.library.get_ctx().new_dynamic_size()
     side = (count,) if by_expert else (count, ids.shape[1])
     row_ids = ids.new_empty(side, dtype=ids.dtype if ids.is_signed() else torch.int64)
-    lengths = own_experts, new_size(min=2) if portable else 1
-    counts, key = (ids.new_empty(length, dtype=torch.int64) for length in lengths)
+    counts, key = (ids.new_empty(length, dtype=torch.int64) for length in (own_experts, 1))
     rows = x.new_empty((count, x.shape[1]))
-    return [rows, row_ids, weights.new_empty(side), counts, key, _link(x)]
+    return rows, row_ids, weights.new_empty(side), counts, key, _link(x), new_baton()
 
 
-@custom_op("timeweave::dispatch_backward", mutates_args=())
+@custom_op("timeweave::dispatch_backward")
 def _dispatch_backward(
-    rows: Tensor, weights: Tensor, key: Tensor, tokens: int, top_k: int
-) -> tuple[Tensor, Tensor]:
+    rows: Tensor, weights: Tensor, key: Tensor, tokens: int, top_k: int, after: Tensor | None
+) -> tuple[Tensor, Tensor, Tensor]:
     found = find(key)
     if found.handle.flags & BY_X:
         by_x = _sum_back(found, _summable(rows), "gradient of x").to(rows.dtype)
     else:
         by_x = rows.new_zeros(tokens, rows.shape[1])
     if not found.handle.flags & BY_WEIGHTS:
-        return by_x, weights.new_zeros(tokens, top_k)
+        return by_x, weights.new_zeros(tokens, top_k), new_baton()
     terms = _summable(weights)
     if (grouping := found.handle.groupings[0]) is not None:
         choices = torch.from_numpy(grouping.choice)[:, None]
         terms = terms.new_zeros(len(terms), top_k).scatter_(1, choices, terms[:, None])
-    return by_x, _sum_back(found, terms, "gradient of weights").to(weights.dtype)
+    return by_x, _sum_back(found, terms, "gradient of weights").to(weights.dtype), new_baton()
 
 
 @_dispatch_backward.register_fake
-def _(rows: Tensor, weights: Tensor, key: Tensor, tokens: int, top_k: int) -> tuple[Tensor, Tensor]:
-    return rows.new_empty((tokens, rows.shape[1])), weights.new_empty((tokens, top_k))
+def _(rows: Tensor, weights: Tensor, key: Tensor, tokens: int, top_k: int, after: Any) -> Any:
+    return rows.new_empty((tokens, rows.shape[1])), weights.new_empty((tokens, top_k)), new_baton()
 
 
 def _summable(gradient: Tensor) -> Tensor:
@@ -160,10 +160,16 @@ def _sum_back(found: Dispatched, terms: Tensor, purpose: str) -> Tensor:
     return found.runner.call_directly("combine", (terms,), call)
 
 
-@custom_op("timeweave::combine", mutates_args=())
+@custom_op("timeweave::combine")
 def combine(
-    results: Tensor, weights: Tensor | None, key: Tensor, link: Tensor, wide: bool, trains: bool
-) -> tuple[Tensor, Tensor]:
+    results: Tensor,
+    weights: Tensor | None,
+    key: Tensor,
+    link: Tensor,
+    wide: bool,
+    trains: bool,
+    after: Tensor | None,
+) -> tuple[Tensor, Tensor, Tensor]:
     """The sums, and a *ticket* for going backward: the call's step, or -1 if no rank `trains`."""
     found = find(key)
 
@@ -177,70 +183,102 @@ def combine(
         return sums, torch.tensor([found.handle.receipt.step if anyone[0] else -1], device="cpu")
 
     datas = (results,) if weights is None else (results, weights)
-    return found.runner.call_directly("combine", datas, call)
+    return *found.runner.call_directly("combine", datas, call), new_baton()
 
 
 @combine.register_fake
 def _(results: Tensor, weights: Tensor | None, key: Tensor, link: Tensor, *_: Any) -> Any:
-    return results.new_empty((link.shape[0], results.shape[1])), key.new_empty(1)
+    return results.new_empty((link.shape[0], results.shape[1])), key.new_empty(1), new_baton()
 
 
 def step_of(ticket: Tensor) -> int:
     return int(view(ticket)[0])
 
 
-@custom_op("timeweave::combine_backward", mutates_args=())
-def _combine_backward(gradient: Tensor, key: Tensor, ticket: Tensor, count: int) -> Tensor:
+@custom_op("timeweave::combine_backward")
+def _combine_backward(
+    gradient: Tensor, key: Tensor, ticket: Tensor, count: int, after: Tensor | None
+) -> tuple[Tensor, Tensor]:
     if (step := step_of(ticket)) < 0:
-        return gradient.new_zeros(count, gradient.shape[1])
+        return gradient.new_zeros(count, gradient.shape[1]), new_baton()
     found, purpose = find(key), f"gradient of step {step}"
 
     def call(group: Group) -> Tensor:
         return _send(group, gradient, None, None, None, False, found.handle, 0, purpose)[0]
 
-    return found.runner.call_directly("dispatch", (gradient,), call)
+    return found.runner.call_directly("dispatch", (gradient,), call), new_baton()
 
 
 @_combine_backward.register_fake
-def _(gradient: Tensor, key: Tensor, ticket: Tensor, count: int) -> Tensor:
-    return gradient.new_empty((count, gradient.shape[1]))
+def _(gradient: Tensor, key: Tensor, ticket: Tensor, count: int, after: Any) -> Any:
+    return gradient.new_empty((count, gradient.shape[1])), new_baton()
 
 
 # Reading a saved tensor may recompute a region, with its calls. Each backward step therefore reads
 # the link first, so that no rank does that later than the others, whatever else it has saved. Keys
 # and tickets are not saved, since the recomputed ones are other calls'.
-def _keep_dispatch(ctx: Any, inputs: tuple[Any, ...], output: list[Tensor]) -> None:
+def _keep_dispatch(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...]) -> None:
     ctx.key, ctx.shape = output[4], inputs[1].shape
     ctx.save_for_backward(output[5])
 
 
-def _dispatch_gradients(ctx: Any, given: list[Any]) -> Any:
-    (link,), (rows, _, weights, *_) = ctx.saved_tensors, given
+def _dispatch_gradients(ctx: Any, rows: Any, _ids: Any, weights: Any, *_: Any) -> Any:
+    (link,) = ctx.saved_tensors
     rows, weights = (link.detach() if each is None else each for each in (rows, weights))  # ints
-    by_x, by_weights = _dispatch_backward(rows, weights, ctx.key, *ctx.shape)
+    by_x, by_weights = kept(_dispatch_backward(rows, weights, ctx.key, *ctx.shape, None))
     needs_x, _, needs_weights, *others = ctx.needs_input_grad
     gradients = by_x if needs_x else None, None, by_weights if needs_weights else None
     return *gradients, *[None] * len(others)
 
 
-def _keep_combine(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, Tensor]) -> None:
+def _keep_combine(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...]) -> None:
     results, weights, ctx.key, link, *_ = inputs
     ctx.count, ctx.ticket = results.shape[0], output[1]
     ctx.save_for_backward(link, results if ctx.needs_input_grad[1] else None, weights)
 
 
-def _combine_gradients(ctx: Any, gradient: Tensor, _ticket: Any) -> Any:
+def _combine_gradients(ctx: Any, gradient: Tensor, *_: Any) -> Any:
     _, results, weights = ctx.saved_tensors
-    rows, by_weight = _combine_backward(gradient, ctx.key, ctx.ticket, ctx.count), None
+    (rows,), by_weight = (
+        kept(_combine_backward(gradient, ctx.key, ctx.ticket, ctx.count, None)),
+        None,
+    )
     if weights is not None:
         wide = rows.to(torch.promote_types(rows.dtype, torch.float32))
         if results is not None:
             by_weight = (wide * results.conj()).sum(dim=1).real.to(weights.dtype)
         rows = (wide * weights[:, None]).to(rows.dtype)
-    return rows, by_weight, None, _link(gradient), None, None
+    return rows, by_weight, None, _link(gradient), None, None, None
+
+
+def _add_flags(given: list[Any]) -> None:
+    x, _, weights, *_ = given
+    given[-3] |= RECORDING | BY_X * x.requires_grad | BY_WEIGHTS * weights.requires_grad
+
+
+def _add_training(given: list[Any]) -> None:
+    given[-2] |= any(each is not None and each.requires_grad for each in given[:2])
+
+
+def _tell_needs(operator: Any, add: Callable[[list[Any]], None]) -> None:
+    """Have `add` put in a call's arguments what autograd needs, just as it records that call.
+
+    Any earlier, a tracer may not know yet, and an exported program may be run on other inputs.
+    """
+    record = torch.library.get_kernel(operator._opoverload, "AutogradCPU")
+
+    def kernel(keys: Any, *arguments: Any) -> Any:
+        given = list(arguments)
+        if torch.is_grad_enabled():
+            add(given)
+        return record.call_boxed(keys, *given)
+
+    _library.impl(operator._opoverload, kernel, "AutogradCPU", with_keyset=True)
 
 
 dispatch.register_autograd(_dispatch_gradients, setup_context=_keep_dispatch)
 combine.register_autograd(_combine_gradients, setup_context=_keep_combine)
+_tell_needs(dispatch, _add_flags)
+_tell_needs(combine, _add_training)
 for _operator in dispatch, _dispatch_backward, combine, _combine_backward:
     keep_in_order(_operator)
