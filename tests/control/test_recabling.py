@@ -10,7 +10,7 @@ import pytest
 from benchmarks.service import link_bytes
 from tests.control.test_operator import HOSTS, SIZE, apply, bundle, drain, pinned, settled
 from timeweave.model.recabling import InDoubt, Recabling
-from timeweave.model.topology import Host, Link, Topology
+from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.remote.connection import Refused
 
 
@@ -174,3 +174,22 @@ def test_a_folder_with_its_own_topology_avoids_the_cable_that_it_means(service, 
     apply(service, bundle(*"BA"))
     service.command("job", "submit", "train", tmp_path)
     assert list(map(bool, carried(service))) == [True, False]
+
+
+def test_an_entry_with_no_index_avoids_the_cables_that_come_later(service, tmp_path):
+    def with_spine(topology):
+        links = (*topology.links, Link("l0", "s", 1), Link("l1", "s", 1))
+        return replace(topology, links=links, switches=(*topology.switches, Switch("s")))
+
+    workload = {
+        "collective": "all-to-all",
+        "size": SIZE,
+        "avoid_links": [{"from": "l1", "to": "l0"}],
+    }
+    (tmp_path / "workload.json").write_text(json.dumps(workload))
+    (tmp_path / "topology.json").write_bytes(with_spine(rated(25)).to_json())
+    apply(service, with_spine(rated(25, 25)))
+    service.command("job", "submit", "train", tmp_path)
+    for rates in ((25, 25), (40,), (50, 25, 100)):
+        apply(service, with_spine(rated(*rates)))
+        assert not any(carried(service)[: len(rates)])

@@ -116,3 +116,23 @@ def test_no_line_about_a_node_or_a_port_is_skipped(run, text, prefix):
 def test_other_text_is_reported(run):
     assert "skipped 1 lines of other text, first line 1: '$ sudo" in run("$ sudo x\n" + PORTS)[1]
     assert "skipped" not in run(RECORDS)[1]
+
+
+@pytest.mark.parametrize(
+    ("mark", "heading"),
+    [
+        (",", ["{rows},0,1,2,3"]),
+        (",", ["{rows}_rank,r0,r1,r2,r3"]),
+        (",", [",bytes,bytes,bytes,bytes", "{columns},0,1,2,3", "{rows},,,,"]),
+        (" ", ["{columns} 0 1 2 3", "{rows}"]),
+        (" ", ["{columns}Rank 0 1 2 3", "rank"]),
+        (" ", ["0 1 2 3", "{rows}"]),
+    ],
+)
+def test_a_pivot_is_refused_if_the_names_of_its_axes_say_that_rows_receive(tmp_path, mark, heading):
+    def pivot(**names):
+        return read(tmp_path, *(line.format(**names) for line in heading), *rows(mark, *"0123"))
+
+    assert pivot(rows="src", columns="dst") == [[0, 0]]
+    with pytest.raises(InputError, match="a row must be a sender"):
+        pivot(rows="dst", columns="src")

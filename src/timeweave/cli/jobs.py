@@ -77,7 +77,7 @@ def submit(
     """
     from timeweave.control.state.demands import request_for
     from timeweave.model.topology_file import FILE_NAMES, decode_topology
-    from timeweave.model.workload_file import load_run, load_workload
+    from timeweave.model.workload_file import avoided_pairs, load_run, load_workload
     from timeweave.remote.messages import Cluster
 
     cluster = service.call("GET", "/v1/cluster", into=Cluster)
@@ -85,9 +85,8 @@ def submit(
     topology = decode_topology(bytes(cluster.topology))
     workload = load_workload(workload_dir, None if has_own else topology)
     weight = weight or load_run(workload_dir, workload.topology).weight
-    request = msgspec.structs.replace(
-        request_for(workload, topology), weight=weight, wait=not no_wait
-    )
+    request = request_for(workload, topology, avoided_pairs(workload_dir))
+    request = msgspec.structs.replace(request, weight=weight, wait=not no_wait)
     service.show_job(service.call("PUT", _job_path(name), request, into=admin.JobInfo))
 
 

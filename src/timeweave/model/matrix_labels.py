@@ -61,20 +61,41 @@ def _could_number(word: str, count: int) -> bool:
 
 
 def require_senders_in_rows(
-    corner: Sequence[str], rows: Sequence[str], columns: Sequence[str], seating: Seating
+    corner: str, below: str, rows: Sequence[str], columns: Sequence[str], seating: Seating
 ) -> None:
-    """Refuses a table that says itself that it is the other way round."""
+    """Refuses a table that says itself that it is the other way round.
+
+    As pandas writes them, a corner names the rows, unless a line `below` it does: then the columns.
+    """
 
     def all_say(side: str, labels: Sequence[str]) -> bool:
         words = re.compile(rf"\s*({side})(?![a-z])", re.I)
         return bool(labels) and all(words.match(it) and it not in hosts for it in labels)
 
     hosts = set(seating.known_hosts)
-    turned = re.match(rf"\s*({_RECEIVER})s?[\W_]+({_SENDER})", " ".join(corner), re.I)
+    sides = _sides(corner)
+    turned = (_sides(below) or sides)[:1] == [_RECEIVER] or (bool(below) and sides == [_SENDER])
+    if sides == [_RECEIVER] and not below:
+        raise InputError(
+            f"its corner {corner[:80]!r} says that rows receive, but a row must be a sender; turn "
+            "it, or if the corner names the columns, write src/dst"
+        )
     require(
         not (turned or all_say(_RECEIVER, rows) or all_say(_SENDER, columns)),
         "its labels say that rows receive and columns send, but a row must be a sender; turn it",
     )
+
+
+def _sides(text: str) -> list[str]:
+    """The sides that a name mentions, in order: `dst_rank`, `FromHost`, `to/from`."""
+    words = re.findall(r"[A-Z]+(?![a-z])|[A-Z]?[a-z]+", text[: 2 * MAX_NAME_LENGTH])
+    more = {_SENDER: "send|tx", _RECEIVER: "recv|receive|rx|target"}
+    return [
+        side
+        for word in words
+        for side, others in more.items()
+        if re.fullmatch(rf"({side}|{others})(s|rank|host)?", word, re.I)
+    ]
 
 
 def _counts_ranks(numbers: Sequence[int]) -> bool:

@@ -73,7 +73,9 @@ def parse_table(text: str, seating: Seating) -> Table:
     if len(rows) != width - bool(labels) or len(rows) == 1:
         return Table(np.stack(rows), [], [])
     corner, columns = _heading(above, len(rows), labeller)
-    require_senders_in_rows(corner, labels, columns, seating)
+    is_index_name = bool(columns) and len(above[-1].cells) < len(columns)
+    below = above[-1].text if is_index_name else ""
+    require_senders_in_rows(" ".join(corner), below, labels, columns, seating)
     if not columns:
         _refuse_hidden_heading(lines[: body[0].number - 1], labels, len(rows), seating)
     return Table(np.stack(rows), labels, columns)

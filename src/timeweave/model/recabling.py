@@ -14,7 +14,7 @@ from __future__ import annotations
 
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Hashable, Iterable, Sequence
 from functools import cached_property
 from operator import eq, le
 from typing import NamedTuple
@@ -23,12 +23,16 @@ from timeweave.errors import InputError
 from timeweave.model.topology import Link, Topology
 
 Name = tuple[str, str, int]
-GONE = -1
+GONE = EVERY = -1  # as the answer of `follow`; and in a name, for all links between its ends
 _ADDRESS_BITS, _TWIN_BITS = 30, 14
 
 
 class InDoubt(InputError):
     """Its message follows a verb, such as `avoids`."""
+
+
+def is_named(link: Name, names: Container[Name]) -> bool:
+    return link in names or (*link[:2], EVERY) in names
 
 
 class Marks(NamedTuple):
@@ -92,7 +96,7 @@ class _Bundle:
 
     def follow(self, named: set[int]) -> set[int]:
         old, new, places = self._old, self._new, self.places
-        found = {it for it in named if it >= len(old)}  # an earlier release kept these by place
+        found = {it for it in named if it >= len(old) or it == EVERY}  # 0.3 kept them by place
         leaving: dict[Marks, list[bool]] = {}  # for each of some twins, whether it is named
         for place in named.intersection(range(len(old))):
             if places.get(place, GONE) != GONE:

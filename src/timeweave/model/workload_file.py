@@ -120,6 +120,11 @@ def load_calls(folder: PathLike, topology: Topology | None = None) -> Workload |
         return check_workload(workload)
 
 
+def avoided_pairs(folder: PathLike) -> list[tuple[str, str]]:
+    """The nodes between which it avoids every cable, however many there are."""
+    return [(it.tail, it.head) for it in _read(folder)[1].avoid_links if it.link is None]
+
+
 def load_run(folder: PathLike, topology: Topology | None = None) -> Run:
     path, file = _read(folder)
     faults = []

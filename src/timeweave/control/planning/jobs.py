@@ -228,7 +228,7 @@ class Jobs:
         with naming("no_relay"):
             no_relay = sorted(find_hosts(topology, request.no_relay))
         for link in request.avoid_links:
-            require(link in self._cluster.link_index, f"avoid_links: the cluster has no {link}")
+            require(self._cluster.links_named(link), f"avoid_links: the cluster has no {link}")
         matrix = request.matrix or b""
         demand = Demand(
             request.collective,

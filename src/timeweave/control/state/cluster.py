@@ -8,6 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from enum import IntEnum
+from itertools import count, takewhile
 from typing import Any
 
 import msgspec
@@ -20,7 +21,7 @@ from timeweave.control.state.records import ClusterSettings, Demand, Wiring
 from timeweave.errors import Unavailable
 from timeweave.model.documents import require
 from timeweave.model.names import find_host, named_links
-from timeweave.model.recabling import Recabling
+from timeweave.model.recabling import EVERY, Recabling
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
 from timeweave.remote.admin import HostInfo, NamedLink
@@ -253,8 +254,13 @@ class ClusterState:
         shunned[[index[host] for host in demand.no_relay if host in index]] = True
         shunned[[index[host] for host in demand.hosts]] = False
         factors = np.where(shunned[topology.tail] | shunned[topology.head], 0.0, factors)
-        factors[[self.link_index[k] for k in demand.avoid_links if k in self.link_index]] = 0
+        factors[[link for name in demand.avoid_links for link in self.links_named(name)]] = 0
         return factors
+
+    def links_named(self, name: NamedLink) -> list[int]:
+        places = count() if name[2] == EVERY else [name[2]]
+        names = takewhile(self.link_index.__contains__, ((*name[:2], it) for it in places))
+        return [self.link_index[it] for it in names]
 
     def drained_cables(self) -> list[str]:
         """With those of drained switches, and those that the topology lacks at present."""

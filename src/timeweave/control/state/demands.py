@@ -2,14 +2,17 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
+
 import numpy as np
 from msgspec.structs import asdict
 
 from timeweave.control.state.records import MESSAGE_COST_S, Demand
+from timeweave.errors import InputError
 from timeweave.model.documents import require
 from timeweave.model.matrix_file import check_matrix
 from timeweave.model.names import find_host, named_links
-from timeweave.model.recabling import GONE, Recabling
+from timeweave.model.recabling import EVERY, GONE, Recabling, is_named
 from timeweave.model.schedule_file import version_of
 from timeweave.model.topology import Topology
 from timeweave.model.workload import Workload
@@ -28,7 +31,7 @@ def workload_of(demand: Demand, topology: Topology, matrix: bytes) -> Workload:
         demand.size,
         _unpack_matrix(matrix, sum(demand.ranks)) if demand.matrix else None,
         demand.varying,
-        tuple(link for link, name in enumerate(links) if name in avoided),
+        tuple(link for link, name in enumerate(links) if is_named(name, avoided)),
         tuple(index for index, host in enumerate(hosts) if host.name in barred),
         demand.message_cost_s,
         demand.experts,
@@ -58,17 +61,23 @@ def demand_of(workload: Workload) -> tuple[Demand, bytes]:
     return demand, matrix
 
 
-def request_for(workload: Workload, cluster: Topology | None = None) -> JobRequest:
-    """The `cluster` may list its parallel cables otherwise than the workload's own topology."""
+def request_for(
+    workload: Workload, cluster: Topology | None = None, pairs: Iterable[tuple[str, str]] = ()
+) -> JobRequest:
+    """The `cluster` may list its parallel cables otherwise than the workload's own topology.
+
+    Between each of the `pairs`, every cable is avoided.
+    """
     demand, matrix = demand_of(workload)
     fields = asdict(demand)
     follow = Recabling(workload.topology, cluster or workload.topology).follow
-    fields["avoid_links"] = tuple(map(follow, demand.avoid_links))
-    for (tail, head, _), link in zip(demand.avoid_links, fields["avoid_links"], strict=True):
-        require(
-            link and link[2] != GONE,
-            f"avoid_links: nothing shows which link of the cluster {tail}->{head} is",
-        )
+    avoided = {(*pair[::way], EVERY) for pair in pairs for way in (1, -1)}
+    for name in (it for it in demand.avoid_links if (*it[:2], EVERY) not in avoided):
+        if (link := follow(name)) is None or link[2] == GONE:
+            ends = "->".join(name[:2])
+            raise InputError(f"avoid_links: nothing shows which link of the cluster {ends} is")
+        avoided.add(link)
+    fields["avoid_links"] = tuple(sorted(avoided))
     fields["matrix"] = matrix or None  # the bytes, where a demand has their hash
     del fields["matrix_size"]
     return JobRequest(**fields)
