@@ -74,7 +74,10 @@ def require_senders_in_rows(
 
     hosts = set(seating.known_hosts)
     sides = _sides(corner)
-    turned = (_sides(below) or sides)[:1] == [_RECEIVER] or (bool(below) and sides == [_SENDER])
+    if below and len(sides) < 2:
+        turned = _sides(below)[:1] == [_RECEIVER] or sides == [_SENDER]
+    else:
+        turned = sides[:1] == [_RECEIVER]
     if sides == [_RECEIVER] and not below:
         raise InputError(
             f"its corner {corner[:80]!r} says that rows receive, but a row must be a sender; turn "
