@@ -136,3 +136,11 @@ def test_a_schedule_is_found_just_when_they_do(plan):
         else:
             with pytest.raises(InputError, match=r"route|reach"):
                 plan(check_workload(job))
+
+
+def test_a_job_that_waits_for_a_silent_relay_takes_a_better_schedule_and_then_rests(service):
+    apply(service, LINE)
+    script = service.script("plan", 2 * SIZE, "raise")
+    assert service.submit("train", size=2 * SIZE, hosts=["h0", "h1"]).fallback
+    script.unlink()
+    assert not service.settle(timeout_s=30)["train"].fallback
