@@ -227,8 +227,8 @@ and `explain` and `bench` for a step's own routing.
 1. An all-gather tells how many tokens each rank has for each host. It carries a small call's routing too. A larger call's routing
    takes a further all-to-all.
 2. Each agent applies the rule to its own host's tokens, and starts sending before it has laid out all of them.
-3. In a combine, sums wait in at most `relay_buffer_bytes`, so a larger call runs in parts. A routing that crowds one part past
-   the buffer gets the memory that it needs.
+3. In a combine, sums wait in at most `relay_buffer_bytes`, so a larger call runs in parts. Each call deals its tokens to them anew, so
+   [no routing crowds one](bugs/crowded-combine.md).
 
 ## PyTorch
 

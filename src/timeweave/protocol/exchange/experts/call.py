@@ -7,6 +7,7 @@ from functools import lru_cache
 
 import msgspec
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from timeweave.model.documents import require
 from timeweave.model.experts import Experts
@@ -25,11 +26,13 @@ class TokenCall:
         firsts: Sequence[int],
         lengths: Sequence[int],
         dtype: str = "",
+        label: str = "",
     ) -> None:
         """Each of the host's ranks gives words: the first rank's start with the routing, and the
         rest are its own tokens' sides. `lengths` are those of the inputs, and then of the outputs.
         """
         self.firsts, self.lengths, self.dtype = firsts, lengths, dtype
+        self.salt = xxh3_64_intdigest(label.encode()) >> 1  # it names the step of the routing
         routing = self.routing = Routing(words[0], firsts[-1])
         self.sides = [each.view(np.uint8).data for each in (words[0][routing.length :], *words[1:])]
         self.whole_bytes = routing.row_bytes + routing.side_bytes

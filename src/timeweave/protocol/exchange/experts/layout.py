@@ -2,7 +2,8 @@
 
 Every stream runs evenly through the whole step, so both stages keep their links busy at once. A
 step has laps, which no frame spans, and a lap has rounds. A token's number says in which it
-travels. Both ends of a stream know all of its tokens, and so derive the same frames.
+travels, shuffled by the call's salt where laps must fit in a ring.
+Both ends of a stream know all of its tokens, and so derive the same frames.
 
 A relay's onward frames must hold tokens that reach it at about the same time. So a stream to a
 relay is cut at each round, not after a fixed number of tokens: then the host beyond the relay,
@@ -47,7 +48,7 @@ _MALFORMED = "the tokens' routing is malformed: it does not fit the buffers"
 
 native = ctypes.CDLL(str(Path(__file__).with_name("native.so")))
 native.free_tables.restype, native.free_tables.argtypes = None, (ctypes.c_void_p,) * 2
-_Fields = ctypes.c_int64 * 27  # Layout, in native/layout.h
+_Fields = ctypes.c_int64 * 28  # Layout, in native/layout.h
 
 
 class _Results:
@@ -122,7 +123,7 @@ def lay_out(
     given = [array("q", each) for each in (starts, firsts, domains, bases)]
     sizes = routing.top_k, len(routing.records), whole, frame_rows, room_rows, parts, laps, rounds
     addresses = routing.records.ctypes.data, *(each.buffer_info()[0] for each in given)
-    manner = combine, credited, min(THREADS, parts), first_part, end_part
+    manner = combine, credited, call.salt, min(THREADS, parts), first_part, end_part
     fields = _Fields(len(domains), me, *sizes, *manner, *addresses)
     problem, results = native.lay_out(fields), _Results(fields[:])
     if problem:

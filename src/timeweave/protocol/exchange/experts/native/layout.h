@@ -28,7 +28,7 @@ enum { DONE, MALFORMED, NO_MEMORY };
 /* layout.py mirrors this. A part has whole laps, and a lap has whole rounds. */
 typedef struct {
     int64_t hosts, me, top_k, record_count, whole_bytes, frame_rows, room_rows;
-    int64_t parts, laps, rounds, combine, credited, threads;
+    int64_t parts, laps, rounds, combine, credited, salt, threads;
     int64_t first_part, end_part;    /* of this instalment; other parts' tokens are only counted */
     const uint8_t *records;          /* as in model/routing.py; a client may be changing them */
     const int64_t *starts;           /* each rank's first token, and the end */

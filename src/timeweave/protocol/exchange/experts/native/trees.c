@@ -10,14 +10,37 @@ typedef volatile struct __attribute__((packed)) {
     uint16_t targets[];
 } Record;
 
-static int64_t phase_of(int64_t token) { return token * GOLDEN & (WHOLE - 1); }
+static uint64_t mix(uint64_t bits) {
+    bits *= 0x9E3779B97F4A7C15, bits ^= bits >> 29;
+    bits *= 0xBF58476D1CE4E5B9, bits ^= bits >> 29;
+    return bits;
+}
+
+/* A permutation of the numbers below `count`. Each round permutes those below a power of two. */
+static uint64_t shuffle(uint64_t number, uint64_t count, uint64_t key) {
+    int bits = 64 - __builtin_clzll(count);
+    do
+        for (int round = 0; round < 3; round++) {
+            number = (number * 0x2545F4914F6CDD1D + (key >> 16 * round)) & ((UINT64_C(1) << bits) - 1);
+            number ^= number >> (bits + 1) / 2;
+        }
+    while (number >= count);
+    return number;
+}
+
+/* Where laps must fit in a ring, each call deals a host's phases anew, so no routing crowds a lap. */
+static uint32_t phase_of(const Layout *layout, int64_t token, int64_t source) {
+    int64_t first = layout->starts[layout->firsts[source]], end = layout->starts[layout->firsts[source + 1]];
+    if (layout->credited && token >= first && token < end) {
+        uint64_t key = mix((uint64_t)(layout->salt ^ (source + 1)));
+        token = (int64_t)(shuffle((uint64_t)(token - first), (uint64_t)(end - first), key) + (key >> 33));
+    }
+    return (uint32_t)(token * GOLDEN & (WHOLE - 1));
+}
 
 /* A domain's relay for a token is the destination for which this is least. */
 static uint64_t claim(uint64_t token, uint64_t host) {
-    uint64_t mixed = (token << HOST_BITS) + host;
-    mixed *= 0x9E3779B97F4A7C15, mixed ^= mixed >> 29;
-    mixed *= 0xBF58476D1CE4E5B9, mixed ^= mixed >> 29;
-    return mixed >> (64 - HASH_BITS) << HOST_BITS | host;
+    return mix((token << HOST_BITS) + host) >> (64 - HASH_BITS) << HOST_BITS | host;
 }
 
 /* A token from far away matters to this host's domain, and one from near only to its own ranks. */
@@ -60,7 +83,7 @@ static bool prepare(Work *work) {
 
 /* A token as it is being added. Its round counts from its part's first. */
 typedef struct {
-    int64_t number, source, round;
+    int64_t number, source, phase, round;
     int host_count;
     uint16_t hosts[MAX_TOP_K]; /* that matter, ascending */
 } Token;
@@ -123,7 +146,7 @@ static inline __attribute__((always_inline)) void add_tree(const Work *work, Chu
     }
     set[0] &= ~UINT64_C(1);
 
-    int64_t phase = phase_of(token->number), part = phase * layout->parts >> PHASE_BITS;
+    int64_t phase = token->phase, part = phase * layout->parts >> PHASE_BITS;
     Tree *tree = (Tree *)chunk->ends[part];
     uint32_t *row = tree->rest;
     if (kind == OWN) *row++ = ranks << CHUNK_BITS | (uint32_t)chunk->bases[ranks]++;
@@ -154,8 +177,8 @@ static inline void count_rows(const Work *work, Chunk *chunk, Record *record, bo
     }
 }
 
-static bool is_in_instalment(const Layout *layout, int64_t token) {
-    int64_t part = phase_of(token) * layout->parts >> PHASE_BITS;
+static bool is_in_instalment(const Layout *layout, int64_t phase) {
+    int64_t part = phase * layout->parts >> PHASE_BITS;
     return part >= layout->first_part && part < layout->end_part;
 }
 
@@ -165,12 +188,14 @@ static void find_in_chunk(Work *work, int64_t index) {
     int64_t total = starts[firsts[layout->hosts]], stride = (int64_t)sizeof(Record) + 2 * layout->top_k;
     int64_t count = layout->record_count - index * CHUNK, room[MAX_PARTS] = {0};
     const uint8_t *records = layout->records + index * CHUNK * stride;
-    uint32_t numbers[CHUNK];
+    uint32_t numbers[CHUNK], phases[CHUNK];
     Chunk chunk = work->chunks[index];
     count = count < CHUNK ? count : CHUNK;
-    for (int64_t i = 0; i < count; i++) {
+    for (int64_t i = 0, source = 0; i < count; i++) {
         numbers[i] = ((Record *)(records + i * stride))->number;
-        room[phase_of(numbers[i]) * layout->parts >> PHASE_BITS] += (int64_t)sizeof(Tree) / 4 + layout->top_k + 1;
+        while (numbers[i] < total && numbers[i] >= starts[firsts[source + 1]]) source++;
+        phases[i] = phase_of(layout, numbers[i], source);
+        room[phases[i] * layout->parts >> PHASE_BITS] += (int64_t)sizeof(Tree) / 4 + layout->top_k + 1;
     }
     for (int64_t part = layout->first_part; part < layout->end_part; part++)
         chunk.ends[part] = chunk.trees[part] = work->trees + atomic_fetch_add(&work->taken_words, room[part]);
@@ -186,7 +211,7 @@ static void find_in_chunk(Work *work, int64_t index) {
         while (token.number >= starts[firsts[token.source + 1]]) token.source++;
         int kind = token.source == layout->me ? OWN : domains[token.source] == domains[layout->me] ? NEAR : FAR;
         Record *record = (Record *)(records + i * stride);
-        if (!is_in_instalment(layout, token.number)) count_rows(work, &chunk, record, kind == OWN, latest, (uint16_t)(i + 1));
+        if (!is_in_instalment(layout, token.phase = phases[i])) count_rows(work, &chunk, record, kind == OWN, latest, (uint16_t)(i + 1));
         else if (work->words[kind] == 1) add_tree(work, &chunk, record, &token, kind, 1);
         else add_tree(work, &chunk, record, &token, kind, work->words[kind]);
     }
