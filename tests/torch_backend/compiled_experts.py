@@ -9,8 +9,10 @@ import traceback
 from datetime import timedelta
 from functools import partial
 
+import pytest
 import torch
 import torch.distributed as dist
+from torch.autograd import forward_ad
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 
@@ -241,6 +243,20 @@ def rank_whose_empty_inputs_need_no_gradient(group):
     check(group, model, partial(compiled, fullgraph=False), counts=[(0, 5)])
 
 
+@case
+def compiled_autograd(group):
+    with torch._dynamo.compiled_autograd._enable(torch.compile(backend=sys.argv[1])):
+        check(group, Model(lambda first, second, x: first(x)), counts=[(5, 300)] * 2)
+
+
+@case
+def forward_mode_is_refused(group):
+    layer = Layer()
+    layer.group = group
+    with torch.no_grad(), forward_ad.dual_level(), pytest.raises(NotImplementedError):
+        layer(forward_ad.make_dual(torch.ones(3, WIDTH), torch.ones(3, WIDTH)))
+
+
 if __name__ == "__main__":
     torch.set_num_threads(1)
     dist.init_process_group("timeweave")
@@ -251,7 +267,7 @@ if __name__ == "__main__":
             CASES[name](own_group)
             dist.barrier(own_group)
             print(f"right: {name}\n", end="", flush=True)
-        except Exception:
+        except (Exception, pytest.fail.Exception):
             print(f"wrong: {name}\n{traceback.format_exc()}", file=sys.stderr, flush=True)
             own_group.abort()
     dist.barrier()

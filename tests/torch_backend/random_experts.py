@@ -12,6 +12,7 @@ from functools import partial
 import torch
 import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
+from torch._prims_common import clone_preserve_strides
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 
 from timeweave.client.torch import experts
@@ -169,7 +170,9 @@ class Program(torch.nn.Module):
             torch.randn(count, WIDTH, requires_grad=trained)
             for count, trained in zip(counts, self.trained, strict=True)
         ]
-        hooks = torch.autograd.graph.saved_tensors_hooks(torch.clone, lambda saved: saved)
+        hooks = torch.autograd.graph.saved_tensors_hooks(
+            clone_preserve_strides, lambda saved: saved
+        )
         self.zero_grad()
         hooks = hooks if self.offloads else contextlib.nullcontext()
         with hooks, torch.set_grad_enabled(not self.infers):

@@ -25,6 +25,8 @@ CASES = [
     "equal_calls_and_unused_results",
     "frozen_layers_with_an_idle_rank",
     "rank_whose_empty_inputs_need_no_gradient",
+    "compiled_autograd",
+    "forward_mode_is_refused",
 ]
 needs_inductor = pytest.mark.skipif(not shutil.which("g++"), reason="it needs a C++ compiler")
 

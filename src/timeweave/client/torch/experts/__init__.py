@@ -16,11 +16,13 @@ from torch.fx.experimental.symbolic_shapes import statically_known_true
 
 from timeweave.client.experts.arguments import read_placement
 from timeweave.client.experts.handle import Handle
-from timeweave.client.torch.experts import operators
+from timeweave.client.torch.experts import operators, patches
 from timeweave.client.torch.experts.keys import find
 from timeweave.client.torch.experts.operators import RECORDING
 from timeweave.client.torch.experts.ordering import kept
 from timeweave.errors import InputError
+
+patches.install()
 
 # It puts a call in the graph of a rank that needs no gradient, for the sake of those that do.
 with torch.inference_mode(False):

@@ -16,6 +16,7 @@ import numpy as np
 import torch
 from torch import Tensor
 from torch._C._distributed_c10d import _resolve_process_group
+from torch.autograd import forward_ad
 
 from timeweave.client.experts.arguments import read_placement
 from timeweave.client.experts.calls import TokenCalls
@@ -260,6 +261,10 @@ def _add_training(given: list[Any]) -> None:
     given[-2] |= any(each is not None and each.requires_grad for each in given[:2])
 
 
+def _has_tangent(argument: Any) -> bool:
+    return isinstance(argument, Tensor) and forward_ad.unpack_dual(argument).tangent is not None
+
+
 def _tell_needs(operator: Any, add: Callable[[list[Any]], None]) -> None:
     """Have `add` put in a call's arguments what autograd needs, just as it records that call.
 
@@ -269,6 +274,8 @@ def _tell_needs(operator: Any, add: Callable[[list[Any]], None]) -> None:
 
     def kernel(keys: Any, *arguments: Any) -> Any:
         given = list(arguments)
+        if forward_ad._current_level >= 0 and any(map(_has_tangent, given)):
+            raise NotImplementedError("dispatch and combine have no forward-mode derivatives")
         if torch.is_grad_enabled():
             add(given)
         return record.call_boxed(keys, *given)

@@ -15,14 +15,11 @@ from typing import Any
 
 import torch
 from torch import Tensor
-from torch._C import DispatchKey
-from torch._functorch._aot_autograd import graph_capture
 from torch._functorch._aot_autograd.utils import _is_tangent
 from torch._guards import detect_fake_mode
-from torch._higher_order_ops.invoke_subgraph import invoke_subgraph
 from torch._inductor import ir, lowering
 from torch._prims_common import clone_preserve_strides
-from torch.fx import GraphModule, Interpreter, Node
+from torch.fx import GraphModule, Node
 from torch.fx.node import has_side_effect
 from torch.library import custom_op
 from torch.utils._pytree import tree_map_only
@@ -72,7 +69,7 @@ def _lower_as_collective(overload: Any) -> None:
     lowering.register_lowering(overload, type_promotion_kind=None)(lower)
 
 
-def _makes_calls(module: Any) -> bool:
+def makes_calls(module: Any) -> bool:
     return isinstance(module, GraphModule) and any(
         node.target in _ordered or _subgraphs(module, node)
         for node in module.graph.nodes
@@ -83,7 +80,7 @@ def _makes_calls(module: Any) -> bool:
 def _subgraphs(module: GraphModule, node: Node) -> list[GraphModule]:
     """Those of a node such as `cond` that make calls."""
     names = [each.target for each in node.all_input_nodes if each.op == "get_attr"]
-    return list(filter(_makes_calls, (operator.attrgetter(name)(module) for name in names)))
+    return list(filter(makes_calls, (operator.attrgetter(name)(module) for name in names)))
 
 
 def _tensors(nodes: Any) -> list[Node]:
@@ -94,7 +91,7 @@ def _pass_of(node: Node) -> str | None:
     return node.meta.get("partitioner_tag")
 
 
-class _Chain:
+class Chain:
     """Makes each call in a graph depend on the one before it."""
 
     def __init__(self, module: GraphModule) -> None:
@@ -123,7 +120,7 @@ class _Chain:
                     given.meta["saved_tensor_with_no_vc_check"] = True
         elif subgraphs := _subgraphs(self._module, node):
             for subgraph in subgraphs:
-                _Chain(subgraph).link_all()
+                Chain(subgraph).link_all()
             self._hold_back(node)
         else:
             return
@@ -156,31 +153,8 @@ class _Chain:
         return node
 
 
-def _create_graph(*given: Any, create: Any = graph_capture._create_graph, **named: Any) -> Any:
-    """AOTAutograd traces both passes with this, before anything is optimized."""
-    if _makes_calls(module := create(*given, **named)):
-        _Chain(module).link_all()
-    return module
-
-
-def _invoke_region(
-    region: Any,
-    name: Any,
-    *operands: Any,
-    invoke: Any = invoke_subgraph.py_kernels[DispatchKey.Autograd],
-) -> Any:
-    """A `nested_compile_region` that makes calls becomes part of its caller's graph."""
-    if _makes_calls(region):
-        return Interpreter(region).run(*operands)
-    return invoke(region, name, *operands)
-
-
 _keep.register_fake(lambda tensors: new_baton())
 _delay.register_fake(lambda tensor, after: clone_preserve_strides(tensor))
 has_side_effect(_keep._opoverload)
 _lower_as_collective(_keep._opoverload)
 _lower_as_collective(_delay._opoverload)
-# PyTorch's hooks for passes are the user's settings, and come after it has removed dead code.
-graph_capture._create_graph = _create_graph
-invoke_subgraph.py_kernels[DispatchKey.Autograd] = _invoke_region
-invoke_subgraph._dispatch_cache.clear()
