@@ -1,10 +1,14 @@
-# A short cut during the root's restart fails the group as a death
+# A short cut during the root's restart failed the group as a death
 
-**Open.** Found by a tester, a model that had written none of the code. A host was cut off for 12 s, and the root's agent restarted in order
-meanwhile. 0.3.0 has it too. No fix has been tried.
+A tester, which was a model that had written none of the code, found it. 0.3.0 has it too.
 
-**Cause.** A stopping root waits 8 s for members that it has not told. One that misses that meets the new incarnation, and its client does
-not ask the controllers whether the others are resuming.
+**How it showed.** A host was cut off for 12 s, and the root's agent restarted in order meanwhile. The host called that agent dead.
 
-**Test.** `test_a_host_that_is_cut_off_while_the_root_restarts_does_not_call_it_dead` in `tests/client/test_restarts.py`, which is expected
-to fail.
+**Cause.** A stopping agent waits 8 s for hosts that it has not told. One that missed that met the new incarnation, and knew no better.
+
+**Fix.** A client that is told that an agent has gone asks the leader whether one of the group's stopped in order, or other ranks are
+resuming. If so, it resumes too.
+
+**Cost.** A request before a dead agent is reported. If no controller answers, that error comes 1 s later.
+
+**Test.** `test_a_host_that_is_cut_off_while_the_root_restarts_does_not_call_it_dead` in `tests/client/test_restarts.py`.

@@ -1,10 +1,15 @@
-# A live rank is called exited if the leader is slow during its agent's restart
+# A live rank was called exited if the leader was slow during its agent's restart
 
-**Open.** Found by a tester, a model that had written none of the code. The false exit then fails further restarts for 30 s. 0.3.0 was
-right. No fix has been tried.
+A tester, which was a model that had written none of the code, found it. It was a regression.
 
-**Cause.** The fix for [a restarting host's kill](kill-of-restarting-host.md) takes a closed connection and 2.5 s of silence for an exit. A
-live client closes it whenever a request takes over 1 s, and hearing the rank again does not take the exit back
-(`control/groups/deaths.py`).
+**How it showed.** The resumption failed, and the false exit then failed further restarts for 30 s.
 
-**Test.** `test_a_rank_that_is_heard_again_has_not_exited` in `tests/control/test_deaths.py`, which is expected to fail.
+**Cause.** The fix for [a restarting host's kill](kill-of-restarting-host.md) took a closed connection and 2.5 s of silence for an exit. A
+live client closed it whenever a request took over 1 s, and hearing the rank again did not take the exit back.
+
+**Fix.** Taking it back is not enough, since by then the calls have failed. So a live rank no longer closes such a connection, answered or
+not, until its launch has a next generation. If something between them does, any later word of the rank takes the exit back.
+
+**Cost.** Up to 32 open connections for a rank with no agent, while the leader does not answer.
+
+**Test.** Both tests in `tests/control/test_deaths.py`.

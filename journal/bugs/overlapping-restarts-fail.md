@@ -1,10 +1,11 @@
-# Two orderly restarts that overlap fail a call
+# Two orderly restarts that overlapped failed a call
 
-**Open.** Found by a tester, a model that had written none of the code. One agent was away from 0 to 14 s, and another from 12 to 27 s.
-Calls failed at 24 s. 0.3.0 has it too.
+A tester, which was a model that had written none of the code, found it. 0.3.0 has it too.
 
-**Cause.** A rank with no agent drops the answer to its request for time, so it times the second absence from the first.
+**How it showed.** One agent was away from 0 to 14 s, and another from 12 to 27 s. Calls failed at 24 s.
 
-**To try.** No fix has been tried. Read `silent_s` from that answer too.
+**Cause.** A rank with no agent dropped the answer to its request for time, so it timed the second absence from the first.
 
-**Test.** `test_two_restarts_that_overlap_fail_no_call` in `tests/client/simulation/test_open_bugs.py`, which is expected to fail.
+**Fix.** It reads that answer, as for [a kill during a restart](kill-in-restart-holds-reform.md).
+
+**Test.** `test_two_restarts_that_overlap_fail_no_call` in `tests/client/simulation/test_resuming.py`.

@@ -197,7 +197,6 @@ def test_a_death_is_reported_soon_while_the_group_resumes(bed, victim):
                 group.close()
 
 
-@pytest.mark.xfail(raises=CollectiveError, reason="the host never hears of the restart")
 def test_a_host_that_is_cut_off_while_the_root_restarts_does_not_call_it_dead(tmp_path):
     with (
         api.up(star(1, 1, 1, 1), tmp_path, slowdown=100, workers=1) as shaped,

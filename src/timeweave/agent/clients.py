@@ -341,8 +341,8 @@ class Connection:
         anchor = request.anchor if request else None
         if self._sounding and self._sounding.anchor != anchor:
             self._stop_sounding()
-        if request and anchor:
-            self._sounding = self._sounding or Sounding(self._door, request, anchor)
+        if anchor:
+            self._sounding = self._sounding or Sounding(self._door, anchor)
             self._sounding.tell(tell)
         else:
             tell(None)

@@ -16,6 +16,7 @@ from pathlib import Path
 from timeweave.agent.clients import BUSY_S, Connection
 from timeweave.agent.presence import Reporter
 from timeweave.agent.sockets import accept_forever
+from timeweave.agent.sounding import Soundings
 from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Membership
@@ -84,7 +85,7 @@ class Door:
 
     def open(self, node: Node, prepare: Callable[[Membership], Awaitable[None]]) -> None:
         self.node, self.prepare = node, prepare
-        self.reporter.start(node.services.processes)
+        self.reporter.start(node.services.processes, Soundings(self))
         for listener in self._listeners:
             accept_forever(listener, lambda sock: self.connections.add(Connection(sock, self)))
 

@@ -19,6 +19,7 @@ import msgspec
 from cachetools import TTLCache
 
 from timeweave.agent.beacon import Beacon, Watch
+from timeweave.agent.sounding import Soundings
 from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Membership
@@ -27,9 +28,9 @@ from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.remote.connection import Controllers
 from timeweave.remote.rendezvous import (
     PRESENCE_PATH,
-    Abandoned,
     Holding,
     Presence,
+    PresenceAnswer,
     Seated,
     family_of,
     launch_name,
@@ -94,8 +95,8 @@ class Reporter:
         self._sending = False
         self._timer: asyncio.TimerHandle | None = None
 
-    def start(self, processes: Processes) -> None:
-        self._processes, self._started_s = processes, time.monotonic()
+    def start(self, processes: Processes, soundings: Soundings) -> None:
+        self._processes, self._soundings, self._started_s = processes, soundings, time.monotonic()
         with contextlib.suppress(OSError, msgspec.DecodeError):
             bequests = msgspec.msgpack.decode(self._file.read_bytes(), type=list[_Bequest])
             self._file.unlink()
@@ -182,6 +183,7 @@ class Reporter:
             if its.generation or each.ended or each.troubled or isinstance(each, Heir)
         }
         if not self._disturbed and not self._exits:
+            self._soundings.follow([])
             return
         self.wake()
         urgent = any(each.ended or each.troubled for each, _ in clients)
@@ -196,8 +198,11 @@ class Reporter:
             exits = [
                 Seated(e.membership.group, e.membership.generation, e.ranks) for e in self._exits
             ]
-            report, self._exits = Presence(self._host, seats, exits), []
+            soundings, self._exits = self._soundings, []
+            report = Presence(self._host, seats, exits, soundings.incarnation, soundings.look())
             crew.run(self._send, report).add_done_callback(lambda sent: self._tell(sent.result()))
+        elif not seats:
+            self._soundings.follow([])
 
     def _watch_heirs(self, clients: dict[str, Holder]) -> None:
         for heir in self._heirs.copy():
@@ -215,18 +220,19 @@ class Reporter:
         self._heirs.remove(heir)
         self._processes.detach(heir)  # type: ignore[arg-type]
 
-    def _send(self, report: Presence) -> list[Abandoned]:
+    def _send(self, report: Presence) -> PresenceAnswer:
         try:
             return self._controllers.call(
-                "POST", PRESENCE_PATH, report, into=list[Abandoned], timeout_s=2 * REPORT_S
+                "POST", PRESENCE_PATH, report, into=PresenceAnswer, timeout_s=2 * REPORT_S
             )
         except (TimeweaveError, MemoryError, msgspec.DecodeError):
-            return []
+            return PresenceAnswer()
         finally:
             self._sending = False
 
-    def _tell(self, abandoned: list[Abandoned]) -> None:
-        reasons = {(group, generation): reason for group, generation, reason in abandoned}
+    def _tell(self, answer: PresenceAnswer) -> None:
+        self._soundings.follow(answer.anchors if self._disturbed else [])
+        reasons = {(group, generation): reason for group, generation, reason in answer.abandoned}
         for each in list(self._clients) if reasons else ():
             if (its := each.membership) and (reason := reasons.get((its.group, its.generation))):
                 each.give_up(reason)

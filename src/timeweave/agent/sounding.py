@@ -1,16 +1,16 @@
-"""Answers a reform's question for one joining client: does this host reach the anchor?"""
+"""Does this host reach an anchor? A reform asks once, and a resumption that waits keeps asking."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
 from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Member, Membership
 from timeweave.protocol.liveness.contact import ContactTest
-from timeweave.remote.rendezvous import Anchor, Join
+from timeweave.remote.rendezvous import Anchor, Contact
 
 if TYPE_CHECKING:
     from timeweave.agent.door import Door
@@ -20,11 +20,12 @@ LOOK_S = 0.005
 
 
 class Sounding:
-    def __init__(self, door: Door, request: Join, anchor: Anchor) -> None:
+    def __init__(self, door: Door, anchor: Anchor) -> None:
         self.anchor, self._door = anchor, door
         self._test: ContactTest | None = None
         self._is_here = anchor.host == door.node.site.host
-        self._start = asyncio.create_task(self._begin(request))
+        self._start = asyncio.create_task(self._begin())
+        self._since_s = asyncio.get_running_loop().time()
         self._telling: asyncio.Task[None] | None = None
 
     def tell(self, listener: Callable[[bool | None], object]) -> None:
@@ -39,6 +40,17 @@ class Sounding:
 
         self._telling = asyncio.create_task(wait())
 
+    def look(self) -> Contact:
+        """Once it has been reached, the next try begins."""
+        now_s = asyncio.get_running_loop().time()
+        contact = Contact(self.anchor.incarnation, self._reached, now_s - self._since_s)
+        if contact.reached:
+            self._since_s = now_s
+            if test := self._test:
+                self._try()
+                test.close()
+        return contact
+
     def close(self) -> None:
         for task in filter(None, (self._start, self._telling)):
             task.cancel()
@@ -50,10 +62,35 @@ class Sounding:
     def _reached(self) -> bool | None:
         return self._is_here or (self._test.reached if self._test else None)
 
-    async def _begin(self, request: Join) -> None:
-        host, incarnation, survivors, fresh, _ = self.anchor
+    async def _begin(self) -> None:
+        host, incarnation, _, fresh, _ = self.anchor
         members = tuple(Member(*agent, ()) for agent in ((host, incarnation), *fresh))
         with contextlib.suppress(TimeweaveError):  # then this host has no evidence to give
-            await self._door.prepare(Membership(request.job, request.group, 0, members))
+            await self._door.prepare(Membership("", "", 0, members))
             if not self._is_here and host in self._door.node.site.fabric.topology.index:
-                self._test = self._door.node.test_contact((host, incarnation), survivors)
+                self._try()
+
+    def _try(self) -> None:
+        host, incarnation, survivors, *_ = self.anchor
+        self._test = self._door.node.test_contact((host, incarnation), survivors)
+
+
+class Soundings:
+    """Those that the controllers have last asked this agent to keep up."""
+
+    def __init__(self, door: Door) -> None:
+        self._door = door
+        self._running: dict[Anchor, Sounding] = {}
+
+    @property
+    def incarnation(self) -> int:
+        return self._door.node.site.incarnation
+
+    def follow(self, anchors: Sequence[Anchor]) -> None:
+        before = self._running
+        self._running = {it: before.get(it) or Sounding(self._door, it) for it in anchors}
+        for anchor in before.keys() - self._running.keys():
+            before[anchor].close()
+
+    def look(self) -> list[Contact]:
+        return [each.look() for each in self._running.values()]

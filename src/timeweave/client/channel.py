@@ -27,7 +27,7 @@ from timeweave.client.agent_socket import AgentSocket, decode
 from timeweave.client.bell import Bell
 from timeweave.client.deadline import Deadline
 from timeweave.client.hazards import Hazards
-from timeweave.client.joining import Admission, Seat
+from timeweave.client.joining import GREETING_S, Admission, Seat
 from timeweave.client.ledger import Ledger
 from timeweave.client.nesting import is_nested
 from timeweave.client.operations import Operation, Programs
@@ -35,6 +35,7 @@ from timeweave.client.pending import Pending
 from timeweave.client.resuming import Resumption
 from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.membership import Departure
+from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
 from timeweave.remote.rendezvous import sendable
 
 TICK_S = 0.5  # how often the group's thread looks at an idle connection
@@ -96,6 +97,7 @@ class Channel:
         self.failure: str | None = None  # from FAILING on
         self.unreachable: tuple[str, ...] = ()
         self.departure = Departure.NONE
+        self.fault_s = math.inf  # from FAILING on: when the trouble that led to it began
         self.failed_calls = 0
         self.on_failure: Callable[[], object] | None = None  # it must not block
         self._attempt: Resumption | None = None  # while it is RESUMING
@@ -454,6 +456,10 @@ class Channel:
         if unused and time.monotonic() < doubt_until_s:
             clocks.doubt_until_s = 0.0  # once is enough
             return True
+        # The word of a restart does not reach a host that is cut off meanwhile.
+        may_ask = not self._wishes.reason and self._deadline.left_s > 2 * GREETING_S
+        if verdict.agent_gone and may_ask and self.seat.has_missed_a_restart():
+            return True
         if not self.is_new_subgroup:
             return False
         ancestors = self._ancestors()
@@ -490,6 +496,7 @@ class Channel:
             self._resume(attempt.admission)
         else:
             verdict.reason += f", and the group could not resume: {problem or attempt.problem}"
+            verdict.unreachable = attempt.unreachable or verdict.unreachable
             verdict.departure = (
                 wishes.departure if wishes.reason else attempt.joiner.answer.departure
             )
@@ -507,6 +514,7 @@ class Channel:
             if settled_step > ledger.committed:
                 self._deadline.called_s = time.monotonic()
             ledger.rewind(settled_step)
+            ledger.resumed_in = self.seat.membership
             self._enter(RUNNING)
             carried = self._deadline.resume(bool(ledger.unsent), all_called > settled_step)
             clocks.doubt_until_s = min(clocks.doubt_until_s, time.monotonic() + DOUBT_S)
@@ -531,6 +539,9 @@ class Channel:
         reason = reason or f"the agent of host {self.agent.host} died"
         with self._lock:
             calls = list(self.ledger.open)
+            self.fault_s = time.monotonic() - max(CLIENT_GIVES_UP_S - self._deadline.left_s, 0)
+            if self._attempt:
+                self.fault_s = min(self.fault_s, self._attempt.silent_since_s)
             self.failed_calls += len(calls)
             self.unreachable = self.ledger.unreachable = verdict.unreachable if verdict else ()
             if verdict and not self._wishes.reason:

@@ -12,8 +12,8 @@ from typing import NamedTuple
 from xxhash import xxh3_64_intdigest
 
 from timeweave.client.errors_met import Book
-from timeweave.client.joining import Seat
 from timeweave.client.ledger import Ledger
+from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import Message, Question, SubgroupProgress
 
 MAX_ENDED = 32  # generations that are remembered after their end
@@ -23,20 +23,20 @@ MAX_REPORTED = 128
 class Descendant(NamedTuple):
     """A subgroup, from one of its reforms to the next."""
 
-    seat: Seat
+    first: Membership
+    own_ranks: int
     ledger: Ledger
 
     @property
     def key(self) -> int:
-        first = self.seat.first
-        return xxh3_64_intdigest(f"{first.group} {first.generation}".encode()) >> 2
+        return xxh3_64_intdigest(f"{self.first.group} {self.first.generation}".encode()) >> 2
 
     def report(self) -> SubgroupProgress:
         ended = self.ledger.has_ended  # first, so that it is not said of an earlier progress
-        return SubgroupProgress(self.key, self.ledger.progress, ended, len(self.seat.ranks))
+        return SubgroupProgress(self.key, self.ledger.progress, ended, self.own_ranks)
 
     def question(self, message: Message | None = None) -> Question:
-        return Question(self.report(), self.seat.membership, message)
+        return Question(self.report(), self.ledger.resumed_in or self.first, message)
 
 
 class Descendants:
@@ -56,7 +56,7 @@ class Descendants:
 
     def _below(self, group: str) -> Iterator[Descendant]:
         known = self._known.copy()
-        return (each for each in known if each.seat.first.group.startswith(f"{group}/"))
+        return (each for each in known if each.first.group.startswith(f"{group}/"))
 
     def _doubted(self, group: str, in_doubt: Iterable[Book]) -> list[Descendant]:
         books = set(in_doubt)
@@ -67,7 +67,7 @@ class Descendants:
         reports = [
             each.report()
             for each in self._below(group)
-            if each.ledger.has_ended or each.ledger.numbered > each.seat.first.committed_step
+            if each.ledger.has_ended or each.ledger.numbered > each.first.committed_step
         ]
         return tuple(sorted(reports, key=lambda each: each.ended)[-MAX_REPORTED:])
 

@@ -189,7 +189,7 @@ class Group:
         names = tuple(lineage(self._request.group))
         self._channel.ledger.met = ErrorsMet(names, self._elsewhere)
         if names[1:] and self.can_reform:
-            self._descendants.add(Descendant(seat, self._channel.ledger))
+            self._descendants.add(Descendant(seat.first, len(self.ranks), self._channel.ledger))
         self._newcomers.pop(names[-1], None)
         if seat.is_newcomer and self.can_reform:
             self._newcomers[names[-1]] = Newcomer(len(answer.newcomers) < self.size)

@@ -31,6 +31,7 @@ DECISION_S = 10.0  # a member's time for the grace and a failover, beyond its wa
 GREETING_S = 1.0
 AWAY_S = 3.0  # for which a rank renews its sign of life after its agent has stopped in order
 PAUSED_S = 16.0  # or while it is silent, since a pause of 15 s must pass
+IN_CONTACT_S = 8.0  # more than the age of what is known of hosts that reach each other
 REFUSED_PAUSE_S = 0.1  # so that a program which just asks again does not flood the controllers
 
 Admission = tuple[AgentSocket, Answer]
@@ -43,17 +44,25 @@ def _without_lists(request: Join) -> Join:
     return replace(request, messages=(), doubts=(), unused=(), subgroups=(), questions=())
 
 
+def _latest(known_s: float | None, now_s: float, ago_s: float | None) -> float | None:
+    return known_s if ago_s is None else max(now_s - ago_s, known_s or -math.inf)
+
+
 class Joiner:
     def __init__(self, identity: Identity) -> None:
         self.waiting = "no controller answered"
         self.has_agent, self._away_until_s = True, 0.0
         self._silent_s = math.inf  # since when its agent has been
         self.alive_s: float | None = None  # when all whom a resumption lacks last were
+        self.contact_s: float | None = None  # when all of its hosts last reached each other
+        self.cut_off: tuple[str, ...] = ()  # those that now cannot
         self.dead_agents: tuple[int, ...] = ()
         self.answer = Answer()  # the latest
         self.noted: tuple[int, ...] | None = ()  # the last `unused` that the controllers have
         self._identity, self._sign_ticket = identity, secrets.token_hex(6)
         self._controllers = Controllers(identity.state)
+        # Its launch's leader takes the end of these for an exit, until the next generation forms.
+        self._lines = self._controllers.sibling(keeps_unanswered=True)
         self._attempt = ("", 0)  # a ticket that may yet be admitted, and its agent's incarnation
         self._agent: AgentSocket | None = None  # that such a ticket names
 
@@ -77,10 +86,9 @@ class Joiner:
             while not answer.final and not (stop and stop()):
                 left_s = deadline - time.monotonic()
                 if agent is None:
-                    if time.monotonic() < self._away_until_s:
-                        self._ask_for_time(request)
-                    elif request.resuming or 0 <= time.monotonic() - self._silent_s < PAUSED_S:
-                        self._ask_for_time(replace(request, stranded=True))
+                    if refusal := self._wait_without_agent(request):
+                        answer, self.waiting = refusal, refusal.waiting
+                        break
                     if not (agent := self._find_agent(left_s, request.generation >= 0)):
                         continue
                 request = self._with_ticket(request, agent)
@@ -112,16 +120,14 @@ class Joiner:
                     self.waiting = str(error)
                 else:
                     if answer.membership:
+                        self._lines.close()
                         return agent, answer
                     if answer.noted:
                         self.noted = request.unused
                     if answer.final or leaving:
                         self._attempt = ("", 0)
-                    self.dead_agents = answer.dead_agents
+                    self._note_missing(answer)
                     request = replace(request, anchor=answer.anchor, reaches_anchor=None)
-                    if answer.silent_s is not None:
-                        alive_s = time.monotonic() - answer.silent_s
-                        self.alive_s = max(alive_s, self.alive_s or alive_s)
                     if not leaving:
                         self.waiting = answer.waiting
                     if not stop:
@@ -143,6 +149,7 @@ class Joiner:
             self._controllers.close()
 
     def close(self) -> None:
+        self._lines.close()
         if self._agent:
             self._agent.close()
 
@@ -168,9 +175,15 @@ class Joiner:
         finally:
             self._controllers.close()
 
+    def inquire(self, request: Join) -> bool:
+        """Whether a restart explains the loss of an agent. False if no controller can say."""
+        with contextlib.suppress(TimeweaveError), contextlib.closing(self._controllers):
+            return self._ask(request, GREETING_S).restarting
+        return False
+
     def _use_network_of(self, agent: AgentSocket) -> None:
         """A rank in a container may have no other."""
-        self._controllers.dial = self._dial if agent.in_other_network else None
+        self._controllers.dial = self._lines.dial = self._dial if agent.in_other_network else None
 
     def _dial(self, controller: int, timeout_s: float) -> socket.socket:
         try:
@@ -180,11 +193,32 @@ class Joiner:
         with contextlib.closing(agent):
             return agent.dial(controller, timeout_s)
 
-    def _ask_for_time(self, request: Join) -> None:
-        """Its agent is restarting or paused, so a reform should not go on without it just yet."""
+    def _wait_without_agent(self, request: Join) -> Answer | None:
+        if time.monotonic() < self._away_until_s:
+            return self._ask_for_time(request)
+        if request.resuming or 0 <= time.monotonic() - self._silent_s < PAUSED_S:
+            return self._ask_for_time(replace(request, stranded=True))
+        return None
+
+    def _ask_for_time(self, request: Join) -> Answer | None:
+        """Its agent is restarting or paused, so a reform should not go on without it just yet.
+
+        Returns the refusal, if it asks for a resumption that cannot be.
+        """
         sign = replace(request, ticket=self._sign_ticket, ready=False, resuming=True)
         with contextlib.suppress(Unavailable):
-            self._ask(sign, GREETING_S)
+            answer = self._ask(sign, GREETING_S, self._lines if request.launch_size else None)
+            if request.resuming:
+                self._note_missing(answer)
+                return answer if answer.final else None
+        return None
+
+    def _note_missing(self, answer: Answer) -> None:
+        now_s, self.dead_agents = time.monotonic(), answer.dead_agents
+        if answer.cut_off or (answer.contact_s or math.inf) < IN_CONTACT_S:
+            self.cut_off = answer.cut_off
+        self.alive_s = _latest(self.alive_s, now_s, answer.silent_s)
+        self.contact_s = _latest(self.contact_s, now_s, answer.contact_s)
 
     def _find_agent(self, left_s: float, is_member: bool) -> AgentSocket | None:
         """None if it is time to do something else, and to look again."""
@@ -222,9 +256,9 @@ class Joiner:
         kind = OutcomeUnknown if answer.in_doubt else CollectiveError
         return kind(f"{name_ranks(request.ranks)} {what}: {self.waiting}")
 
-    def _ask(self, request: Join, timeout_s: float) -> Answer:
+    def _ask(self, request: Join, timeout_s: float, via: Controllers | None = None) -> Answer:
         try:
-            self.answer = self._controllers.call(
+            self.answer = (via or self._controllers).call(
                 "POST", PATH, request, into=Answer, timeout_s=timeout_s
             )
             return self.answer
@@ -270,10 +304,14 @@ class Seat:
         self.offspring.abandon(self._joiner.answer.unmade)
         return is_in_time
 
+    def has_missed_a_restart(self) -> bool:
+        agents = tuple(member.incarnation for member in self.membership.members)
+        return self._joiner.inquire(self.request(ready=False, inquiry=agents))
+
     def new_joiner(self) -> Joiner:
         """For another thread."""
         joiner = Joiner(self.identity)
-        joiner._controllers.dial = self._joiner._controllers.dial
+        joiner._controllers.dial, joiner._lines = self._joiner._lines.dial, self._joiner._lines
         return joiner
 
     def resume_in(self, answer: Answer) -> None:

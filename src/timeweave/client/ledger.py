@@ -26,6 +26,7 @@ from timeweave.client.memory import take_back
 from timeweave.client.operations import Operation
 from timeweave.client.pending import Pending, Receipt
 from timeweave.errors import CollectiveError, OutcomeUnknown
+from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import Progress
 
 
@@ -58,6 +59,7 @@ class Ledger:
         self.open: deque[OpenCall] = deque()
         self.unsent: deque[OpenCall] = deque()  # those with a step that the agent has yet to get
         self.unknown: list[OpenCall] = []  # those that raised OutcomeUnknown
+        self.resumed_in: Membership | None = None  # its generation, if that is not its first
         self._certain = False
         self._last_possible: float = inf  # no later step counts
         self._settled = False

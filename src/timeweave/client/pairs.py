@@ -29,7 +29,7 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from queue import Empty, SimpleQueue
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
@@ -59,6 +59,12 @@ SWEEP_S = 5.0  # between looks for memory that the routes no longer need
 FAREWELL = Failure("it has no more messages", departure=Departure.FINISHED)
 
 
+class _Exit(NamedTuple):
+    heard_s: float
+    fault_s: float  # earlier, if the rank had fallen silent first
+    reason: str
+
+
 class Pairs:
     """One process's messages in one generation of a group."""
 
@@ -69,7 +75,7 @@ class Pairs:
         self._routes: dict[tuple[int, bool], Route] = {}  # by peer, and whether it is incoming
         self._receives: list[Transfer] = []  # in the order of their calls
         self._set_aside: list[tuple[int, int, np.ndarray, Receipt]] = []  # in order of arrival
-        self._exit: tuple[float, str] | None = None  # the first that a receive from any rank met
+        self._exits: list[_Exit] = []  # that a receive from any rank has met
         self.failure: str | None = None
         self.unreachable: tuple[str, ...] = ()  # the hosts that it is blamed on
         self.numbered = self._posted = 0  # of the transfers
@@ -177,7 +183,7 @@ class Pairs:
         """About the doubts that a resumption of their route may have settled."""
         doubts = {each.route: each for each in self.doubts()}
         return tuple(
-            Descendant(channel.seat, channel.ledger).question(doubt)
+            Descendant(channel.seat.first, 1, channel.ledger).question(doubt)
             for route in self._routes.values()
             if (channel := route.group._channel).has_left_a_resumption
             if (doubt := doubts.get(self._message(route, 0).route))
@@ -270,9 +276,9 @@ class Pairs:
     def check(self, transfer: Transfer, waited_since_s: float | None = None) -> None:
         """Break the group if an open transfer has no hope left."""
         now, timeout_s, reason = time.monotonic(), self.group.arrival_timeout_s, ""
-        if transfer.peer is None and self._exit:
-            exited_s, gone = self._exit
-            if now > max(exited_s, transfer.started_s) + DEPARTURE_GRACE_S:
+        for heard_s, fault_s, gone in self._exits if transfer.peer is None else ():
+            since_s = fault_s if transfer.started_s < heard_s else transfer.started_s
+            if now > since_s + DEPARTURE_GRACE_S and not reason:
                 reason = f"{gone}, and no other rank has answered the {transfer}"
         if waited_since_s is not None and not reason:
             patience_s = max(timeout_s, LEAST_TIMEOUT_S)
@@ -437,7 +443,12 @@ class Pairs:
             if not failure.departure or ended == self.group.size - 1:
                 self._fail(failure)
             elif failure.departure is Departure.EXITED:
-                self._exit = self._exit or (time.monotonic(), failure.reason)
+                self._note_exit(route.group._channel.fault_s, failure.reason)
+
+    def _note_exit(self, fault_s: float, reason: str) -> None:
+        now_s = time.monotonic()
+        if all(fault_s < each.fault_s for each in self._exits):
+            self._exits.append(_Exit(now_s, min(fault_s, now_s), reason))
 
     def _open(self) -> list[Transfer]:
         return self._receives + [each for route in self._routes.values() for each in route.queue]

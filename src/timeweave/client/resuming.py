@@ -2,7 +2,8 @@
 
 It needs every member, so it waits as a step does: for the arrival timeout while those who are
 missing are known to be alive, and for RESUME_S after one of them last was, unless it is known to
-have died. A process that stops waiting says why, or the others would take it for the cause.
+have died. A call also ends if a host's data links stay cut. A process that stops waiting
+says why, or the others would take it for the cause.
 """
 
 from __future__ import annotations
@@ -21,8 +22,10 @@ from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import QUOTING, Progress, renumber
 
 RESUME_S = 22.0  # a pause of 15 s must pass, and a sign of life may be 2 s before or after a fault
+CUT_S = 25.0  # of data links; a cut of 15 s must pass, though only a new leader hears that it has
 INHERITED_S = 10.0  # of a silence from before the wait; a host that has come back has the rest
 STALL_S = 2.0  # between two ticks, which shows that this process itself was paused or busy
+MAX_NAMED_HOSTS = 8
 LINGER_S = 2.0  # for which a process's exit waits until it has said why it will not resume
 
 
@@ -31,6 +34,7 @@ class Resumption:
 
     def __init__(self, seat: Seat, committed: int, when_ended: Callable[[], None]) -> None:
         self.ended = False
+        self.unreachable: tuple[str, ...] = ()  # the hosts to blame, if it is overdue
         self.joiner = seat.new_joiner()
         self.admission: Admission | None = None
         self._seat, self._progress, self._when_ended = seat, Progress(committed), when_ended
@@ -50,6 +54,12 @@ class Resumption:
         by_id = [ranks.get(each, each) for each in range(max(members) + 1)]
         return renumber(theirs, by_id) + "".join(quoted)
 
+    @property
+    def silent_since_s(self) -> float:
+        """When all who are missing were last known to be alive."""
+        alive_s = self.joiner.alive_s
+        return self._start_s if alive_s is None else max(alive_s, self._start_s - INHERITED_S)
+
     def overdue(self, called_s: float | None, due_s: float) -> str:
         """Why it can wait no longer, if so. Ask at every tick.
 
@@ -59,13 +69,17 @@ class Resumption:
             for member in self._seat.membership.members:
                 if member.incarnation in dead:
                     return f"host {member.host} is dead: its agent has stopped"
-        now_s, alive_s = time.monotonic(), self.joiner.alive_s
+        now_s = time.monotonic()
         if now_s > self._asked_s + STALL_S:
             self._start_s = now_s
         self._asked_s = now_s
-        since_s = self._start_s if alive_s is None else max(alive_s, self._start_s - INHERITED_S)
-        if now_s > min(since_s + RESUME_S, due_s):
+        if now_s > min(self.silent_since_s + RESUME_S, due_s):
             return self.problem
+        in_contact_s = max(self.joiner.contact_s or self._start_s, self._start_s)
+        if called_s is not None and self.joiner.cut_off and now_s > in_contact_s + CUT_S:
+            self.unreachable = self.joiner.cut_off
+            hosts = ", ".join(self.unreachable[:MAX_NAMED_HOSTS])
+            return f"host{'s' * bool(self.unreachable[1:])} {hosts} gave no sign of life: cut off"
         timeout_s = self._seat.arrival_timeout_s
         if called_s is not None and now_s > max(called_s + timeout_s, self._start_s + RESUME_S):
             return f"late: {self.problem} within {timeout_s:g} s"

@@ -9,6 +9,7 @@ All tries of a change are marked as one request, which the leader obeys at most 
 from __future__ import annotations
 
 import contextlib
+import copy
 import http.client
 import os
 import socket
@@ -33,6 +34,7 @@ SILENCE_S = 2.0
 MAX_SILENCE_S = 8.0
 MAX_PAUSE_S = 0.25
 MAX_IDLE_CONNECTIONS = 4
+MAX_UNANSWERED = 32
 PATIENCE_HEADER = "Timeweave-Patience"  # seconds for which the caller wants heartbeats
 LEADER_HEADER = "Timeweave-Leader"  # a follower's hint: the index of the controller to ask
 
@@ -80,14 +82,22 @@ class Controllers:
         self._tls = ssl.create_default_context(cafile=state.ca_file) if state.tls else None
         self.dial: Callable[[int, float], socket.socket] | None = None  # with no network here
         self._preferred = [0]  # shared with its siblings
+        self._start(0)
+
+    def _start(self, most_unanswered: int) -> None:
+        self._most_unanswered = most_unanswered
+        self._unanswered: list[http.client.HTTPConnection] = []
         self._idle: dict[int, list[http.client.HTTPConnection]] = defaultdict(list)
         self._lanes: dict[int, list[Lane]] = defaultdict(list)  # idle ones, by process
         self._lock = threading.Lock()
 
-    def sibling(self) -> Controllers:
-        """With connections of its own. Once either has found a new leader, both ask that first."""
-        sibling = Controllers(self._state, self._outside)
-        sibling._preferred = self._preferred
+    def sibling(self, keeps_unanswered: bool = False) -> Controllers:
+        """With connections of its own. Once either has found a new leader, both ask that first.
+
+        If it `keeps_unanswered`, a request that times out leaves its connection open until `close`.
+        """
+        sibling = copy.copy(self)
+        sibling._start(MAX_UNANSWERED * keeps_unanswered)
         return sibling
 
     @overload
@@ -201,6 +211,8 @@ class Controllers:
             for connections in self._idle.values():
                 while connections:
                     connections.pop().close()
+            while self._unanswered:
+                _abandon(self._unanswered.pop())
 
     @staticmethod
     def _mismatch(index: int, protocol: int) -> str:
@@ -250,6 +262,12 @@ class Controllers:
             connection.request(request.method, request.path, pieces, headers)
             response = connection.getresponse()
             data = response.read()
+        except TimeoutError:
+            with self._lock:
+                self._unanswered.append(connection)
+                if len(self._unanswered) > self._most_unanswered:
+                    _abandon(self._unanswered.pop(0))
+            raise
         except BaseException:
             _abandon(connection)
             raise

@@ -112,6 +112,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     stranded: bool = False  # its agent is silent or long away, so no resumption waits for this
     anchor: Anchor | None = None  # as in the last answer
     reaches_anchor: bool | None = None  # None until its agent can tell
+    inquiry: tuple[int, ...] = ()  # its agents, if it only asks whether one stopped in order
 
     @property
     def departs(self) -> bool:
@@ -139,6 +140,9 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
         False  # a generation that admits the ticket will have been formed from this request
     )
     unmade: tuple[Awaited, ...] = ()  # of those `awaited`, with the ranks that will never make them
+    contact_s: float | None = None  # since a resumption's hosts were known to reach each other
+    cut_off: tuple[str, ...] = ()  # those that do not reach the rest now
+    restarting: bool = False  # answers an `inquiry`
 
 
 class Seated(msgspec.Struct, frozen=True, array_like=True):
@@ -152,10 +156,20 @@ class Seated(msgspec.Struct, frozen=True, array_like=True):
     troubled: bool = False  # its call is held up by a fault, and may be about to fail
 
 
+class Contact(NamedTuple):
+    """An agent's latest try to reach an anchor."""
+
+    anchor: int  # its incarnation
+    reached: bool | None  # None until it can tell
+    tried_s: float  # since the try began
+
+
 class Presence(msgspec.Struct, frozen=True):
     host: str
     seats: list[Seated]
     exits: list[Seated] = []  # the last places, in their launches, of processes that have ended
+    incarnation: int | None = None  # None from releases that take only `abandoned` for an answer
+    contacts: list[Contact] = []
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):
@@ -169,11 +183,16 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Abandoned(NamedTuple):
-    """Answers Presence: a generation that its other ranks have left, with no root to say so."""
+    """A generation that its other ranks have left, with no root to say so."""
 
     group: str
     generation: int
     reason: str
+
+
+class PresenceAnswer(msgspec.Struct, frozen=True):
+    abandoned: list[Abandoned] = []
+    anchors: list[Anchor] = []  # to keep trying, for resumptions that wait
 
 
 def launch_name(group: str) -> str:

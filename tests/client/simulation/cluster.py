@@ -176,6 +176,9 @@ class Controllers:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster, self.dial, self._line = cluster, None, None
 
+    def sibling(self, keeps_unanswered: bool) -> Controllers:
+        return Controllers(self._cluster)
+
     def close(self) -> None:
         if self._line and not self._line.done():
             self._line.set_result(None)

@@ -102,6 +102,7 @@ class Rank(Freezable):
         super().__init__(job.kernel)
         self.job, self.id, self.host = job, number, job.hosts[number % len(job.hosts)]
         self.excused, self.busy_until_s, self.wakes_s = False, 0.0, 0.0
+        self.lag_s = 0.0  # before each reform
         self.interrupt: tuple[str, int] | None = None  # in the next such call, at which point
         self.doing, self._waiting = "", None
         self._state = np.zeros((2, 1), np.int64)  # the step, and a digest of every sum so far
@@ -235,6 +236,8 @@ class Rank(Freezable):
         group, members, failed, self.doing = self.group, self.group.members, self.doing, "reform"
         generation, outcome = group.generation, None
         self._half.close()
+        if self.lag_s:
+            self.kernel.block(self.lag_s)
         while not outcome:
             try:
                 with self._fuse("reform"):

@@ -98,8 +98,8 @@ def test_a_message_that_returned_on_a_resumption_counts_for_the_end_that_missed_
             client._member._end("an agent is restarting", (), resumable=True)
         return False
 
-    def lose_admissions(joiner, request, timeout_s, real=joining.Joiner._ask):
-        answer = real(joiner, request, timeout_s)
+    def lose_admissions(joiner, request, timeout_s, *rest, real=joining.Joiner._ask):
+        answer = real(joiner, request, timeout_s, *rest)
         if answer.membership and request.resuming and request.host == "h1":
             stage.sleep(timeout_s)
             raise Unavailable("no controller answered")

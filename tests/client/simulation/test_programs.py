@@ -683,8 +683,8 @@ def launches_have_no_id(monkeypatch):
     monkeypatch.setattr(generations, "Membership", membership)
 
 
-def any_exit_counts(self, group, _, real=deaths.Deaths.exits):
-    return real(self, group, {})
+def any_exit_counts(self, group, _, *rest, real=deaths.Deaths.exits):
+    return real(self, group, {}, *rest)
 
 
 def new_agents_for_all(self, resumed, _):

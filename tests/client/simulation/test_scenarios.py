@@ -1,6 +1,7 @@
 """Named stories of resuming, admitting and interrupting, each with the bug that it would catch."""
 
 from contextlib import contextmanager
+from itertools import product
 from math import inf
 from unittest.mock import patch
 
@@ -23,6 +24,7 @@ from timeweave.client import (
     agent_socket,
     channel,
     group,
+    joining,
     ledger,
     newcomer,
     offspring,
@@ -31,6 +33,8 @@ from timeweave.client import (
 )
 from timeweave.control.groups import attendance, deaths, generations, rendezvous
 from timeweave.control.groups.presence import Sightings
+from timeweave.control.groups.vigil import Vigil
+from timeweave.remote.rendezvous import PresenceAnswer
 
 LATE_S = 100
 
@@ -244,12 +248,13 @@ def a_second_fault_strikes_while_a_newcomer_gets_the_state():
 
 def a_host_reboots_twice_before_it_is_admitted():
     """The request of the process between is still with the controller at the next reform."""
-    for seed in range(6):  # about half of all seeds come to that
+    for seed, lag_s in product(range(6), [0, 0.3]):  # some come to that, more so with a lag
         with running("admit", hosts=5, size=5, seed=seed) as job:
             job.kill("h3")
             for _ in range(2):
                 job.kill("h4", back_after_s=0.2)
                 job.run(0.6)
+            job.ranks[4].lag_s = lag_s
             until(job, lambda: job.ranks[4].step)
             seen = len(job.log)
             job.make_steps(10, within_s=20)
@@ -371,7 +376,7 @@ def _ignore_farewells(monkeypatch):
     monkeypatch.setattr(deaths.Deaths, "hear_agent", hear)
 
 
-no_reports = planting(presence.Reporter, "_send", lambda *_: [])
+no_reports = planting(presence.Reporter, "_send", lambda *_: PresenceAnswer())
 no_stand_in = planting(clients.Connection, "stand_in", nothing)
 endless_patience = planting(Sightings, "silent_s", lambda *_: 0.0)
 calls_never_start = planting(ledger.Ledger, "step_since", lambda *_: inf)
@@ -390,25 +395,30 @@ BUGS = {
     an_agent_restarts_just_after_a_replacement_is_admitted: planting(
         deaths.Deaths,
         "exits",
-        lambda self, group, _, real=deaths.Deaths.exits: real(self, group, {}),
+        lambda self, group, _, *rest, real=deaths.Deaths.exits: real(self, group, {}, *rest),
     ),
     that_busy_ranks_agent_restarts: no_stand_in,
-    a_rank_turns_busy_as_it_resumes_and_its_agent_is_next: no_stand_in,
+    a_rank_turns_busy_as_it_resumes_and_its_agent_is_next: together(
+        no_stand_in, planting(joining.Seat, "has_missed_a_restart", nothing)
+    ),
     an_agent_is_slow_to_stop_inside_a_reform: together(
         planting(agent_socket.NoAgent, "stopping", property(lambda _: False, nothing)),
         planting(deaths.Deaths, "is_restarting", nothing),
     ),
     a_new_subgroup_awaits_a_late_rank_after_a_restart: no_reports,
     that_late_rank_freezes: endless_patience,
-    that_late_rank_loses_its_data_links: planting(
-        rendezvous.Rendezvous, "_cut_off_in_parents", lambda *_: []
+    that_late_rank_loses_its_data_links: together(
+        planting(rendezvous.Rendezvous, "_cut_off_in_parents", lambda *_: []),
+        planting(Vigil, "keep", nothing),
     ),
     a_frozen_ranks_agent_restarts_too: planting(presence.Heir, "silent_s", lambda _: 0.0),
     a_second_fault_strikes_while_a_newcomer_gets_the_state: planting(
         newcomer.Newcomer, "conditions", lambda *_: []
     ),
     a_host_reboots_twice_before_it_is_admitted: together(
-        planting(rendezvous._Meeting, "_forget_rivals", nothing), outsiders_oust_members
+        planting(rendezvous._Meeting, "_forget_rivals", nothing),
+        planting(attendance.Attendance, "_holders", lambda *_: ()),
+        outsiders_oust_members,
     ),
     the_leader_is_cut_off_during_a_reform: _ignore_the_term,
     the_leader_pauses_during_a_reform: planting(rendezvous, "STALL_S", inf),

@@ -2,7 +2,8 @@
 
 While a group resumes no agent watches the others, and silence may be a pause. But a dead process
 closes its sockets. An agent keeps one connection for its heartbeats, and says so before it stops in
-order. It also reports ranks whose process has ended. While it is away, each rank keeps one itself.
+order. It also reports ranks whose process has ended. While it is away, each rank keeps its own
+open, answered or not, until its launch has a next generation.
 """
 
 from __future__ import annotations
@@ -14,6 +15,7 @@ from math import inf
 
 from cachetools import LRUCache, TTLCache
 
+from timeweave.model.membership import Membership
 from timeweave.remote.connection import SILENCE_S
 from timeweave.remote.rendezvous import Join, Seated, launch_name
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
@@ -40,12 +42,16 @@ class Deaths:
         self._ended_s: LRUCache[int, float] = LRUCache(MAX_ENTRIES)  # of agents, in order or not
         self._lines: TTLCache[tuple[str, int], tuple[float, asyncio.Future]]  # by launch and rank
         self._lines = _table()
+        self._hung_up: TTLCache[str, dict[tuple[int, ...], tuple[float, int, str]]]  # by launch
+        self._hung_up = _table()  # and ranks: when, in which generation and on which host
+        self._orderly: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # agents that stopped so
 
     def hear_agent(self, host: str, incarnation: int, connection: object, stopping: bool) -> bool:
         """Returns whether `connection` is new, and so has yet to be watched."""
         stopped, now_s = self._stopped.get(host, frozenset()), time.monotonic()
         if stopping:
             self._stopped[host] = stopped | {incarnation}
+            self._orderly[incarnation] = None
         if incarnation not in stopped and (stopping or host in self._away):
             back_s = min(self._away.get(host, inf), now_s + GRACE_S)  # the next one has spoken
             self._away[host] = now_s + RESTART_S if stopping else back_s
@@ -66,25 +72,34 @@ class Deaths:
     def has_ended(self, incarnation: int, for_s: float = GRACE_S) -> bool:
         return time.monotonic() > self._ended_s.get(incarnation, inf) + for_s
 
+    def has_stopped_in_order(self, incarnation: int) -> bool:
+        return incarnation in self._orderly
+
     def hear_rank(self, join: Join, line: asyncio.Future | None) -> None:
-        """A rank with no agent asks for time again and again, on one connection to its launch."""
-        key = join.group, join.ranks[0]
+        """A rank with no agent asks for time again and again, on connections to its launch."""
+        if not join.launch_size:
+            return
+        seat, key = Seated(join.group, join.generation, join.ranks), (join.group, join.ranks[0])
+        self.hear_of(seat)
         _, before = self._lines.pop(key, (0.0, None))
-        if not (line and join.resuming and not join.ready and join.launch_size):
+        if not (line and join.resuming and not join.ready):
             return
 
         def closed(_: object) -> None:
             heard = self._lines.get(key)
             if heard and heard[1] is line and time.monotonic() < heard[0] + SILENCE_S:
-                asyncio.get_running_loop().call_later(GRACE_S, gone, heard)
-
-        def gone(heard: object) -> None:
-            if self._lines.get(key) is heard:
-                self.note_exit(join.host, Seated(join.group, join.generation, join.ranks))
+                hung_up = self._hung_up[seat.group] = self._hung_up.get(seat.group, {})
+                hung_up[seat.ranks] = time.monotonic(), seat.generation, join.host
 
         self._lines[key] = time.monotonic(), line
         if line is not before:
             line.add_done_callback(closed)
+
+    def hear_of(self, seat: Seated) -> None:
+        """It is alive, so the end of its connection had another cause."""
+        hung_up = self._hung_up.get(seat.group, {})
+        if seat.ranks in hung_up and hung_up[seat.ranks][1] <= seat.generation:
+            del hung_up[seat.ranks]
 
     def agents(self, silent_s: Callable[[str], float]) -> tuple[int, ...]:
         """Their incarnations, with those that they had just replaced. `silent_s` is of a host."""
@@ -106,12 +121,22 @@ class Deaths:
             exits[rank] = max(exits.get(rank, (-1, "")), (seat.generation, host))
 
     def has_exits(self, group: str) -> bool:
-        return launch_name(group) in self._exits
+        return launch_name(group) in self._exits or launch_name(group) in self._hung_up
 
-    def exits(self, group: str, entered: Mapping[int, int]) -> dict[int, str]:
+    def exits(
+        self, group: str, entered: Mapping[int, int], latest: Membership | None = None
+    ) -> dict[int, str]:
         """The host of each launch id whose process has ended, and has not been replaced.
 
-        `entered` is from the launch's record. A process may end long after its replacement came.
+        The launch's record gives the last two. A process may end long after its replacement came.
         """
         exits = self._exits.get(launch_name(group), {}).items()
-        return {rank: host for rank, (last, host) in exits if last >= entered.get(rank, 0)}
+        due_s, hung_up = time.monotonic() - GRACE_S, self._hung_up.get(launch_name(group), {})
+        generation, members = (latest.generation, latest.members) if latest else (0, ())
+        admitted = {rank for member in members for rank in member.ranks} if hung_up else ()
+        return {
+            rank: host
+            for ranks, (at_s, last, host) in hung_up.items()
+            for rank in ranks
+            if at_s < due_s and (last >= generation or rank not in admitted)
+        } | {rank: host for rank, (last, host) in exits if last >= entered.get(rank, 0)}

@@ -29,6 +29,7 @@ from timeweave.control.groups.generations import Record, Wait, decide, first_rec
 from timeweave.control.groups.muster import Asking, Contacts, Muster
 from timeweave.control.groups.presence import Sightings
 from timeweave.control.groups.verdicts import with_routes_settled
+from timeweave.control.groups.vigil import Vigil, merged
 from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
@@ -47,6 +48,7 @@ from timeweave.remote.rendezvous import (
     Holding,
     Join,
     Presence,
+    PresenceAnswer,
     Seated,
     launch_name,
     lineage,
@@ -98,6 +100,7 @@ class _Meeting:
     rivals: dict[str, str] = field(default_factory=dict)  # why each of these tickets is refused
     rootless: bool = False  # a reform has been under way for a while with no word from the root
     muster: Muster = field(default_factory=Muster)
+    vigil: Vigil = field(default_factory=Vigil)
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
     encoded: dict[int | None, bytes] = field(default_factory=dict)  # admissions, by settled step
@@ -110,6 +113,7 @@ class _Meeting:
             self.waiting = Wait("its group has yet to hear of it")
             members = record.membership.members if record else ()
             self.muster = Muster({member.incarnation for member in members})
+            self.vigil = Vigil()
             if record:  # one that was replaced must ask again, which a dead process cannot
                 self._forget_rivals(record)
             self.changed.notify()
@@ -166,6 +170,8 @@ class _Meeting:
                 noted=self.revision is not None,
                 unmade=tuple(filter(None, map(self._unmade, join.awaited))),
                 anchor=None if join.resuming else self.muster.anchor,
+                contact_s=self.vigil.contact_s(time.monotonic()) if join.resuming else None,
+                cut_off=self.vigil.cut_off(time.monotonic()) if join.resuming else (),
             )
             return msgspec.json.encode(answer)
         if settled not in self.encoded:
@@ -261,19 +267,25 @@ class Rendezvous:
     def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
         self._sightings.note_holdings(host, holdings)
 
-    def note_presence(self, presence: Presence) -> list[Abandoned]:
-        """Returns the generations in which its calls wait in vain."""
+    def note_presence(self, presence: Presence) -> PresenceAnswer | list[Abandoned]:
+        """Returns the generations in which its calls wait in vain, and whom it should try."""
         for seat in presence.seats:
             self._sightings.note(presence.host, seat)
+            self.deaths.hear_of(seat)
         for seat in presence.exits:
             self.deaths.note_exit(presence.host, seat)
         waiting = {(s.group, s.generation) for s in presence.seats if s.troubled and not s.ended}
-        return [
+        abandoned = [
             Abandoned(group, generation, meeting.broken)
             for group, generation in sorted(waiting)
             if (meeting := self._meetings.get(group)) and meeting.rootless and meeting.record
             if meeting.record.membership.generation == generation
         ]
+        if presence.incarnation is None:
+            return abandoned
+        now, meetings = time.monotonic(), self._meetings.values()
+        anchors = (each.vigil.hear(presence, now) for each in meetings if not each.broken)
+        return PresenceAnswer(abandoned, merged(filter(None, anchors)))
 
     async def join(self, body: bytes, owner: str = "", line: asyncio.Future | None = None) -> bytes:
         """Answer a `Join` once it is admitted, or after POLL_S with what is missing.
@@ -283,6 +295,8 @@ class Rendezvous:
         join = _decode(body)
         if refusal := foreign(owner, join.group):
             raise Refused(refusal, 403)
+        if join.inquiry:
+            return msgspec.json.encode(Answer(restarting=self._is_restarting(join)))
         self.deaths.hear_rank(join, line)
         meeting = self._meetings.get(join.group) or self._open(join.group)
         if not meeting.admits(join):
@@ -318,6 +332,15 @@ class Rendezvous:
             return meeting.answer(join)
         silent_s = self._sightings.silent_s(join.group, missing, meeting.is_new)
         return meeting.answer(join, silent_s, self.deaths.agents(self._sightings.host_silent_s))
+
+    def _is_restarting(self, join: Join) -> bool:
+        """An earlier leader may have heard the agent stop, but then its ranks are resuming."""
+        meeting = self._meetings.get(join.group) or _Meeting()
+        others = (each.join for each in chain(meeting.arrivals.values(), meeting.signs.values()))
+        return not meeting.broken and (
+            any(map(self.deaths.has_stopped_in_order, join.inquiry))
+            or any(each.resuming and each.generation == join.generation for each in others)
+        )
 
     async def _break(self, meeting: _Meeting, join: Join) -> None:
         """Stored, since a rank may make its subgroup long after another has left it."""
@@ -436,6 +459,9 @@ class Rendezvous:
             outcome = msgspec.structs.replace(cast(Record, outcome), subgroup_steps=steps)
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
+            if record and outcome.missing:
+                came = [Asking(each.join, each.first_s, each.last_s) for each in members]
+                meeting.vigil.keep(record.membership, came, now)
             return
         formed = outcome.membership
         self._attendance.note_forming(group)  # before the write, whose answer may be lost
@@ -451,7 +477,9 @@ class Rendezvous:
             if launch not in self._launches:
                 self._launches[launch] = (await self._archive.read(launch))[0]
             record = self._launches.get(launch)
-        return self.deaths.exits(group, record.entered if record else {})
+        if record is None:
+            return self.deaths.exits(group, {})
+        return self.deaths.exits(group, record.entered, record.membership)
 
     def _cut_off_in_parents(self, group: str) -> list[Join]:
         """A rank whose data links are cut still looks alive from here, but its parents know."""
