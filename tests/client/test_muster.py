@@ -5,7 +5,7 @@ from math import inf
 import pytest
 from msgspec.structs import replace
 
-from timeweave.control.groups.muster import PATIENCE_S, QUIET_S, Asking, Contacts, Muster
+from timeweave.control.groups.muster import PATIENCE_S, QUIET_S, Asking, Muster
 from timeweave.remote.release import PROTOCOL
 from timeweave.remote.rendezvous import Join
 
@@ -48,8 +48,16 @@ def test_a_busy_process_is_not_waited_for_and_not_judged():
     assert "h2" not in contacts.reached | contacts.beyond and took_s <= QUIET_S + 0.5
 
 
-def test_a_split_with_no_largest_side_is_left_to_the_blame():
-    assert settle(["h0 h1", "h2 h3", "h4"])[0] == Contacts()
+@pytest.mark.parametrize("blamed", [(), {"h0"}, {"h2", "h3", "h4"}])
+@pytest.mark.parametrize(
+    "sides", ["h0 h1,h2 h3,h4", "h0 h1,h2,h3,h4", "h0,h1,h2,h3,h4", "h0,h1,h2 h3,h4"]
+)
+def test_a_split_with_no_half_is_not_left_to_the_blame(sides, blamed):
+    """That takes all who blame the root for one side."""
+    contacts, _ = settle(sides := sides.split(","), blamed)
+    assert " ".join(sorted(contacts.reached)) in sides
+    assert len(contacts.reached) == max(len(side.split()) for side in sides)
+    assert len(contacts.reached | contacts.beyond) == 5
 
 
 def test_all_are_told_of_an_agent_whose_address_they_may_lack():

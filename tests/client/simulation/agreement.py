@@ -245,7 +245,7 @@ class Generation:
                 blamed = (self.agents[0].host,)
                 seat.agent.after(0, client.failed, "heard nothing from the root", False, blamed)
             elif self.verdict and seat.calls and seat.agent.cut_s < inf:
-                left_s = seat.agent.cut_s + limits.CLIENT_GIVES_UP_S - now_s
+                left_s = max(seat.agent.cut_s, earliest_s) + limits.CLIENT_GIVES_UP_S - now_s
                 seat.agent.after(0, client.beat, left_s, "the root fell silent")
         if not self.verdict:
             self._check(now_s, earliest_s)

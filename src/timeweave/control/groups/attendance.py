@@ -6,7 +6,7 @@ A reform waits for them, and a launch that wants their name waits for their end.
 from __future__ import annotations
 
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 from cachetools import TTLCache
 
@@ -49,13 +49,14 @@ class Attendance:
         signs: Sequence[Join],
         failed: Sequence[Join],
         is_new: bool,
+        far: Collection[str] = (),
     ) -> set[int]:
         """The ranks that a reform should wait for. `failed` are those that have seen a failure.
 
         All whom their agents list are, unless they are blamed, or their call is held up though the
         root, which tells every host that it can reach, has come. But those who came may be the
         smaller side of a split, and then they wait for all. `is_new` says that some ranks may have
-        yet to make the subgroup.
+        yet to make the subgroup. `far` are hosts that have come, and cannot reach the largest side.
         """
         old = record.membership
         failed = turn_round(old, failed)
@@ -75,6 +76,8 @@ class Attendance:
                 alive.update(seat.ranks)
             troubled.update(seat.ranks)
         came = {rank for join in joins if record.has_member(join) for rank in join.ranks}
+        near = came.difference(*(join.ranks for join in joins if join.host in far))
+        is_small = 2 * len(came) <= old.size or 2 * len(near) < old.size
         dead = self._deaths.agents(self._sightings.host_silent_s)
         # With no fault known, a host that this leader has yet to hear is probably alive.
         is_calm = all(join.departure for join in failed)
@@ -82,7 +85,7 @@ class Attendance:
         for member in old.members:
             if member.host in beyond or came.issuperset(member.ranks):
                 continue
-            if 2 * len(came) <= old.size:
+            if is_small:
                 alive.update(self._holders(record, member))
             if member.host in blamed:
                 continue

@@ -282,6 +282,7 @@ def _reform(
     kept = staying + [join for join in outsiders if join.host not in left_out]
     if not (staying and _are_enough(old, staying, _ranks(kept))):
         kept = [*members, *outsiders]  # whose calls fail until enough of them reach each other
+        suspects = frozenset() if contacts.beyond else suspects  # all blame a root that they lose
     return _next(record, kept, step, suspects)
 
 

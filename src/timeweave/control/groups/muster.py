@@ -2,7 +2,8 @@
 
 An error's blame is 20 s old, and a link may have healed or broken since. So each host tries to
 reach one of them, the *anchor*. It settles the matter if no fewer ranks do so than cannot.
-Otherwise one of the latter is the next anchor. A host that gives no answer is judged by the blame.
+Otherwise one of the latter is the next anchor, and in the end the largest side that was found
+settles it, however small. A host that gives no answer is judged by the blame.
 
 Hosts answer at different times, and the fault may be the anchor's. So an anchor that stops asking
 is replaced. And a host's failure stands only if those who reach the anchor still do so, promptly,
@@ -12,13 +13,15 @@ in a further *round*.
 from __future__ import annotations
 
 from collections.abc import Collection, Sequence
+from math import inf
 from typing import NamedTuple
 
 from timeweave.remote.rendezvous import POLL_S, Anchor, Join
 
 FIRST_PROTOCOL = 4  # whose clients answer
 MAX_ANCHORS = 3
-MAX_ROUNDS = 6  # for one anchor, after which nobody is judged
+MAX_DOUBTS = 6  # of anchors that came and went, after which nobody is judged
+TOGETHER_S = 1.0  # in which hosts that began to try at one time all fail
 PROMPT_S = 1.5  # an answer that takes longer may be of an anchor that has only just come back
 MAX_NAMED_HOSTS = 512  # that a search for a way is told to prefer as relays
 QUIET_S = 1.25 * POLL_S  # a process that has not asked again for this long is busy
@@ -47,6 +50,8 @@ class Muster:
         self._known = known
         self._since_s = 0.0
         self._outnumbered: list[frozenset[str]] = []  # the sides of earlier anchors
+        self._is_last = False  # no further side is looked for
+        self._doubts, self._failing_s = 0, inf  # the second since a new failure in this round
         self._failed: set[str] = set()  # the hosts that could not reach it, before this round
         self._reached: frozenset[str] = frozenset()  # in this round, at the last look
 
@@ -59,7 +64,7 @@ class Muster:
     ) -> Contacts | None:
         """None while answers are awaited. The anchor is a member's host, not blamed if possible."""
         came = [each for each in came if _can_answer(each.join)]
-        if len({each.join.host for each in came}) < 2 or len(self._outnumbered) >= MAX_ANCHORS:
+        if len({each.join.host for each in came}) < 2:
             self.anchor = None
             return Contacts()
         if not self._choose_anchor(members, came, blamed, now_s):
@@ -68,38 +73,59 @@ class Muster:
         reached = frozenset(each.join.host for each, answer in answers if answer)
         assert self.anchor
         if reached - self._reached and now_s > self._since_s + PROMPT_S:
+            self._doubts += bool(self._failed)
             self._failed.clear()
         self._reached = reached
         failing = {each.join.host for each, answer in answers if answer is False} - reached
+        beyond = frozenset(self._failed | failing) - reached
+        is_waiting = any(
+            each.join.host not in reached and each.join.host not in beyond
+            for each in came
+            if self._is_due(each, now_s)
+        )
         if failing - self._failed:
-            if self.anchor.round >= MAX_ROUNDS:
+            if self._doubts >= MAX_DOUBTS:
                 return Contacts(reached)
-            self._failed |= failing
-            self._ask(self.anchor._replace(round=self.anchor.round + 1), now_s)
+            self._failing_s = min(self._failing_s, now_s)
+            if not is_waiting or now_s > self._failing_s + TOGETHER_S:
+                self._failed |= failing
+                self._ask(self.anchor._replace(round=self.anchor.round + 1), now_s)
             return None
-        beyond = frozenset(self._failed) - reached
-        for each, _ in answers:
-            since_s = max(self._since_s, each.first_s)
-            is_due = now_s < min(max(each.last_s, since_s) + QUIET_S, since_s + PATIENCE_S)
-            if is_due and each.join.host not in reached and each.join.host not in beyond:
-                return None
-        near, far = (sum(len(j.ranks) for j in members if j.host in s) for s in (reached, beyond))
-        if near >= far:
+        if is_waiting:
+            return None
+        if self._is_last or _ranks_on(reached, members) >= _ranks_on(beyond, members):
             return Contacts(reached, beyond)
         self._outnumbered.append(reached | {self.anchor.host})
         return self.contacts(members, came, blamed, now_s)
 
+    def _is_due(self, each: Asking, now_s: float) -> bool:
+        """Whether its answer is still worth waiting for."""
+        since_s = max(self._since_s, each.first_s)
+        return now_s < min(max(each.last_s, since_s) + QUIET_S, since_s + PATIENCE_S)
+
+    def _candidates(self, members: Sequence[Join], asking: set[str]) -> Collection[str]:
+        """Hosts whose side has yet to be found, or else those of the largest side."""
+        untried = asking.difference(*self._outnumbered)
+        sides = (side & asking for side in reversed(self._outnumbered))
+        largest = max(sides, key=lambda side: _ranks_on(side, members), default=frozenset())
+        self._is_last |= bool(self._outnumbered) and (
+            len(self._outnumbered) >= MAX_ANCHORS
+            or _ranks_on(untried, members) <= _ranks_on(largest, members)
+        )
+        return (largest or asking) if self._is_last else untried
+
     def _choose_anchor(
         self, members: Sequence[Join], came: Sequence[Asking], blamed: Collection[str], now_s: float
     ) -> bool:
-        tried = frozenset().union(*self._outnumbered)
-        asking = {each.join.host for each in came if now_s < each.last_s + QUIET_S} - tried
-        untried = [join for join in members if join.host in asking and _can_answer(join)]
-        fit = [join for join in untried if join.host not in blamed] or untried
+        asking = {each.join.host for each in came if now_s < each.last_s + QUIET_S}
+        candidates = self._candidates(members, asking)
+        able = [join for join in members if join.host in candidates and _can_answer(join)]
+        fit = [join for join in able if join.host not in blamed] or able
         if not fit:
             self.anchor = None
         elif not (self.anchor and any(self.anchor[:2] == (j.host, j.incarnation) for j in fit)):
-            first = min(fit, key=lambda join: min(join.ranks))
+            # A ticket is random, so a large side cannot be missed at one reform after another.
+            first = min(fit, key=lambda j: (j.ticket if self._outnumbered else "", min(j.ranks)))
             hosts = tuple(sorted({each.join.host for each in came}))
             named = hosts * (len(hosts) <= MAX_NAMED_HOSTS)
             self._ask(Anchor(first.host, first.incarnation, named), now_s)
@@ -112,11 +138,16 @@ class Muster:
 
     def _ask(self, anchor: Anchor, now_s: float) -> None:
         self.anchor, self._since_s, self._reached = anchor, now_s, frozenset()
+        self._failing_s = inf
 
     def _answer_of(self, join: Join) -> bool | None:
         asked, own = self.anchor, join.anchor
         is_asked = asked and own and (own[:2], own.round) == (asked[:2], asked.round)
         return join.reaches_anchor if is_asked else None
+
+
+def _ranks_on(hosts: Collection[str], members: Sequence[Join]) -> int:
+    return sum(len(join.ranks) for join in members if join.host in hosts)
 
 
 def _can_answer(join: Join) -> bool:

@@ -444,11 +444,12 @@ class Rendezvous:
         running = False
         contacts: Contacts | None = Contacts()
         if record and members:
-            alive = self._attendance.awaited(record, joins, signs, failed, meeting.is_new)
+            contacts = meeting.contacts(record, joins, now)
+            far = contacts.beyond if contacts else ()
+            alive = self._attendance.awaited(record, joins, signs, failed, meeting.is_new, far)
             alive -= exits.keys()
             is_due = bool(failed) and waited_s > ROOTS_TURN_S
             meeting.rootless = is_due and is_rootless(record, failed)
-            contacts = meeting.contacts(record, joins, now)
         elif record:
             alive, running = self._attendance.still_running(record, joins, signs)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts
