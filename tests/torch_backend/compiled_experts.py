@@ -182,13 +182,19 @@ def branches(group):
     check(group, Model(body))
 
 
+class BreakingLayer(Layer):
+    def run_experts(self, rows, ids):
+        torch._dynamo.graph_break()
+        return super().run_experts(rows, ids)
+
+
 @case
 def memory_budgets(group):
     backend = sys.argv[1].replace("aot_eager", "aot_eager_decomp_partition")
-    for budget in 0, 0.3:
-        torch.compiler.reset()
+    for budget, kind in (0, Layer), (0.3, BreakingLayer):
+        prepare = partial(compiled, backend=backend, fullgraph=kind is Layer)
         with torch._functorch.config.patch(activation_memory_budget=budget):
-            check(group, Model(side_by_side), partial(compiled, backend=backend))
+            check(group, Model(side_by_side, kind), prepare, counts=[(5, 300), (300, 5)])
 
 
 class HeavyLayer(Layer):
@@ -218,12 +224,6 @@ def equal_calls_and_unused_results(group):
         return (y + again + (0 * unused if x.shape[0] < 9 else 0)).detach()
 
     check(group, Model(body))
-
-
-class BreakingLayer(Layer):
-    def run_experts(self, rows, ids):
-        torch._dynamo.graph_break()
-        return super().run_experts(rows, ids)
 
 
 @case

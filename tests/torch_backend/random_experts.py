@@ -21,11 +21,14 @@ OWN_EXPERTS, TOP_K, WIDTH, STEPS = 2, 2, 4, 2
 TOKENS = 0, 0, 1, 3, 7, 400
 recomputed = partial(checkpoint, use_reentrant=False)
 saving_products = partial(create_selective_checkpoint_contexts, [torch.ops.aten.mm.default])
+in_region = torch.compiler.nested_compile_region(lambda function, x: function(x))
 WRAPPERS = {
     "none": lambda function, x: function(x),
     "checkpoint": recomputed,
     "selective": partial(recomputed, context_fn=saving_products),
-    "region": torch.compiler.nested_compile_region(lambda function, x: function(x)),
+    "region": in_region,
+    "recomputed region": partial(recomputed, in_region),
+    "branch": lambda layer, x: torch.cond(layer.favour[0] >= 0, layer, torch.neg, (x,)),
 }
 
 
@@ -123,6 +126,7 @@ class Program(torch.nn.Module):
         self.frozen, self.infers = draws.choice([0, 0.5, 0.9]), draws.random() < 0.15
         self.form = draws.choice(["at once", "at once", "by stage", "recomputed stages", "eager"])
         self.offloads, self.dynamic = draws.random() < 0.2, draws.choice([None, None, True])
+        self.budget = draws.choice([1, 1, 0.3, 0])
         # Only compiled ranks save the calls in a checkpoint, so only some programs may be mixed.
         self.mixed = draws.random() < 0.3
         wrappers = ["none"] if not self.whole else ["none", "region"] if self.mixed else WRAPPERS
@@ -143,8 +147,8 @@ class Program(torch.nn.Module):
             self.prepare(backend)
 
     def extra_repr(self):
-        names = "seed", "form", "whole", "infers", "offloads", "dynamic", "mixed", "trained"
-        return ", ".join(f"{name}={getattr(self, name)}" for name in names)
+        names = "seed", "form", "whole", "infers", "offloads", "dynamic", "budget", "mixed"
+        return ", ".join(f"{name}={getattr(self, name)}" for name in (*names, "trained"))
 
     def prepare(self, backend):
         disable = self.form == "eager" or (self.mixed and dist.get_rank() == self.seed % 2)
@@ -188,6 +192,7 @@ class Program(torch.nn.Module):
 def check(seed, backend):
     torch.compiler.reset()
     ours, reference = Program(seed, backend, False), Program(seed, backend, True)
+    torch._functorch.config.activation_memory_budget = ours.budget
     try:
         for step in range(STEPS):
             torch.testing.assert_close(ours.outcome(step), reference.outcome(step))

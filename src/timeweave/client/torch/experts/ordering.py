@@ -11,6 +11,7 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Sequence
+from itertools import chain
 from typing import Any
 
 import torch
@@ -19,7 +20,7 @@ from torch._functorch._aot_autograd.utils import _is_tangent
 from torch._guards import detect_fake_mode
 from torch._inductor import ir, lowering
 from torch._prims_common import clone_preserve_strides
-from torch.fx import GraphModule, Node
+from torch.fx import Graph, GraphModule, Node
 from torch.fx.node import has_side_effect
 from torch.library import custom_op
 from torch.utils._pytree import tree_map_only
@@ -28,6 +29,7 @@ from torch.utils.checkpoint import CheckpointPolicy
 # Arguments that name a call. As in eager code, they must bypass the hooks for saved tensors.
 NAMES = frozenset({"key", "ticket"})
 ORIGIN = frozenset({"nn_module_stack", "stack_trace", "torch_fn", "custom"})  # of every node
+FORWARD_CALL = "timeweave_forward_call"
 
 _ordered: set[Any] = set()
 
@@ -77,6 +79,13 @@ def makes_calls(module: Any) -> bool:
     )
 
 
+def with_results(graph: Graph, saved: list[Node]) -> list[Node]:
+    """What to save for the backward pass, so that it repeats no call."""
+    calls = [node for node in graph.nodes if FORWARD_CALL in node.meta]
+    others = [node for node in saved if node not in calls]
+    return list(dict.fromkeys(chain(others, *map(_results, calls)))) if calls else saved
+
+
 def _subgraphs(module: GraphModule, node: Node) -> list[GraphModule]:
     """Those of a node such as `cond` that make calls."""
     names = [each.target for each in node.all_input_nodes if each.op == "get_attr"]
@@ -85,6 +94,10 @@ def _subgraphs(module: GraphModule, node: Node) -> list[GraphModule]:
 
 def _tensors(nodes: Any) -> list[Node]:
     return [node for node in nodes if isinstance(node.meta.get("val"), Tensor)]
+
+
+def _results(node: Node) -> list[Node]:
+    return _tensors([node, *(user for user in node.users if user.target is operator.getitem)])
 
 
 def _pass_of(node: Node) -> str | None:
@@ -124,11 +137,12 @@ class Chain:
             self._hold_back(node)
         else:
             return
-        results = _tensors([node, *(it for it in node.users if it.target is operator.getitem)])
+        results = _results(node)
         self._baton = results[-1]
         keep = self._add(self._baton, _keep, [self._baton])
         if _pass_of(node) == "is_forward":
             keep.meta["partitioner_tag"] = "must_be_in_forward"
+            node.meta[FORWARD_CALL] = True
             # Whether the backward pass repeated the call would be up to each rank.
             for each in node, *results, keep:
                 each.meta["recompute"] = CheckpointPolicy.MUST_SAVE

@@ -1,4 +1,4 @@
-"""Three of the compiler's functions, wrapped on import, since it has no hooks in those places.
+"""Four of the compiler's functions, wrapped on import, since it has no hooks in those places.
 
 Its hooks for passes are settings of the user's, and come after it has removed dead code.
 """
@@ -9,19 +9,22 @@ from typing import Any
 
 from torch._C import DispatchKey
 from torch._dynamo.compiled_autograd import AutogradCompilerInstance
+from torch._functorch import partitioners
 from torch._functorch._aot_autograd import graph_capture
 from torch._higher_order_ops.invoke_subgraph import invoke_subgraph
 from torch.fx import Interpreter
 
-from timeweave.client.torch.experts.ordering import Chain, makes_calls
+from timeweave.client.torch.experts.ordering import Chain, makes_calls, with_results
 
 _create_graph = graph_capture._create_graph
+_choose_saved = partitioners.choose_saved_values_set
 _invoke_region = invoke_subgraph.py_kernels[DispatchKey.Autograd]
 _trace_backward = AutogradCompilerInstance.proxy_call_aot_backward
 
 
 def install() -> None:
     graph_capture._create_graph = _create_ordered_graph
+    partitioners.choose_saved_values_set = _choose_saved_with_results
     invoke_subgraph.py_kernels[DispatchKey.Autograd] = _inline_region
     invoke_subgraph._dispatch_cache.clear()
     AutogradCompilerInstance.proxy_call_aot_backward = _trace_backward_with_keys
@@ -32,6 +35,12 @@ def _create_ordered_graph(*given: Any, **named: Any) -> Any:
     if makes_calls(module := _create_graph(*given, **named)):
         Chain(module).link_all()
     return module
+
+
+def _choose_saved_with_results(graph: Any, facts: Any, memory_budget: float = 1) -> Any:
+    """Under a tight budget, it can ignore what must be saved."""
+    saved = _choose_saved(graph, facts, memory_budget)
+    return with_results(graph, saved) if memory_budget < 1 else saved
 
 
 def _inline_region(region: Any, name: Any, *operands: Any) -> Any:
