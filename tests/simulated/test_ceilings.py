@@ -1,10 +1,14 @@
 """A link's `max_gbps` holds for steps of every length, though no queue shows it."""
 
+from dataclasses import replace
+from pathlib import Path
+
 import numpy as np
 import pytest
 
 from benchmarks import clusters
 from benchmarks.simulated import Scene, simulate
+from timeweave.model.groups_file import GroupsEntry, mix_of
 from timeweave.model.topology import Host, Link, Switch, Topology
 
 HOSTS = tuple(Host(f"h{number}") for number in range(4))
@@ -38,3 +42,18 @@ def test_steps_keep_to_a_links_ceiling(name):
     rate = np.sum(carried[2:], axis=0).max() / (ends_s[-1] - ends_s[1])
     most = 1.15 if name.endswith(("32768", "8192")) else 1.03  # votes cross it too, at every step
     assert 0.8 < rate / (STAR.ceiling[6] / SLOWDOWN) < most
+
+
+def test_so_do_the_short_steps_of_many_groups():
+    ends_s, carried = [], []
+
+    def note(step, simulation):
+        ends_s.append(simulation.network.now)
+        carried.append(simulation.network.wires["bytes"][6:8].copy())
+
+    crowded = replace(STAR, hosts=tuple(Host(it.name, ranks=24) for it in HOSTS))
+    job = clusters.whole_cluster(crowded, "all-to-all", 96 << 10)
+    mix = mix_of(job, [GroupsEntry("all-to-all", stride=24, size=192 << 10)], Path())
+    assert simulate(Scene(mix, 6, slowdown=SLOWDOWN, gap_s=0, call_spread_s=0), note).ok
+    rate = np.sum(carried[2:], axis=0).max() / (ends_s[-1] - ends_s[1])
+    assert 0.7 < rate / (STAR.ceiling[6] / SLOWDOWN) < 1.15

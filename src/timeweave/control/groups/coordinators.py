@@ -16,7 +16,7 @@ from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
 
 LIST_LENGTH = 3
-MOST_CROWD = 8  # more groups seldom step at once, and each slows the short steps of all the others
+EXACT_CROWD = 8  # a larger one is rounded up, so that few arrivals change every group's orders
 
 
 @dataclass(frozen=True)
@@ -72,8 +72,10 @@ class Coordinators:
             self._users[circle.groups.pop(group).links] -= 1
 
     def crowds(self) -> np.ndarray:
-        """How many groups may use each link, as far as that counts; 0 if it has no `max_gbps`."""
-        return self._users.clip(max=MOST_CROWD) * (self._cluster.topology.ceiling < np.inf)
+        """How many groups may use each link; 0 if it has no `max_gbps`."""
+        users = self._users * (self._cluster.topology.ceiling < np.inf)
+        unit = 1 << np.frexp(users // EXACT_CROWD)[1]
+        return -(-users // unit) * unit
 
     def crowd(self, group: str, crowds: np.ndarray) -> int:
         """The most on any of a group's links."""

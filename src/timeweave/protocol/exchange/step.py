@@ -7,6 +7,7 @@ from collections.abc import Callable
 from timeweave.protocol import tuning
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.exchange.compiled import Compiled
+from timeweave.protocol.send.ceilings import among
 from timeweave.protocol.send.flow import Flow
 from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.send.sending import Sending
@@ -50,7 +51,7 @@ class Step:
         least = 1 / max(tuning.LONGEST_PACE_S, tuning.LONGEST_PACE_RATIO * self.planned_s)
         lead, speed = 1.0 if compiled.brief else lead, max(speed, least)
         if ceilings := compiled.ceilings:
-            ceilings = {link: it * flow.party.steering.crowd for link, it in ceilings.items()}
+            ceilings = among(ceilings, flow.party.steering.crowd)
             self._began_s = sender.now()
             opening = compiled.share, lead, speed, self._began_s
             lead, speed = sender.debts.opening(ceilings, *opening)

@@ -17,6 +17,7 @@ from timeweave.protocol.send.choices import Choices
 from timeweave.pump.tables import HEADER_BYTES
 
 Times = Mapping[int, float]  # by link with a ceiling, the seconds that a step needs of it
+ALWAYS_COUNTED = 8  # groups
 
 
 def planned_times(choices: Choices, scale: float) -> Times:
@@ -39,6 +40,13 @@ def own_times(choices: Choices, sends: np.ndarray, planned: np.ndarray) -> Times
     senders[choices.part.links["link"]] = choices.part.links["senders"]
     links = np.array([link for link in choices.capped if own[link]], np.int64)
     return _times(choices, links, own[links] * senders[links].clip(max=len(choices.nodes) - 1))
+
+
+def among(times: Times, crowd: int) -> Times:
+    """When so many groups divide the links. Most may be idle, which must not fail a step."""
+    longest_s = max(*times.values(), 1e-9)
+    parts = min(crowd, max(ALWAYS_COUNTED, tuning.LONGEST_PACE_S / longest_s))
+    return {link: time_s * parts for link, time_s in times.items()}
 
 
 def _times(choices: Choices, links: np.ndarray, sizes: np.ndarray) -> Times:
