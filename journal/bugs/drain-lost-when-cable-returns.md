@@ -8,4 +8,4 @@ Found by a tester, a model that had written none of the code. It was one of thre
 
 **Test.** `test_a_parallel_cable_is_still_closed_when_it_returns` and the next, in `tests/control/test_operator.py`.
 
-**Cost.** A second undo of `A:B` ends its single cables' drains, since that is how `status` names them, and the only name of one that is away.
+**Cost.** A second undo of `A:B` ended its single cables' drains, which was [a bug of its own](repeated-undo-opens-cable.md).

@@ -9,14 +9,12 @@ and returned as the first. It then carried all 32 MiB.
 kind: twins that shared one tag, a cable that was exchanged for another, and one that returned looking like an edit. Reading found four more:
 
 - A pin was followed by its schedule's rates, which are shares, and so by place. It now goes by the file that it was pinned on, which is kept.
-- An upload or rollback for another order of the cables was taken by place. It is refused, and a rollback to the job's own carried pin changes nothing.
+- An upload or rollback for another order of the cables was taken by place. An upload is refused, and a rollback is carried over.
 - `job submit` of a folder with its own topology named avoided cables by their places there.
 - Measured rates stayed with the place.
 
 **What no file shows.** Twins that change places, and a cable with no addresses that is exchanged in place, which looks like an edit of its rate. A pin is
 matched in one leap from its own file, so an edit of rates and then a reordering look like one edit to it.
-
-**Not a bug.** A pin that takes a detour is set aside if a new wiring's switches no longer offer that route. Its frames could not go that way.
 
 **Cost.** More topologies are refused while a single cable is drained or avoided, such as one that drops the last of two twins.
 

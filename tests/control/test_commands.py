@@ -97,7 +97,10 @@ def test_a_new_topology_moves_jobs_and_keeps_drains(service, tmp_path):
     assert [host.name for host in service.status().hosts if host.state == "drained"] == [spare]
     earlier = service.call("GET", f"/v1/cluster?wiring={service.topology.wiring}", into=Cluster)
     assert len(json.loads(bytes(earlier.topology))["hosts"]) == 16
-    assert "other hosts" in service.command("schedule", "rollback", old, fails=True)
+    (plan := path.with_name("old.plan")).write_bytes(
+        service.call("GET", f"/v1/schedules/{old}", into=bytes)
+    )
+    assert "other hosts" in service.command("schedule", "publish", plan, fails=True)
 
 
 def test_unused_versions_do_not_pile_up(service, monkeypatch):

@@ -235,7 +235,8 @@ def test_undoing_the_drain_of_a_pair_leaves_that_of_one_of_its_cables(service):
     apply(service, bundle(*"ABC"))
     drain(service, "5")
     drain(service, "l0:l1")
-    assert drain(service, "l0:l1", undo=True)["links"] == ["l0->l1"]
+    for _ in range(2):  # as after an answer that was lost
+        assert drain(service, "l0:l1", undo=True)["links"] == ["l0->l1"]
     assert drain(service, "l0->l1", undo=True)["links"] == []
 
 

@@ -152,11 +152,14 @@ def test_a_pin_is_set_aside_when_another_cable_takes_the_place_of_its_own(servic
     assert not job.pinned and "lacks" in job.pin_aside
 
 
-def test_a_schedule_for_another_order_of_the_cables_is_refused(service):
+def test_an_upload_for_another_order_of_the_cables_is_refused(service):
     apply(service, bundle(*"AB"))
     version = service.submit("train", size=SIZE).version
     apply(service, bundle(*"BA"))
-    assert "another order" in service.command("schedule", "rollback", version, fails=True)
+    with pytest.raises(Refused, match="another order"):
+        service.call(
+            "POST", "/v1/schedules", service.call("GET", f"/v1/schedules/{version}", into=bytes)
+        )
 
 
 def test_a_measured_rate_stays_with_its_cable(service):

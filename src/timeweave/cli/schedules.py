@@ -69,7 +69,7 @@ def publish(service: Service, plan: Path, name: str) -> None:
 @schedule.command()
 @click.argument("target")
 @click.argument("version", required=False)
-@click.option("--job", "name", default="", help="Whose.  [default: the job that it was made for]")
+@click.option("--job", "name", default="", help="Whose.  [default: the job that has had it]")
 @on_service(PLANNING_TIMEOUT_S)
 def rollback(service: Service, target: str, version: str | None, name: str) -> None:
     """Return a job to an earlier version.

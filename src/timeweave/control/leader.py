@@ -138,13 +138,8 @@ class Leader:
     async def roll_back(
         self, request: admin.Rollback, change: Change, as_previous: bool
     ) -> admin.JobInfo:
-        """An old version is checked like an upload, since the topology may have changed."""
         plan = self.versions.find(request.version)
-        name = request.job or plan.job
-        if self.jobs.has_carried(name, plan.version):
-            return self.jobs.keep_pin(name, change, as_previous)
-        schedule = await self.catalog.blobs.get(plan.version)
-        return await self.jobs.publish(name, schedule, change, as_previous)
+        return await self.jobs.roll_back(request.job, plan, change, as_previous)
 
     def status(self) -> admin.Status:
         self.planning.catch_up()

@@ -43,6 +43,16 @@ class Schedule:
     period_ps: int = 0
 
     @property
+    def route_bytes(self) -> np.ndarray:
+        routes = len(self.route_offsets) - 1
+        return np.bincount(self.send_route, self.chunk_bytes[self.send_chunk], routes)
+
+    @property
+    def link_bytes(self) -> np.ndarray:
+        hop_bytes = np.repeat(self.route_bytes, np.diff(self.route_offsets))
+        return np.bincount(self.route_links, hop_bytes, len(self.workload.topology.rate))
+
+    @property
     def stream_end_ps(self) -> np.ndarray:
         """When each send's last piece ends."""
         return self.send_end_ps + (self.repeats - 1) * self.period_ps

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from timeweave.control.planning.loop import Planning
 from timeweave.control.planning.needs import Need
+from timeweave.control.planning.pins import carrying
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.changes import Change
 from timeweave.control.state.cluster import ClusterState
@@ -114,7 +115,12 @@ class Jobs:
         return self._catalog.jobs.pop(name, None) is not None or silent
 
     async def publish(
-        self, name: str, schedule: bytes, change: Change, as_previous: bool = False
+        self,
+        name: str,
+        schedule: bytes,
+        change: Change,
+        as_previous: bool = False,
+        carried: Plan | None = None,
     ) -> JobInfo:
         """Verify an uploaded schedule against the cluster, store it, and give it to a job."""
         if name:
@@ -129,10 +135,13 @@ class Jobs:
             if topology != self._cluster.file:
                 raise Refused("the topology changed while the schedule was being verified", 409)
             known = sorted(self._assignments.plans_with(version), key=lambda it: it.published_at)
-            name = name or self._job_on(checked.demand, [old.job for old in known])
+            demand = (
+                self._catalog.plans.get(carried.key, carried).demand if carried else checked.demand
+            )
+            name = name or self._job_on(demand, [old.job for old in known])
             plan = Plan(
                 version,
-                checked.demand,
+                demand,
                 None,
                 checked.facts,
                 name,
@@ -142,7 +151,27 @@ class Jobs:
             plan = next((old for old in known if old.job == name), (known or [plan])[0])
             return change.once(subject_of(name), lambda: self._pin(name, plan, as_previous))
 
-    def has_carried(self, name: str, version: str) -> bool:
+    async def roll_back(self, name: str, plan: Plan, change: Change, as_previous: bool) -> JobInfo:
+        """An old version is carried to this topology as a pin is, and checked as an upload."""
+        name, cluster = name or self._holder_of(plan), self._cluster
+        if self._has_carried(name, plan.version):
+            return self._keep_pin(name, change, as_previous)
+        own = (it for it in self._assignments.plans_with(plan.version) if it.job == name)
+        plan = next(own, plan)
+        task = await carrying(self._catalog, plan.version, plan.basis, cluster.text)
+        if plan.basis and plan.basis.topology == cluster.file:
+            return await self.publish(name, task.schedule, change, as_previous)
+        moved = (await self._in_worker(task, tasks.Carried)).schedule
+        return await self.publish(name, moved or task.schedule, change, as_previous, plan)
+
+    def _holder_of(self, plan: Plan) -> str:
+        """Jobs with the same workload are given one version, which names only the first."""
+        jobs = self._catalog.jobs.items()
+        names = sorted(name for name, job in jobs if plan.version in (*job.history, job.previous))
+        require(len(names) < 2, f"name the job: it could be {' or '.join(names)}")
+        return names[0] if names else self._job_on(plan.demand, [plan.job], plan.job)
+
+    def _has_carried(self, name: str, version: str) -> bool:
         """Whether the job's pin is to this version, and runs here in other numbers."""
         job = self._catalog.jobs.get(name)
         if not (job and job.pin) or job.wanted:
@@ -150,7 +179,7 @@ class Jobs:
         fit, pinned = job.pin.on(self._cluster.file), self._catalog.plans[job.pin.plan]
         return pinned.version == version and bool(fit and fit.plan not in ("", job.pin.plan))
 
-    def keep_pin(self, name: str, change: Change, as_previous: bool) -> JobInfo:
+    def _keep_pin(self, name: str, change: Change, as_previous: bool) -> JobInfo:
         def keep() -> JobInfo:
             if as_previous:
                 job = self._catalog.jobs[name]
@@ -283,7 +312,7 @@ class Jobs:
         if not (job and job.plan and self._catalog.plans[job.plan].demand == demand):
             raise Refused(f"a later request changed or removed the job {name!r}", 409)
 
-    def _job_on(self, demand: Demand, owners: list[str]) -> str:
+    def _job_on(self, demand: Demand, owners: list[str], default: str = DEFAULT_JOB) -> str:
         """The one job that an upload is evidently meant for. `owners` have had this version."""
         self._planning.refresh()
         shape = (demand.collective, demand.hosts, demand.ranks)
@@ -295,7 +324,7 @@ class Jobs:
         if owner := next((it for it in owners if it in (names or self._assignments.active)), ""):
             return owner
         require(len(names) < 2, f"name the job: it could be {' or '.join(sorted(names))}")
-        return min(names, default=DEFAULT_JOB)
+        return min(names, default=default)
 
     def _pin(self, name: str, plan: Plan, as_previous: bool) -> JobInfo:
         job, now = self._admit(name, plan.demand), self._assignments.alone(plan.demand)

@@ -23,6 +23,13 @@ CARRY_LIMIT_S = 300.0
 RETRY_S = 5.0
 
 
+async def carrying(catalog: Catalog, version: str, basis: Basis | None, to: bytes) -> tasks.Carry:
+    task = tasks.Carry(await catalog.blobs.get(version), to, basis)
+    with contextlib.suppress(Lost, NoSuchBlob):  # earlier releases did not keep it
+        task.pinned_on = await catalog.blobs.get(basis.topology) if basis else b""
+    return task
+
+
 class Pins:
     def __init__(
         self, catalog: Catalog, cluster: ClusterState, pool: Pool, on_change: Callable[[], None]
@@ -55,10 +62,7 @@ class Pins:
         catalog, file, text = self._catalog, self._cluster.file, self._cluster.text
         pinned = catalog.plans[pin.plan]
         try:
-            schedule = await catalog.blobs.get(pinned.version)
-            task = tasks.Carry(schedule, text, pin.basis)
-            with contextlib.suppress(Lost, NoSuchBlob):  # earlier releases did not keep it
-                task.pinned_on = await catalog.blobs.get(pin.basis.topology)
+            task = await carrying(catalog, pinned.version, pin.basis, text)
             carried = await self._pool.run(task, tasks.Carried, CARRY_LIMIT_S)
             basis = replace(carried.basis, topology=file)
             if not carried.schedule:

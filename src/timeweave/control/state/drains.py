@@ -1,8 +1,8 @@
 """Drains, kept as the operator named them. What they close is worked out for each topology.
 
 A drain ends only with an undo of the same target, even if a topology lacks that target for a while.
-`status` names a single cable by its ends, so an undo of `A:B` ends those of its cables if `A:B`
-itself is not drained.
+`status` names a cable `A->B`, which is the only name of one that is away, so an undo of that ends
+every drain between the two.
 """
 
 from __future__ import annotations
@@ -107,12 +107,13 @@ def _change_pair(
         find_cables(topology, one, other)
     if not undo:
         return {"drained_pairs": _with(settings.drained_pairs, [pair])}
-    if pair in settings.drained_pairs:
-        return {"drained_pairs": _without(settings.drained_pairs, [pair])}
-    return {
-        "drained_cables": tuple(k for k in settings.drained_cables if k[:2] != pair),
-        "drained_links": tuple(k for k in settings.drained_links if _cable(k)[:2] != pair),
-    }
+    cables, listed = settings.drained_cables, settings.drained_links
+    if target == f"{one}->{other}":
+        cables = tuple(k for k in cables if k[:2] != pair)
+    if pair not in settings.drained_pairs or _whole_switches(topology, listed).isdisjoint(pair):
+        listed = tuple(k for k in listed if _cable(k)[:2] != pair)
+    pairs = _without(settings.drained_pairs, [pair])
+    return {"drained_pairs": pairs, "drained_cables": cables, "drained_links": listed}
 
 
 def _unlisted(topology: Topology, settings: ClusterSettings, switch: str) -> tuple[NamedLink, ...]:

@@ -47,11 +47,11 @@ class Check(msgspec.Struct, tag=True):
 
 
 class Carry(msgspec.Struct, tag=True):
-    """Verify a pinned schedule against a later topology. The answer is Carried."""
+    """Verify a stored schedule against a later topology. The answer is Carried."""
 
     schedule: bytes
     topology: bytes
-    basis: Basis  # the pin's
+    basis: Basis | None  # the pin's, or the plan's
     pinned_on: bytes = b""  # the topology of that, if its file is still kept
 
 

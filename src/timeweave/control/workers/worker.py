@@ -24,6 +24,7 @@ from timeweave.control.state.demands import demand_of, workload_of
 from timeweave.control.state.records import Basis, Demand, Facts, pack_by_link, pack_roughly
 from timeweave.control.workers import nursery, tasks
 from timeweave.control.workers.moving import link_numbers, moved, renumbered
+from timeweave.control.workers.rerouting import on_offered_routes
 from timeweave.errors import InputError, InvalidSchedule
 from timeweave.logs import set_up_logs
 from timeweave.model.documents import require
@@ -94,12 +95,7 @@ def _workload(problem: tasks.Problem, least_share: float = 0.0) -> Workload:
 
 def _facts(schedule: Schedule, verdict: Verdict, buffers: np.ndarray) -> Facts:
     topology = schedule.workload.topology
-    routes, links = len(schedule.route_offsets) - 1, len(topology.rate)
-    route_bytes = np.bincount(
-        schedule.send_route, schedule.chunk_bytes[schedule.send_chunk], routes
-    )
-    hop_bytes = np.repeat(route_bytes, np.diff(schedule.route_offsets))
-    link_bytes = np.bincount(schedule.route_links, hop_bytes, links)
+    route_bytes, link_bytes = schedule.route_bytes, schedule.link_bytes
     used = link_bytes > 0
     entered = np.bincount(topology.head, used, len(topology.names))[: len(topology.hosts)] > 0
     return Facts(
@@ -196,13 +192,15 @@ def carry(task: tasks.Carry) -> tasks.Carried:
     # A schedule has the rates that it was planned for, by which no cable would be known.
     before = decode_topology(task.pinned_on) if task.pinned_on else schedule.workload.topology
     numbers, count = link_numbers(before, topology), len(topology.rate)
+    whole = pack_by_link(np.ones(len(numbers)))
+    then = task.basis or Basis("", whole, whole)
     in_place = before.wiring == topology.wiring and not _has_moved(numbers)
     in_place = in_place and bool((numbers[schedule.route_links] >= 0).all())
     if in_place and _has_buffers(schedule, topology):
-        return tasks.Carried(b"", _verified_on(schedule, topology), task.basis)
-    schedule = moved(schedule, topology, numbers)
+        return tasks.Carried(b"", _verified_on(schedule, topology), then)
+    schedule = on_offered_routes(moved(schedule, topology, numbers))
     facts = _verified_on(schedule, topology)
-    factors = renumbered(task.basis.factors, numbers, count, 1.0)
+    factors = renumbered(then.factors, numbers, count, 1.0)
     basis = Basis("", pack_by_link(factors), pack_by_link(np.ones(count)))
     return tasks.Carried(encode_schedule(schedule), facts, basis)
 

@@ -1,0 +1,74 @@
+"""A pin or a rollback outlasts a new wiring, and goes to the job that it is meant for."""
+
+import numpy as np
+import pytest
+
+from tests.control.test_operator import HOSTS, SIZE, apply, cables, fabric, settled
+from timeweave.control.workers.moving import link_numbers, moved
+from timeweave.control.workers.rerouting import on_offered_routes
+from timeweave.errors import InvalidSchedule
+from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.model.workload import Workload
+from timeweave.plan.api import plan
+from timeweave.verify import verify
+
+RACKS, COUNT = 16, 32
+
+
+def uneven(spare=0):
+    """Two slow uplinks, which make detours through other racks worth while."""
+    hosts = tuple(Host(f"h{n}") for n in range(COUNT + spare))
+    links = [Link(host.name, f"l{n // 2 % RACKS}", 100, 2) for n, host in enumerate(hosts)]
+    links += [Link(f"l{r}", f"s{s}", 5 if r == s else 25, 2) for r in range(RACKS) for s in (0, 1)]
+    names = [*(f"l{rack}" for rack in range(RACKS)), "s0", "s1"]
+    return Topology(hosts, tuple(links), tuple(map(Switch, names)))
+
+
+def test_sends_whose_detours_have_gone_take_others():
+    workload = Workload(uneven(), "all-to-all", tuple(range(COUNT)), (1,) * COUNT, RACKS << 24)
+    schedule, rerouted = plan(workload)[0], 0
+    for spare in range(1, 5):
+        carried = moved(schedule, uneven(spare), link_numbers(uneven(), uneven(spare)))
+        again = on_offered_routes(carried)
+        verify(again)
+        assert np.array_equal(again.send_chunk, schedule.send_chunk)
+        busiest = [(it.link_bytes / it.workload.topology.rate).max() for it in (again, schedule)]
+        assert busiest[0] < 1.5 * busiest[1]
+        if again is not carried:
+            rerouted += 1
+            with pytest.raises(InvalidSchedule, match="fabric offers"):
+                verify(carried)
+    assert rerouted
+
+
+def test_a_pin_with_detours_outlasts_one_more_host(service):
+    apply(service, uneven())
+    version = service.submit("train", size=RACKS << 24).version
+    service.command("schedule", "rollback", version)
+    for spare in range(1, 5):
+        apply(service, uneven(spare))
+        assert (job := settled(service)).pinned, job.pin_aside
+
+
+def test_a_job_returns_to_its_version_from_before_a_new_wiring(service):
+    apply(service, fabric(spines=2))
+    version = service.submit("train", size=SIZE, hosts=HOSTS).version
+    apply(service, fabric(racks=3))
+    assert cables(service, settled(service).version) != cables(service, version)
+    for _ in range(2):
+        job = service.command("schedule", "rollback", "train")
+        assert job["pinned"] and cables(service, job["version"]) == cables(service, version)
+    later = service.submit("train", size=2 * SIZE, hosts=HOSTS).version
+    apply(service, fabric(spines=2))
+    assert "lacks" in service.command("schedule", "rollback", later, fails=True)
+
+
+def test_a_version_goes_back_to_the_job_that_has_had_it(service):
+    service.submit("monday", size=SIZE)
+    service.command("job", "remove", "monday")
+    good = service.submit("train", size=SIZE).version
+    service.submit("train", size=2 * SIZE)
+    assert service.command("schedule", "rollback", good)["name"] == "train"
+    assert [job.name for job in service.status().jobs] == ["train"]
+    service.command("schedule", "rollback", good, "--job", "other")
+    assert "other or train" in service.command("schedule", "rollback", good, fails=True)
