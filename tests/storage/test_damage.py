@@ -137,3 +137,20 @@ def test_a_power_loss_at_any_point_of_the_migration_leaves_a_whole_store(old, tm
     path.write_bytes(path.read_bytes().replace(b"all-gather", b"all-gathes"))
     with pytest.raises(DamagedStore):
         contents(path)
+
+
+@pytest.mark.parametrize("has_peers", [False, True])
+@pytest.mark.parametrize("later_commits", [1, 30])
+@pytest.mark.xfail(strict=True, reason="the crash's log outlives the copy")
+def test_a_backup_that_is_copied_over_a_crashed_controllers_folder_is_what_opens(
+    path, tmp_path_factory, has_peers, later_commits
+):
+    backup = shutil.copytree(path.parent, tmp_path_factory.mktemp("backup"), dirs_exist_ok=True)
+    crashed = tmp_path_factory.mktemp("crashed")
+    with contextlib.closing(SqliteStore(path)) as store:
+        for number in range(later_commits):
+            asyncio.run(store.commit({f"jobs/{number}": None, f"later/{number}": bytes(3000)}))
+        shutil.copytree(path.parent, crashed, dirs_exist_ok=True)
+    shutil.copytree(backup, crashed, dirs_exist_ok=True)
+    with contextlib.closing(SqliteStore(crashed / path.name, has_peers)) as store:
+        assert values(store) == VALUES
