@@ -141,7 +141,6 @@ def test_a_power_loss_at_any_point_of_the_migration_leaves_a_whole_store(old, tm
 
 @pytest.mark.parametrize("has_peers", [False, True])
 @pytest.mark.parametrize("later_commits", [1, 30])
-@pytest.mark.xfail(strict=True, reason="the crash's log outlives the copy")
 def test_a_backup_that_is_copied_over_a_crashed_controllers_folder_is_what_opens(
     path, tmp_path_factory, has_peers, later_commits
 ):

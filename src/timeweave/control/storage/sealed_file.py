@@ -179,9 +179,9 @@ class HighWater:
             finally:
                 os.close(descriptor)
 
-    def remove(self) -> None:
+    def clear(self) -> None:
         with contextlib.suppress(OSError):
-            self._path.unlink()
+            self._path.write_bytes(b"")
 
 
 def _name_of(error: Exception) -> str:

@@ -75,13 +75,19 @@ class SqliteStore(Store):
         self._thread = ThreadPoolExecutor(1, "store")
 
     def close(self) -> None:
-        """What a controller leaves when it stops in order is a backup, so it is checked."""
+        """What a controller leaves when it stops in order is a backup, so it is checked.
+
+        That has empty files in place of those that a crash leaves. If it is copied over such a
+        folder, the crash's log is then not applied to it.
+        """
         self._thread.shutdown()
         with contextlib.suppress(OSError, DamagedStore):
             self._check()
         self._file.close()
         if self._on_disk:
-            self._high_water.remove()
+            self._high_water.clear()
+            with contextlib.suppress(OSError):
+                Path(f"{self._file.path}-wal").touch()
 
     async def get(self, key: str) -> Entry | None:
         with self._lock:
