@@ -73,3 +73,7 @@ an all-to-all and a list is padded. A label now goes with every step, which cost
 **Small scratch blocks share slabs.** 256 kept programs of three files each, in 64 groups, used up an agent's 49,152
 mappings. Keeping fewer would only move the limit. A launch also may take no more of anything scarce than it leaves, which needs
 no number of jobs to be known.
+
+**A failure does cross groups through a shared buffer.** 0.3.0 promised both that no call ends another group, and that a later call on the same tensor fails
+with the earlier one, even in another group. It kept the second. The later call could instead run, and send its peers bytes that the failed call never
+wrote, or wait for good. Once it fails here it must fail on its peers, who have made it too, and any failed call breaks its group. So guarantee 7 names that exception.

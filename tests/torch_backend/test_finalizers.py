@@ -109,3 +109,14 @@ def test_a_programs_thread_may_begin_in_the_backend(agent, group):
     (thread := threading.Thread(target=group.shutdown)).start()
     thread.join()
     assert group.timeweave.failure
+
+
+@pytest.mark.xfail(strict=True, reason="the call needs the thread that the finalizer holds up")
+def test_a_finalizer_on_the_backends_thread_gets_its_result(agent, group, in_next_start):
+    outcomes, tensor = [], filled(0)
+    direct(group, tensor, filled(1))
+    queued = direct(group, filled(0), tensor)
+    in_next_start(lambda: collect(queued.wait, outcomes))
+    agent.commit()
+    agent.commit()
+    assert queued.wait() and outcomes == [True]
