@@ -9,6 +9,7 @@ import pytest
 from tests.torch_backend import test_queued
 from tests.torch_backend.test_in_flight import agent, direct, filled, group, other_agent  # noqa: F401
 from tests.torch_backend.test_queued import other  # noqa: F401
+from timeweave.client import memory
 
 torch = pytest.importorskip("torch")
 
@@ -36,16 +37,20 @@ def at_each_new_line(action):
         sys.settrace(None)
 
 
-@pytest.mark.xfail(strict=True, reason="all groups share locks")
 @pytest.mark.parametrize("profiled", [False, True])
 def test_another_groups_threads_need_no_lock_that_a_call_holds(
-    agent, group, other_agent, other, profiled
+    agent, group, other_agent, other, monkeypatch, profiled
 ):
+    from timeweave.client.torch.operands import Operands
+
+    monkeypatch.setattr(memory, "INDEX_WAIT_S", 0.01)
+
     def call_the_other():
         """On a thread, as the handler's messages and queued calls are."""
         other.timeweave.empty(8)
         other.timeweave._channel.programs.clear()
         other.timeweave.start.all_to_all(filled(0).numpy(), filled(1).numpy()).add_done_callback(id)
+        assert not Operands([filled(0)], ()).clashes(Operands((), [filled(1)]))
 
     def handler(place):
         if stuck:
@@ -62,11 +67,13 @@ def test_another_groups_threads_need_no_lock_that_a_call_holds(
             stuck.append(place)
 
     stuck, ended = [], threading.Semaphore(0)
-    with torch.profiler.profile() if profiled else contextlib.nullcontext():
-        with at_each_new_line(handler) as lines:
-            group.timeweave.empty(8)
-            work = direct(group, filled(0), filled(1))
-            work.get_future()
-            agent.commit()
-            work.wait()
+    direct(group, filled(0), filled(1))  # so that calls compare their tensors
+    profiler = torch.profiler.profile() if profiled else contextlib.nullcontext()
+    with profiler, at_each_new_line(handler) as lines:
+        group.timeweave.empty(8)
+        work = direct(group, filled(0), filled(1))
+        work.get_future()
+        agent.commit()
+        agent.commit()
+        work.wait()
     assert not stuck and len(lines) > 300

@@ -30,6 +30,7 @@ MAX_SHARED_ARRAYS = 512  # and a quarter of the process's descriptors
 SMALL_BYTES = 1 << 20  # such arrays are cheap to copy, and leave half of that to larger ones
 ALIGNMENT_BYTES = 64
 WORTH_FINDING_BYTES = 1 << 16  # in another library's memory; less is copied in the time of a search
+INDEX_WAIT_S = 1.0
 
 _numbers = itertools.count()
 _index_lock = threading.RLock()
@@ -88,8 +89,8 @@ class Segment(Mapping):
 
     def share_again(self) -> None:
         """Nobody may write to it meanwhile."""
-        with _index_lock, self.lock, contextlib.suppress(OSError):
-            if not self.file and _may_share(self.length):
+        with _index_if_free() as is_free, self.lock, contextlib.suppress(OSError):
+            if is_free and not self.file and _may_share(self.length):
                 self.file = self._move_to_new_file()
 
     def _move_to_new_file(self) -> MemoryFile:
@@ -136,6 +137,16 @@ def take_back(lent: Iterable[Region]) -> None:
         segment.detach(may_be_written=end < segment.length)
 
 
+@contextlib.contextmanager
+def _index_if_free() -> Iterator[bool]:
+    """A signal's handler may have interrupted its holder, and be waiting for this thread."""
+    try:
+        yield _index_lock.acquire(timeout=INDEX_WAIT_S)
+    finally:
+        with contextlib.suppress(RuntimeError):  # it is another thread's
+            _index_lock.release()
+
+
 def _living() -> list[Segment]:
     return [segment for reference in _index[1] if (segment := reference())]
 
@@ -148,8 +159,8 @@ def _may_share(length: int) -> bool:
 def allocate(length: int) -> np.ndarray:
     """Zeroed bytes, which `locate` will find unless too many are shared already."""
     global _index
-    with _index_lock, contextlib.suppress(OSError):
-        if _may_share(length):
+    with _index_if_free() as is_free, contextlib.suppress(OSError):
+        if is_free and _may_share(length):
             segment = Segment(length)
             living = sorted([*_living(), segment], key=lambda each: each.address)
             _index = [each.address for each in living], list(map(weakref.ref, living))

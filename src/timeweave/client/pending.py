@@ -20,8 +20,6 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-_callbacks_lock = threading.RLock()
-
 
 @dataclass(frozen=True, slots=True)
 class Receipt:
@@ -64,17 +62,24 @@ class Notifier:
 
         It must not block. What it raises on that thread is logged.
         """
-        with _callbacks_lock:
+        # With no lock, which a signal's handler could interrupt: whoever takes it out runs it.
+        if self.outcome is None:
+            self.callbacks.append(callback)
             if self.outcome is None:
-                self.callbacks.append(callback)
+                return
+            try:
+                self.callbacks.remove(callback)
+            except ValueError:
                 return
         _call_back(callback, self)
 
     def run_callbacks(self, on_own_thread: bool) -> None:
         """For the group's own use, once `outcome` is set."""
-        with _callbacks_lock:
-            callbacks, self.callbacks = self.callbacks, []
-        for callback in callbacks:
+        while self.callbacks:
+            try:
+                callback = self.callbacks.pop(0)
+            except IndexError:
+                return
             try:
                 _call_back(callback, self)
             except BaseException as error:

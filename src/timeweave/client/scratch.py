@@ -7,7 +7,6 @@ which all of a process's groups share, and which goes with the last of its block
 from __future__ import annotations
 
 import os
-import threading
 from collections import defaultdict
 from dataclasses import dataclass, replace
 
@@ -31,23 +30,23 @@ class _Cut(Region):
 
 
 class _Slabs:
-    def __init__(self) -> None:
-        self.reset()
-        os.register_at_fork(after_in_child=self.reset)
+    """It takes no lock, which a signal's handler could interrupt and then need in another group."""
 
-    def reset(self) -> None:
-        self._lock = threading.Lock()
-        self._rest: _Cut | None = None  # of the newest
+    def __init__(self) -> None:
+        self._rests: list[_Cut] = []  # of the newest, unless several threads have cut at once
+        os.register_at_fork(after_in_child=self._rests.clear)
 
     def cut(self, length: int) -> _Cut:
-        with self._lock:
-            if (rest := self._rest) is None or rest.length < length:
-                # It keeps its descriptor: to move it for a restarted agent would lose writes.
-                segment = Segment(SLAB_BYTES)
-                assert segment.file, "scratch memory is never detached"
-                rest = _Cut(segment, segment.file, 0, SLAB_BYTES, np.asarray(segment))
-            self._rest = replace(rest, offset=rest.offset + length, length=rest.length - length)
-            return replace(rest, length=length)
+        try:
+            while (rest := self._rests.pop()).length < length:
+                pass
+        except IndexError:
+            # It keeps its descriptor: to move it for a restarted agent would lose writes.
+            segment = Segment(SLAB_BYTES)
+            assert segment.file, "scratch memory is never detached"
+            rest = _Cut(segment, segment.file, 0, SLAB_BYTES, np.asarray(segment))
+        self._rests.append(replace(rest, offset=rest.offset + length, length=rest.length - length))
+        return replace(rest, length=length)
 
 
 _slabs = _Slabs()

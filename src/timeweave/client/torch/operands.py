@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Callable, Iterable, Sequence
-from functools import cached_property
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor
 
+from timeweave.cached import cached_property
 from timeweave.client.arguments import overlap
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.tensors import memory_of

@@ -13,7 +13,7 @@ import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from types import CodeType, FrameType
@@ -36,8 +36,8 @@ _OWN_FOLDER = os.path.dirname(__file__)
 _capacity = os.environ.get("TORCH_FR_BUFFER_SIZE") or os.environ.get("TORCH_NCCL_TRACE_BUFFER_SIZE")
 _entries: deque[Entry] = deque(maxlen=max(int(_capacity or 2000), 0))
 _record_ids, _group_ids = itertools.count(), itertools.count(FIRST_GROUP_ID)
-_open_spans: set[torch.futures.Future] = set()
-_spans_lock = threading.RLock()
+_open_spans: dict[torch.futures.Future, threading.RLock] = {}  # with a lock for ending each
+_spans_lock = threading.RLock()  # only the program's threads take it
 logs: weakref.WeakSet[Log] = weakref.WeakSet()
 
 
@@ -65,7 +65,7 @@ class Entry:
             if not self.peers:
                 self.log.completed = self.sequence[0]
         if self.span:
-            _end_spans([self.span])
+            _end_span(self.span, wait=False)
             self.span = None
 
     def spelled_out(self, with_stack: bool) -> dict[str, Any]:
@@ -167,24 +167,28 @@ def _span(name: str, tensors: Sequence[Tensor]) -> torch.futures.Future:
     with _spans_lock:
         event = torch.autograd._record_function_with_args_enter(f"{NAME}:{name}", *tensors)
         torch.ops.profiler._call_end_callbacks_on_jit_fut._RecordFunction(event, future)
-        _open_spans.add(future)
+        _open_spans[future] = threading.RLock()
     return future
 
 
-def _end_spans(spans: Iterable[torch.futures.Future]) -> None:
+def _end_span(span: torch.futures.Future, wait: bool) -> None:
     """The profiler lets an event overlap others if another thread ends it."""
-    with _spans_lock:
-        for span in _open_spans.intersection(spans):
-            _open_spans.discard(span)
-            ending = threading.Thread(target=span.set_result, args=[None])
-            ending.start()
-            ending.join()
+    if (lock := _open_spans.get(span)) and lock.acquire(blocking=wait):
+        try:
+            if not span.done():
+                ending = threading.Thread(target=span.set_result, args=[None])
+                ending.start()
+                ending.join()
+            _open_spans.pop(span, None)
+        finally:
+            lock.release()
 
 
 def _stop_profiler(stock: Callable[[], Any] = profiler._disable_profiler) -> Any:
     """It frees its events, so one that ended later would write into whatever is there by then."""
     with _spans_lock:
-        _end_spans(_open_spans)
+        for span in _open_spans.copy():
+            _end_span(span, wait=True)
         return stock()
 
 
