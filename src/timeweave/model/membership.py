@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 from enum import IntEnum
-from functools import cached_property
 
 import msgspec
+
+from timeweave.cached import cached_property
 
 QUORUM = 0.5  # the share of a group that may go on without the rest
 
