@@ -54,6 +54,8 @@ too long, and each is closed and has a test:
 A fifth is by design: while the planner is being compiled nothing is answered, and on a starved core that
 took over 100 s. Health says so, and the log now says when it ends.
 
+[A second search](bugs/request-got-no-plan.md) found a sixth.
+
 ## Fallbacks
 
 The waits and the order of the queue have since changed: see [replanning](replanning.md).

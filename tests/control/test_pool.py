@@ -62,3 +62,31 @@ def test_a_stuck_nursery_is_replaced(monkeypatch):
         assert (await ask())[1] != nursery
 
     after_a_warm_start(scenario)
+
+
+def test_workers_that_are_frozen_while_idle_hold_no_task_up(monkeypatch):
+    async def scenario(ask, workers, nursery):
+        monkeypatch.setattr(pool_module, "TAKE_UP_LIMIT_S", 600.0)
+        monkeypatch.setattr(pool_module, "FROZEN_S", 0.3)
+        for pid in workers:
+            os.kill(pid, signal.SIGSTOP)
+        assert (await asyncio.wait_for(ask(), 30))[0] not in workers
+
+    after_a_warm_start(scenario)
+
+
+def test_a_task_whose_worker_freezes_goes_to_another(monkeypatch, tmp_path):
+    mark, stop = repr(str(tmp_path)), f"os.kill(os.getpid(), {signal.SIGSTOP:d})"
+    once = f"os.path.exists({mark}) and (os.rmdir({mark}), {stop})"
+    program = NURSERY.replace("lambda _: encode", f"lambda _: ({once}, 1) and encode")
+    monkeypatch.setattr(pool_module, "FROZEN_S", 0.3)
+
+    async def run():
+        pool = Pool(2, 1 << 30, [sys.executable, "-c", program])
+        try:
+            await asyncio.wait_for(pool.run(TASK, tuple[int, int], 300), 30)
+        finally:
+            await pool.close()
+
+    asyncio.run(run())
+    assert not tmp_path.exists()

@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 WORKER_COMMAND = (sys.executable, "-P", "-m", "timeweave.control.workers.worker")
 WATCH_EVERY_S = 0.1
 TAKE_UP_LIMIT_S = 15.0  # a fork takes milliseconds, so a nursery that needs this long is stuck
+FROZEN_S = 2.0  # for which a worker may be stopped, while its controller is not
 PREPARE_LIMIT_S = 30.0
 LOOK_EVERY_TASKS = 16  # at the memory of a worker whose tasks are all too short to be watched
 DEATHS_ALLOWED = 2  # of workers that had taken the task up
@@ -72,12 +73,15 @@ class _Worker:
     seen_bytes: int = 0  # resident, at the last look
 
     async def perform(self, request: bytes, limit_s: float, limit_bytes: int) -> tasks.Reply:
-        self.pid = 0
+        known, self.pid = self.pid, 0
         exchange = asyncio.create_task(self._exchange(request))
-        waited_s = worked_s = 0.0
+        waited_s = worked_s = frozen_s = 0.0
         try:
             # Counting looks, not the clock, spares a solve whose whole machine was paused.
             while not (await asyncio.wait([exchange], timeout=WATCH_EVERY_S))[0]:
+                frozen_s = (frozen_s + WATCH_EVERY_S) * _is_stopped(self.pid or known)
+                if frozen_s > FROZEN_S:
+                    raise _WorkerDied if self.pid else _NotTakenUp
                 if not self.pid:
                     if (waited_s := waited_s + WATCH_EVERY_S) > TAKE_UP_LIMIT_S:
                         raise _NotTakenUp
@@ -116,6 +120,13 @@ class _Worker:
 
     async def _read_number(self) -> int:
         return tasks.NUMBER.unpack(await self.reader.readexactly(tasks.NUMBER.size))[0]
+
+
+def _is_stopped(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] in "Tt"
+    except OSError:
+        return False
 
 
 class Pool:

@@ -1,0 +1,18 @@
+# A request got no plan, once
+
+It left no log, and [four causes were closed](../planning-queue.md#a-request-that-got-no-plan) earlier. A model searched again, and could not make it happen.
+
+**Read.** The queue, the needs, the pool, the orders, the slices, the agent's errands and the root's versions, for any wake-up, report or order that can be lost.
+
+**Run.** Three controllers, four agents and two launches, for 800 s on three busy cores. Ranks made new subgroups and called until they ran on a plan of their
+own, beside two clients that submitted. The faults were 149 kills of all the leader's workers, 9 of its nursery, 9 of the leader and 18 pauses of it, among
+459 new topologies, collections, drains and link reports. All 3,473 calls got their plans, within 8.5 s, and all 1,701 submits, within 7.2 s.
+
+**What the reading found.** A worker that is frozen, and not dead. Each idle one held a task for 15 s, and one that froze while it cut slices held every agent for 300 s.
+Nothing shows that this was the cause.
+
+**Fix.** A worker that has been stopped for 2 s while its controller runs is ended, and another takes its task.
+
+**Cost.** A debugger that holds a worker for longer ends it.
+
+**Test.** The last two in `tests/control/test_pool.py`.
