@@ -7,3 +7,6 @@ Found by a tester, a model that had written none of the code. The manual lets a 
 **Fix.** It is first carried over as a pin is. The topology that each stored version was planned on is kept for that.
 
 **Test.** `test_a_job_returns_to_its_version_from_before_a_new_wiring` in `tests/control/test_rollback.py`.
+
+**Two more,** which the tester suspected, each have a test there. A version for links that had proved faster than the file's rates was refused as invalid: a stored one
+now keeps its rates, unless the file's have since been lowered. And during an unanswered submit, `rollback JOB` went back two versions.

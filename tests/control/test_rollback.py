@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tests.control.test_operator import HOSTS, SIZE, apply, cables, fabric, settled
+from timeweave.control.state.cluster import ClusterState
 from timeweave.control.workers.moving import link_numbers, moved
 from timeweave.control.workers.rerouting import on_offered_routes
 from timeweave.errors import InvalidSchedule
@@ -72,3 +73,29 @@ def test_a_version_goes_back_to_the_job_that_has_had_it(service):
     assert [job.name for job in service.status().jobs] == ["train"]
     service.command("schedule", "rollback", good, "--job", "other")
     assert "other or train" in service.command("schedule", "rollback", good, fails=True)
+
+
+def test_a_version_for_links_that_proved_faster_than_the_file_can_be_pinned(service, monkeypatch):
+    monkeypatch.setattr(ClusterState, "factors_for", faster)
+    apply(service, fabric())
+    version = service.submit("train", size=SIZE, hosts=HOSTS).version
+    assert service.schedule(version).workload.topology.rate.max() > fabric().rate.max()
+    assert service.command("schedule", "rollback", version)["pinned"]
+    apply(service, fabric(racks=3))
+    assert settled(service).pinned
+
+
+def faster(cluster, *arguments, factors_for=ClusterState.factors_for):
+    """The service is slowed a thousand times, more than any report could make up for."""
+    return 1200 * factors_for(cluster, *arguments)
+
+
+def test_a_rollback_during_a_submit_goes_back_only_to_before_that(service):
+    service.submit("train", size=SIZE)
+    present = service.submit("train", size=2 * SIZE).version
+    for function in ("plan", "plan_fallback"):
+        service.script(function, 3 * SIZE, "hang")
+    assert service.submit("train", size=3 * SIZE, wait=False).pending
+    for _ in range(2):
+        job = service.command("schedule", "rollback", "train")
+        assert (job["version"], job["pending"]) == (present, False)

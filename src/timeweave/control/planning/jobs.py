@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import re
-from contextlib import AsyncExitStack
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
 from typing import TypeVar
 
 import msgspec
@@ -114,55 +115,49 @@ class Jobs:
         silent = self._groups.forget_silent(name)
         return self._catalog.jobs.pop(name, None) is not None or silent
 
-    async def publish(
-        self,
-        name: str,
-        schedule: bytes,
-        change: Change,
-        as_previous: bool = False,
-        carried: Plan | None = None,
-    ) -> JobInfo:
+    async def publish(self, name: str, schedule: bytes, change: Change) -> JobInfo:
         """Verify an uploaded schedule against the cluster, store it, and give it to a job."""
         if name:
             self._check_name(name)
         topology = self._cluster.file
         task = tasks.Check(schedule, self._cluster.text)
         checked = await self._in_worker(task, tasks.Checked)
+        async with self._storing(schedule, checked, topology) as plan:
+            known = self._assignments.plans_with(plan.version)
+            known.sort(key=lambda it: it.published_at)
+            name = name or self._job_on(plan.demand, [old.job for old in known])
+            plan = replace(plan, job=name)
+            plan = next((old for old in known if old.job == name), (known or [plan])[0])
+            return change.once(subject_of(name), lambda: self._pin(name, plan, False))
+
+    async def roll_back(self, name: str, old: Plan, change: Change, as_previous: bool) -> JobInfo:
+        """A stored version is carried to the present topology, as a pin is."""
+        name, catalog, topology = name or self._holder_of(old), self._catalog, self._cluster.file
+        self._check_name(name)
+        if self._has_carried(name, old.version):
+            return self._keep_pin(name, change, as_previous)
+        old = next((it for it in self._assignments.plans_with(old.version) if it.job == name), old)
+        task = await carrying(catalog, old.version, old.basis, self._cluster.text)
+        matrix = await catalog.blobs.get(old.demand.matrix) if old.demand.matrix else b""
+        carried = await self._in_worker(task, tasks.Carried)
+        checked = tasks.Checked(carried.facts, old.demand, matrix)
+        async with self._storing(carried.schedule or task.schedule, checked, topology) as plan:
+            plan = catalog.plans.get(plan.key) or replace(plan, job=name)
+            return change.once(subject_of(name), lambda: self._pin(name, plan, as_previous))
+
+    @asynccontextmanager
+    async def _storing(
+        self, schedule: bytes, checked: tasks.Checked, topology: str
+    ) -> AsyncIterator[Plan]:
+        """A plan of no job yet, for a schedule that was verified on the topology with that file."""
         async with AsyncExitStack() as files:
             version = await files.enter_async_context(self._catalog.stored(schedule))
             if checked.matrix:
                 await files.enter_async_context(self._catalog.stored(checked.matrix))
             if topology != self._cluster.file:
                 raise Refused("the topology changed while the schedule was being verified", 409)
-            known = sorted(self._assignments.plans_with(version), key=lambda it: it.published_at)
-            demand = (
-                self._catalog.plans.get(carried.key, carried).demand if carried else checked.demand
-            )
-            name = name or self._job_on(demand, [old.job for old in known])
-            plan = Plan(
-                version,
-                demand,
-                None,
-                checked.facts,
-                name,
-                len(schedule),
-                self._catalog.stamp(),
-            )
-            plan = next((old for old in known if old.job == name), (known or [plan])[0])
-            return change.once(subject_of(name), lambda: self._pin(name, plan, as_previous))
-
-    async def roll_back(self, name: str, plan: Plan, change: Change, as_previous: bool) -> JobInfo:
-        """An old version is carried to this topology as a pin is, and checked as an upload."""
-        name, cluster = name or self._holder_of(plan), self._cluster
-        if self._has_carried(name, plan.version):
-            return self._keep_pin(name, change, as_previous)
-        own = (it for it in self._assignments.plans_with(plan.version) if it.job == name)
-        plan = next(own, plan)
-        task = await carrying(self._catalog, plan.version, plan.basis, cluster.text)
-        if plan.basis and plan.basis.topology == cluster.file:
-            return await self.publish(name, task.schedule, change, as_previous)
-        moved = (await self._in_worker(task, tasks.Carried)).schedule
-        return await self.publish(name, moved or task.schedule, change, as_previous, plan)
+            demand, stamp = checked.demand, self._catalog.stamp()
+            yield Plan(version, demand, None, checked.facts, "", len(schedule), stamp)
 
     def _holder_of(self, plan: Plan) -> str:
         """Jobs with the same workload are given one version, which names only the first."""
@@ -340,6 +335,8 @@ class Jobs:
 
     def _previous(self, job: Job) -> str:
         """An earlier release noted none, and it may have been collected."""
+        if job.wanted and (had := self._catalog.plans.get(job.plan)) and had.demand != job.wanted:
+            return had.version  # the last submit has yet to be answered
         if self._assignments.knows(job.previous):
             return job.previous
         return "".join(job.history[-2:-1])

@@ -196,10 +196,14 @@ def carry(task: tasks.Carry) -> tasks.Carried:
     then = task.basis or Basis("", whole, whole)
     in_place = before.wiring == topology.wiring and not _has_moved(numbers)
     in_place = in_place and bool((numbers[schedule.route_links] >= 0).all())
+    # It may have been planned for links that had proved faster than the file says.
+    lowered = renumbered(before.wire_rate, numbers, count, np.inf) > topology.wire_rate
+    planned = renumbered(schedule.workload.topology.rate, numbers, count, 0.0) * ~lowered
+    as_fast = topology.with_rates(np.maximum(topology.wire_rate, planned))
     if in_place and _has_buffers(schedule, topology):
-        return tasks.Carried(b"", _verified_on(schedule, topology), then)
+        return tasks.Carried(b"", _verified_on(schedule, as_fast), then)
     schedule = on_offered_routes(moved(schedule, topology, numbers))
-    facts = _verified_on(schedule, topology)
+    facts = _verified_on(schedule, as_fast)
     factors = renumbered(then.factors, numbers, count, 1.0)
     basis = Basis("", pack_by_link(factors), pack_by_link(np.ones(count)))
     return tasks.Carried(encode_schedule(schedule), facts, basis)
