@@ -17,6 +17,7 @@ from tests.torch_backend.test_in_flight import (  # noqa: F401
     direct,
     filled,
     group,
+    listed,
     other_agent,
     process_group,
 )
@@ -195,9 +196,20 @@ def test_a_tracer_that_would_drop_a_call_is_refused(group, tracer):
         torch.jit.trace(summed, filled(1)) if tracer == "jit" else make_fx(summed)(filled(1))
 
 
-def test_autograd_notices_a_gather_into_a_saved_tensor(agent, group):
+OPEN = pytest.mark.xfail(strict=True, reason="its version stays")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda group, out: group.all_gather_single(out, torch.ones(1)),
+        pytest.param(lambda group, out: listed(group, out, torch.ones(2)), marks=OPEN),
+        pytest.param(lambda group, out: group.allreduce_coalesced([out]), marks=OPEN),
+    ],
+)
+def test_autograd_notices_a_write_into_a_saved_tensor_as_on_gloo(agent, group, call):
     loss = (torch.ones(2, requires_grad=True) * (out := torch.ones(2))).sum()
-    group.all_gather_single(out, torch.ones(1))
+    call(group, out)
     with pytest.raises(RuntimeError, match="modified by an inplace operation"):
         loss.backward()
 
