@@ -13,7 +13,6 @@ pytestmark = test_queued.pytestmark
 # ruff: noqa: F811
 
 
-@pytest.mark.xfail(strict=True, reason="each is compared with all")
 def test_calls_on_separate_rows_are_not_compared(group, monkeypatch):
     from timeweave.client.torch.operands import Operands
 

@@ -196,15 +196,12 @@ def test_a_tracer_that_would_drop_a_call_is_refused(group, tracer):
         torch.jit.trace(summed, filled(1)) if tracer == "jit" else make_fx(summed)(filled(1))
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="its version stays")
-
-
 @pytest.mark.parametrize(
     "call",
     [
         lambda group, out: group.all_gather_single(out, torch.ones(1)),
-        pytest.param(lambda group, out: listed(group, out, torch.ones(2)), marks=OPEN),
-        pytest.param(lambda group, out: group.allreduce_coalesced([out]), marks=OPEN),
+        lambda group, out: listed(group, out, torch.ones(2)),
+        lambda group, out: group.allreduce_coalesced([out]),
     ],
 )
 def test_autograd_notices_a_write_into_a_saved_tensor_as_on_gloo(agent, group, call):

@@ -27,7 +27,7 @@ class Footprint:
 
     def meets(self, other: Footprint) -> bool:
         """Whether they share a byte."""
-        if not _cross(self._bounds, other._bounds):
+        if not _cross(self.bounds, other.bounds):
             return False
         if not (self._has_gaps or other._has_gaps):
             return True
@@ -51,7 +51,7 @@ class Footprint:
         return not all(each.is_sparse or each.is_contiguous() for each in self._tensors)
 
     @cached_property
-    def _bounds(self) -> list[tuple[int, int]]:
+    def bounds(self) -> list[tuple[int, int]]:
         """Where each starts and ends."""
         bounds = []
         for tensor in self._tensors:

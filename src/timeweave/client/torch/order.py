@@ -24,6 +24,7 @@ from timeweave.client.arguments import overlap, poison
 from timeweave.client.torch import entering, registry
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.operands import Footprint
+from timeweave.client.torch.unfinished import Unfinished
 from timeweave.client.torch.usher import Usher, Wake
 from timeweave.client.torch.work import Obstacles, Work
 from timeweave.errors import InputError
@@ -35,7 +36,7 @@ Start = Callable[[], Sequence[Part]]
 Backlog = deque[tuple[Work, Start, Obstacles]]
 
 # The calls that are open, and those that failed and are not excused, oldest first.
-_unfinished: dict[Work, None] = {}
+_unfinished = Unfinished()
 os.register_at_fork(after_in_child=_unfinished.clear)  # they never end in the child
 
 
@@ -44,12 +45,11 @@ def admit(work: Work) -> Obstacles:
     registry.clear_finished()
     operands, obstacles = work.operands, []
     makers = [maker for result in operands.unawaited for maker in registry.makers(result)]
-    if _unfinished or makers:
-        # Nothing excuses a failure from which the result has yet to be awaited.
-        for each in dict.fromkeys(makers) | _unfinished.copy():
-            if each.operands.clashes(operands) and not each.is_success():
-                obstacles.append((each, each in makers or not each.excused))
-    _unfinished[work] = None
+    for each in dict.fromkeys(makers + _unfinished.near(operands)):
+        if each.operands.clashes(operands) and not each.is_success():
+            # Nothing excuses a failure from which the result has yet to be awaited.
+            obstacles.append((each, each in makers or not each.excused))
+    _unfinished.add(work)
     for each, _ in obstacles:
         if each.runner is not work.runner and not entering.may_enter(each.runner):
             raise InputError(
@@ -112,21 +112,22 @@ class Order:
         if self._open.pop(work, True) is None:
             self.progress_s = time.monotonic()
         if not failed or work.excused:
-            _unfinished.pop(work, None)
+            _unfinished.discard(work)
+        registry.note_end(work)
 
     def excuse(self, any_thread: bool) -> None:
         """Rule 2, for the calls that this group has had so far."""
         thread = threading.current_thread()
-        for work in _unfinished.copy():
+        for work in _unfinished:
             if work.runner.order is self and (any_thread or work.thread is thread):
                 work.excused = True
                 if work.has_ended:
-                    _unfinished.pop(work, None)
+                    _unfinished.discard(work)
 
     def mark_failed(self, work: Work, holds_result: bool) -> None:
         """Rule 3. It also spares what failed calls were to read, so that they can be repeated."""
         inputs, spared, busy, is_later = work.operands.read, list(self._failed_inputs), [], False
-        for other in _unfinished.copy():
+        for other in _unfinished:
             if other is work:
                 if not work.excused:
                     break  # later calls on its bytes fail with it

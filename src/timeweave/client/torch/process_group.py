@@ -103,7 +103,8 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
         outs, datas = list(output_tensors), list(input_tensors)
         agreed = describe("all_to_all", terms.of_any_length(datas + outs))
-        return self._run("all_to_all", outs, datas, _options(given, named), start, agreed)
+        opts = _options(given, named)
+        return _versioned(outs, self._run("all_to_all", outs, datas, opts, start, agreed))
 
     @_call()
     def all_gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> Work:
@@ -208,7 +209,8 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         outs, opts = list(tensors), opts or _DEFAULTS
         op = Op.of(opts.reduceOp)
         agreed = describe("all_reduce", terms.each(outs), op.kind)
-        return self._run("all_reduce", outs, outs, opts, start, agreed, op.is_bitwise)
+        work = self._run("all_reduce", outs, outs, opts, start, agreed, op.is_bitwise)
+        return _versioned(outs, work)
 
     @_call(tensor="tensors")
     def reduce(self, tensors: Any, *given: Any, **named: Any) -> Work:
@@ -449,6 +451,12 @@ def _options(given: Sequence[Any], named: dict[str, Any], *names: str) -> Any:
         if value is not None:
             setattr(opts, _FIELDS.get(name, name), value)
     return opts
+
+
+def _versioned(outs: Tensors, work: Work) -> Work:
+    """For a form of a call that Gloo versions, though not the others: see `runner.VERSIONED`."""
+    torch.autograd.graph.increment_version(outs)
+    return work
 
 
 def _list(tensors: Any) -> list[Tensor]:

@@ -25,7 +25,7 @@ if TYPE_CHECKING:
 class _Entry(NamedTuple):
     tensor: Tensor
     thread: threading.Thread
-    works: list[Work]
+    open: set[Work]
 
 
 class _Thread(threading.local):
@@ -34,6 +34,7 @@ class _Thread(threading.local):
 
 _thread = _Thread()
 _to_clear: dict[int, _Entry] = {}  # by storage. The program may never wait for them
+_due: set[int] = set()  # the storages among them on which a last call has ended
 os.register_at_fork(after_in_child=_to_clear.clear)
 
 
@@ -63,13 +64,24 @@ def is_only_looked_at(work: Work) -> bool:
     return is_there
 
 
+def note_end(work: Work) -> None:
+    for storage in work.registered_on:
+        if entry := _to_clear.get(storage):
+            entry.open.discard(work)
+            if not entry.open:
+                _due.add(storage)
+
+
 def clear_finished() -> None:
     """The registry would keep them, and their tensors, for good."""
-    for storage, (tensor, thread, works) in _to_clear.copy().items() if _to_clear else ():
-        is_ours = thread is threading.current_thread() or not thread.is_alive()
-        if is_ours and all(work.has_ended for work in works):
+    for storage in _due.copy() if _due else ():
+        entry = _to_clear.get(storage)
+        if entry and entry.thread is not threading.current_thread() and entry.thread.is_alive():
+            continue
+        _due.discard(storage)
+        if entry and not entry.open:
             _to_clear.pop(storage, None)
-            _look(tensor)
+            _look(entry.tensor)
 
 
 def _look(tensor: Tensor) -> list[Work]:
@@ -90,9 +102,13 @@ def _look(tensor: Tensor) -> list[Work]:
 def _clear_after(tensor: Tensor, works: list[Work]) -> None:
     if works:
         storage = torch._C._storage_id(tensor)
-        known = entry.works if (entry := _to_clear.get(storage)) else []
-        works = [work for work in dict.fromkeys(known + works) if not work.has_ended]
-        _to_clear[storage] = _Entry(tensor.data, threading.current_thread(), works)
+        known = entry.open if (entry := _to_clear.get(storage)) else set()
+        known.update(works)
+        _to_clear[storage] = _Entry(tensor.data, threading.current_thread(), known)
+        for work in works:
+            work.registered_on |= {storage}
+            if work.has_ended:
+                note_end(work)
 
 
 def _stored(tensors: Iterable[Tensor]) -> list[Tensor]:
