@@ -12,6 +12,9 @@ from functools import partial
 import pytest
 import torch
 import torch.distributed as dist
+from functorch.compile import make_boxed_func, min_cut_rematerialization_partition
+from torch._dynamo.backends.common import aot_autograd
+from torch._guards import detect_fake_mode
 from torch.autograd import forward_ad
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
@@ -195,6 +198,29 @@ def memory_budgets(group):
         prepare = partial(compiled, backend=backend, fullgraph=kind is Layer)
         with torch._functorch.config.patch(activation_memory_budget=budget):
             check(group, Model(side_by_side, kind), prepare, counts=[(5, 300), (300, 5)])
+
+
+class SplittingLayer(Layer):
+    def run_experts(self, rows, ids):
+        if self.group is None:
+            return super().run_experts(rows, ids)
+        evens = (ids % 2 == 0).sum().item()
+        parts = rows.split([evens, rows.shape[0] - evens])
+        gains = self.gains.chunk(2)[self.group.rank()]
+        return torch.cat([(part * gain).tanh() for part, gain in zip(parts, gains, strict=True)])
+
+
+@case
+def memory_budget_with_sizes_from_data(group):
+    """Inductor fails if the partitioner leaves it sizes that nothing in the graph defines."""
+
+    def compiler(graph, inputs):
+        assert not detect_fake_mode(inputs).shape_env.pending_fresh_unbacked_symbols
+        return make_boxed_func(graph)
+
+    backend = aot_autograd(fw_compiler=compiler, partition_fn=min_cut_rematerialization_partition)
+    with torch._functorch.config.patch(activation_memory_budget=0.01):
+        check(group, Model(stacked, SplittingLayer), partial(compiled, backend=backend))
 
 
 class HeavyLayer(Layer):

@@ -127,10 +127,11 @@ class Program(torch.nn.Module):
         self.form = draws.choice(["at once", "at once", "by stage", "recomputed stages", "eager"])
         self.offloads, self.dynamic = draws.random() < 0.2, draws.choice([None, None, True])
         self.budget = draws.choice([1, 1, 0.3, 0])
-        # Only compiled ranks save the calls in a checkpoint, so only some programs may be mixed.
         self.mixed = draws.random() < 0.3
-        wrappers = ["none"] if not self.whole else ["none", "region"] if self.mixed else WRAPPERS
-        wrappers = ["none", "checkpoint", "selective"] if self.form == "eager" else wrappers
+        wrappers = ["none", "checkpoint", "selective"]
+        if self.whole and self.form != "eager":
+            # A graph saves the calls in its checkpoints, which an eager rank would repeat.
+            wrappers = ["none", "region"] if self.mixed else WRAPPERS
         options = self.streams, wrappers, self.whole, self.frozen
         self.stages = torch.nn.ModuleList(
             Stage(draws, *options) for _ in range(draws.randint(1, 2))
@@ -143,6 +144,7 @@ class Program(torch.nn.Module):
                 layer.is_reference = is_reference
                 # Unlike a graph, eager code stops recomputing before a last collective.
                 layer.sums &= not (self.mixed and self.form == "recomputed stages")
+                layer.sums &= self.budget > 0  # or PyTorch repeats them, as each rank needs
         if not is_reference:
             self.prepare(backend)
 

@@ -21,6 +21,7 @@ CASES = [
     "checkpoint_outside_with_one_rank_eager",
     "branches",
     "memory_budgets",
+    "memory_budget_with_sizes_from_data",
     "ddp_with_several_buckets",
     "equal_calls_and_unused_results",
     "frozen_layers_with_an_idle_rank",

@@ -3,6 +3,7 @@
 import contextlib
 import pickle
 import sys
+import threading
 from functools import partial
 
 import pytest
@@ -11,6 +12,8 @@ import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
 from torch._C._distributed_c10d import _dump_fr_trace
 from torch._inductor import comms
+from torch._subclasses import FakeTensorMode
+from torch.fx.experimental.symbolic_shapes import ShapeEnv
 from torch.utils.checkpoint import checkpoint
 
 from timeweave.client.torch import experts
@@ -91,6 +94,31 @@ def only_what_some_rank_needs_has_a_graph():
     assert not tokens or (x.grad == 2).all()
 
 
+def eager_while_another_thread_compiles():
+    """PyTorch's `is_compiling` is then true on every thread."""
+    entered, released = threading.Event(), threading.Event()
+
+    def backend(graph, _):
+        entered.set()
+        released.wait()
+        return graph
+
+    compiler = threading.Thread(target=torch.compile(torch.sin, backend=backend), args=(FIRST,))
+    compiler.start()
+    entered.wait()
+    try:
+        only_what_some_rank_needs_has_a_graph()
+    finally:
+        released.set()
+        compiler.join()
+
+
+def fake_tensors_make_no_call():
+    with FakeTensorMode(shape_env=ShapeEnv(), allow_non_fake_inputs=True):
+        rows, _, _, route = dispatch(torch.ones(3, 2), FIRST, torch.ones(3, 1))
+        assert experts.combine(rows, route).shape == (3, 2)
+
+
 def weighted(x, weights):
     rows, _, row_weights, route = dispatch(x, FIRST, weights, by_expert=True)
     return experts.combine(rows if rows.is_complex() else rows.float(), route, row_weights)
@@ -115,6 +143,25 @@ def any_rows_and_hooks():
         assert not trained or (x.grad.to(torch.complex64) == 0.5).all()
 
 
+def ranks_that_disagree_going_backward_fail():
+    """An idle rank's combine leads to none of `inputs`. Only an eager rank repeats its calls."""
+
+    def layer(gain, group, skips):
+        rows, _, _, route = dispatch(torch.ones(3, 2), FIRST, torch.ones(3, 1), group=group)
+        return experts.combine(rows if skips and rank else rows * gain, route)
+
+    recomputed = partial(checkpoint, partial(layer, skips=False), use_reentrant=False)
+    mixed = torch.compile(
+        lambda *given: recomputed(*given), fullgraph=True, backend="aot_eager", disable=rank == 0
+    )
+    for run in partial(layer, skips=True), mixed:
+        gain, group = torch.ones(2, requires_grad=True), dist.new_group()
+        y = run(gain, group)
+        with pytest.raises(RuntimeError, match="calls do not match"):
+            torch.autograd.grad(y.sum(), gain, allow_unused=True)
+            dist.barrier(group)
+
+
 def crossed_calls_never_pair():
     x = torch.ones(3, 2, requires_grad=True)
     rows, _, _, route = dispatch(x, FIRST, torch.ones(3, 1), group=dist.new_group())
@@ -128,7 +175,10 @@ if sys.argv[1:]:
 else:
     idle_ranks_go_backward()
     only_what_some_rank_needs_has_a_graph()
+    eager_while_another_thread_compiles()
+    fake_tensors_make_no_call()
     any_rows_and_hooks()
+    ranks_that_disagree_going_backward_fail()
     crossed_calls_never_pair()
 dist.barrier()
 dist.destroy_process_group()

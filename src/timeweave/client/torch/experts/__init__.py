@@ -19,7 +19,7 @@ from timeweave.client.experts.handle import Handle
 from timeweave.client.torch.experts import operators, patches
 from timeweave.client.torch.experts.keys import find
 from timeweave.client.torch.experts.operators import RECORDING
-from timeweave.client.torch.experts.ordering import kept
+from timeweave.client.torch.experts.ordering import is_traced, kept
 from timeweave.errors import InputError
 
 patches.install()
@@ -63,7 +63,7 @@ def combine(
     results: Tensor, route: Route, weights: Tensor | None = None, wide: bool = False
 ) -> Tensor:
     """As `Group.combine`. Gradients reach `results` and `weights`."""
-    eager, link = not torch.compiler.is_compiling(), route.link
+    eager, link = not is_traced(), route.link
     if eager:
         with find(route.key).runner.refusing():
             _check_tensors(results=results, weights=results if weights is None else weights)
@@ -129,7 +129,7 @@ def _dispatch(
 ) -> tuple[Tensor, ...]:
     """An operator refuses arguments of a wrong type before it runs, and so tells no other rank."""
     group = dist.group.WORLD if group is None else group
-    if eager := not torch.compiler.is_compiling():
+    if eager := not is_traced():
         with operators.runner_of(group).refusing():
             _check_tensors(x=x, expert_ids=ids, weights=weights)
             table = read_placement(num_experts, placement, group.size())

@@ -17,7 +17,7 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch._functorch._aot_autograd.utils import _is_tangent
-from torch._guards import detect_fake_mode
+from torch._guards import active_fake_mode, detect_fake_mode
 from torch._inductor import ir, lowering
 from torch._prims_common import clone_preserve_strides
 from torch.fx import Graph, GraphModule, Node
@@ -43,9 +43,14 @@ def new_baton() -> Tensor:
     return torch.empty(0, dtype=torch.uint8, device="cpu")
 
 
+def is_traced() -> bool:
+    """`torch.compiler.is_compiling` would also be true while another thread compiles."""
+    return torch.compiler.is_dynamo_compiling() or active_fake_mode() is not None
+
+
 def kept(results: Sequence[Tensor]) -> Sequence[Tensor]:
     """A call's results without its baton. No tracer drops the call, even if they go unused."""
-    if torch.compiler.is_compiling():
+    if is_traced():
         _keep([results[-1]])
     return results[:-1]
 
@@ -79,11 +84,14 @@ def makes_calls(module: Any) -> bool:
     )
 
 
-def with_results(graph: Graph, saved: list[Node]) -> list[Node]:
+def forward_calls(graph: Graph) -> list[Node]:
+    return [node for node in graph.nodes if FORWARD_CALL in node.meta]
+
+
+def with_results(saved: list[Node], calls: list[Node]) -> list[Node]:
     """What to save for the backward pass, so that it repeats no call."""
-    calls = [node for node in graph.nodes if FORWARD_CALL in node.meta]
     others = [node for node in saved if node not in calls]
-    return list(dict.fromkeys(chain(others, *map(_results, calls)))) if calls else saved
+    return list(dict.fromkeys(chain(others, *map(_results, calls))))
 
 
 def _subgraphs(module: GraphModule, node: Node) -> list[GraphModule]:

@@ -11,10 +11,11 @@ from torch._C import DispatchKey
 from torch._dynamo.compiled_autograd import AutogradCompilerInstance
 from torch._functorch import partitioners
 from torch._functorch._aot_autograd import graph_capture
+from torch._guards import detect_fake_mode
 from torch._higher_order_ops.invoke_subgraph import invoke_subgraph
 from torch.fx import Interpreter
 
-from timeweave.client.torch.experts.ordering import Chain, makes_calls, with_results
+from timeweave.client.torch.experts.ordering import Chain, forward_calls, makes_calls, with_results
 
 _create_graph = graph_capture._create_graph
 _choose_saved = partitioners.choose_saved_values_set
@@ -38,9 +39,14 @@ def _create_ordered_graph(*given: Any, **named: Any) -> Any:
 
 
 def _choose_saved_with_results(graph: Any, facts: Any, memory_budget: float = 1) -> Any:
-    """Under a tight budget, it can ignore what must be saved."""
-    saved = _choose_saved(graph, facts, memory_budget)
-    return with_results(graph, saved) if memory_budget < 1 else saved
+    """Under a tight budget, it can ignore what must be saved.
+
+    It also runs `item()` to learn its cost, and Inductor would stumble on the size that this makes.
+    """
+    if memory_budget == 1 or not (calls := forward_calls(graph)):
+        return _choose_saved(graph, facts, memory_budget)
+    with detect_fake_mode(calls[0].meta["val"]).shape_env.ignore_fresh_unbacked_symbols():
+        return with_results(_choose_saved(graph, facts, memory_budget), calls)
 
 
 def _inline_region(region: Any, name: Any, *operands: Any) -> Any:
