@@ -6,4 +6,4 @@ Found by a tester, a model that had written none of the code. A compiled dispatc
 
 **Fix.** The number of the rank's own experts is an argument.
 
-**Test.** `test_the_shapes_of_a_dispatch_depend_on_its_arguments_alone` in `tests/torch_backend/test_like_gloo.py`.
+**Test.** `test_the_shapes_of_a_dispatch_depend_on_its_arguments_alone` in `tests/torch_backend/test_compiled_experts.py`.

@@ -2,7 +2,7 @@
 
 Found by a tester, a model that had written none of the code. The ranks' calls did not match.
 
-**Cause.** Inductor keeps collectives in order among themselves, and did not know ours for collectives. An effect orders only effectful operators.
+**Cause.** Inductor keeps collectives in order among themselves, and did not know ours for collectives.
 
 **Fix.** The operators are lowered as Inductor's own collective kernels.
 

@@ -1,13 +1,17 @@
-# Compiled experts' calls give no gradient to a tensor that was filled through a view
+# Compiled experts' calls gave no gradient to a tensor that was filled through a view
 
-**Open.** Found by a tester, a model that had written none of the code. With `x[:n].copy_(h)` before a dispatch, `h` gets 0 for 12. So do
-experts' results that are filled that way while tokens and router are frozen. 0.3.0 was right: the fix for [idle
-experts](idle-expert-rank-breaks-backward.md) and its neighbours brought this.
+Found by a tester, a model that had written none of the code. With `x[:n].copy_(h)` before a dispatch, `h` got 0 for 12. So did experts'
+results that were filled that way, and a module exported from inputs that needed no gradient. 0.3.0 was right: the fix for [idle
+experts](idle-expert-rank-breaks-backward.md) brought this.
 
-**Cause.** `client/torch/experts/__init__.py` reads `requires_grad` while Dynamo traces, which does not refresh it on a base whose view is
-written. The backward pass trusts those flags, and returns zeros.
+**Cause.** The flags that say which gradients must travel were read from `requires_grad` while Dynamo traced, and Dynamo does not refresh that
+on a base whose view is written. An exported program kept the flags of its example.
 
-**To try.** No fix has been tried. Take the flags from the operator's own autograd context, and raise where a needed gradient was denied.
+**Fix.** The operators' autograd kernel sets the flags, in the same call that records the backward step (`_tell_needs` in
+`client/torch/experts/operators.py`). So a step that needs a gradient has always asked for it.
 
-**Test.** `test_tokens_that_are_filled_through_a_view_get_their_gradient` in `tests/torch_backend/test_open_bugs.py`, which is expected to
-fail.
+**Tests.** `tokens_filled_through_a_view`, `results_filled_through_a_view` and `exported_without_gradients_and_trained` in
+`tests/torch_backend/compiled_experts.py`.
+
+**Costs and other tries.** One more Python kernel in each eager call. A composite operator around the real one was considered, but a decomposed
+export would have frozen its flags again.

@@ -4,6 +4,6 @@ Found by a tester, a model that had written none of the code. The other ranks wa
 
 **Cause.** Its result was empty and the operator pure, so the compiler dropped it.
 
-**Fix.** The ordered effect of [compiled-experts-swapped](compiled-experts-swapped.md).
+**Fix.** Every call is kept, by the pass of [compiled-experts-swapped](compiled-experts-swapped.md).
 
 **Test.** `compiled_as_eager` in `tests/torch_backend/uneven_experts.py`.

@@ -6,9 +6,9 @@ copy saved tensors.
 **Cause.** The backward pass summed both gradients whether needed or not. A complex row had three axes. A copy of the route's key did not keep its
 handle alive.
 
-**Fix.** Only gradients that some rank needs move, 8-bit ones as float32. Complex rows travel as twice as many reals. A key made in a graph that
-records gradients holds its handle.
+**Fix.** Only gradients that some rank needs move, 8-bit ones as float32. Complex rows travel as twice as many reals. Keys bypass the hooks, in a
+graph too.
 
 **Test.** `any_rows_and_hooks` in `tests/torch_backend/uneven_experts.py`.
 
-**Costs and other tries.** Such a dispatch pickles its handle once.
+**Costs and other tries.** At first such a key held its pickled handle, which [broke checkpoints](checkpoint-of-compiled-experts.md).

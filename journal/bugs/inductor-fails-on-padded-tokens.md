@@ -1,9 +1,10 @@
-# Inductor fails on a dispatch whose tokens were padded
+# Inductor failed on a dispatch whose tokens were padded
 
-**Open.** Found by a tester, a model that had written none of the code. It raises a `TypeError` on symbolic booleans. 0.3.0 was right. No
-fix has been tried.
+Found by a tester, a model that had written none of the code. It raised a `TypeError` on symbolic booleans. 0.3.0 was right.
 
-**Cause.** Inferred: a pass reruns the dispatch's fake kernel under `with_effects`, which makes fresh unbacked sizes. Mending only this
-would probably expose [the zero gradients](compiled-dispatch-zero-gradient.md) under Inductor.
+**Cause.** Inferred: a pass reran the dispatch's fake kernel under `with_effects`, and could not match the new sizes with the old.
 
-**Test.** `test_the_default_compiler_takes_padded_tokens` in `tests/torch_backend/test_open_bugs.py`, which is expected to fail.
+**Fix.** The operators have [no effect now](effects-break-compiled-experts.md). The [zero gradients](compiled-dispatch-zero-gradient.md) that the
+crash was hiding went in the same change.
+
+**Test.** `test_the_default_compiler_takes_padded_tokens` in `tests/torch_backend/test_compiled_experts.py`.

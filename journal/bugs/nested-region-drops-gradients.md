@@ -1,10 +1,13 @@
-# In a nested compile region, experts and routers get no gradients
+# In a nested compile region, experts and routers got no gradients
 
-**Open.** Found by a tester, a model that had written none of the code. The forward pass is right, nothing raises, and every parameter of
-the layer has no gradient, under Inductor and `aot_eager`. 0.3.0 was right. No fix has been tried.
+Found by a tester, a model that had written none of the code. The forward pass was right, nothing raised, and no parameter of the layer had a
+gradient. 0.3.0 was right.
 
-**Cause.** The operators now have an effect (`client/torch/experts/ordering.py`). By reading, PyTorch 2.13's `invoke_subgraph` then returns
-a list, which autograd does not track. At the least the calls should be refused there while gradients are on.
+**Cause.** The operators had an effect, and autograd lost track of a region with one.
 
-**Test.** `test_experts_in_a_nested_compile_region_get_their_gradients` in `tests/torch_backend/test_open_bugs.py`, which is expected to
-fail.
+**Fix.** They have [none now](effects-break-compiled-experts.md). A region that makes calls also becomes part of its caller's graph, since
+each rank could otherwise drop or reorder whole regions (`client/torch/experts/patches.py`).
+
+**Test.** `nested_regions` in `tests/torch_backend/compiled_experts.py`.
+
+**Cost.** Such a region is compiled once for each use.

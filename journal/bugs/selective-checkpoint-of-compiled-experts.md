@@ -1,8 +1,9 @@
-# A selective checkpoint around compiled experts raises
+# A selective checkpoint around compiled experts raised
 
-**Open.** Found by a tester, a model that had written none of the code. It says that `with_effects` has no rule. Only `aot_eager` was tried.
-0.3.0 was right, and no fix has been tried.
+Found by a tester, a model that had written none of the code. It said that `with_effects` has no rule. 0.3.0 was right.
 
-**Cause.** `register_effect` leaves that operator in the graph that runs, and the selective modes have no rule for it.
+**Cause.** An effect leaves that operator in the graph that runs, and the selective modes do not know it.
 
-**Test.** `test_a_selective_checkpoint_takes_compiled_experts` in `tests/torch_backend/test_open_bugs.py`, which is expected to fail.
+**Fix.** The operators have [no effect now](effects-break-compiled-experts.md).
+
+**Test.** `selective_checkpoint_outside` in `tests/torch_backend/compiled_experts.py`.
