@@ -9,7 +9,6 @@ said no fallback.
 and labels the step in its orders (rule 7). The same holds for a call of 8 times its own schedule's size.
 
 **Not chosen.** A label in the table comes too late for a host with nothing to move, so ranks would differ. Waiting for the root before each vote
-would cost every short call a flight. **Costs.** Such a step takes five flights, not three. A vote has one more number. If an agent's restart settles
-the step before the root's orders come, that rank's receipt lacks the label.
+would cost every short call a flight. **Costs.** Such a step takes five flights, not three. A vote has one more number.
 
 **Test.** `test_a_long_call_on_a_short_ones_schedule_is_a_fallback_on_every_rank` in `tests/simulation/test_real_counts.py`.

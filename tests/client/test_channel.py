@@ -439,7 +439,7 @@ def test_a_chain_of_failed_calls_spares_every_input(agent, empty):
 @pytest.mark.parametrize("seen", [False, True])
 def test_a_subgroup_does_not_send_on_what_a_failed_call_left(agent, state, monkeypatch, seen):
     other = ScriptedAgent(state, attach=False)
-    monkeypatch.setattr("timeweave.client.group.AgentSocket", lambda *_: other.client)
+    monkeypatch.setattr("timeweave.client.channel.AgentSocket", lambda *_: other.client)
     subgroup = agent.group.subgroup([0, 1])
     subgroup._joiner.ask_to_be_waited_for = lambda request: False
     out, data = buffers()

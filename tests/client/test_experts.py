@@ -14,7 +14,7 @@ import pytest
 
 import timeweave
 from tests.client.ranks import Job, everywhere, same_bits, succeed, values
-from timeweave.client.experts.calls import TokenCalls
+from timeweave.client.ledger import Ledger
 from timeweave.model.schedule_file import decode_schedule
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.testbed import api
@@ -301,12 +301,15 @@ def interrupting(point):
         sys.setprofile(None)
 
 
-@pytest.mark.parametrize("kind", ["dispatch", "combine"])
-def test_an_interrupted_call_gives_its_own_result_to_the_reform_if_it_counts(bed, kind):
+@pytest.mark.parametrize(
+    ("kind", "nested"), [("dispatch", False), ("combine", False), ("dispatch", True)]
+)
+def test_an_interrupted_call_gives_its_own_result_to_the_reform_if_it_counts(bed, kind, nested):
     """Each call has new data, and the program tries further ones before it reforms."""
     ids = np.array([[0], [1]])
 
-    def work(group, point):
+    def work(parent, point):
+        group = parent.subgroup(range(2)) if nested else parent
         xs = [values(rank, point, 6, np.float64).reshape(2, 3) for rank in range(2)]
         rows, _, _, handle = group.dispatch(xs[group.rank] + 1, ids, None, 2)
         wanted = np.stack([x[group.rank] for x in xs])
@@ -321,7 +324,9 @@ def test_an_interrupted_call_gives_its_own_result_to_the_reform_if_it_counts(bed
             interrupted = isinstance(error, KeyboardInterrupt)
             with pytest.raises(timeweave.CollectiveError):
                 group.combine(rows, handle)
-        outcome = group.reform()
+        if nested:
+            group.close()
+        outcome = parent.reform()
         if result is not None or not outcome.counted:
             assert outcome.result is None
         else:
@@ -343,5 +348,5 @@ def test_an_interrupted_call_gives_its_own_result_to_the_reform_if_it_counts(bed
 
 def test_the_reform_gives_no_result_of_a_call_that_does_not_count():
     tokens = SimpleNamespace(unreturned={7: ["held, but not committed"], 8: []})
-    assert TokenCalls.result_up_to(tokens, 6) is None
-    assert TokenCalls.result_up_to(tokens, 7) == "held, but not committed"
+    assert Ledger.result_up_to(tokens, 6) is None
+    assert Ledger.result_up_to(tokens, 7) == "held, but not committed"

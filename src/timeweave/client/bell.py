@@ -16,6 +16,8 @@ from typing import Generic, TypeVar
 
 T = TypeVar("T")
 
+LONGEST_WAIT_S = 1e9  # a queue refuses one of over about 9e9 s
+
 
 class Bell:
     """Change the state, then `ring`."""
@@ -30,7 +32,7 @@ class Bell:
     def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
         """Whether the condition came to hold in time."""
         waiter: SimpleQueue[None] = SimpleQueue()
-        due_s = None if timeout_s is None else time.monotonic() + timeout_s
+        due_s = None if timeout_s is None else time.monotonic() + min(timeout_s, LONGEST_WAIT_S)
         try:
             self.waiters[waiter] = None
             with contextlib.suppress(Empty):

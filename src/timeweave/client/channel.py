@@ -23,7 +23,7 @@ from queue import Empty, SimpleQueue
 from msgspec.structs import replace
 
 from timeweave.agent import ipc
-from timeweave.client.agent_socket import AgentSocket, decode
+from timeweave.client.agent_socket import SILENCE_S, AgentSocket, NoAgent, decode
 from timeweave.client.bell import Bell
 from timeweave.client.deadline import Deadline
 from timeweave.client.hazards import Hazards
@@ -33,6 +33,7 @@ from timeweave.client.nesting import is_nested
 from timeweave.client.operations import Operation, Programs
 from timeweave.client.pending import Pending
 from timeweave.client.resuming import Resumption
+from timeweave.client.turns import Turns
 from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
@@ -43,6 +44,7 @@ ABORT_ANSWER_S = 0.2
 IDLE_MEMORY_S = 30
 SIGN_DELAY_S = 0.1
 DOUBT_S = 4.0  # after a resumption, for which a failure may be another restart in disguise
+JUST_STEPPED_S = 5.0
 PARENT_READ_S = 0.1  # for a parent group's thread to read what has come
 MAX_OPEN_CALLS = 64  # a further one waits, which bounds the scratch memory and the agent's queue
 FORKED = "a group cannot be used in a process forked from its own"
@@ -69,14 +71,24 @@ class _Wishes:
 
     reason: str | None = None  # why this process is breaking the group
     departure = Departure.NONE  # if that is only since it is going
+    aborted_s = math.inf
     hurry = False  # no call need wait for the link inside its host
     hung_up = False  # so the agent may not have let go of the buffers
     closed = False
+    subgroups = False  # it has been asked for one
 
 
 class _Clocks:
     doubt_until_s = 0.0
     link_free_s = 0.0  # of the link inside the host
+
+
+class _Kin:
+    """What the groups of one `connect()` share."""
+
+    def __init__(self) -> None:
+        self.turns = Turns()
+        self.agent_lost = -math.inf, ""  # when one of them last ended for that, and in what words
 
 
 class _Ended(Exception):
@@ -101,6 +113,7 @@ class Channel:
         self.failed_calls = 0
         self.on_failure: Callable[[], object] | None = None  # it must not block
         self._attempt: Resumption | None = None  # while it is RESUMING
+        self._kin: _Kin = parent._kin if parent else _Kin()
         self._all_called = -1  # the last step of which the agent has said so
         self._wishes, self._clocks = _Wishes(), _Clocks()
         self._deadline = Deadline(time.monotonic)
@@ -142,7 +155,7 @@ class Channel:
 
     def reserve_subgroup(self, name: str) -> int:
         """Returns its key, once a resumption that is under way has heard of it or has ended."""
-        key = self.seat.offspring.reserve(name)
+        key, self._wishes.subgroups = self.seat.offspring.reserve(name), True
 
         def is_known() -> bool:
             attempt = self._attempt
@@ -152,6 +165,21 @@ class Channel:
         while not (is_known() or self._bell.until(is_known, SIGN_DELAY_S)):
             pass
         return key
+
+    def reach_agent(self, failure: Callable[[], str | None]) -> AgentSocket:
+        """For a subgroup. Waiting must not put off an error, so `failure` can end it."""
+        own, start_s = self.seat.identity, time.monotonic()
+        while True:
+            try:
+                return AgentSocket(own.state, own.host, GREETING_S)
+            except NoAgent as absence:
+                (lost_s, words), waited_s = self._kin.agent_lost, time.monotonic() - start_s
+                if reason := failure() or (lost_s > start_s and words):
+                    raise CollectiveError(reason) from None
+                if waited_s > SILENCE_S:
+                    state = "is frozen" if absence.silent else "has stopped"
+                    reason = f"the agent of host {own.host} {state}: {waited_s:.0f} s silent"
+                    raise CollectiveError(reason) from None
 
     def wait_for_room(self) -> None:
         calls = self.ledger.open
@@ -209,8 +237,22 @@ class Channel:
 
         From a callback or a signal's handler it returns at once, and they end soon afterwards.
         """
+        reason = self.begin_abort(what_it_did, unreachable, departure)
+        left_s = max(self._wishes.aborted_s + ABORT_ANSWER_S - time.monotonic(), 0)
+        if not self._may_wait or not self._bell.until(self._is_broken, left_s):
+            self._hang_up(reason)
+        self._wait_for_end()
+
+    def begin_abort(
+        self,
+        what_it_did: str,
+        unreachable: tuple[str, ...] = (),
+        departure: Departure = Departure.NONE,
+    ) -> str:
+        """For each of many groups before any `abort`, so that all wait for their agent at once."""
         what_it_did = sendable(what_it_did)
-        reason, may_wait = f"{self.seat.who} {what_it_did}", self._may_wait
+        reason = f"{self.seat.who} {what_it_did}"
+        self._wishes.aborted_s = min(self._wishes.aborted_s, time.monotonic())
         if self.failure is None and self._wishes.reason is None:
             self._wishes.departure, self._wishes.reason = departure, reason
             # The agent names the rank.
@@ -221,9 +263,7 @@ class Channel:
             on_failure()
         self._bell.ring()
         self._nudges.put(None)
-        if not may_wait or not self._bell.until(self._is_broken, ABORT_ANSWER_S):
-            self._hang_up(reason)
-        self._wait_for_end()
+        return reason
 
     def close(self) -> None:
         """Let open calls end, then leave. Steps that have committed stand."""
@@ -337,6 +377,7 @@ class Channel:
     def _give_up(self, what_it_does: str) -> None:
         trouble = self._deadline.trouble
         reason = f"the agent of host {self.agent.host} {what_it_does}"
+        self._kin.agent_lost = time.monotonic(), reason
         self._hang_up(f"{trouble}; and {reason}" if trouble else reason)
 
     def _on_held(self, message: ipc.Held) -> None:
@@ -476,7 +517,7 @@ class Channel:
         return verdict.agent_gone or self.agent.incarnation not in agents
 
     def _new_attempt(self) -> Resumption:
-        return Resumption(self.seat, self.ledger.committed, lambda: self._nudges.put(None))
+        return Resumption(self.seat, self.ledger.progress_to_resume, lambda: self._nudges.put(None))
 
     def _try_to_resume(self, verdict: ipc.Failed) -> Resumption:
         """Rejoin the same members. If the phase is still RESUMING, `verdict` says why not."""
@@ -485,6 +526,8 @@ class Channel:
         self._enter(RESUMING)
         moving = self._all_called > self.ledger.committed
         due_s = self._deadline.interrupt(bool(self.ledger.open), moving)
+        if self._parent:
+            self._wait_for_turn()
         if not wishes.reason:
             attempt.start()
         problem = ""
@@ -492,6 +535,7 @@ class Channel:
             with contextlib.suppress(Empty):
                 self._nudges.get(timeout=TICK_S)
             problem = attempt.overdue(self._deadline.called_s if self.ledger.open else None, due_s)
+        self._kin.turns.leave(self.seat.first.group)
         if attempt.admission and not wishes.reason:
             self._resume(attempt.admission)
         else:
@@ -503,6 +547,14 @@ class Channel:
             attempt.give_up(wishes.reason or verdict.reason, verdict.departure)
         return attempt
 
+    def _wait_for_turn(self) -> None:
+        turns, name = self._kin.turns, self.seat.first.group
+        has_just_stepped = time.monotonic() < self._deadline.called_s + JUST_STEPPED_S
+        turns.queue(name, lambda: self._nudges.put(None), has_just_stepped)
+        while not (turns.is_due(name) or self._expects_news or self._wishes.subgroups):
+            with contextlib.suppress(Empty):
+                self._nudges.get(timeout=TICK_S)
+
     def _resume(self, admission: Admission) -> None:
         """Issue the open calls again, from the settled step on."""
         (agent, answer), clocks = admission, self._clocks
@@ -513,7 +565,7 @@ class Channel:
             settled_step, ledger = self.seat.membership.committed_step, self.ledger
             if settled_step > ledger.committed:
                 self._deadline.called_s = time.monotonic()
-            ledger.rewind(settled_step)
+            ledger.rewind(settled_step, answer.fallback)
             ledger.resumed_in = self.seat.membership
             self._enter(RUNNING)
             carried = self._deadline.resume(bool(ledger.unsent), all_called > settled_step)

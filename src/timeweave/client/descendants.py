@@ -7,7 +7,7 @@ of its latest subgroups, closed ones too. No I/O.
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Mapping
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
@@ -15,6 +15,9 @@ from timeweave.client.errors_met import Book
 from timeweave.client.ledger import Ledger
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import Message, Question, SubgroupProgress
+
+if TYPE_CHECKING:
+    from timeweave.client.pairs import Pairs
 
 MAX_ENDED = 32  # generations that are remembered after their end
 MAX_REPORTED = 128
@@ -45,6 +48,20 @@ class Descendants:
     def __init__(self) -> None:
         self._known: dict[Descendant, None] = {}  # oldest first
         self._tidy_at = 2 * MAX_ENDED
+        self._closed: dict[Pairs, str] = {}  # with the names of their groups
+
+    def bequeath(self, group: str, pairs: Pairs) -> None:
+        """A closed subgroup cannot reform, so a parent must settle and hand over its messages."""
+        if pairs.has_unreceived or pairs.doubts():
+            self._closed[pairs] = group
+            self.forget([e for e in self._closed.copy() if not e.has_unreceived][:-MAX_ENDED])
+
+    def closed_below(self, group: str) -> list[Pairs]:
+        return [each for each, name in self._closed.copy().items() if name.startswith(f"{group}/")]
+
+    def forget(self, settled: Iterable[Pairs]) -> None:
+        for each in settled:
+            self._closed.pop(each, None)
 
     def add(self, descendant: Descendant) -> None:
         self._known[descendant] = None

@@ -8,8 +8,9 @@ import itertools
 import os
 import threading
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
+from math import inf
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 from urllib.parse import quote
@@ -19,7 +20,7 @@ import numpy as np
 import numpy.typing as npt
 
 from timeweave.agent import ipc
-from timeweave.client.agent_socket import SILENCE_S, AgentSocket
+from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.arguments import Arrays, dtype_name, read_rank
 from timeweave.client.bell import Shielded
 from timeweave.client.calls import Calls
@@ -31,6 +32,7 @@ from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.hazards import CLOSED, Hazards, own_calls
 from timeweave.client.joining import Admission, Joiner, Seat
+from timeweave.client.ledger import Ledger
 from timeweave.client.memory import allocate
 from timeweave.client.newcomer import Newcomer, Standing
 from timeweave.client.pairs import Pairs
@@ -80,7 +82,7 @@ def _one_verdict(
         try:
             result = call(group, *arguments, **keywords)
             if moves_tokens:  # no exception can land between here and the caller
-                group._tokens.unreturned = {}
+                group._channel.ledger.unreturned = {}
             return result
         except BaseException as error:
             if call.__name__.endswith(("send", "recv")):
@@ -171,6 +173,7 @@ class Group:
         self._pid, self._asker = os.getpid(), 0  # the second is the thread that reforms
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
+        self._orphans: list[Pairs] = []  # the messages of closed subgroups that it asks about
         self._closed = False
         self._enter(*admission, request.patience_s, parent._channel if parent else None)
 
@@ -342,7 +345,16 @@ class Group:
         self._subgroup_counts[digest] += 1
         stem = subgroup_stem(self._channel.seat.first, self.generation)
         group = f"{stem}.{digest}.{self._subgroup_counts[digest]}"
-        return self._open_subgroup(group, chosen, timeout_s)
+        channel, timeout_s = self._channel, _read_timeout(timeout_s)
+        try:
+            return self._open_subgroup(
+                group, chosen, timeout_s, lambda: channel.failure_of_messages
+            )
+        except BaseException as error:  # it stands for the call that was to be made there
+            channel.ledger.note_raised(inf)
+            channel.abort(f"could not make a subgroup: {str(error) or type(error).__name__}")
+            self._pairs.interrupt(error)
+            raise
 
     def _check_process(self) -> None:
         if os.getpid() != self._pid:
@@ -350,11 +362,14 @@ class Group:
 
     def _open_route(self, source: int, target: int, timeout_s: float) -> Group:
         name = f"{route_family(self._channel.seat.first, self.generation)}.{source}-{target}"
-        route = self._open_subgroup(name, {self.members[source], self.members[target]}, timeout_s)
+        ends = {self.members[source], self.members[target]}
+        route = self._open_subgroup(name, ends, timeout_s, self._pairs.coming_failure)
         route._pairs.disuse()
         return route
 
-    def _open_subgroup(self, group: str, chosen: set[int], timeout_s: float) -> Group:
+    def _open_subgroup(
+        self, group: str, chosen: set[int], timeout_s: float, failure: Callable[[], str | None]
+    ) -> Group:
         own = tuple(rank for rank in self._identity.ranks if rank in chosen)
         key, offspring = self._channel.reserve_subgroup(group), self._channel.seat.offspring
         members = tuple(
@@ -367,12 +382,12 @@ class Group:
             group=group,
             ranks=own,
             launch_size=0,
-            patience_s=_read_timeout(timeout_s),
+            patience_s=min(timeout_s, ipc.MAX_TIMEOUT_S),
             first_members=tuple(member.ranks for member in members),
             first_hosts=tuple(member.host for member in members),
         )
         identity = replace(self._identity, ranks=own)
-        agent = AgentSocket(identity.state, identity.host, SILENCE_S)
+        agent = self._channel.reach_agent(failure)
         launch = self._channel.seat.first.launch
         answer = Answer(Membership(identity.job, group, 0, members, launch=launch))
         subgroup = Group(identity, request, (agent, answer), parent=self)
@@ -435,6 +450,9 @@ class Group:
             each.book.unreachable for each in reversed(old.ledger.met.in_question(self._asker))
         )
         questions = self._descendants.questions(self._request.group, self._books_in_doubt())
+        self._orphans = self._descendants.closed_below(self._request.group)
+        theirs = (each for orphan in self._orphans for each in orphan.questions())
+        questions += tuple(msgspec.structs.replace(each, message=None) for each in theirs)
         request = old.seat.request(
             old.failure,
             progress=old.ledger.progress,
@@ -476,12 +494,15 @@ class Group:
             except MemoryError as error:
                 raise CollectiveError("no memory to complete a call that counts") from error
             self._pairs.settle(answer.messages)
-        counted = self._counted()
-        result = self._tokens.result_up_to(-1 if settled_step is None else settled_step)
         unreceived = self._pairs.unreceived(answer.messages)
+        for orphan in self._orphans:
+            unreceived += orphan.settle_by(answer.subgroup_steps)
+        counted, result = self._counted(), self._result(settled_step)
         self._forget_failures()
         self._enter(agent, answer, old.seat.arrival_timeout_s)
         old.ledger.met.close()
+        self._descendants.forget(self._orphans)
+        self._orphans = []
         self._admission, seat = None, self._channel.seat
         step, rejoined = seat.first.committed_step, seat.is_newcomer
         settled = self.members, self.generation, step, counted, rejoined, answer.newcomers
@@ -496,6 +517,15 @@ class Group:
         if entries[0].book in (ledger, self._pairs):
             return cast(bool, Unknown("the controllers no longer know how its generation ended"))
         return cast(bool, Unknown("it is a subgroup's, whose own reform() settles it"))
+
+    def _result(self, settled_step: int | None) -> Any:
+        """Of a dispatch or combine that raised and counts, here or else in a subgroup."""
+        ledger = self._channel.ledger
+        results = [ledger.result_up_to(-1 if settled_step is None else settled_step)]
+        for each in ledger.met.in_question(self._asker):
+            if isinstance(each.book, Ledger) and each.verdict:
+                results.append(each.book.result_up_to(each.number))
+        return next((each for each in results if each is not None), None)
 
     def _forget_failures(self) -> None:
         """A program that has met an error now repeats what has failed, on the same buffers.
@@ -522,9 +552,11 @@ class Group:
 
     def close(self) -> None:
         """Wait for calls in flight, then leave this group and its subgroups."""
-        self._closed = True
+        was_open, self._closed = not self._closed, True
         _open_groups.discard(self)
         self._pairs.close()
+        if was_open and self.can_reform and "/" in self._request.group:
+            self._descendants.bequeath(self._request.group, self._pairs)
         for subgroup in self._subgroups:
             subgroup.close()
         self._channel.close()
@@ -542,12 +574,15 @@ class Group:
         self, kind: type | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         if error is not None:
-            self._abandon(error)
+            for channel in list(self._abandon(reason := f"left on {type(error).__name__}")):
+                channel.abort(reason)
         self.close()
 
-    def _abandon(self, error: BaseException) -> None:
-        self._pairs.abort(f"left on {type(error).__name__}")
+    def _abandon(self, reason: str) -> Iterator[Channel]:
+        """Yields those that it has begun to abort."""
+        self._pairs.abort(reason)
         for subgroup in self._subgroups:
-            subgroup._abandon(error)
+            yield from subgroup._abandon(reason)
         if self._channel.ledger.open:
-            self._channel.abort(f"left on {type(error).__name__}")
+            self._channel.begin_abort(reason)
+            yield self._channel

@@ -94,7 +94,8 @@ class Joiner:
                 request = self._with_ticket(request, agent)
                 try:
                     timeout_s = max(min(left_s, 2 * POLL_S), GREETING_S)
-                    welcome = agent.greet(request.group, timeout_s, _without_lists(request))
+                    launch = request.group if request.launch_size else ""  # may be running there
+                    welcome = agent.greet(launch, timeout_s, _without_lists(request))
                     if welcome is None and request.generation >= 0:
                         self._away_until_s = time.monotonic() + AWAY_S
                         self._ask_for_time(request)
@@ -301,7 +302,7 @@ class Seat:
         sign = self.request(failure, ticket=self._sign_ticket, ready=False, unreachable=unreachable)
         sign = replace(sign, departure=departure, awaited=self.offspring.awaited())
         is_in_time = self._joiner.ask_to_be_waited_for(sign)
-        self.offspring.abandon(self._joiner.answer.unmade)
+        self.offspring.abandon(self._joiner.answer.unmade, failure)
         return is_in_time
 
     def has_missed_a_restart(self) -> bool:

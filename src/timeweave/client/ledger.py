@@ -18,6 +18,9 @@ import contextlib
 from collections import deque
 from collections.abc import Iterator
 from math import inf
+from typing import Any
+
+from msgspec.structs import replace
 
 from timeweave.agent import ipc
 from timeweave.client.arguments import poison
@@ -60,6 +63,8 @@ class Ledger:
         self.unsent: deque[OpenCall] = deque()  # those with a step that the agent has yet to get
         self.unknown: list[OpenCall] = []  # those that raised OutcomeUnknown
         self.resumed_in: Membership | None = None  # its generation, if that is not its first
+        self._labelled: deque[int] = deque(maxlen=2)  # the latest steps that were fallbacks
+        self.unreturned: dict[int, list[Any]] = {}  # tokens' results by step, until a call returns
         self._certain = False
         self._last_possible: float = inf  # no later step counts
         self._settled = False
@@ -68,6 +73,10 @@ class Ledger:
     def progress(self) -> Progress:
         held = self.unknown[-1].last_step if self.unknown else self.committed
         return Progress(self.committed, held, self._certain)
+
+    @property
+    def progress_to_resume(self) -> Progress:
+        return Progress(self.committed, fallback=self.committed in self._labelled)
 
     @property
     def has_ended(self) -> bool:
@@ -95,6 +104,11 @@ class Ledger:
             return False
         return True if self._settled or step <= self.returned else None
 
+    def result_up_to(self, settled_step: float) -> Any:
+        """Of the dispatch or combine that raised, if it counts."""
+        counting = (made for step, made in self.unreturned.items() if step <= settled_step)
+        return next((made[-1] for made in counting if made), None)
+
     def has_returned(self, step: float) -> bool:
         return step <= self.returned
 
@@ -105,15 +119,24 @@ class Ledger:
             index += 1
         call.held[message.step - call.first_step :] = (message,)
         self.held = message.step
+        if message.fallback and message.step not in self._labelled:
+            self._labelled.append(message.step)
         return call
 
-    def rewind(self, settled_step: int) -> None:
-        """The group goes on from this step, with another agent or generation."""
+    def rewind(self, settled_step: int, fallback: bool = False) -> None:
+        """The group goes on from this step, with another agent or generation.
+
+        A step may be labelled as it commits, which this process may have missed.
+        """
+        self._labelled.clear()
+        self._labelled.extend([settled_step] * fallback)
         self.committed = self.held = settled_step
         self.unsent.clear()
         for call in self.open:
             call.operation.rewind()
             del call.held[max(settled_step + 1 - call.first_step, 0) :]
+            if fallback and call.held and call.held[-1].step == settled_step:
+                call.held[-1] = replace(call.held[-1], fallback=True)
             call.sent = len(call.held)
             if call.last_step > settled_step:
                 call.delivered = False

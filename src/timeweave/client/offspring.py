@@ -83,8 +83,10 @@ class Offspring:
     def awaited(self) -> tuple[Awaited, ...]:
         return tuple(Awaited(key, each.seat.members) for key, each in self._waiting().items())
 
-    def abandon(self, unmade: Iterable[Awaited]) -> None:
+    def abandon(self, unmade: Iterable[Awaited], cause: str | None) -> None:
+        """`cause` is why the parent has failed."""
         for key, ids in unmade:
             if channel := self._waiting().get(key):
                 ranks = name_ranks(map(channel.seat.members.index, ids))
-                channel.abort(f"waited for {ranks}, which reformed the parent group instead")
+                what = f"waited for {ranks}, which reformed the parent group instead"
+                channel.abort(f"{what}, since that had failed: {cause}" if cause else what)

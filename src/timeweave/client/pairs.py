@@ -9,8 +9,8 @@ message aside and takes the next. Routes share nothing, so no order of calls can
 2. An end that has the bytes but no verdict raises OutcomeUnknown. The first reform that either end
    comes to settles the message by its number, for both. One that counts and that no receive has
    taken goes to the program with the reform's outcome.
-3. A rank's exit ends the group's collectives, but only the messages that need that rank. Any other
-   failure ends them all.
+3. A rank's exit ends the group's collectives, but only the messages that need that rank, until the
+   program meets the error of one. Any other failure ends them all.
 4. A process whose messages have ended says why on its routes, and tells its agent, which answers
    for the routes that it has not made.
 
@@ -26,7 +26,7 @@ import math
 import os
 import threading
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import partial
 from queue import Empty, SimpleQueue
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -48,7 +48,7 @@ from timeweave.client.route import ABORTED, Failure, Route, like
 from timeweave.client.transfer import CHECK_S, Transfer, Unreceived
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.membership import Departure
-from timeweave.remote.rendezvous import Message, Question, route_family, shorten
+from timeweave.remote.rendezvous import Message, Question, launch_name, route_family, shorten
 
 if TYPE_CHECKING:
     from timeweave.client.group import Group
@@ -87,6 +87,7 @@ class Pairs:
         self._doubts: dict[Message, Transfer] = {}
         self._untaken: dict[Message, Unreceived] = {}  # in doubt too, but with no receive
         self._family = route_family(channel.seat.first, group.generation)
+        self._has_parent = launch_name(channel.seat.first.group) != channel.seat.first.group
         self._members, self._generation = group.members, group.generation
         self._errands: SimpleQueue[Callable[[], object] | None] = SimpleQueue()
         self._working = threading.Lock()  # held for good by the thread that runs them
@@ -154,6 +155,12 @@ class Pairs:
     def note_raised_at(self, number: float) -> None:
         self.met.note(Way.MESSAGE_RAISED, self, number)
 
+    def meet(self, transfer: Transfer) -> None:
+        """The program has seen that it failed, which it may have done alone until now."""
+        if failure := transfer.unmet:
+            self._hand_over(lambda: self._fail(failure))
+            transfer.unmet = None
+
     def verdict(self, number: float) -> bool | None:
         """Whether the transfer with this number counts, or None while that is not known."""
         if number > self._posted:
@@ -180,14 +187,29 @@ class Pairs:
         return *self._doubts, *self._untaken
 
     def questions(self) -> tuple[Question, ...]:
-        """About the doubts that a resumption of their route may have settled."""
+        """About the doubts that something besides this group's reform may settle.
+
+        That is a resumption of their route, or the reform of a parent.
+        """
         doubts = {each.route: each for each in self.doubts()}
         return tuple(
             Descendant(channel.seat.first, 1, channel.ledger).question(doubt)
             for route in self._routes.values()
-            if (channel := route.group._channel).has_left_a_resumption
+            if (channel := route.group._channel).has_left_a_resumption or self._has_parent
             if (doubt := doubts.get(self._message(route, 0).route))
         )
+
+    def settle_by(self, steps: Mapping[int, int]) -> tuple[Unreceived, ...]:
+        """For a parent's reform, with its answers to the `questions`."""
+        asked = [(each.message, steps.get(each.own.key)) for each in self.questions()]
+        counted = [m for m, step in asked if m and step is not None and m.number <= step]
+        if all(step is not None for _, step in asked):
+            self.settle(counted)
+        return self.unreceived(counted)
+
+    @property
+    def has_unreceived(self) -> bool:
+        return bool(self._set_aside or self._untaken)
 
     def settle(self, counted: Collection[Message]) -> None:
         for message in self._doubts.keys() & counted:
@@ -205,6 +227,11 @@ class Pairs:
             for source, tag, payload, _ in self._set_aside
         )
         return *sure, *(each for key, each in self._untaken.items() if key in counted)
+
+    def coming_failure(self) -> str | None:
+        """For one that holds the lock, for which the news of a route's end is waiting."""
+        faults = (each.fault for each in self._routes.values() if each.stepping)
+        return self._group_failure or next(filter(None, faults), None)
 
     def _message(self, route: Route, number: int) -> Message:
         own, peer = self._channel.seat.identity.ranks[0], self._members[route.peer]
@@ -281,7 +308,7 @@ class Pairs:
             if now > since_s + DEPARTURE_GRACE_S and not reason:
                 reason = f"{gone}, and no other rank has answered the {transfer}"
         if waited_since_s is not None and not reason:
-            patience_s = max(timeout_s, LEAST_TIMEOUT_S)
+            transfer.is_awaited, patience_s = True, max(timeout_s, LEAST_TIMEOUT_S)
             late_s = (each.late_s(waited_since_s, patience_s) for each in self._serving(transfer))
             if now > max(late_s, default=waited_since_s + patience_s):
                 reason = f"late: the {transfer} was not answered within {timeout_s:g} s"
@@ -437,13 +464,25 @@ class Pairs:
         """A route's end is a failure only if some transfer needed it."""
         sources = {each.peer for each in self._receives} if route.incoming else set()
         if route.queue or route.peer in sources:
-            self._fail(failure)
-        elif None in sources:
+            self._fail_on(route, failure)
+        if None in sources and not self.failure:
             ended = sum(bool(each.failure) for each in self._routes.values() if each.incoming)
             if not failure.departure or ended == self.group.size - 1:
                 self._fail(failure)
             elif failure.departure is Departure.EXITED:
                 self._note_exit(route.group._channel.fault_s, failure.reason)
+
+    def _fail_on(self, route: Route, failure: Failure) -> None:
+        """Nobody may ever wait for what needs that route, as for a receive that only listens."""
+        needed = [each for each in self._receives if route.incoming and each.peer == route.peer]
+        if not failure.departure or any(each.is_awaited for each in (*needed, *route.queue)):
+            self._fail(failure)
+            return
+        for transfer in (*needed, *route.queue):
+            transfer.unmet = failure
+            self.end(transfer, CollectiveError(failure.reason))
+        self._receives = [each for each in self._receives if each not in needed]
+        route.queue.clear()
 
     def _note_exit(self, fault_s: float, reason: str) -> None:
         now_s = time.monotonic()
@@ -465,13 +504,17 @@ class Pairs:
 
     def _stop(self, reason: str, told: Failure, abort_group: bool = False) -> None:
         """The other ends may have yet to hear of a fault that has broken the group here."""
-        self.failure, self.unreachable, cause = reason, told.unreachable, self._channel.failure
-        abort = partial(self._channel.abort, ABORTED + told.reason, told.unreachable)
+        cause, abort = self._channel.failure, (ABORTED + told.reason, told.unreachable)
+        if abort_group:  # first, or a reform could close it as if nothing had failed
+            self._channel.begin_abort(*abort)
+        self.failure, self.unreachable = reason, told.unreachable
         if cause and not told.departure and cause not in told.reason and told.reason not in cause:
             told = told._replace(reason=f"{told.reason}, since the group had failed: {cause}")
         self._tell_agent(told)
+        for route in self._routes.values():
+            self.when_unlocked(partial(route.begin_end, told))
         if abort_group:
-            self.when_unlocked(abort)
+            self.when_unlocked(partial(self._channel.abort, *abort))
         for route in self._routes.values():
             self.when_unlocked(partial(route.end, told))
 

@@ -32,18 +32,19 @@ LINGER_S = 2.0  # for which a process's exit waits until it has said why it will
 class Resumption:
     """Joins on a thread of its own, so that an abort need not wait for a controller."""
 
-    def __init__(self, seat: Seat, committed: int, when_ended: Callable[[], None]) -> None:
+    def __init__(self, seat: Seat, progress: Progress, when_ended: Callable[[], None]) -> None:
         self.ended = False
         self.unreachable: tuple[str, ...] = ()  # the hosts to blame, if it is overdue
         self.joiner = seat.new_joiner()
         self.admission: Admission | None = None
-        self._seat, self._progress, self._when_ended = seat, Progress(committed), when_ended
+        self._seat, self._progress, self._when_ended = seat, progress, when_ended
         self._start_s = self._asked_s = time.monotonic()
         self._reason = ""  # why it has been given up
         self._departed, self._bell = False, Bell()
         self._lock = threading.Lock()
 
     def start(self) -> None:
+        self._start_s = self._asked_s = time.monotonic()
         self._spawn(self._join)
 
     @property

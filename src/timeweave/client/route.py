@@ -116,6 +116,13 @@ class Route:
         """Whether its last message may have returned on a resumption that the other end missed."""
         return 0 <= self.committed == self.group._channel.seat.membership.committed_step
 
+    @property
+    def fault(self) -> str | None:
+        """Why its channel has ended, unless that is only since the other end has gone."""
+        channel = self.group._channel
+        is_fault = channel.failure and not channel.departure
+        return renumber(channel.failure or "", self.ends) if is_fault else None
+
     def late_s(self, since_s: float, timeout_s: float) -> float:
         """When the other end is late, for a wait that began then."""
         channel = self.group._channel
@@ -150,8 +157,11 @@ class Route:
         self.failure = Failure(own_words + mark + quoted, channel.unreachable, channel.departure)
         return self.failure
 
+    def begin_end(self, failure: Failure) -> None:
+        self.group._channel.begin_abort(ABORTED + failure.reason, *failure[1:])
+
     def end(self, failure: Failure) -> None:
-        self.group._channel.abort(ABORTED + failure.reason, failure.unreachable, failure.departure)
+        self.group._channel.abort(ABORTED + failure.reason, *failure[1:])
         self.group.close()
 
     def release_memory(self, idle_s: float = IDLE_MEMORY_S) -> None:

@@ -15,6 +15,7 @@ from timeweave.errors import CollectiveError
 
 if TYPE_CHECKING:
     from timeweave.client.pairs import Pairs
+    from timeweave.client.route import Failure
 
 CHECK_S = 0.25
 
@@ -37,6 +38,9 @@ class Transfer(Notifier):
         self.array, self.tag, self.incoming = array, tag, incoming
         self.peer = peer  # in a receive from any rank, None until the message has come
         self.counted = False  # it has returned, or a reform has found that it counts
+        # These two are for the group's own use.
+        self.unmet: Failure | None = None  # that has ended this, but not yet the others
+        self.is_awaited = False
         self.started_s, self.number = time.monotonic(), next(pairs.numbers)
         self._pairs, self._bell = pairs, Bell()
 
@@ -47,7 +51,9 @@ class Transfer(Notifier):
 
     def _look(self) -> Receipt | CollectiveError | None:
         if isinstance(outcome := self.outcome, CollectiveError):
-            self._pairs.met.note(self._way_of_looking, self._pairs, self.number)
+            self._pairs.met.note(way := self._way_of_looking, self._pairs, self.number)
+            if way is not Way.IN_CALLBACK:
+                self._pairs.meet(self)
         return outcome
 
     @property

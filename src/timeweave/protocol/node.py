@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import traceback
 from collections.abc import Sequence
+from itertools import chain
+from math import inf
 from typing import Any, get_args
 
 import msgspec
@@ -54,7 +56,9 @@ class Node:
         clock = Clock(world)
         processes = Processes(clock)
         peers = Peers(site, clock, processes)
-        self.services = Services(site, clock, peers, processes, Shelf(site, clock))
+        self.services = Services(site, clock, peers, processes, Shelf(site, clock, self._legacies))
+        self._seated: dict[Client, Group] = {}  # until the client goes, which may be after the end
+        self._busy: tuple[float, dict[object, str]] = -inf, {}  # when, and each process's group
         self.groups: dict[int, Group] = {}
         self._closed: FIFOCache[int, Group] = FIFOCache(limits.REMEMBERED_GROUPS)
         self._founding: TTLCache[int, None]  # groups whose membership it has just asked for
@@ -87,6 +91,7 @@ class Node:
         if not group.verdict:
             group.context.carried.add(self.site.world.now(), *clocks)
         self.services.processes.attach(client, launch_of(membership), ranks)
+        self._seated[client] = group
         return group
 
     def _own_ranks(self, membership: Membership) -> tuple[int, ...]:
@@ -99,7 +104,7 @@ class Node:
     def _group_of(self, membership: Membership) -> Group:
         roster = Roster(membership, self.site.host)
         if not (group := self.groups.get(roster.id) or self._closed.get(roster.id)):
-            others = () if roster.me else self.groups.values()
+            others = () if roster.me else chain(self.groups.values(), self._seated.values())
             direct = next(filter(None, (other.direct_for(roster) for other in others)), "")
             group = Group(self.services, roster, self._answer_summons, self._on_closed, direct)
             self.groups[roster.id] = group
@@ -113,6 +118,16 @@ class Node:
     def detach(self, client: Client) -> None:
         """A client's connection has closed."""
         self.services.processes.detach(client)
+        if (group := self._seated.pop(client, None)) and group.legacy:
+            self.services.shelf.tidy_soon()
+            self._let_go_of(group)
+
+    def _let_go_of(self, group: Group) -> None:
+        if group.verdict and group not in self._seated.values():
+            group.last_legacy = None
+
+    def _legacies(self) -> set[str]:
+        return {each.direct for group in self._seated.values() if (each := group.legacy)} - {""}
 
     def test_contact(self, agent: Agent, survivors: Sequence[str]) -> ContactTest:
         return ContactTest(self.services.peers, agent, survivors)
@@ -208,6 +223,7 @@ class Node:
 
     def _on_closed(self, group: Group) -> None:
         self._closed[group.id] = self.groups.pop(group.id)
+        self._let_go_of(group)
 
     def _on_gone(self, gone: Gone) -> None:
         for group in list(self.groups.values()):
@@ -233,8 +249,12 @@ class Node:
 
     def _busy_in(self, client: Client) -> str:
         """The group in which a client's process has a call open."""
-        for group in self.groups.values():
-            callers = group.member.callers
-            if callers.open_count and any(other.name == client.name for other in callers.waiting):
-                return group.context.roster.membership.group
-        return ""
+        now_s = self.site.world.now()
+        if now_s > self._busy[0] + limits.WATCH_S:  # each of a thousand groups may be asking
+            busy = {
+                waiting.name: group.context.roster.membership.group
+                for group in reversed(self.groups.values())
+                for waiting in group.member.callers.waiting
+            }
+            self._busy = now_s, busy
+        return self._busy[1].get(client.name, "")

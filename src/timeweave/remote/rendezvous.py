@@ -55,6 +55,7 @@ class Progress(msgspec.Struct, frozen=True):
     committed: int = -1  # the last step that it saw commit
     held: int = -1  # the last step of a call whose whole result it holds, if that is later
     failed: bool = False  # its agent said that no step after `committed` can have committed
+    fallback: bool = False  # `committed` was one; said only to a resumption
 
 
 class SubgroupProgress(msgspec.Struct, frozen=True, array_like=True):
@@ -142,6 +143,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     unmade: tuple[Awaited, ...] = ()  # of those `awaited`, with the ranks that will never make them
     contact_s: float | None = None  # since a resumption's hosts were known to reach each other
     cut_off: tuple[str, ...] = ()  # those that do not reach the rest now
+    fallback: bool = False  # the step from which it resumes was one
     restarting: bool = False  # answers an `inquiry`
 
 

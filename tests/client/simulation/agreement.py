@@ -136,7 +136,8 @@ class Generation:
                 self._begin()
 
     def leave(self, client, reason, resumable=False, blamed=(), departure=Departure.NONE) -> None:
-        if seat := self._clients.get(client):
+        if (seat := self._clients.get(client)) and not hasattr(seat, "has_left"):
+            seat.has_left = True  # its first reason stands
             words = f"rank {self._order.index(seat.ranks[0])} on host {seat.agent.host} {reason}"
             delay_s = self._kernel.random.choice([0, 0.1])  # in which a step may commit
             seat.agent.after(

@@ -28,6 +28,7 @@ from timeweave.client import (
     resuming,
     route,
     transfer,
+    turns,
 )
 from timeweave.control.groups import attendance, deaths, rendezvous
 from timeweave.control.groups import presence as sightings
@@ -38,7 +39,7 @@ from timeweave.remote.rendezvous import PATH
 from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
-CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer
+CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer, turns
 SERVICE = attendance, deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 

@@ -117,3 +117,46 @@ def test_a_message_that_returned_on_a_resumption_counts_for_the_end_that_missed_
 @pytest.mark.parametrize("seed", [0, 3, 8, 10, 15, 24])
 def test_a_random_order_of_reforms_gives_one_verdict(seed):
     assert nested.run_story(seed)
+
+
+def test_a_parents_reform_hands_over_what_a_closed_subgroup_has_set_aside():
+    def work(group):
+        with group.subgroup(range(2)) as part, part.subgroup(range(2)) as inner:
+            for tag in 1, 2:
+                if group.rank:
+                    inner.send(np.array([tag], np.uint8), 0, tag)
+                elif tag == 2:
+                    inner.recv(np.zeros(1, np.uint8), 1, tag)
+        return group.reform().unreceived, group.reform().unreceived
+
+    with staged(2) as stage:
+        found = stage.results(stage.launch(work, range(2)))
+    assert found == [(((1, 1, b"\x01"),), ()), ((), ())]
+
+
+@pytest.mark.parametrize("told", [(), ("h0",), ("h1",), ("h0", "h1")])
+@pytest.mark.parametrize("order", ["parent", "sender first", "receiver first"])
+def test_a_subgroups_message_in_doubt_has_one_verdict(told, order, monkeypatch):
+    """No receive takes it. One end may reform the subgroup alone, and the other only its parent."""
+
+    def work(group):
+        part, outcomes = group.subgroup(range(2)), []
+        with pytest.raises(CollectiveError):
+            part.recv(np.zeros(1), 0, tag=2) if group.rank else part.send(np.ones(1), 1, tag=1)
+        if order == ("sender first", "receiver first")[group.rank]:
+            outcomes.append(part.reform())
+        part.close()
+        outcomes.append(group.reform())
+        return [bool(each.unreceived) if group.rank else each.counted for each in outcomes]
+
+    def hear(client, step, real=clients.Connection.decided):
+        if client._node.site.host in told:
+            real(client, step)
+        stage.cluster.world.after(1, client._member._end, "a link is dead", ())
+        return False
+
+    monkeypatch.setattr(clients.Connection, "decided", hear)
+    with staged(2) as stage:
+        sent, received = stage.results(stage.launch(work, range(2)))
+    assert sent[0] is (sum(received) == 1) and sum(received) < 2
+    assert sent[0] or len(told) < 2

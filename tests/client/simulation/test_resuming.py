@@ -1,6 +1,7 @@
 """What else may happen while a group waits to resume."""
 
 from math import inf
+from random import Random
 
 import numpy as np
 import pytest
@@ -8,6 +9,8 @@ import pytest
 from tests.client.simulation.programs import staged
 from tests.simulation.job import require
 from timeweave import CollectiveError
+from timeweave.agent import clients
+from timeweave.client import turns
 
 
 @pytest.mark.parametrize("host", ["h0", "h1", "h2", "h3"])
@@ -105,3 +108,60 @@ def test_an_agent_that_is_killed_during_a_restart_does_not_hold_up_the_reform():
         stage.kernel.run(2)
         stage.cluster.agents["h2"].die()
         assert stage.results(programs[:1], within_s=12) == [(0, 1, 3, 4)]
+
+
+def test_idle_subgroups_resume_a_few_at_a_time():
+    """Each rank has made them in another order. In the end, they need no controller."""
+
+    def work(group):
+        names = [str(number) for number in range(40)]
+        Random(group.rank).shuffle(names)
+        parts = dict(sorted((name, group.subgroup(range(3), name)) for name in names))
+        for part in parts.values():
+            part.barrier()
+        stage.sleep(due_s - stage.kernel.now())
+        return all(part.barrier() for part in parts.values())
+
+    with staged(3) as stage:
+        due_s = stage.kernel.now() + 50
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(15)
+        stage.cluster.restart_agent("h1", away_s=15)
+        stage.kernel.run(14)
+        assert len(stage.cluster.term.rendezvous._meetings) < 40
+        stage.kernel.run(15)
+        stage.cluster.term.die()
+        assert stage.results(programs) == [True] * 3
+
+
+def test_a_call_does_not_wait_behind_idle_subgroups_that_lack_a_busy_rank(monkeypatch):
+    def work(group):
+        parts = [group.subgroup(range(3)) for _ in range(12)] + [
+            group.subgroup(range(2)) for _ in range(12)
+        ]
+        for part in filter(None, parts):
+            part.barrier()
+        stage.sleep(45)
+        return all(part.barrier() for part in parts[12:])
+
+    monkeypatch.setattr(turns, "AT_ONCE", 1)
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3), timeout_s=5)
+        stage.kernel.run(10)
+        programs[2].stop()
+        stage.cluster.restart_agent("h1", away_s=1)
+        assert stage.results(programs[:2]) == [True] * 2
+
+
+def test_a_label_that_came_with_the_commit_reaches_a_rank_that_missed_it(monkeypatch):
+    def hear_alone(client, step, real=clients.Connection.decided):
+        if client._node.site.host == "h0":
+            client.held(step, "version", True)
+            real(client, step)
+            client._member._end("an agent is restarting", (), resumable=True)
+        return False
+
+    monkeypatch.setattr(clients.Connection, "decided", hear_alone)
+    with staged(3) as stage:
+        programs = stage.launch(lambda group: group.barrier().fallback, range(3))
+        assert stage.results(programs) == [True] * 3

@@ -48,12 +48,6 @@ class TokenCalls:
     def __init__(self, calls: Calls, hosts: tuple[str, ...], ranks: tuple[int, ...]) -> None:
         self._calls, self._size, self._ranks = calls, len(hosts), ranks
         self._router, self._leases = Router(calls, hosts, ranks), Leases()
-        self.unreturned: dict[int, list[Any]] = {}  # results by step, until a call returns
-
-    def result_up_to(self, settled_step: int) -> Any:
-        """Of the call that raised, if it counts."""
-        counting = (made for step, made in self.unreturned.items() if step <= settled_step)
-        return next((made[-1] for made in counting if made), None)
 
     def call(self, method: Callable[..., T], *arguments: Any) -> T:
         """Whatever stops this rank between two steps breaks the group, as it does in a step."""
@@ -187,7 +181,7 @@ class TokenCalls:
         routing = handle.routing.encode(*sizes_bytes) if handle.routing else np.zeros(0, np.int64)
         made: list[T] = []
         if (channel := self._calls._channel).seat.identity.can_reform:
-            self.unreturned[channel.ledger.numbered + 1] = made
+            self._calls._channel.ledger.unreturned[channel.ledger.numbered + 1] = made
         label += f"{ROUTED_AT}{handle.step}{purpose and ', '}{purpose}"
         step = TokenStep(kind, routing, sides, label, lambda: made.append(finish()))
         try:

@@ -66,6 +66,7 @@ class Record(msgspec.Struct, frozen=True):
     subgroup_steps: dict[int, int] = {}  # that were in doubt when it formed
     departure: Departure = Departure.NONE  # if it is `broken` only since a rank has gone
     begun: tuple[int, ...] | None = ()  # subgroups that some rank had made before it resumed
+    fallback: bool = False  # the step from which it resumed was one
     last_step: int | None = None  # that counts, if a parent's reform has settled that
 
     def has_outlived(self, join: Join) -> bool:
@@ -228,7 +229,8 @@ def _last_counted_step(record: Record, members: Sequence[Join]) -> int:
 
 
 def _resume(record: Record, members: Sequence[Join]) -> Record:
-    following = _next(record, members, _last_counted_step(record, members), record.suspects)
+    step = _last_counted_step(record, members)
+    following = _next(record, members, step, record.suspects)
     begun = {key for join in members for key in join.unused or ()}
     known = len(begun) <= MAX_UNUSED and all(join.unused is not None for join in members)
     return msgspec.structs.replace(
@@ -237,6 +239,7 @@ def _resume(record: Record, members: Sequence[Join]) -> Record:
         resumed=record.resumed + 1,
         begun=tuple(sorted(begun)) if known else None,
         last_step=record.last_step,
+        fallback=any(j.progress.fallback and j.progress.committed == step for j in members),
     )
 
 

@@ -31,16 +31,19 @@ class Sightings:
             TTLCache(MAX_GROUPS, MEMORY_S, time.monotonic) for _ in range(2)
         )
         self._host_s: TTLCache[str, float] = TTLCache(MAX_GROUPS, MEMORY_S, time.monotonic)
-        self._holdings: TTLCache[str, tuple[float, Sequence[Holding]]]  # by host, and when
+        self._holdings: TTLCache[str, tuple[float, dict[str, list[Holding]]]]  # by host, and when
         self._holdings = TTLCache(MAX_GROUPS, HOLDING_LIFE_S, time.monotonic)
 
     def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
-        self._holdings[host] = time.monotonic(), holdings
+        by_group: dict[str, list[Holding]] = {}
+        for each in holdings:
+            by_group.setdefault(each.group, []).append(each)
+        self._holdings[host] = time.monotonic(), by_group
 
     def holdings(self, host: str, group: str, since_s: float = -inf) -> list[Holding] | None:
         """The places in a group that this host's agent last listed. None if it has been silent."""
-        at_s, holdings = self._holdings.get(host, (-inf, ()))
-        return [each for each in holdings if each.group == group] if at_s > since_s else None
+        at_s, holdings = self._holdings.get(host, (-inf, {}))
+        return holdings.get(group, []) if at_s > since_s else None
 
     def seen_in(self, group: str) -> Collection[int]:
         return self._in_group.get(group, {}).keys()

@@ -58,6 +58,8 @@ from timeweave.remote.rendezvous import (
 MAX_RANKS = 1 << 16
 MAX_MEETINGS = 8192
 TICK_S = 0.02
+MEETING_S = 0.002  # for each one that is open, between two ticks of one to which nobody has come
+POLLS_PER_S = 500  # of resumptions, in all, beyond which they are answered less briskly
 ARRIVAL_LIFE_S = 4 * POLL_S  # a process that has stopped asking is forgotten after this
 RIVAL_LIFE_S = 1.5 * POLL_S  # a process that has not asked again for this long has been replaced
 BRISK_S = 10.0  # a resumption that takes longer is waiting for ranks that are late
@@ -103,6 +105,8 @@ class _Meeting:
     vigil: Vigil = field(default_factory=Vigil)
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
+    stirred: Signal = field(default_factory=Signal)
+    has_news: bool = False  # a request that its last tick did not see
     encoded: dict[int | None, bytes] = field(default_factory=dict)  # admissions, by settled step
 
     def adopt(self, record: Record | None, revision: int) -> None:
@@ -180,6 +184,7 @@ class _Meeting:
                 answer,
                 messages=record.counted,
                 begun=record.begun,
+                fallback=record.fallback,
                 subgroup_steps=record.subgroup_steps,
             )
             self.encoded[settled] = msgspec.json.encode(answer)
@@ -234,6 +239,10 @@ class _Meeting:
             self.listening_s = now
         return now
 
+    def stir(self) -> None:
+        self.has_news = True
+        self.stirred.notify()
+
     def wait(self, waiting: Wait) -> None:
         self.waiting = waiting
         if waiting.in_doubt:
@@ -257,7 +266,7 @@ class Rendezvous:
         self._launches: TTLCache[str, Record | None]  # as their subgroups last read them
         self._launches = TTLCache(MAX_MEETINGS, POLL_S, time.monotonic)
         self._meetings: dict[str, _Meeting] = {}
-        self._quota = Quota(MAX_MEETINGS)
+        self._quota, self._held = Quota(MAX_MEETINGS), 0  # the second counts requests that wait
         self._tasks: set[asyncio.Task[None]] = set()
 
     def close(self) -> None:
@@ -313,13 +322,12 @@ class Rendezvous:
             if not join.withdrawn:
                 if join.ready and join.ticket not in table:  # it may know better
                     meeting.waiting = dataclasses.replace(meeting.waiting, in_doubt=False)
+                if join.ticket not in table or table[join.ticket].join != join:
+                    meeting.stir()
                 arrival = table.setdefault(join.ticket, _Arrival(join, now, now))
                 arrival.join, arrival.last_s = join, now
                 brisk = join.resuming and (not join.ready or now < arrival.first_s + BRISK_S)
-                await meeting.changed.until(
-                    lambda: meeting.has_news_for(join),
-                    RESUME_POLL_S * join.ready if brisk else POLL_S,
-                )
+                await self._hold(meeting, join, brisk)
             if join.withdrawn or (join.ready and meeting.refusal(join)):
                 async with meeting.deciding:  # which may yet admit it
                     table.pop(join.ticket, None)
@@ -332,6 +340,16 @@ class Rendezvous:
             return meeting.answer(join)
         silent_s = self._sightings.silent_s(join.group, missing, meeting.is_new)
         return meeting.answer(join, silent_s, self.deaths.agents(self._sightings.host_silent_s))
+
+    async def _hold(self, meeting: _Meeting, join: Join, brisk: bool) -> None:
+        brisk_s = min(max(RESUME_POLL_S, self._held / POLLS_PER_S), POLL_S) * join.ready
+        self._held += 1
+        try:
+            await meeting.changed.until(
+                lambda: meeting.has_news_for(join), brisk_s if brisk else POLL_S
+            )
+        finally:
+            self._held -= 1
 
     def _is_restarting(self, join: Join) -> bool:
         """An earlier leader may have heard the agent stop, but then its ranks are resuming."""
@@ -377,6 +395,7 @@ class Rendezvous:
         """Decide on a tick and not at each arrival, which would cost the square of their number."""
         try:
             while meeting.arrivals or meeting.signs:
+                meeting.has_news = False
                 try:
                     async with meeting.deciding:
                         await self._consider(group, meeting)
@@ -385,6 +404,8 @@ class Rendezvous:
                     await asyncio.sleep(10 * TICK_S)
                     meeting.listening_s = time.monotonic()
                 await asyncio.sleep(TICK_S * (1 + len(meeting.arrivals) / 256))
+                if (idle_s := min(MEETING_S * len(self._meetings), POLL_S) - TICK_S) > 0:
+                    await meeting.stirred.until(lambda: meeting.has_news, idle_s)
                 now = time.monotonic()
                 for table, life_s in (
                     (meeting.arrivals, ARRIVAL_LIFE_S),
@@ -443,20 +464,20 @@ class Rendezvous:
         alive: set[int] = set()
         running = False
         contacts: Contacts | None = Contacts()
-        if record and members:
+        if record and members and failed:
             contacts = meeting.contacts(record, joins, now)
             far = contacts.beyond if contacts else ()
             alive = self._attendance.awaited(record, joins, signs, failed, meeting.is_new, far)
             alive -= exits.keys()
-            is_due = bool(failed) and waited_s > ROOTS_TURN_S
+            is_due = waited_s > ROOTS_TURN_S
             meeting.rootless = is_due and is_rootless(record, failed)
-        elif record:
+        elif record and not members:
             alive, running = self._attendance.still_running(record, joins, signs)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts
         outcome = decide(record, joins, *facts)
         if isinstance(outcome, Record) and any(join.questions for join in joins):
             steps = await settle_subgroups(self._archive, joins)
-            outcome = decide(record, [with_routes_settled(join, steps) for join in joins], *facts)
+            outcome = decide(record, with_routes_settled(joins, steps), *facts)
             outcome = msgspec.structs.replace(cast(Record, outcome), subgroup_steps=steps)
         if isinstance(outcome, Wait):
             meeting.wait(outcome)

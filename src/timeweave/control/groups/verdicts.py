@@ -45,11 +45,15 @@ def settle_messages(
     return tuple(each for each in doubts if last.get(each.route, ()) >= each), tuple(kept)
 
 
-def with_routes_settled(join: Join, steps: Mapping[int, int]) -> Join:
-    """A route's resumption may have counted a message, and its other end returned from that."""
-    asked = (each for each in join.questions if each.own.key in steps)
-    seen = (each.message._replace(number=steps[each.own.key]) for each in asked if each.message)
-    return replace(join, messages=(*join.messages, *seen))
+def with_routes_settled(joins: Sequence[Join], steps: Mapping[int, int]) -> list[Join]:
+    """Where a route's own record has the verdict, that replaces what its ends have seen."""
+    asked = (each for join in joins for each in join.questions if each.own.key in steps)
+    lasts = [each.message._replace(number=steps[each.own.key]) for each in asked if each.message]
+    by_route = {each.route: each for each in lasts}
+    return [
+        replace(join, messages=tuple(by_route.get(each.route, each) for each in join.messages))
+        for join in joins
+    ]
 
 
 def sure_step(subgroup: Membership, witnesses: Sequence[Witness]) -> int | None:

@@ -5,9 +5,9 @@ the end only their last words.
 from __future__ import annotations
 
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -25,17 +25,29 @@ from timeweave.protocol.agree.messages import (
     RootGone,
     Status,
     Summons,
+    Table,
     Verdict,
     Vote,
 )
 from timeweave.protocol.agree.root import Phase, Root
-from timeweave.protocol.agree.versions import bequest
+from timeweave.protocol.agree.versions import DIRECT_KEY, bequest
 from timeweave.protocol.calls import RankCall, Roster
+from timeweave.protocol.exchange.direct import origin
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness.processes import launch_of
 from timeweave.protocol.liveness.trouble import Trouble
 from timeweave.protocol.world import Client
 from timeweave.remote.messages import GroupOrders
+
+
+class Legacy(NamedTuple):
+    launch: str
+    hosts: Sequence[str]
+    table: Table
+
+    @property
+    def direct(self) -> str:
+        return origin(self.table.active.get(DIRECT_KEY, ""))
 
 
 class Group:
@@ -54,7 +66,8 @@ class Group:
         self._answer_summons, self._me = answer_summons, roster.me
         context = self.context = Context(services, roster, self._crash)
         self._run = context.run
-        self.verdict: Verdict | None = None  # these three once it has closed
+        self.verdict: Verdict | None = None  # these four once it has closed
+        self.last_legacy: Legacy | None = None
         self._last_way: Way | None = None  # to the root
         self._last_orders: Orders | None = None
         member = self.member = Member(context, self)
@@ -78,10 +91,21 @@ class Group:
 
     def direct_for(self, roster: Roster) -> str:
         """Its direct schedule, if that can serve another group."""
-        own, member = self.context.roster, self.member
-        same_launch = self.context.launch == launch_of(roster.membership)
-        fits = same_launch and member.state is not State.ENDED and {*roster.hosts} <= {*own.hosts}
-        return bequest(member.table, roster) if fits else ""
+        own = self.legacy
+        fits = (
+            own and own.launch == launch_of(roster.membership) and {*roster.hosts} <= {*own.hosts}
+        )
+        return bequest(own.table, roster) if own and fits else ""
+
+    @property
+    def legacy(self) -> Legacy | None:
+        """None once a fault has ended it. After a rank's exit, the rest may go on in others."""
+        if self.verdict:
+            return self.last_legacy
+        member, context = self.member, self.context
+        if member.state is State.ENDED and not (member.fault and member.fault.departure):
+            return None
+        return Legacy(context.launch, context.roster.hosts, member.table)
 
     # For its clients
 
@@ -193,7 +217,7 @@ class Group:
         self._close()
 
     def _close(self) -> None:
-        member, root = self.member, self.root
+        member, root, self.last_legacy = self.member, self.root, self.legacy
         self.verdict, self._handlers = member.fault or Verdict("the group has ended"), {}
         self._last_orders = msgspec.structs.replace(root.orders(), final=True) if root else None
         self._last_way = member.way_to_root

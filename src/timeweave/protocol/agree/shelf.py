@@ -16,8 +16,9 @@ User = Callable[[], None]  # called when a slice that it wants has come
 
 
 class Shelf:
-    def __init__(self, site: Site, clock: Clock) -> None:
-        self._site = site
+    def __init__(self, site: Site, clock: Clock, kept: Callable[[], set[str]] = set) -> None:
+        """`kept` gives versions that no group wants, but that a later one may."""
+        self._site, self._kept = site, kept
         self._users: dict[str, dict[User, None]] = {}  # by published version
         self._wanted: dict[User, set[str]] = {}  # versions, and uses of direct schedules
         self._sweep = Timer(clock, self._drop_unused)
@@ -61,5 +62,8 @@ class Shelf:
         if name not in slices:
             slices[name] = adapt(slices[origin(name)], roster, name)
 
+    def tidy_soon(self) -> None:
+        self._sweep.ensure(KEEP_S)
+
     def _drop_unused(self) -> None:
-        self._site.sweep(set(self._users), set().union(*self._wanted.values()))
+        self._site.sweep(self._kept().union(self._users), set().union(*self._wanted.values()))

@@ -1,0 +1,17 @@
+# A subgroup's message was lost when its parent reformed
+
+A tester, which was a model that had written none of the code, found it. 0.3.0 has it too.
+
+**How it showed.** A send returned, and its message was set aside for a later receive. After a fault, the ranks closed the subgroup and
+reformed its parent, as the manual says. `unreceived` was empty.
+
+**Cause.** A reform handed over only its own group's messages.
+
+**Fix.** A closed subgroup leaves its messages to the next reform of any parent, which hands them over and settles those in doubt. Since
+one end may reform the subgroup and the other only a parent, a subgroup's route has its verdict stored in
+[its own record](parent-overrules-subgroup-reform.md). A subgroup that is still open keeps its messages for its own reform.
+
+**Cost.** A write to the store for each of a subgroup's routes in doubt. A message that nobody received stays in memory until a parent reforms.
+
+**Test.** `test_a_parents_reform_hands_over_what_a_closed_subgroup_has_set_aside` and `test_a_subgroups_message_in_doubt_has_one_verdict` in
+`tests/client/simulation/test_one_verdict.py`.

@@ -1,0 +1,106 @@
+"""What a rank is told, and when, if its own agent freezes or a peer has gone."""
+
+import threading
+from math import inf
+
+import numpy as np
+import pytest
+
+from tests.client.simulation.programs import staged
+from timeweave import CollectiveError
+from timeweave.client.bell import Bell
+
+
+def test_a_subgroup_that_cannot_be_made_does_not_count_as_a_call_that_returned():
+    def work(group):
+        group.barrier()
+        stage.sleep(2)
+        with pytest.raises(CollectiveError), group.subgroup(range(4)) as part:
+            part.barrier()
+        stage.sleep(5)
+        return group.reform().counted
+
+    with staged(4) as stage:
+        programs, agent = stage.launch(work, range(4)), stage.cluster.agents["h3"]
+        stage.cluster.world.after(1, agent.freeze)
+        stage.cluster.world.after(24.5, agent.thaw)
+        assert stage.results(programs) == [False] * 4
+
+
+@pytest.mark.parametrize("first", ["message", "subgroup"])
+def test_waiting_for_a_frozen_agent_puts_off_no_error(first):
+    def work(group):
+        if group.rank:
+            stage.sleep(1000)
+        receive = group.irecv(np.zeros(1), 1)
+        stage.sleep(17)
+        group.isend(np.zeros(1), 2) if first == "message" else group.subgroup(range(3))
+        receive.wait()
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3), timeout_s=600)
+        stage.kernel.run(1)
+        stage.cluster.agents["h0"].freeze()
+        (error,) = stage.results(programs[:1], within_s=25)
+        assert "the agent of host h0 is frozen" in str(error)
+
+
+def test_many_routes_wait_for_a_frozen_agent_together():
+    def work(group):
+        if group.rank:
+            group.send(np.zeros(1), 0)
+            group.recv(np.zeros(1), 0)
+            stage.sleep(1000)
+        for peer in range(1, group.size):
+            group.recv(np.zeros(1), peer)
+            group.send(np.zeros(1), peer)
+        stage.cluster.agents["h0"].freeze()
+        start_s = stage.kernel.now()
+        with pytest.raises(CollectiveError):
+            group.recv(np.zeros(1), 1)
+        return stage.kernel.now() - start_s
+
+    with staged(2) as stage:
+        programs = stage.launch(work, [0] + [1] * 8, timeout_s=600)
+        assert stage.results(programs[:1])[0] < 21
+
+
+@pytest.mark.parametrize("closes", [True, False])
+def test_an_exit_fails_other_messages_only_once_the_program_has_met_its_error(closes):
+    def work(group):
+        if group.rank == 2:
+            group.send(np.zeros(1), 0)
+            stage.sleep(1)
+            return group.close() if closes else stage.cluster.world.after(0, programs[2].die)
+        if group.rank == 0:
+            group.recv(np.zeros(1), 2)
+            listening = group.irecv(np.zeros(1), 2)
+        stage.sleep(5)
+        group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1), 1)
+        with pytest.raises(CollectiveError, match="rank 2"):
+            group.recv(np.zeros(1), 0) if group.rank else listening.wait()
+        return True
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3), timeout_s=600)
+        assert stage.results(programs[:2], within_s=10) == [True] * 2
+
+
+def test_a_wait_in_a_subgroup_that_will_never_be_made_names_the_first_cause():
+    def work(group):
+        if group.rank == 0:
+            with pytest.raises(CollectiveError, match=r"parent group instead.*rank 2.*the cause"):
+                group.subgroup(range(2)).barrier()
+        elif group.rank == 2:
+            group.abort("the cause")
+        stage.sleep(1)
+        return group.reform().members
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3))) == [(0, 1, 2)] * 3
+
+
+def test_a_join_may_wait_for_ever():
+    bell, rung = Bell(), []
+    threading.Timer(0.05, lambda: (rung.append(True), bell.ring())).start()
+    assert bell.until(lambda: rung, inf)
