@@ -130,6 +130,17 @@ class Program:
         out, data = (self.view(sum(each)) for each in splits)
         self.start(lambda *its: group.alltoall_base(*its, *splits), [out], [data])
 
+    def call_all_to_all_with_few_splits(self, group, draws):
+        length, usual = draws.randint(0, 3), draws.randint(0, 3)
+        one, other = draws.sample(range(group.size()), 2)
+        splits = [[usual] * group.size() for _ in range(2)]
+        if group.rank() in (one, other):
+            splits[group.rank() == one][one + other - group.rank()] = length
+        out, data = (self.view(sum(each)) for each in splits)
+        if group.rank() not in (one, other) and not self.is_reference:
+            splits = [], []
+        self.start(lambda *its: group.alltoall_base(*its, *splits), [out], [data])
+
     def call_there_and_back(self, group, draws):
         """The program never waits for the functional result."""
         gets, sends = self.splits(group, draws)

@@ -15,16 +15,27 @@ def test_rare_calls_and_queued_messages(bed, tmp_path):
     run(bed, tmp_path, [sys.executable, HERE / "like_gloo.py"])
 
 
-@pytest.mark.xfail(strict=True, reason="an even all-to-all and one with counts never match")
+# Two ranks swap blocks of other lengths. The largest are copied while their step runs.
+SOME_SPLITS = """
+import itertools, torch, torch.distributed as dist
+dist.init_process_group("timeweave")
+groups = dist.group.WORLD, dist.new_group([3, 0, 2, 1], sort_ranks=False)
+pairs = (0, 1), (1, 3), (2, 3)
+for group, block, (one, other) in itertools.product(groups, [0, 3, 600_000], pairs):
+    rank, counts = group.rank(), torch.full((4, 4), block)
+    counts[one, other], counts[other, one] = 1, block + 2
+    gets, sends = counts[:, rank].tolist(), counts[rank].tolist()
+    data = torch.cat([torch.arange(n) * 16 + 4 * rank + to for to, n in enumerate(sends)])
+    wanted = torch.cat([torch.arange(n) * 16 + 4 * of + rank for of, n in enumerate(gets)])
+    splits = (gets, sends) if rank in (one, other) else ()
+    dist.all_to_all_single(out := torch.zeros_like(wanted), data, *splits, group=group)
+    assert out.equal(wanted)
+dist.barrier()
+"""
+
+
 def test_only_some_ranks_pass_split_sizes(bed, tmp_path):
-    program = (
-        "import torch, torch.distributed as dist\n"
-        "dist.init_process_group('timeweave')\n"
-        "splits = [1, 2] if dist.get_rank() else None\n"
-        "data = torch.ones(2 + dist.get_rank())\n"
-        "dist.all_to_all_single(torch.empty_like(data), data, splits, splits)"
-    )
-    run(bed, tmp_path, [sys.executable, "-c", program], hosts=["b", "c"])
+    run(bed, tmp_path, [sys.executable, "-c", SOME_SPLITS])
 
 
 # Rank 1 joins the all-reduce, behind which rank 0's messages wait, only when it is told to.

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import ctypes
+import re
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from itertools import accumulate
 
@@ -57,6 +58,18 @@ class RankCall:
             sizes = f"{len(self.data)} bytes in and {len(self.out)} out"
         details = self.label, self.op, self.dtype, sizes
         return f"{self.collective} ({', '.join(filter(None, details))})"
+
+    def with_counts(self, ranks: int) -> RankCall:
+        """The same bytes, for an even all-to-all that other ranks have called with counts."""
+        block, rest = divmod(len(self.data), ranks)
+        is_even = self.counts is None and not rest and len(self.data) == len(self.out)
+        if self.collective != "all-to-all" or not is_even:
+            return self
+        return replace(self, counts=np.full(2 * ranks, block, np.int64))
+
+
+def signature_with_counts(signature: str) -> str:
+    return re.sub(r"\d+ bytes in and \d+ out\)$", "with counts)", signature)
 
 
 def abridge(names: Sequence[str], most: int = 8) -> str:
@@ -127,6 +140,8 @@ class HostCall:
 
     def __init__(self, roster: Roster, ranks: list[RankCall]) -> None:
         self.roster, self.own = roster, roster.ranks(roster.me)
+        if len({call.counts is None for call in ranks}) > 1:
+            ranks = [call.with_counts(roster.size) for call in ranks]
         first, signatures = ranks[0], [call.signature for call in ranks]
         if signatures.count(signatures[0]) != len(self.own):
             raise InputError(mismatch(([r], s) for r, s in zip(self.own, signatures, strict=True)))

@@ -75,6 +75,8 @@ class Collectives:
         out_counts: list[int] | None,
         in_counts: list[int] | None,
     ) -> Part:
+        if not (out_counts or in_counts or out.size or data.size):
+            in_counts = [0] * self.size  # only an even call that moves bytes can meet counts
         if self._in_order:
             return Part(self.start.all_to_all(out, data, out_counts, in_counts))
         even = out_counts is None and in_counts is None

@@ -22,6 +22,7 @@ from timeweave.protocol.agree.messages import (
     Farewell,
     GroupMessage,
     Orders,
+    Recount,
     RootGone,
     Status,
     Summons,
@@ -80,6 +81,7 @@ class Group:
             Confirmation: counter.on_confirmation,
             Absence: (self.root or member.lookout).on_absence,
             Counts: member.on_counts,
+            Recount: member.on_recount,
         }
         if self.root:
             self._handlers |= {Status: self.root.on_status, Farewell: self.root.on_farewell}

@@ -2,6 +2,7 @@
 
 WAITING    -> PLANNING   all of this host's ranks have called
 PLANNING   -> RUNNING    the table has a version for the call
+RUNNING    -> PLANNING   its all-to-all is even, and another host's has counts
 RUNNING    -> HELD       the result is whole: tell the clients, then vote (rule 1)
 HELD       -> CONFIRMED  the step has committed: tell the clients, then confirm (rule 3)
 HELD, CONFIRMED -> WAITING   enough hosts have confirmed, or none need: the calls return (rule 4)
@@ -33,6 +34,7 @@ from timeweave.protocol.agree.messages import (
     Farewell,
     GroupMessage,
     Orders,
+    Recount,
     Reminder,
     Status,
     Table,
@@ -220,6 +222,21 @@ class Member:
             return
         if problem := call.disagreement(counts.source, counts.counts):
             self._break(Verdict(problem))
+
+    def on_recount(self, recount: Recount, _: float) -> None:
+        """The even step cannot have become whole: no frame of the other host's fits it."""
+        is_open = recount.step == self.number and self.state in (PLANNING, RUNNING)
+        if not is_open or not self._call or self._call.counts is not None:
+            return
+        if step := self.step or (self.ahead and self.ahead.step):
+            step.close(committed=False)
+            step.returned()
+        self.state, self.step, self.ahead = PLANNING, None, None
+        calls = [call.with_counts(self._roster.size) for call in self.callers.complete_call(0)]
+        self._call = HostCall(self._roster, calls)
+        self.history[-1].call = self._call.signature
+        self._begin()
+        self._uplink.insist()
 
     def _heed(self, reminder: Orders) -> None:
         """If it shows that a message was lost, the way may be cut. Send that message again."""

@@ -138,6 +138,13 @@ class Counts(Datagram, tag=4):
     counts: bytes
 
 
+class Recount(Datagram, tag=15):
+    """From the root: run this even all-to-all as one with counts, which another host has called."""
+
+    group: int
+    step: int
+
+
 class Summons(Datagram, tag=5):
     """Asks a host why it has not called. Its agent answers even if it has no such group yet."""
 
@@ -174,4 +181,6 @@ class RootGone(Datagram, tag=14):
     group: int
 
 
-GroupMessage = Vote | Confirmation | Status | Orders | Farewell | Counts | Absence | RootGone
+GroupMessage = (
+    Vote | Confirmation | Status | Orders | Farewell | Counts | Recount | Absence | RootGone
+)

@@ -15,6 +15,7 @@ from timeweave.protocol.agree.messages import Absence, Orders, Reminder, Status,
 from timeweave.protocol.agree.reasons import lost_ranks
 from timeweave.protocol.agree.trickle import is_out_of_time
 from timeweave.protocol.calls import abridge
+from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Watcher
 from timeweave.protocol.liveness.trouble import Trouble, shift, worst
@@ -137,6 +138,12 @@ class Roll:
             others = [position for position in others if seen[position] >= revision]
             self._post(behind, msgspec.structs.replace(orders, table=table))
         self._post(others, orders)
+
+    def post(self, positions: list[int], message: Datagram) -> None:
+        """To the other hosts among these, by both ways."""
+        peers = [self._peers[position] for position in positions if position]
+        ways = [way for peer in peers for way in (peer.way, peer.other_way()) if way]
+        self._context.site.post_all(ways, message)
 
     def _post(self, positions: list[int], orders: Orders) -> None:
         site, now = self._context.site, self._context.now()

@@ -21,6 +21,7 @@ from timeweave.protocol.agree.messages import (
     Confirmation,
     Farewell,
     Orders,
+    Recount,
     Reminder,
     Status,
     Summons,
@@ -191,6 +192,10 @@ class Root:
             step.first_call_s = min(step.first_call_s or inf, now - status.waited_s)
         if not status.call:
             return
+        if even := step.take_out_even(status.source, status.call):
+            self._recount(even)
+            if status.source in even:
+                return
         new, step.calls[status.source] = status.source not in step.calls, status.call
         step.own_planned_s = max(step.own_planned_s, status.call.planned_s)
         if new:
@@ -201,6 +206,13 @@ class Root:
             self._check_calls(now)
         if status.call.load is not None:
             self._note_load(status.source, status.call.load)
+
+    def _recount(self, positions: list[int]) -> None:
+        """A host that misses this repeats its even call, and is told again."""
+        recount = Recount(self._roster.id, self.round.number)
+        self.roll.post(positions, recount)
+        if 0 in positions:
+            self._context.run(self._member.on_recount, recount, self._now())
 
     def _note_load(self, source: int, load: bytes) -> None:
         step, own = self.round, self._member.step

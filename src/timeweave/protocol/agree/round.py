@@ -17,7 +17,7 @@ from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Call, Vote
 from timeweave.protocol.agree.reasons import name_slow_links
 from timeweave.protocol.agree.trickle import Trickle
-from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch
+from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, signature_with_counts
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import Trouble
 
@@ -34,6 +34,7 @@ class Round:
     summoned_s = float("-inf")
     shared = False  # the root's own vote has gone to the witnesses
     doomed = False  # it can never commit
+    _counted = ""  # the signature of the first call with counts
     own_planned_s = 0.0  # the longest of the hosts' own estimates
     real_planned_s: float | None = None  # by all hosts' loads, once a slow step has them
     _trickle: Trickle | None = None
@@ -70,6 +71,24 @@ class Round:
     def _mean(self, words: Mapping[int, Call | Vote]) -> int:
         sizes = (word.size * len(self._roster.ranks(i)) for i, word in words.items())
         return sum(sizes) // self._roster.size
+
+    def take_out_even(self, position: int, call: Call) -> list[int]:
+        """The hosts whose calls differ from another's only by giving no counts, as of this one.
+
+        They have not called until they give some. An empty step is held at once, so cannot change.
+        """
+        calls = {position: call}
+        if not self._counted and call.key == VARYING_KEY:
+            self._counted, calls = call.signature, self.calls | calls
+        even = [
+            each
+            for each, other in (calls.items() if self._counted else ())
+            if other.size and not other.uneven
+            if signature_with_counts(other.signature) == self._counted
+        ]
+        for each in even:
+            self.calls.pop(each, None)
+        return even
 
     def mismatch(self) -> str:
         if len({call.signature for call in self.calls.values()}) < 2:
