@@ -53,9 +53,11 @@ def exact(history: History) -> Iterator[str]:
     for generation, step in _steps(history):
         for call in step.calls.values():
             if call.raised and call.called.in_place:
-                if not (call.reformed and call.reformed.counted):
+                if not call.reformed or call.reformed.counted is False:
                     continue
                 got = call.reformed.in_place
+                if call.reformed.counted is None and got == call.called.sent:
+                    continue
             elif step.kind == "barrier" and not step.counts:
                 continue  # it has no output, so a rank may hold that before the others call
             elif call.outcome in ("returned", "unknown"):
@@ -227,6 +229,14 @@ def launches_stay_apart(history: History) -> Iterator[str]:
             yield f"{event.group}: began with step {event.step}, after step {earlier.step}"
 
 
+def _was_replaced(history: History, since: record.RankEvent) -> bool:
+    return any(
+        (join.group, join.rank) == (since.group, since.rank) and join.pid != since.pid
+        for join in history.all(record.Joined)
+        if join.at > since.at
+    )
+
+
 def reform_settles(history: History) -> Iterator[str]:
     """A step counts for all or for none, and those that count are numbered without a gap."""
     for _, step in _steps(history):
@@ -241,8 +251,8 @@ def reform_settles(history: History) -> Iterator[str]:
                 yield f"{call}: `rejoined` is wrong in generation {call.reformed.generation}"
             if counts and call.reformed.counted is False:
                 yield f"{call}: was told that a step which counts does not"
-            if call.reformed.counted is None and not missed:
-                yield f"{call}: was told no verdict by the reform that ended its generation"
+            if call.reformed.counted is None and not _was_replaced(history, call.called):
+                yield f"{call}: was told no verdict, though it was never replaced"
     yield from _misnumbered(history)
 
 
@@ -319,10 +329,12 @@ def _fits(size: int, planned: int | None, slack: int) -> bool:
 
 def _may_wait_in_vain(history: History, generation: Generation, at: float) -> bool:
     """Whether its job may have been submitted by then, and a fault may have hidden the leader."""
-    job = generation.group.partition(".")[0]
+    job, hosts = generation.group.partition(".")[0], set(generation.hosts)
     asks = (each for each in history.all(record.Asked) if each.job == job and not each.refused)
     return any(each.at - record.REQUEST_LIMIT_S <= at for each in asks) and any(
-        not outage.on_links and outage.overlaps(at - ELECTION_S, at) for outage in history.outages
+        outage.on_controller or {*outage.victims, *outage.hides_controllers_from} & hosts
+        for outage in history.outages
+        if outage.overlaps(at - ELECTION_S, at)
     )
 
 
