@@ -83,10 +83,11 @@ def two_pauses(job: LongCall, random: Random, planned_s: float) -> str:
     first, second = random.randrange(HOSTS), random.randrange(HOSTS)
     at_s, for_s = random.uniform(0, planned_s), random.uniform(8, 14.5)
     then_s = at_s + for_s + random.uniform(0.5, planned_s + 0.5)
-    longest_s = 14.5 if planned_s > 2 else min(27 - for_s - (then_s - at_s - for_s), 14.5)
+    longest_s = min(27 - for_s if planned_s > 2 else 27 - (then_s - at_s), 14.5)
     job.pause(first, at_s, for_s)
     job.pause(second, then_s, again_s := random.uniform(8, longest_s))
-    return f"h{first} pauses at {at_s:.1f} for {for_s:.1f}, h{second} at {then_s:.1f} for {again_s:.1f}"
+    story = f"h{first} pauses at {at_s:.1f} for {for_s:.1f}"
+    return f"{story}, h{second} at {then_s:.1f} for {again_s:.1f}"
 
 
 def pause_after_a_slow_port(job: LongCall, random: Random, planned_s: float) -> str:

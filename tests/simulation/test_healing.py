@@ -4,13 +4,10 @@ from __future__ import annotations
 
 import pytest
 
-from tests.simulation.healing import LongCall, crawl
+from tests.simulation.healing import LongCall, crawl, run_healing
 from tests.simulation.test_deadlines import slow_down
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError)
 
-
-@OPEN
 @pytest.mark.parametrize("paused", [0, 2])
 def test_a_short_pause_over_the_29th_second_costs_a_slowed_step_only_time(paused):
     job = LongCall(6)  # so its limit is 120 s
@@ -19,7 +16,6 @@ def test_a_short_pause_over_the_29th_second_costs_a_slowed_step_only_time(paused
     assert not job.errors()
 
 
-@OPEN
 @pytest.mark.parametrize("paused", [0, 2])
 def test_so_does_a_second_pause_in_a_long_step(paused):
     job = LongCall(6)
@@ -28,7 +24,7 @@ def test_so_does_a_second_pause_in_a_long_step(paused):
     assert not job.errors()
 
 
-@pytest.mark.parametrize("paused", [0, pytest.param(2, marks=OPEN)])
+@pytest.mark.parametrize("paused", [0, 2])
 def test_a_port_that_has_healed_does_not_make_a_pause_in_the_next_step_fatal(paused):
     job = LongCall(2, steps=2)
     job.slow(3, 0, 13, 0.04)
@@ -37,7 +33,7 @@ def test_a_port_that_has_healed_does_not_make_a_pause_in_the_next_step_fatal(pau
     assert not job.errors()
 
 
-@pytest.mark.parametrize(("gap_s", "apart_s"), [(0.5, 0), pytest.param(1, 2, marks=OPEN), (5, 0.5)])
+@pytest.mark.parametrize(("gap_s", "apart_s"), [(0.5, 0), (1, 2), (5, 0.5)])
 def test_a_rolling_restart_does_not_give_a_slowed_step_more_time(gap_s, apart_s):
     job = LongCall(1)
     job.at(0, crawl, 3)
@@ -50,3 +46,8 @@ def test_a_rolling_restart_fails_no_step_that_is_too_long_to_end_between_two():
     job = LongCall(10)
     job.roll(1, 8, 1, 1)
     assert not job.errors()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_story_of_troubles_that_pass_breaks_a_promise(seed):
+    run_healing(seed)

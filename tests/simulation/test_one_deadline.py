@@ -33,12 +33,7 @@ def last_failure_s(job: TimedJob) -> float:
     return max(client.failed_s for client in failed) - FAULT_S
 
 
-SLOW_TO_TELL = pytest.mark.xfail(strict=True, reason="a link so slow that news of it comes late")
-
-
-@pytest.mark.parametrize(
-    "seed", [pytest.param(seed, marks=[SLOW_TO_TELL] * (seed in (26, 30))) for seed in range(40)]
-)
+@pytest.mark.parametrize("seed", range(40))
 def test_no_story_of_stalls_and_restarts_breaks_the_thirty_seconds(seed):
     run_timed(seed)
 
@@ -291,7 +286,6 @@ def test_a_root_that_is_cut_off_calls_no_other_host_dead():
     assert "dead" not in job.clients[0].failure
 
 
-@pytest.mark.xfail(strict=True, reason="a pause is timed from the restart in which it began")
 def test_a_pause_that_begins_late_in_a_restart_costs_no_error():
     job = TimedJob()
     job.restart(3, FAULT_S, 15)
@@ -299,7 +293,6 @@ def test_a_pause_that_begins_late_in_a_restart_costs_no_error():
     assert not job.run(FAULT_S + 80)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each generation has a fresh grace")
 def test_a_rolling_restart_does_not_put_off_the_arrival_timeout():
     job = TimedJob(arrival_timeout_s=10)
     job.network.at(FAULT_S, partial(setattr, job.clients[4], "is_late", True))
@@ -308,7 +301,6 @@ def test_a_rolling_restart_does_not_put_off_the_arrival_timeout():
     assert last_failure_s(job) < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is dated from the old trouble")
 def test_a_restart_that_is_over_does_not_make_a_later_pause_fatal():
     job = TimedJob(block=1 << 18)  # planned for 4 s
     job.network.run(FAULT_S - 1)

@@ -18,7 +18,7 @@ from tests.simulation.network import Host, Network
 from tests.simulation.test_deadlines import cut_off, drop_large_packets, freeze_rank, slow_down
 from tests.simulation.test_promises import star
 from timeweave.agent import ipc
-from timeweave.agent.door import PAUSED_ROOT_S, ROOT_WAIT_S
+from timeweave.agent.door import PAUSED_ROOT_S, RECOVERY_S, ROOT_WAIT_S
 from timeweave.client.channel import TICK_S
 from timeweave.client.deadline import Deadline
 from timeweave.client.resuming import RESUME_S
@@ -35,6 +35,7 @@ class TimedClient(Client):
     def __init__(self, job: TimedJob, host: Host, ranks: tuple) -> None:
         self.deadline = Deadline(lambda: job.network.now)
         self.resume_by_s = inf  # finite while it waits for the next generation
+        self.resumed_s = -inf  # when it last did with a step under way, until that commits
         self.is_late, self._all_called, self._heard_s = False, -1, job.network.now
         super().__init__(job, host, ranks)
         self._tick()
@@ -66,6 +67,7 @@ class TimedClient(Client):
     def committed(self, number: int) -> None:
         if self in self.job.running:
             self.deadline.note_commit()
+            self.resumed_s = -inf
             self._hear()
             super().committed(number)
 
@@ -78,7 +80,7 @@ class TimedClient(Client):
         if not resumable:
             super().failed(reason, certain, unreachable)
         elif self in self.job.running:
-            due_s = self.deadline.interrupt(self.has_calls)
+            due_s = self.deadline.interrupt(self.has_calls, self._all_called > self.seen)
             self.resume_by_s = min(due_s, self.job.network.now + RESUME_S)
 
     def give_up(self, why: str) -> None:
@@ -90,9 +92,12 @@ class TimedClient(Client):
         job, settled = self.job, self.job.membership.committed_step
         moving = self._all_called > settled
         self._all_called, self.resume_by_s, self.holds = -1, inf, False
+        if settled > self.seen:
+            self.deadline.note_commit()
         had_calls = self._made > settled + 1
         self.seen, self.number, self._made = settled, settled + 1, settled + 1 + had_calls
-        clocks = astuple(self.deadline.resume(had_calls, moving))
+        carried = self.deadline.resume(had_calls, moving)
+        clocks, self.resumed_s = astuple(carried), job.network.now if carried.moving else -inf
         self._hear()
         self.group = None
 
@@ -156,19 +161,22 @@ class TimedJob(Job):
         """As the agent's door does it. The next agent starts `gap_s` after this one has gone."""
         network, host, client = self.network, self.hosts[index], self.clients[index]
 
-        def see_out() -> None:
-            if network.now > at_s + ROOT_WAIT_S:
+        def see_out(start_s: float) -> None:
+            if network.now > start_s + ROOT_WAIT_S:
                 client.group.leave(client, "must wait", resumable=True)
-            if host.node.retired or network.now > at_s + PAUSED_ROOT_S:
+            if host.node.retired or network.now > start_s + PAUSED_ROOT_S:
                 network.at(network.now, host.kill)
                 network.at(network.now + gap_s, come_back)
             else:
-                host.after(0.01, see_out)
+                host.after(0.01, partial(see_out, start_s))
 
         def stop() -> None:
-            self._away.add(host)
-            host.node.retire("is restarting")
-            see_out()
+            if network.now < client.resumed_s + RECOVERY_S and not client.holds:
+                host.after(0.01, stop)
+            elif host not in self._away:
+                self._away.add(host)
+                host.node.retire("is restarting")
+                see_out(network.now if client.resumed_s > at_s - RECOVERY_S else at_s)
 
         def come_back() -> None:
             host.start()

@@ -12,6 +12,7 @@ import contextlib
 import logging
 import os
 import socket
+import time
 from collections.abc import Callable, Coroutine
 from functools import partial
 from math import inf
@@ -73,6 +74,7 @@ class Connection:
         self._request: Join | None = None  # that it makes of the controllers meanwhile
         self._sounding: Sounding | None = None
         self.has_stepped = False
+        self.resumed_s = -inf  # when it attached after a restart
         self._told_to_resume = False
         self._owner = self._token = ""  # of its credential, once it has been welcomed
         self._memory = SharedMemory()
@@ -133,6 +135,15 @@ class Connection:
     def recovering(self) -> bool:
         """Its group has yet to resume, or to make a step."""
         return self._told_to_resume or bool(self.membership and not self.has_stepped)
+
+    @property
+    def resuming(self) -> bool:
+        return self.joining and bool(self._request and self._request.resuming)
+
+    @property
+    def has_root(self) -> bool:
+        """Whether the root's ranks are known to have made its group."""
+        return self.has_stepped or self.resumed_s > -inf
 
     @property
     def working_group(self) -> Group | None:
@@ -429,4 +440,6 @@ class Connection:
                 self, membership, attach.ranks, timeout_s, attach.can_reform, astuple(attach.clocks)
             )
             self.joining, self.membership, self.ranks = False, membership, attach.ranks
+            if attach.clocks.unwatched_s:
+                self.resumed_s = time.monotonic()
             self._door.reporter.attached(membership.group, attach.ranks)

@@ -11,6 +11,7 @@ import socket
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
+from math import inf
 from pathlib import Path
 
 from timeweave.agent.clients import BUSY_S, Connection
@@ -66,7 +67,7 @@ class Door:
         heirs = cache / f"clients-{state.key(f'clients of {host}').hex()[:16]}"
         self.controllers = Controllers(state)
         self.reporter = Reporter(host, self.controllers, heirs, self.connections)
-        self._interrupted_s = float("-inf")
+        self._interrupted_s = -inf
         self.stopping = ""  # why, once it is
         try:
             self._listeners = [_listen(state.agent_socket(host, it)) for it in (False, True)]
@@ -118,6 +119,21 @@ class Door:
 
         crew.run(ask).add_done_callback(lambda asked: then(asked.result().membership))
 
+    async def _let_groups_recover(self) -> None:
+        """Or restarts in a row make one long pause, in which no step can finish or prove slow."""
+        start_s = time.monotonic()
+
+        def since_s(each: Connection) -> float:
+            if each.resuming:
+                return start_s
+            return max(self._interrupted_s, each.resumed_s) if each.recovering else -inf
+
+        while self.connections:
+            latest_s = min(max(map(since_s, self.connections)), start_s + RECOVERY_S)
+            if time.monotonic() >= latest_s + RECOVERY_S:
+                return
+            await asyncio.sleep(FAREWELL_POLL_S)
+
     async def see_out(self) -> None:
         """End every group so that it can resume on the next agent.
 
@@ -125,9 +141,7 @@ class Door:
         too busy for either, the agent does so in its place. So no generation names this agent
         without hearing that it is stopping.
         """
-        until_s = self._interrupted_s + RECOVERY_S  # or restarts in a row make one long pause
-        while time.monotonic() < until_s and any(each.recovering for each in self.connections):
-            await asyncio.sleep(FAREWELL_POLL_S)
+        await self._let_groups_recover()
         self.stopping = f"the agent of host {self._host} is restarting"
         groups = [group for each in self.connections if (group := each.working_group)]
         self.node.retire(self.stopping)
@@ -144,7 +158,7 @@ class Door:
             elif self.node.retired or now_s > needed_s + TELLING_S:
                 break
             for connection in list(self.connections):
-                if now_s > start_s + (ROOT_WAIT_S if connection.has_stepped else NEW_ROOT_WAIT_S):
+                if now_s > start_s + (ROOT_WAIT_S if connection.has_root else NEW_ROOT_WAIT_S):
                     connection.dismiss(f"must wait: {self.stopping}")
                 if now_s > start_s + BUSY_S:
                     connection.stand_in()

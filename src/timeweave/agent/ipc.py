@@ -85,9 +85,11 @@ class Dialed(msgspec.Struct, tag=True):
 class Clocks(msgspec.Struct, frozen=True):
     """What a client brings from the generation that an agent's restart has ended."""
 
-    unwatched_s: Age = 0.0  # since all was known to be well
+    unwatched_s: Age = 0.0  # since all hosts were known to be in reach
     waited_s: Age = 0.0  # for ranks that are late for its first open call
     moving: bool = False  # that call's step was under way
+    slow_s: Age = 0.0  # since its links were known to be fast enough, if it has such a call
+    troubled: bool = False  # its step had a trouble, which only moving well will end
 
 
 class Attach(msgspec.Struct, tag=True):
@@ -194,7 +196,7 @@ class Beat(msgspec.Struct, tag=True):
     left_s: float = float("inf")  # without better news, give up after this long at the latest
     last_words: str = ""  # why the connection is about to end with no verdict
     trouble: str = ""  # what the time is running out for
-    slow_s: float = 0.0  # since the step began to move, if it is taking far longer than planned
+    slow_s: float = 0.0  # for `Clocks`: for how long the links may have been too slow
 
 
 ToAgent = (

@@ -537,9 +537,11 @@ class Channel:
             problem = attempt.overdue(self._deadline.called_s if self.ledger.open else None, due_s)
         self._kin.turns.leave(self.seat.first.group)
         if attempt.admission and not wishes.reason:
-            self._resume(attempt.admission)
+            self._resume(attempt.admission, attempt.joiner.contact_s)
         else:
             verdict.reason += f", and the group could not resume: {problem or attempt.problem}"
+            if time.monotonic() > due_s:
+                verdict.reason = f"{self._deadline.trouble}; then {verdict.reason}"
             verdict.unreachable = attempt.unreachable or verdict.unreachable
             verdict.departure = (
                 wishes.departure if wishes.reason else attempt.joiner.answer.departure
@@ -555,7 +557,7 @@ class Channel:
             with contextlib.suppress(Empty):
                 self._nudges.get(timeout=TICK_S)
 
-    def _resume(self, admission: Admission) -> None:
+    def _resume(self, admission: Admission, contact_s: float | None) -> None:
         """Issue the open calls again, from the settled step on."""
         (agent, answer), clocks = admission, self._clocks
         with self._lock, contextlib.closing(self.agent):
@@ -564,11 +566,12 @@ class Channel:
             self.seat.resume_in(answer)
             settled_step, ledger = self.seat.membership.committed_step, self.ledger
             if settled_step > ledger.committed:
-                self._deadline.called_s = time.monotonic()
+                self._deadline.note_commit()
             ledger.rewind(settled_step, answer.fallback)
             ledger.resumed_in = self.seat.membership
             self._enter(RUNNING)
-            carried = self._deadline.resume(bool(ledger.unsent), all_called > settled_step)
+            moving = all_called > settled_step
+            carried = self._deadline.resume(bool(ledger.unsent), moving, contact_s)
             clocks.doubt_until_s = min(clocks.doubt_until_s, time.monotonic() + DOUBT_S)
             with contextlib.suppress(OSError):
                 agent.attach(replace(self.seat.attachment(), clocks=carried))

@@ -18,6 +18,7 @@ from timeweave.protocol.liveness.timing import WARN_S
 UNTROUBLED_S = CLIENT_GIVES_UP_S - WARN_S  # left, at least, if the agent knows of no trouble
 LAST_CHANCE_S = 2.5  # for an agent that has just woken to find that its bad news is old
 RESUMED_CHANCE_S = 4.0  # for the next generation to find that a trouble is over
+OLDEST_SUSPICION_S = 17.0  # as a restart begins, so that the next generation can still end it
 LONGEST_WAIT_S = 1.0  # between two looks; a longer one was a pause of this process
 
 
@@ -28,19 +29,19 @@ class Deadline:
         self.silent_s = 0.0  # of the agent, counted in waits
         self.called_s = 0.0  # when the call became the first
         self.trouble = ""  # as the agent last described it
-        self._slow_since_s = inf
+        self._slow_since_s = inf  # likewise
+        self._moved = False  # all have made the call
         self._doubted = False  # a trouble from before a restart has yet to be denied
         self._looked_s = self._ended_s = self._well_s = 0.0
 
     def note_commit(self) -> None:
         self.left_s, self.trouble, self.called_s, self._doubted = inf, "", self._now(), False
-        self._slow_since_s = inf
+        self._slow_since_s, self._moved, self._well_s = inf, False, self._ended_s
 
     def note_beat(self, beat: ipc.Beat) -> bool:
         """True if the time is up."""
         self._spend()
-        if beat.slow_s:
-            self._slow_since_s = min(self._slow_since_s, self._looked_s - beat.slow_s)
+        self._slow_since_s = self._looked_s - beat.slow_s if beat.slow_s else inf
         self._doubted &= beat.left_s < UNTROUBLED_S
         left_s = min(beat.left_s, self.left_s) if self._doubted else beat.left_s
         self.left_s = max(left_s, min(self.left_s, LAST_CHANCE_S))
@@ -60,23 +61,32 @@ class Deadline:
         # The agent tells of a trouble only once it has lasted a while.
         untold_s = min(now_s - self.called_s, WARN_S) if has_calls else 0.0
         troubled_s = max(CLIENT_GIVES_UP_S - self.left_s, untold_s)
-        self._well_s = min(now_s - troubled_s, self._slow_since_s)
+        self._well_s = now_s - troubled_s
         self._doubted = bool(self.trouble)
-        if moving:  # so no rank has been late yet
+        since_s = max(self._slow_since_s, now_s - OLDEST_SUSPICION_S)
+        self._slow_since_s = min(since_s, self._well_s) if has_calls else inf
+        self._moved |= moving
+        if self._moved:  # so no rank has been late yet
             self.called_s = now_s
         return now_s + self.left_s - RESUMED_CHANCE_S if self._doubted else inf
 
-    def resume(self, has_calls: bool, moving: bool) -> ipc.Clocks:
-        """What the next agent must be told, to go on where the last one stopped."""
+    def resume(self, has_calls: bool, moving: bool, contact_s: float | None = None) -> ipc.Clocks:
+        """What the next agent must be told, to go on where the last one stopped.
+
+        `contact_s` is when the resumption last found the hosts in reach of each other, if it did.
+        """
         now_s = self._looked_s = self._now()
+        self._moved |= moving
         # A longer resumption has waited for a rank that was only late, so the 30 s do not apply.
-        timed = now_s < self._ended_s + RESUME_S + WARN_S
-        unwatched_s = now_s - self._well_s if timed else 0.0
+        if now_s > self._ended_s + RESUME_S + WARN_S:
+            self._well_s, self._slow_since_s = contact_s or now_s, inf
+        unwatched_s, slow_s = now_s - self._well_s, max(now_s - self._slow_since_s, 0.0)
         self.left_s = max(CLIENT_GIVES_UP_S - unwatched_s, RESUMED_CHANCE_S) if has_calls else inf
         self.silent_s = 0.0
-        if moving or not has_calls:
+        if self._moved or not has_calls:
             self.called_s = now_s
-        return ipc.Clocks(unwatched_s, now_s - self.called_s, moving)
+        troubled = self._doubted and self._moved and slow_s > 0
+        return ipc.Clocks(unwatched_s, now_s - self.called_s, self._moved, slow_s, troubled)
 
     def _spend(self) -> None:
         before_s, self._looked_s = self._looked_s, self._now()

@@ -77,7 +77,7 @@ class Node:
         ranks: tuple[int, ...],
         timeout_s: float,
         can_reform: bool = True,
-        clocks: tuple[float, float, bool] = (0.0, 0.0, False),
+        clocks: tuple[float, float, bool, float, bool] = (0.0, 0.0, False, 0.0, False),
     ) -> Group:
         """Join a client to a generation. It then calls and leaves through the Group.
 

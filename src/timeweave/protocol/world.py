@@ -88,7 +88,7 @@ class Client(Protocol):
     def beat(self, left_s: float, trouble: str = "", slow_s: float = 0.0) -> None:
         """The agent is alive. Without better news, the client may wait no longer than this.
 
-        `slow_s` is how long the step has been moving, if that is far longer than planned.
+        `slow_s` is for how long the links may have been too slow.
         """
 
     def silent_s(self) -> float:

@@ -1,8 +1,10 @@
-"""The clocks that a call brings to a step: from before an agent's restart, or from its first step.
+"""The dates that a call brings to a step: from before an agent's restart, or from its first step.
 
 No agent watches a group while it resumes, and the next generation starts with no history. So the
-clients keep the clocks, and a restart proves nothing: a trouble that is there from the start of the
-next generation is dated from when all was last known to be well.
+clients keep two dates: when all hosts were last known to be in reach, and when the links were last
+known to be fast enough. A date is only a suspicion, and fails nothing. It passes to a trouble that
+is there from the start, and evidence ends it: hearing every host, or a step that moves well. Until
+then it outlasts any number of restarts, as does a trouble that a moving step already had.
 
 Likewise, if a call's first step is slow and its second trickles from the start, the links slowed in
 the first.
@@ -15,6 +17,7 @@ from math import inf
 from msgspec.structs import replace
 
 from timeweave.protocol.agree import limits
+from timeweave.protocol.agree.round import Round
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import Trouble
 
@@ -26,63 +29,106 @@ def is_slow(moved_s: float, planned_s: float) -> bool:
 class Carried:
     def __init__(self, formed_s: float) -> None:
         self.called_s = inf  # of the first step
-        self._well_s, self._moving, self._is_heard = inf, False, False
-        self._silent_by_s, self._slow_by_s = formed_s + limits.UNPROVEN_S, -inf
-        self._moves_by_s = inf  # or the step has waited for a late rank
-        self.paused_s = -inf  # when the root last saw a host pause, which is no slowness
-        self._spared_s = inf
+        self._heard_s, self._silent_by_s = inf, formed_s + limits.UNPROVEN_S
+        # The rest only at the root.
+        self._slow_s, self._troubled = inf, False  # the date, and whether a trouble had it
+        self._moves_by_s = formed_s + limits.TRIAL_S  # or the step has waited for a late rank
+        self.slow_since_s = inf  # for the clients to keep
 
-    def add(self, now: float, unwatched_s: float, waited_s: float, moving: bool) -> None:
+    def add(
+        self,
+        now: float,
+        unwatched_s: float,
+        waited_s: float,
+        moving: bool,
+        slow_s: float,
+        troubled: bool,
+    ) -> None:
         """As one client tells them: see `ipc.Clocks`."""
-        if unwatched_s:
-            self._well_s = min(self._well_s, now - unwatched_s)
+        if unwatched_s:  # a slow link can hide a host too
+            self._heard_s = min(self._heard_s, now - max(unwatched_s, slow_s))
         if waited_s:
             self.called_s = min(self.called_s, now - waited_s)
-        self._moving |= moving
+        if slow_s:
+            self.slow_since_s = self._slow_s = min(self._slow_s, now - slow_s)
+        if moving:
+            self._moves_by_s = inf
+        self._troubled |= troubled
+
+    def note_commit(self) -> None:
+        self._heard_s = self.called_s = inf
+
+    # Hosts in reach
 
     def note_heard(self, heard_s: float) -> None:
         """All whom this host watches have been alive since then."""
-        self._is_heard |= heard_s > self._silent_by_s
-
-    def note_moving(self, now: float, planned_s: float) -> None:
-        """A step has begun to move. Hosts on healthy links hide a slow one until they are done."""
-        if self._moving and now < self._moves_by_s:
-            self._slow_by_s = now + limits.UNPROVEN_STEP_S + min(planned_s, timing.WARN_S)
-        else:
-            self._spared_s = inf
-        self._moving = False
-
-    def note_commit(self) -> None:
-        self._well_s = self.called_s = self._spared_s = inf
-        self._moving = False
-
-    def note_first_step(self, began_s: float, now: float, planned_s: float) -> None:
-        """It has committed, and its call has another."""
-        if is_slow(now - began_s, planned_s) and self.paused_s < began_s:
-            self._well_s, self._moving, self._moves_by_s = began_s, True, now + timing.WARN_S
-            self._spared_s = began_s + planned_s + limits.ROOT_GIVES_UP_S
-
-    def spares(self, now: float) -> bool:
-        """Whether it is too late to fail a call's second step for what slowed its first."""
-        return now > self._spared_s
+        if heard_s > self._silent_by_s:
+            self._heard_s = inf
 
     def unproven_since_s(self, now: float) -> float:
-        """Infinite once every such trouble would have shown."""
-        by_s = max(-inf if self._is_heard else self._silent_by_s, self._slow_by_s)
-        unproven = now < by_s + timing.WARN_S
-        return self._date(by_s, limits.SILENCE_S) if unproven else inf
+        """Infinite once a silence would have shown."""
+        unproven = now < self._silent_by_s + timing.WARN_S
+        return self._silent_since_s(limits.ROOT_GIVES_UP_S) if unproven else inf
 
-    def silence(self, trouble: Trouble | None) -> Trouble | None:
-        return self._backdate(trouble, self._silent_by_s)
+    def silence(self, trouble: Trouble | None, longest_s: float) -> Trouble | None:
+        """It may be a pause that has only just begun, so it has all the time that is left."""
+        since_s = self._silent_since_s(longest_s)
+        if not trouble or not since_s < trouble.since_s <= self._silent_by_s:
+            return trouble
+        limit_s = min(trouble.due_s - since_s, longest_s)
+        return replace(trouble, since_s=since_s, limit_s=limit_s, slack_s=0.0)
 
-    def slowness(self, trouble: Trouble | None, now: float) -> Trouble | None:
-        return trouble if self.spares(now) else self._backdate(trouble, self._slow_by_s)
-
-    def _backdate(self, trouble: Trouble | None, by_s: float) -> Trouble | None:
-        if trouble and (since_s := self._date(by_s, trouble.limit_s)) < trouble.since_s <= by_s:
-            return replace(trouble, since_s=since_s, slack_s=timing.MOST_SLACK_S)
-        return trouble
-
-    def _date(self, by_s: float, limit_s: float) -> float:
+    def _silent_since_s(self, longest_s: float) -> float:
         """However long the restart took, hosts get time to answer."""
-        return max(self._well_s, by_s + timing.WARN_S - limit_s)
+        return max(self._heard_s, self._silent_by_s + timing.WARN_S - longest_s)
+
+    # Links that are fast enough
+
+    def note_step(self, step: Round, leads: bool, now: float) -> None:
+        """It has committed. `leads` says that its call has another."""
+        self._slow_s, self._troubled = inf, False
+        if leads and step.trickle:
+            moved_s = step.trickle.moved_s(step.stage_s)
+            if now - step.stage_s - moved_s < limits.LONGEST_LAST_SILENCE_S + timing.WAKING_S:
+                moved_s = now - step.stage_s  # a slow way may explain that silence
+            if is_slow(moved_s, step.planned_s):
+                self._slow_s, self._moves_by_s = step.stage_s, now + limits.TRIAL_S
+        self.slow_since_s = self._slow_s
+
+    def spares(self, step: Round, now: float) -> bool:
+        """Whether it is too late to fail a step for what slowed its call before it."""
+        is_old = now > self._slow_s + limits.SPARED_S and not self._troubled
+        return is_old and self._holds(step, now, step.trickle.since_s if step.trickle else inf)
+
+    def slowness(
+        self, step: Round, now: float, trickling: Trouble | None, deafness: Trouble | None
+    ) -> Trouble | None:
+        """What the call's date makes of these troubles of its step."""
+        trouble, onset_s = trickling, inf
+        if trickle := step.trickle:
+            onset_s = trickle.since_s
+            if deafness and trickle.moved_s(deafness.since_s) >= timing.WARN_S:
+                trouble, onset_s = deafness, min(onset_s, deafness.since_s)
+        since_s = self._slow_s if self._holds(step, now, onset_s) else inf
+        is_sure = self._troubled or (trickle and trickle.is_queued)
+        trial_s = -inf if is_sure else onset_s + limits.TRIAL_S  # it may soon pass
+        if trouble:
+            since_s = max(since_s, trial_s - limits.ROOT_GIVES_UP_S)
+        self.slow_since_s = min(since_s, onset_s)
+        if since_s == inf or not (trouble or self._troubled):
+            return None
+        if not trouble:
+            reason = "too slow: the step was held up before an agent's restart, and still is"
+            return Trouble(since_s, limits.UNDENIED_S, reason)
+        limit_s = max(trial_s - since_s, limits.TRICKLE_S)
+        return Trouble(since_s, limit_s, trouble.reason, trouble.blamed)
+
+    def _holds(self, step: Round, now: float, onset_s: float) -> bool:
+        """Whether the date does. Hosts on healthy links hide a slow one until they are done."""
+        if not (trickle := step.trickle):
+            return now < self._moves_by_s
+        well_s = trickle.moved_s(step.stage_s) - trickle.moved_s(onset_s)
+        proof_s = limits.UNPROVEN_STEP_S + min(step.planned_s, limits.LONGEST_HIDING_S)
+        if self._troubled and now > self._slow_s + limits.UNDENIED_S - timing.HEARTBEAT_S:
+            proof_s = timing.WAKING_S  # there is no time for more
+        return well_s < proof_s and step.stage_s < self._moves_by_s

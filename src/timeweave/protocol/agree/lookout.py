@@ -92,10 +92,13 @@ class Lookout:
             uplink.root.search.avoid(context.peers.avoid(self._exchange.bad_links()))
         known = self.trouble
         if attentive:  # else it can neither find a trouble nor deny one
-            self.trouble = context.carried.slowness(self._deaf_peers(now), now)
+            self.trouble = self._deaf_peers(now)
         if bool(known) != bool(self.trouble):
             uplink.insist()
-        trouble = worst([self.trouble, context.carried.silence(self._root_trouble())])
+        own, step = self.trouble, self.step
+        if own and step and is_slow(own.since_s - self.moving_s, step.planned_s):
+            own = None  # only the root can tell whether it merely starves
+        trouble = worst([own, self._root_trouble()])
         silence = self._root_silence(now)
         if self.called_s is not None and not attentive:
             self._watch.set(limits.WATCH_S / 2)
@@ -114,9 +117,10 @@ class Lookout:
     def _beat(self, now: float, trouble: Trouble | None) -> None:
         """Even an agent that has just woken tells what it knows: it may be about to stall again."""
         since_s = trouble.earliest_s if trouble else self._uplink.heard_s
-        since_s = min(since_s, self._context.carried.unproven_since_s(now))
-        left_s, moved_s = since_s + limits.CLIENT_GIVES_UP_S - now, now - self.moving_s
-        slow_s = moved_s if self.step and is_slow(moved_s, self.step.planned_s) else 0.0
+        carried = self._context.carried
+        left_s = min(since_s, carried.unproven_since_s(now)) + limits.CLIENT_GIVES_UP_S - now
+        is_late = self.step and is_slow(now - self.moving_s, self.step.planned_s)
+        slow_s = now - min(carried.slow_since_s, self.moving_s if is_late else now)
         for client in self._callers.waiting:
             client.beat(left_s, trouble.reason if trouble else "", slow_s)
 
@@ -126,7 +130,7 @@ class Lookout:
             return None
         reason, blamed = f"{self._roster.name(0)} fell silent", (self._roster.hosts[0],)
         silence = Trouble(heard_s, limits.ROOT_SILENCE_S, reason, blamed, root.lag_s)
-        return self._context.carried.silence(silence)
+        return self._context.carried.silence(silence, limits.MEMBER_GIVES_UP_S)
 
     def _is_root_lost(self, now: float, silence: Trouble) -> bool:
         """What came while this agent stood still proves little, but is worth waiting for."""

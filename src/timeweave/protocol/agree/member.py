@@ -136,6 +136,11 @@ class Member:
         """The kind of the call that is open."""
         return self._call.key if self._call else ""
 
+    @property
+    def leads(self) -> bool:
+        """Whether the call that is open has another step after this one."""
+        return bool(self._call and self._call.leads)
+
     def call(self, client: Client, calls: list[RankCall]) -> None:
         if client not in self.callers.ranks:
             return
@@ -357,7 +362,6 @@ class Member:
         if self.step and record.paced_s is None:
             record.paced_s = self.lookout.moving_s = self._now()
             self.lookout.step = self.step
-            self._context.carried.note_moving(record.paced_s, self.step.planned_s)
             self.step.confirm()
             if self.state is RUNNING:
                 self._uplink.relax()
@@ -463,10 +467,7 @@ class Member:
         for client in self.callers.waiting:
             self.attendance.called(self.callers.ranks[client], record.committed_s)
         self.lookout.close_call()
-        carried = self._context.carried
-        carried.note_commit()
-        if self._call and self._call.leads and record.paced_s and not self._roster.me:
-            carried.note_first_step(record.paced_s, record.committed_s, step.planned_s)
+        self._context.carried.note_commit()
         self.state, self.number, self._confirmed = WAITING, self.number + 1, False
         self._call = self.step = self._vote = None
         if self.fault:

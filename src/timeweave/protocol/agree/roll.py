@@ -190,6 +190,12 @@ class Roll:
         """The longest that nothing has come from any one host, however old."""
         return now - min((peer.arrived_s for peer in self._peers.values()), default=now)
 
+    @property
+    def telling_s(self) -> float:
+        """How long a verdict may wait in a queue on its way."""
+        queued_s = max((peer.queued_s for peer in self._peers.values()), default=0.0)
+        return min(queued_s, limits.LONGEST_TELLING_S)
+
     def is_lost(self, position: int) -> bool:
         arrived_s = self._peers[position].arrived_s if position else -inf
         return self._context.now() > arrived_s + limits.LAST_SLOWNESS_S
@@ -202,7 +208,8 @@ class Roll:
 
     def loss(self, now: float, links_are_slow: bool) -> Trouble | None:
         """Of a host or a rank, unless it has only paused."""
-        silence = self._context.carried.silence(self._silence(now, links_are_slow))
+        silence = self._silence(now, links_are_slow)
+        silence = self._context.carried.silence(silence, limits.ROOT_GIVES_UP_S)
         return worst([silence, *self._gone.values(), *self._frozen(now)])
 
     def _frozen(self, now: float) -> Iterator[Trouble | None]:

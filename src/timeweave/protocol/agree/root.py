@@ -287,6 +287,7 @@ class Root:
         at_once = need_no_confirming(votes, len(self._everyone))
         self._committed, self.round = step.number, Round(self._roster, step.number + 1)
         self._confirmations = Confirmations(self._roster)
+        self._context.carried.note_step(step, self._member.leads, self._now())
         # Rule 7. Some host has then kept its vote from the others, so they wait for orders.
         whole = len(votes) == len(self._everyone) and not all(vote.shared for vote in votes)
         self._outgrown = whole and self._member.is_outgrown_by(step.voted_size)
@@ -443,7 +444,7 @@ class Root:
     def _retire(self) -> None:
         assert self._retiring
         reason, by_s = self._retiring
-        if self.round.stage is not Stage.MOVING or self._now() > by_s:
+        if self._now() > by_s or not (self.round.stage is Stage.MOVING or self.watch.is_overdue):
             self.fail(Verdict(reason, resumable=True))
 
     def fail(self, verdict: Verdict, doomed: bool = False) -> None:

@@ -16,7 +16,7 @@ from math import inf
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Call, Vote
 from timeweave.protocol.agree.reasons import name_slow_links
-from timeweave.protocol.agree.trickle import Trickle
+from timeweave.protocol.agree.trickle import Trickle, step_limit_s
 from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, signature_with_counts
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import Trouble
@@ -37,7 +37,7 @@ class Round:
     _counted = ""  # the signature of the first call with counts
     own_planned_s = 0.0  # the longest of the hosts' own estimates
     real_planned_s: float | None = None  # by all hosts' loads, once a slow step has them
-    _trickle: Trickle | None = None
+    trickle: Trickle | None = None  # once it has been looked at while it moves
 
     def __init__(self, roster: Roster, number: int) -> None:
         self._roster, self.number = roster, number
@@ -107,10 +107,16 @@ class Round:
 
     @property
     def last_look_s(self) -> float:
-        """When the step's 30 s are nearly over, if it has slowed down by then."""
-        moving = self.stage is Stage.MOVING
-        slowed = moving and limits.SLOWED_RATIO * self.planned_s < limits.LAST_LOOK_S
-        return self.stage_s + limits.LAST_LOOK_S if slowed else inf
+        """When the step's 30 s are nearly over, if it has no time to spare for a pause then."""
+        planned_s, trickle = self.planned_s, self.trickle
+        slowed = trickle and limits.SLOWED_RATIO * planned_s < limits.LAST_LOOK_S
+        is_short = step_limit_s(planned_s) < limits.LAST_LOOKS_END_S
+        is_tight = is_short or (trickle and slowed and trickle.is_tight)
+        return self.stage_s + limits.LAST_LOOK_S if self.stage is Stage.MOVING and is_tight else inf
+
+    @property
+    def crawled_s(self) -> float:
+        return self.trickle.crawled_s if self.trickle else -inf
 
     def out_of_time(self, now: float, silent: int) -> str:
         moved_s = now - self.stage_s
@@ -119,18 +125,22 @@ class Round:
             f"{self._roster.name(silent)} had also fallen silent"
         )
 
-    def trickling(self, now: float, slow_links: list[str], spared: bool) -> Trouble | None:
+    def trickling(
+        self, now: float, heard_s: float, telling_s: float, slow_links: list[str], spared: bool
+    ) -> Trouble | None:
+        """`heard_s` is when every host last was, and `telling_s` how long a verdict would take."""
         if self.stage is not Stage.MOVING:
             return None
-        trickle = self._trickle = self._trickle or Trickle(self.stage_s)
+        trickle = self.trickle = self.trickle or Trickle(self.stage_s)
         waiting = sorted(self.calls.keys() - self.votes.keys())
         left = sum(max(1 - self.calls[i].progress, 1e-6) for i in waiting) / len(self.calls)
         planned_s = self.planned_s
-        since_s = trickle.since_s(now, left, planned_s, spared)
-        if since_s is None or since_s > now - timing.WARN_S:
+        trickle.note((now, left), heard_s, telling_s > limits.QUEUED_S, planned_s, spared)
+        if trickle.moved_s(since_s := trickle.since_s) < timing.WARN_S:
             return None
+        due_s = max(since_s + limits.TRICKLE_S - telling_s, now)
         reason = (
-            f"too slow: after {since_s + limits.TRICKLE_S - self.stage_s:.0f} s of a step "
+            f"too slow: after {due_s - self.stage_s:.0f} s of a step "
             f"planned for {planned_s:.2g} s, {abridge([self._roster.hosts[i] for i in waiting])} "
             f"still lacked data; {name_slow_links(slow_links)}"
         )

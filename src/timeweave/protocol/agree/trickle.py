@@ -1,24 +1,29 @@
 """Tells a step that has slowed down and will finish from one that only trickles.
 
 A step trickles since time t if, at its mean rate since t, it would end after its limit. It fails
-once that has been so for TRICKLE_S, which is at most that long after it slowed. A step that gets
-past that moment must be left to finish, so its limit then doubles: a rate that wavers round the
-limit cannot fail it late, and only slowing further can.
+once that has been so for TRICKLE_S, which is at most that long after it slowed. A slowed step that
+gets past that moment could only fail late, so it is *spared*: it has many times its limit, and as
+long as it moves, a connection that starves will have its turn.
+
+A pause says nothing of the links, so each rate leaves out the longest silence of any host.
 """
 
 from __future__ import annotations
 
 from collections import deque
+from dataclasses import dataclass
 from math import inf
 
 from timeweave.protocol.agree import limits
+from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer
 
-# Of the least limit, since a step that would keep to it must not fail for a bad forecast. A longer
-# one has none: a step that crawls for so long can starve a connection, and would then fail late.
-MARGIN = 1.2
+MARGIN = 1.2  # of the least limit, since a step that would keep to it must not fail for a forecast
 SPARED_RATIO = 8  # a first step may have been spared for its last eighth, and the second is whole
-SETTLED_S = 5.0  # a rate that is near the limit for this long is no longer on its way down
+SHORTEST_S = 2.0  # over which a rate shows that a step has not slowed, as hosts report each second
+STEADY_S = 6.0  # and over which it shows how slow it is
+
+Sample = tuple[float, float]  # a time, and the share of the step that was left
 
 
 def step_limit_s(planned_s: float) -> float:
@@ -31,39 +36,91 @@ def is_out_of_time(now: float, last_look_s: float, peer: Peer, arrived_s: float)
     """
     if not 0 < now - last_look_s < limits.LAST_LOOKS_END_S - limits.LAST_LOOK_S:
         return False
-    silence_s = limits.LAST_SILENCE_S + 2 * (peer.gap_s + peer.round_trip_s)
+    silence_s = limits.LAST_SILENCE_S + 2 * peer.gap_s + peer.round_trip_s
     return now > arrived_s + min(silence_s, limits.LONGEST_LAST_SILENCE_S)
+
+
+@dataclass
+class _Pause:
+    first: Sample
+    last: Sample
+
+    @property
+    def until_s(self) -> float:
+        """By when the step has got going again."""
+        return self.last[0] + timing.WAKING_S
 
 
 class Trickle:
     def __init__(self, began_s: float) -> None:
         self._began_s = began_s
-        self._samples = deque([(began_s, 1.0)])  # times and shares left; one is TRICKLE_S old
-        self._is_due = False
-        self._near_s = inf  # since when a whole window has pointed past half of the limit
+        self._samples = deque([(began_s, 1.0)])  # one is TRICKLE_S old
+        self._pauses: list[_Pause] = []
+        self._is_due = self.is_queued = False
+        self._fast_s, self._is_spared = began_s, False  # when it last moved about as planned
+        self.since_s = inf  # when it began to trickle
+        self.is_tight = False  # it is so slow that a short pause would take it past its limit
+        self.crawled_s = -inf  # when it last moved though spared
 
-    def since_s(self, now: float, left: float, planned_s: float, spared: bool) -> float | None:
-        """Note the share of the step that is `left`. Returns since when it trickles, if it does.
-
-        `spared` says that it follows a slow step of the same call, whose 30 s are over.
+    def note(
+        self, latest: Sample, heard_s: float, is_queued: bool, planned_s: float, spared: bool
+    ) -> None:
+        """`heard_s` is when every host last was, and `is_queued` says that a queue explains that.
+        `spared` says that its call had slowed before it began, and that those 30 s are over.
         """
-        samples = self._samples
+        samples, (now, left) = self._samples, latest
         # A verdict may be put off, and the date must hold meanwhile.
         while len(samples) > 1 and samples[1][0] <= now - limits.TRICKLE_S and not self._is_due:
             samples.popleft()
+        self._note_pause(latest, min(heard_s, samples[-1][0]))
+        self.is_queued = is_queued
+        if (self._left_at(now - SHORTEST_S) - left) * limits.SLOWED_RATIO * planned_s > SHORTEST_S:
+            self._fast_s, self._is_spared = now - SHORTEST_S, False
+        spared |= now > self._fast_s + limits.SPARED_S
+        self._is_spared |= spared and not self._is_due
+        if self._is_spared and left < self._left_at(now - STEADY_S):
+            self.crawled_s = now
         limit_s = max(MARGIN * limits.STEP_LIMIT_S, step_limit_s(planned_s))
-        if now > self._near_s + SETTLED_S:
-            limit_s *= 2
-        if spared:
+        if self._is_spared:
             limit_s *= SPARED_RATIO
+        rates = [(sample[0], self._moved(sample, latest)) for sample in samples]
 
-        def passes(sample: tuple[float, float], total_s: float) -> bool:
-            at_s, was_left = sample
-            return left * (now - at_s) > (was_left - left) * (self._began_s + total_s - now)
+        def passes(for_s: float, share: float, total_s: float) -> bool:
+            return for_s > 0 and left * for_s > share * (self._began_s + total_s - now)
 
-        if samples[0][0] <= now - limits.TRICKLE_S and passes(samples[0], limit_s / 2):
-            self._near_s = min(self._near_s, now)
-        since_s = next((sample[0] for sample in samples if passes(sample, limit_s)), None)
-        self._is_due = since_s is not None and since_s <= now - limits.TRICKLE_S
-        samples.append((now, left))
-        return since_s
+        self.since_s = next((at_s for at_s, rate in rates if passes(*rate, limit_s)), inf)
+        self._is_due = self.since_s <= now - limits.TRICKLE_S
+        tight_s = step_limit_s(planned_s) - limits.LAST_ROOM_S
+        if now >= max((pause.until_s for pause in self._pauses), default=now):
+            steady = (rate for _, rate in rates if rate[0] > STEADY_S)
+            self.is_tight = any(passes(*rate, tight_s) for rate in steady)
+        samples.append(latest)
+
+    def _left_at(self, when_s: float) -> float:
+        earlier = (left for at_s, left in reversed(self._samples) if at_s <= when_s)
+        return next(earlier, self._samples[0][1])
+
+    def moved_s(self, since_s: float) -> float:
+        """Since then, apart from its longest pause."""
+        return max(self._moved((since_s, 0.0), self._samples[-1])[0], 0.0)
+
+    def _note_pause(self, latest: Sample, heard_s: float) -> None:
+        now, pauses, heard_s = latest[0], self._pauses, max(heard_s, self._began_s)
+        if heard_s + limits.PAUSE_S < now:
+            if not pauses or pauses[-1].first[0] < heard_s:
+                first = heard_s, self._left_at(heard_s)
+                pauses.append(_Pause(first, first))
+            longest_s = pauses[-1].first[0] + limits.LAST_SLOWNESS_S
+            if pauses[-1].last[0] < longest_s:
+                pauses[-1].last = min(now, longest_s), self._samples[-1][1]
+        if len(pauses) > 1 and pauses[0].until_s < self._samples[0][0]:
+            del pauses[0]
+
+    def _moved(self, first: Sample, last: Sample) -> tuple[float, float]:
+        """For how long and by what share, outside the longest pause between these two."""
+        paused_s = share = 0.0
+        for pause in () if self.is_queued else self._pauses:
+            at_s, left = max(pause.first, first)
+            if (for_s := min(pause.until_s, last[0]) - at_s) > paused_s:
+                paused_s, share = for_s, max(left - pause.last[1], 0.0)
+        return last[0] - first[0] - paused_s, first[1] - last[1] - share

@@ -6,6 +6,8 @@ from collections.abc import Callable
 from math import inf
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.member import Member
@@ -48,6 +50,7 @@ class Watch:
         self._slowness: Trouble | None = None
         self._assessed_s, self._told_s = -inf, inf  # the second is the oldest date not yet denied
         self._lost_s = -inf  # when a host or a rank last seemed lost
+        self._paused_s = -inf  # and when a host surely stood still
         self._stopped = False
 
     def look_now(self) -> None:
@@ -73,14 +76,20 @@ class Watch:
     def _assess(self, now: float) -> Trouble | None:
         root, slow_links = self._root, self._own.slow_links()
         carried = self._context.carried
-        trickling = root.round.trickling(now, slow_links, carried.spares(now))
-        self._loss = root.roll.loss(now, bool(slow_links))
-        self._slowness = worst([root.roll.deafness(), carried.slowness(trickling, now)])
+        step, quiet_s, telling_s = root.round, root.roll.quiet_s(now), root.roll.telling_s
+        spared = carried.spares(step, now)
+        trickling = step.trickling(now, now - quiet_s, telling_s, slow_links, spared)
+        self._loss, deafness = root.roll.loss(now, bool(slow_links)), root.roll.deafness()
+        if deafness and deafness.since_s < step.crawled_s:
+            deafness = replace(deafness, since_s=step.crawled_s)
+            deafness = deafness if now > step.crawled_s + timing.WARN_S else None
+        older = carried.slowness(step, now, trickling, deafness)
+        self._slowness = worst([deafness, trickling, older])
         self._trouble, self._assessed_s = worst([self._loss, self._slowness]), now
         if self._loss:
             self._lost_s = now
-            if root.roll.quiet_s(now) > limits.LONGEST_LAST_SILENCE_S:  # no slow way explains that
-                carried.paused_s = now
+            if quiet_s > limits.LONGEST_LAST_SILENCE_S and telling_s < limits.QUEUED_S:
+                self._paused_s = now
         if self._trouble:
             self._told_s = min(self._told_s, self._trouble.since_s)
         return self._trouble
@@ -92,12 +101,10 @@ class Watch:
             return loss
         if not slowness:
             return None
-        due_s, last_look_s = slowness.due_s, self._root.round.last_look_s
-        if max(self._context.carried.paused_s, self._context.clock.woke_s) > slowness.since_s:
+        due_s = slowness.due_s
+        if max(self._paused_s, self._context.clock.woke_s) > slowness.since_s:
             due_s = max(due_s, slowness.earliest_s + limits.ROOT_GIVES_UP_S)
-        elif slowness.since_s < last_look_s - limits.LAST_SLOWNESS_S:
-            due_s = min(due_s, last_look_s)  # a crawling step starves its connections one by one
-        return slowness if now > due_s else None
+        return slowness if now > due_s - self._root.roll.telling_s else None
 
     def _look(self) -> None:
         root, now = self._root, self._context.now()
@@ -146,10 +153,21 @@ class Watch:
         else:
             self._check_arrivals(now, first_call_s)
 
+    def _late_s(self, first_call_s: float) -> float:
+        telling_s = limits.TELLING_S + limits.HALT_S * self._root.round.shared
+        return first_call_s + self._root.roll.arrival_timeout_s - telling_s
+
+    @property
+    def is_overdue(self) -> bool:
+        """Whether the arrival timeout is over, and it has yet to find out who is late."""
+        step = self._root.round
+        first_call_s = step.first_call_s or self._context.carried.called_s
+        return step.stage is Stage.CALLING and self._context.now() > self._late_s(first_call_s)
+
     def _check_arrivals(self, now: float, first_call_s: float) -> None:
         root, context = self._root, self._context
         step, roll, timeout_s = root.round, root.roll, root.roll.arrival_timeout_s
-        due_s = first_call_s + timeout_s - limits.TELLING_S - limits.HALT_S * step.shared
+        due_s = self._late_s(first_call_s)
         if first_call_s < context.formed_s:  # then ranks that resume need time to call again
             due_s = max(due_s, min(context.formed_s + timing.WARN_S, context.formed_s + timeout_s))
         roll.call_roll(calling := now > due_s - limits.ROLL_CALL_S)

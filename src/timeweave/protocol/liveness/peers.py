@@ -6,10 +6,12 @@ that fall silent. So a host's cost follows the number of its roots, and one in n
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from math import inf
+from statistics import median_low
 
 from msgspec.structs import replace
 
@@ -62,6 +64,8 @@ class Peer:
         self.heard_s = self._now()  # the latest time at which it was certainly alive
         self.arrived_s = self.heard_s  # of its latest message, however old that was
         self.lag_s = 0.0  # by which the way may have delayed the message that proved `heard_s`
+        self._delays_s = deque([0.0], timing.DELAYS)  # from a message of this host's to its echo
+        self._delayed = -inf, -inf  # when the last of those left at the earliest, and came
         self.ranks: dict[Rank, float] = {}  # these two are its latest Doubts, on this clock
         self.troubles: dict[int, Trouble] = {}
         self.search = WaySearch(self._site, agent[0])
@@ -93,6 +97,11 @@ class Peer:
     def own_reply(self) -> Reply:
         search, gap_s = self.search, self.gap_s or None
         return Reply(search.trip.way_back, search.spare.way_back, self.round_trip_s, gap_s)
+
+    @property
+    def queued_s(self) -> float:
+        """For how long messages have lately been under way, there and back."""
+        return max(median_low(self._delays_s), 0.0)
 
     def beware(self) -> None:
         """A message to or from it has been lost."""
@@ -179,6 +188,7 @@ class Peer:
         fresh_s = min(arrived_s, asked_s + timing.STALE_S)
         left_s = asked_s + timing.HEARTBEAT_S * isinstance(beat, Ping)  # or later
         self.arrived_s = arrived_s
+        self._note_delay(left_s, arrived_s)
         if self._now() > arrived_s + timing.STALL_S:
             # This agent stood still and asked nothing newer, so the way is taken to be as it was.
             left_s = max(left_s, arrived_s - self.lag_s)
@@ -192,6 +202,12 @@ class Peer:
         self._warned &= not back
         for watcher in list(self.watchers) if back or found else ():
             watcher.on_back()
+
+    def _note_delay(self, left_s: float, arrived_s: float) -> None:
+        """A pause shows no queue: its echoes are either the same again, or come all at once."""
+        if left_s > self._delayed[0] and arrived_s > self._delayed[1] + timing.PING_WAIT_S:
+            self._delayed = left_s, arrived_s
+            self._delays_s.append(arrived_s - left_s)
 
     def _note(self, doubts: Doubts, arrived_s: float, fresh_s: float, left_s: float) -> None:
         if fresh_s < arrived_s:

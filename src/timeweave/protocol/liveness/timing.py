@@ -17,6 +17,7 @@ WAKING_S = 1.5  # after which it listens for this long before it blames others
 LEAST_WAKING_S = 0.1  # that time is halved at each stall in a row, down to this
 STEADY_S = 5.0  # without a stall, which ends such a row
 MOST_SLACK_S = 2.75  # that is allowed for a trouble's having begun before its date
+DELAYS = 3  # of the latest heartbeats, whose median shows a way's queue and not a pause
 LONGEST_RETRY_S = 2.0  # between a waiting member's questions, where answers take as long
 # Questions that are repeated must not fill a slow way, or they would delay their own answers.
 QUESTION_BYTES, QUESTIONS_SHARE = 300, 0.1  # of one, and of the way's rate for a whole group's
