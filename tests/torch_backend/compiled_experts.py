@@ -261,6 +261,66 @@ def frozen_layers_with_an_idle_rank(group):
     check(group, model, partial(compiled, fullgraph=False), frozen=True)
 
 
+class HalvedLayer(Layer):
+    """Each call is a whole graph, and a rank that gets no row leaves its experts out."""
+
+    def forward(self, x):
+        if self.group is None:
+            return super().forward(x)
+        weights, ids = self.router(x).softmax(-1).topk(2)
+        where = {"num_experts": EXPERTS, "by_expert": True, "group": self.group}
+        rows, ids, weights, route = compiled(experts.dispatch)(x, ids, weights, **where)
+        results = self.run_experts(rows, ids) if len(rows) else rows.detach()
+        return compiled(experts.combine)(results, route, weights)
+
+
+@case
+def calls_in_separate_graphs_with_an_idle_rank(group):
+    scale = torch.ones(WIDTH, requires_grad=True)
+    for trained in False, True:
+        model = Model(lambda first, second, x: stacked(first, second, x) * scale, HalvedLayer)
+        model.requires_grad_(False).first.router.bias[:2] += 100
+        model.first.gains.requires_grad_(trained)
+        check(group, model, lambda model: model, frozen=True)
+
+
+@case
+def checkpoint_that_only_one_rank_can_compile(group):
+    def logged(layer, x):
+        if group.rank():
+            torch._dynamo.graph_break()
+        return layer(x)
+
+    model = Model(lambda first, second, x: recomputed(logged, second, x))
+    with torch._dynamo.config.patch(capture_dynamic_output_shape_ops=True):
+        check(group, model, partial(compiled, fullgraph=False))
+
+
+@case
+def repeated_call_never_pairs_with_a_new_one(group):
+    layer, scale = Layer().requires_grad_(False), torch.ones(WIDTH, requires_grad=True)
+    layer.group, x = dist.new_group(), torch.ones(3, WIDTH)
+    run = (lambda function: function()) if group.rank() else recomputed
+    y = run(lambda: layer(x) * scale)
+    with pytest.raises(RuntimeError, match=r"calls do not match.*repeated"):
+        y.sum().backward()
+        assert group.rank(), "it went backward with another call's result"
+        layer(2 * x)
+
+
+@case
+def eager_once_warmed_up(group):
+    """Dynamo then runs what it has compiled even where it is disabled."""
+    model = Model(stacked).requires_grad_(False)
+    model.second.gains.requires_grad_()
+
+    def prepare(model):
+        (run := compiled(model, fullgraph=False))(torch.ones(5, WIDTH))
+        return torch.compiler.set_stance("eager_on_recompile")(lambda x: run(x))
+
+    check(group, model, prepare, frozen=True)
+
+
 @case
 def rank_whose_empty_inputs_need_no_gradient(group):
     """Without `fullgraph`, as in eager code."""

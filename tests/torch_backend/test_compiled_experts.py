@@ -25,6 +25,10 @@ CASES = [
     "ddp_with_several_buckets",
     "equal_calls_and_unused_results",
     "frozen_layers_with_an_idle_rank",
+    "calls_in_separate_graphs_with_an_idle_rank",
+    "checkpoint_that_only_one_rank_can_compile",
+    "repeated_call_never_pairs_with_a_new_one",
+    "eager_once_warmed_up",
     "rank_whose_empty_inputs_need_no_gradient",
     "compiled_autograd",
     "forward_mode_is_refused",
@@ -50,7 +54,9 @@ def said(launch):
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_compiled_experts_give_the_plain_result(said, case):
+def test_compiled_experts_give_the_plain_result(said, case, request):
+    if case.startswith(("calls_in_separate", "checkpoint_that_only", "repeated_", "eager_once")):
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError))
     assert said.count(f"right: {case}\n") == 2
 
 
