@@ -15,5 +15,5 @@ from its own thread.
 
 **Costs and what remains.** One more graph break at a frozen combine, while autograd records. Two cases still fail with "calls do not match", as
 in 0.3.0, and `ranks_that_disagree_going_backward_fail` holds them to that. `autograd.grad(inputs=...)` skips the combine of a rank that left its
-experts out, and that rank cannot know which layer an unused input belongs to. And a `checkpoint` inside a whole graph saves its calls, while an
-eager rank repeats them.
+experts out, and that rank cannot know which layer an unused input belongs to. And a `checkpoint` inside a whole graph saves its calls, while a
+rank that the program leaves uncompiled repeats them.

@@ -6,8 +6,8 @@ than the others.
 **Cause.** Each rank's own graph decided which collective calls it made, and when.
 
 **Fix.** Ranks agree going forward on the gradients that any of them needs, and all get a graph if one does. Each backward step first reads a saved
-tensor, so all recompute at the same place. A graph cannot ask, so a call [leaves it](frozen-compiled-experts-disagree.md) to do so. In a whole graph,
-a rank with no rows joins in any case.
+tensor, so all recompute at the same place. A graph cannot ask, so a call [leaves it](frozen-compiled-experts-disagree.md) to do so. Between whole graphs,
+[all ranks join](frozen-layers-idle-rank.md).
 
 **Test.** `idle_ranks_go_backward` in `tests/torch_backend/uneven_experts.py`, and `only_what_some_rank_needs_has_a_graph` there.
 

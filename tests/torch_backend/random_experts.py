@@ -41,7 +41,7 @@ def through_a_view(x):
 class Layer(torch.nn.Module):
     """Every rank has all the experts' gains, and uses its own. The reference uses them all."""
 
-    def __init__(self, draws, whole, frozen):
+    def __init__(self, draws, captures, frozen):
         super().__init__()
         self.count, self.is_reference = OWN_EXPERTS * dist.get_world_size(), False
         self.first = OWN_EXPERTS * dist.get_rank()
@@ -51,7 +51,7 @@ class Layer(torch.nn.Module):
         )
         self.favour = torch.zeros(self.count)  # it leaves all other ranks idle
         self.favour[draws.randrange(self.count) // TOP_K * TOP_K :][:TOP_K] = draws.choice([0, 30])
-        self.style = draws.choice(["by rank", "by expert", "split", *["skip"] * (not whole)])
+        self.style = draws.choice(["by rank", "by expert", "split", *["skip"] * (not captures)])
         self.fills, self.detaches, self.sums = (draws.random() < 0.25 for _ in range(3))
 
     def extra_repr(self):
@@ -132,7 +132,8 @@ class Program(torch.nn.Module):
         if self.whole and self.form != "eager":
             # A graph saves the calls in its checkpoints, which an eager rank would repeat.
             wrappers = ["none", "region"] if self.mixed else WRAPPERS
-        options = self.streams, wrappers, self.whole, self.frozen
+        self.captures = self.whole or draws.random() < 0.3
+        options = self.streams, wrappers, self.captures, self.frozen
         self.stages = torch.nn.ModuleList(
             Stage(draws, *options) for _ in range(draws.randint(1, 2))
         )
@@ -150,7 +151,9 @@ class Program(torch.nn.Module):
 
     def extra_repr(self):
         names = "seed", "form", "whole", "infers", "offloads", "dynamic", "budget", "mixed"
-        return ", ".join(f"{name}={getattr(self, name)}" for name in (*names, "trained"))
+        return ", ".join(
+            f"{name}={getattr(self, name)}" for name in (*names, "captures", "trained")
+        )
 
     def prepare(self, backend):
         disable = self.form == "eager" or (self.mixed and dist.get_rank() == self.seed % 2)
@@ -195,6 +198,7 @@ def check(seed, backend):
     torch.compiler.reset()
     ours, reference = Program(seed, backend, False), Program(seed, backend, True)
     torch._functorch.config.activation_memory_budget = ours.budget
+    torch._dynamo.config.capture_dynamic_output_shape_ops = ours.captures
     try:
         for step in range(STEPS):
             torch.testing.assert_close(ours.outcome(step), reference.outcome(step))

@@ -54,9 +54,7 @@ def said(launch):
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_compiled_experts_give_the_plain_result(said, case, request):
-    if case.startswith(("calls_in_separate", "checkpoint_that_only", "repeated_", "eager_once")):
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError))
+def test_compiled_experts_give_the_plain_result(said, case):
     assert said.count(f"right: {case}\n") == 2
 
 

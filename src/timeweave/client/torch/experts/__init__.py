@@ -10,16 +10,20 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor
-from torch._dynamo.symbolic_convert import InstructionTranslator
-from torch._dynamo.utils import _get_error_on_graph_break
-from torch.fx.experimental.symbolic_shapes import statically_known_true
 
 from timeweave.client.experts.arguments import read_placement
 from timeweave.client.experts.handle import Handle
 from timeweave.client.torch.experts import operators, patches
 from timeweave.client.torch.experts.keys import find
 from timeweave.client.torch.experts.operators import RECORDING
-from timeweave.client.torch.experts.ordering import is_traced, kept
+from timeweave.client.torch.experts.ordering import kept
+from timeweave.client.torch.experts.tracing import (
+    eager_form,
+    is_graph_input,
+    is_traced,
+    leaves_graph,
+    must_ask,
+)
 from timeweave.errors import InputError
 
 patches.install()
@@ -63,20 +67,7 @@ def combine(
     results: Tensor, route: Route, weights: Tensor | None = None, wide: bool = False
 ) -> Tensor:
     """As `Group.combine`. Gradients reach `results` and `weights`."""
-    eager, link = not is_traced(), route.link
-    if eager:
-        with find(route.key).runner.refusing():
-            _check_tensors(results=results, weights=results if weights is None else weights)
-    if _must_ask(results, weights):
-        if _may_leave_graph():
-            return _eager_combine(results, route, weights, wide)
-        # A graph cannot wait to hear whether others train. There, an idle rank supposes so.
-        if not link.requires_grad and (eager or statically_known_true(results.shape[0] == 0)):
-            link = link + _ANCHOR
-    sums, ticket = kept(
-        operators.combine(results, weights, route.key, link, bool(wide), False, None)
-    )
-    return sums.detach() if eager and operators.step_of(ticket) < 0 else sums
+    return _combine(results, route, weights, wide)
 
 
 class TokenDispatcher(torch.nn.Module):  # type: ignore[misc]
@@ -137,7 +128,7 @@ def _dispatch(
             table.count,
             None if placement is None else table.ranks[:-1].tolist(),
         )
-    if (asks := _must_ask(x, weights)) and _may_leave_graph():
+    if leaves_graph(asks := must_ask(x, weights)):
         return _eager_dispatch(x, ids, weights, num_experts, placement, by_expert, group)
     count = len(placement) if num_experts is None else num_experts
     own = count // group.size() if placement is None else list(placement).count(group.rank())
@@ -151,24 +142,24 @@ def _dispatch(
     return rows, row_ids, row_weights, *route
 
 
-_eager_dispatch, _eager_combine = map(torch.compiler.disable, (_dispatch, combine))
+def _combine(results: Tensor, route: Route, weights: Tensor | None, wide: bool) -> Tensor:
+    eager, link = not is_traced(), route.link
+    if eager:
+        with find(route.key).runner.refusing():
+            _check_tensors(results=results, weights=results if weights is None else weights)
+    if leaves_graph(asks := must_ask(results, weights)):
+        return _eager_combine(results, route, weights, wide)
+    # Between two graphs a rank may have left its experts out. A graph cannot wait to hear whether
+    # others train, so there all ranks suppose so.
+    if asks and not link.requires_grad and (eager or is_graph_input(route.key)):
+        link = link + _ANCHOR
+    sums, ticket = kept(
+        operators.combine(results, weights, route.key, link, bool(wide), False, None)
+    )
+    return sums.detach() if eager and operators.step_of(ticket) < 0 else sums
 
 
-def _must_ask(*inputs: Tensor | None) -> bool:
-    """Whether only the other ranks know if the call is to have a backward pass."""
-    needs = (each is not None and each.requires_grad for each in inputs)
-    return torch.is_grad_enabled() and not any(needs)
-
-
-def _may_leave_graph() -> bool:
-    return torch.compiler.is_dynamo_compiling() and _allows_breaks()
-
-
-@torch.compiler.assume_constant_result
-def _allows_breaks() -> bool:
-    tracer = InstructionTranslator.current_tx()
-    is_whole = tracer.one_graph or _get_error_on_graph_break()
-    return not is_whole and tracer.output.is_root_tracer()
+_eager_dispatch, _eager_combine = eager_form(_dispatch), eager_form(_combine)
 
 
 def _check_tensors(**given: object) -> None:

@@ -80,6 +80,11 @@ def _sum(group: Group, handle: Handle, results: Tensor, *options: Any) -> Tensor
     return _copied(group._tokens.call(TokenCalls.combine, *given), results)
 
 
+def _purpose() -> str:
+    """Of a forward call. A rank that alone recomputes one must not pair it with others' next."""
+    return "repeated going backward" if torch._C._current_graph_task_id() >= 0 else ""
+
+
 def _link(x: Tensor) -> Tensor:
     return x.new_empty((x.shape[0], 0), dtype=torch.float32)
 
@@ -108,7 +113,7 @@ def dispatch(
         # The group numbers its ranks host by host, which PyTorch need not.
         ranks = read_placement(num_experts, placement, group.size).ranks[:-1]
         places = np.argsort(runner.calls.ranks)[ranks]
-        return _send(group, x, view(ids), view(weights), places, by_expert, None, flags, "")
+        return _send(group, x, view(ids), view(weights), places, by_expert, None, flags, _purpose())
 
     rows, row_ids, row_weights, handle = runner.call_directly("dispatch", (x, ids, weights), call)
     counts = torch.from_numpy(handle.expert_counts).clone()
@@ -178,7 +183,7 @@ def combine(
         anyone, asking = np.ones(1, np.uint8), None
         if found.handle.flags == RECORDING:  # only then does the dispatch leave it open
             asking = group.start.all_reduce(anyone, np.array([trains], np.uint8), "max")
-        sums = _sum(group, found.handle, results, weights, wide, "")
+        sums = _sum(group, found.handle, results, weights, wide, _purpose())
         if asking:
             asking.wait()
         return sums, torch.tensor([found.handle.receipt.step if anyone[0] else -1], device="cpu")

@@ -17,7 +17,7 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch._functorch._aot_autograd.utils import _is_tangent
-from torch._guards import active_fake_mode, detect_fake_mode
+from torch._guards import detect_fake_mode
 from torch._inductor import ir, lowering
 from torch._prims_common import clone_preserve_strides
 from torch.fx import Graph, GraphModule, Node
@@ -25,6 +25,8 @@ from torch.fx.node import has_side_effect
 from torch.library import custom_op
 from torch.utils._pytree import tree_map_only
 from torch.utils.checkpoint import CheckpointPolicy
+
+from timeweave.client.torch.experts.tracing import is_traced
 
 # Arguments that name a call. As in eager code, they must bypass the hooks for saved tensors.
 NAMES = frozenset({"key", "ticket"})
@@ -41,11 +43,6 @@ def keep_in_order(call: Any) -> None:
 
 def new_baton() -> Tensor:
     return torch.empty(0, dtype=torch.uint8, device="cpu")
-
-
-def is_traced() -> bool:
-    """`torch.compiler.is_compiling` would also be true while another thread compiles."""
-    return torch.compiler.is_dynamo_compiling() or active_fake_mode() is not None
 
 
 def kept(results: Sequence[Tensor]) -> Sequence[Tensor]:
