@@ -136,3 +136,17 @@ def test_a_pivot_is_refused_if_the_names_of_its_axes_say_that_rows_receive(tmp_p
     assert pivot(rows="src", columns="dst") == [[0, 0]]
     with pytest.raises(InputError, match="a row must be a sender"):
         pivot(rows="dst", columns="src")
+
+
+@pytest.mark.parametrize(
+    ("heading", "label"),
+    [
+        (["to,0,1,2,3"], "from "),
+        (["dst,0,1,2,3"], "src"),
+        (["bytes to send,0,1,2,3"], ""),
+        (["to (col) / from (row),0,1,2,3"], ""),
+        (["from,0,1,2,3", "(bytes)"], ""),
+    ],
+)
+def test_other_words_in_a_corner_do_not_turn_a_matrix(tmp_path, heading, label):
+    assert read(tmp_path, *heading, *rows(",", *(label + it for it in "0123"))) == [[0, 0]]

@@ -15,6 +15,7 @@ from timeweave.model.limits import MAX_NAME_LENGTH
 
 _WORD = re.compile(r"[^\W_]+")
 _SENDER, _RECEIVER = "src|source|from|sender", "dst|dest|destination|to|receiver"
+_AXIS = "ranks?|hosts?|gpus?|nodes?|peers?|ids?|idx|index"
 RANK_WORDS = f"r|rank|gpu|p|proc|row|col|{_SENDER}|{_RECEIVER}"
 _RANK = re.compile(rf"(?:(?:{RANK_WORDS})[ _:=#-]*){{0,2}}(\d{{1,18}})", re.I | re.ASCII)
 _ADVICE = "label each with its host's name or its rank's number, or leave the labels out"
@@ -73,15 +74,14 @@ def require_senders_in_rows(
         return bool(labels) and all(words.match(it) and it not in hosts for it in labels)
 
     hosts = set(seating.known_hosts)
-    sides = _sides(corner)
-    if below and len(sides) < 2:
-        turned = _sides(below)[:1] == [_RECEIVER] or sides == [_SENDER]
-    else:
-        turned = sides[:1] == [_RECEIVER]
-    if sides == [_RECEIVER] and not below:
-        raise InputError(
+    turned = bool(re.match(rf"\s*({_RECEIVER})s?[\W_]+({_SENDER})", corner, re.I))
+    if not (all_say(_SENDER, rows) or all_say(_RECEIVER, columns)):
+        side, other = _side_named(corner), _side_named(below)
+        turned |= other == _RECEIVER or (side == _SENDER and other == "")
+        require(
+            side != _RECEIVER or other is not None,
             f"its corner {corner[:80]!r} says that rows receive, but a row must be a sender; turn "
-            "it, or if the corner names the columns, write src/dst"
+            "it, or if the corner names the columns, write src/dst",
         )
     require(
         not (turned or all_say(_RECEIVER, rows) or all_say(_SENDER, columns)),
@@ -89,16 +89,13 @@ def require_senders_in_rows(
     )
 
 
-def _sides(text: str) -> list[str]:
-    """The sides that a name mentions, in order: `dst_rank`, `FromHost`, `to/from`."""
-    words = re.findall(r"[A-Z]+(?![a-z])|[A-Z]?[a-z]+", text[: 2 * MAX_NAME_LENGTH])
-    more = {_SENDER: "send|tx", _RECEIVER: "recv|receive|rx|target"}
-    return [
-        side
-        for word in words
-        for side, others in more.items()
-        if re.fullmatch(rf"({side}|{others})(s|rank|host)?", word, re.I)
-    ]
+def _side_named(text: str) -> str | None:
+    """By an axis's name, such as `dst_rank` or `FromHost`. Empty for `rank`; None if it is none."""
+    for side, more in (("", ""), (_SENDER, "|send|tx"), (_RECEIVER, "|recv|receive|rx|target")):
+        name = rf"\W*({_AXIS})?[\W_]*({side}{more})s?[\W_]*({_AXIS})?\W*"
+        if text.strip() and re.fullmatch(name, text[:MAX_NAME_LENGTH], re.I):
+            return side
+    return None
 
 
 def _counts_ranks(numbers: Sequence[int]) -> bool:
