@@ -13,8 +13,7 @@ kind: twins that shared one tag, a cable that was exchanged for another, and one
 - `job submit` of a folder with its own topology named avoided cables by their places there.
 - Measured rates stayed with the place.
 
-**What no file shows.** Twins that change places, and a cable with no addresses that is exchanged in place, which looks like an edit of its rate. A pin is
-matched in one leap from its own file, so an edit of rates and then a reordering look like one edit to it.
+**What no file shows.** Twins that change places, and a cable with no addresses that is exchanged in place, which looks like an edit of its rate.
 
 **Cost.** More topologies are refused while a single cable is drained or avoided, such as one that drops the last of two twins.
 

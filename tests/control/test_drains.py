@@ -43,6 +43,7 @@ def test_a_pin_that_relays_through_a_drained_member_is_set_aside_until_the_undo(
     assert "h2" in relays(service, version)
     drain(service, "h2")
     assert "h2" not in relays(service, settled(service).version)
+    assert not service.schedule(settled(service).version).workload.no_relay  # agents' absolute bar
     assert "h2, which is drained" in service.command("schedule", "rollback", version, fails=True)
     drain(service, "h2", undo=True)
     assert "h2" in relays(service, settled(service).version)

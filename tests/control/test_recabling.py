@@ -9,7 +9,7 @@ import pytest
 
 from benchmarks.service import link_bytes
 from tests.control.test_operator import HOSTS, SIZE, apply, bundle, drain, pinned, settled
-from timeweave.model.recabling import InDoubt, Recabling
+from timeweave.model.recabling import GONE, InDoubt, Recabling, trace
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.remote.connection import Refused
 
@@ -72,6 +72,7 @@ def story(seed, rates, addressed, kinds):
     chosen = set(draw.sample(cables.present, draw.randint(1, min(3, len(cables.present)))))
     names = [("a", "b", cables.present.index(it)) for it in chosen]
     old = cables.topology(cables.present, cables.rates)
+    first, applied = list(cables.present), [old]
     for _ in range(12):
         present, rates = cables.proposal(kinds)
         if cables.looks_edited(present):
@@ -86,6 +87,11 @@ def story(seed, rates, addressed, kinds):
         assert len(names) == len(chosen), seed
         old, cables.present, cables.rates = new, present, rates
         counts[0] += 1
+        applied.append(new)
+    traced = trace(applied)  # as for a pin
+    for it in chosen if len(set(cables.rates.values())) == 5 else ():
+        place = cables.present.index(it) if it in cables.present else GONE
+        assert traced["a", "b", first.index(it)] in (None, ("a", "b", place)), seed
     return counts
 
 
@@ -142,6 +148,18 @@ def test_a_pin_follows_cables_that_only_their_rates_tell_apart(service):
     assert checked(service, version).pinned and carried(service) == before[::-1] != before
     assert service.command("schedule", "rollback", version)["pin"] == version
     assert settled(service).pinned and carried(service) == before[::-1]
+
+
+@pytest.mark.parametrize("added", [25, 50])
+def test_a_pin_follows_its_cable_through_each_topology_in_turn(service, added):
+    apply(service, rated(25))
+    version = pinned(service)
+    apply(service, rated(50))
+    apply(service, rated(50, added))
+    assert settled(service).pinned and list(map(bool, carried(service))) == [True, False]
+    service.submit("train", size=2 * SIZE)
+    service.command("schedule", "rollback", version)
+    assert settled(service).pinned and list(map(bool, carried(service))) == [True, False]
 
 
 def test_a_pin_is_set_aside_when_another_cable_takes_the_place_of_its_own(service):

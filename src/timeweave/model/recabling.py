@@ -16,10 +16,12 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Container, Hashable, Iterable, Sequence
 from functools import cached_property
+from itertools import pairwise
 from operator import eq, le
 from typing import NamedTuple
 
 from timeweave.errors import InputError
+from timeweave.model.names import named_links
 from timeweave.model.topology import Link, Topology
 
 Name = tuple[str, str, int]
@@ -57,6 +59,11 @@ class Recabling:
         place = self._bundle(name).places.get(name[2])
         return None if place is None else (*name[:2], place)
 
+    def is_unchanged(self, name: Name) -> bool:
+        bundle = self._bundle(name)
+        place = bundle.places.get(name[2], GONE)
+        return place != GONE and bundle.old[name[2]] == bundle.new[place]
+
     def follow_all(self, names: Collection[Name]) -> tuple[Name, ...]:
         """Their new names, or tags. Raises InDoubt if nothing shows which cable one of them is."""
         by_ends: dict[tuple[str, str], set[int]] = defaultdict(set)
@@ -84,6 +91,32 @@ class Recabling:
         return found
 
 
+def trace(topologies: Sequence[Topology]) -> dict[Name, Name | None]:
+    """The name in the last topology of each link of the first, as `follow` gives it.
+
+    Parallel cables are followed through all in between, or if that leaves a doubt, in one leap
+    to a cable that looks the same.
+    """
+    leap = Recabling(topologies[0], topologies[-1])
+    found = {name: leap.follow(name) for name in named_links(topologies[0])}
+    if len(topologies) < 3:
+        return found
+    parallel = {name[:2] for it in topologies for name in named_links(it) if name[2]}
+    names = {name: name for name in found if name[:2] in parallel}
+    for old, new in pairwise(topologies):
+        step = Recabling(old, new)
+        for first, name in list(names.items()):
+            try:
+                moved = step.follow(name)
+                names[first] = moved if moved and moved[2] != GONE else step.follow_all([name])[0]
+            except InDoubt:
+                del names[first]
+                found[first] = found[first] if leap.is_unchanged(first) else None
+    taken = set(names.values())
+    found = {first: None if name in taken else name for first, name in found.items()}
+    return found | {first: (*name[:2], max(name[2], GONE)) for first, name in names.items()}
+
+
 class _Bundle:
     """The cables between two nodes, before and after."""
 
@@ -91,11 +124,11 @@ class _Bundle:
     RETURNING = " that is away, and nothing shows whether the new topology brings it back"
 
     def __init__(self, old: list[Marks], new: list[Marks]) -> None:
-        self._old, self._new = old, new
+        self.old, self.new = old, new
         self.places = _match(old, new)  # each old place's new one, less those in doubt
 
     def follow(self, named: set[int]) -> set[int]:
-        old, new, places = self._old, self._new, self.places
+        old, new, places = self.old, self.new, self.places
         found = {it for it in named if it >= len(old) or it == EVERY}  # 0.3 kept them by place
         leaving: dict[Marks, list[bool]] = {}  # for each of some twins, whether it is named
         for place in named.intersection(range(len(old))):
@@ -122,11 +155,11 @@ class _Bundle:
 
     @cached_property
     def _unmatched(self) -> list[int]:
-        return sorted(set(range(len(self._new))).difference(self.places.values()))
+        return sorted(set(range(len(self.new))).difference(self.places.values()))
 
     def _welcome(self, away: dict[Marks, list[bool]], named: set[int]) -> set[int]:
         """The places of the named cables that are back, which are taken out of `away`."""
-        new, back = self._new, set[int]()
+        new, back = self.new, set[int]()
         strangers = set(self._unmatched) - named
         for marks, flags in list(away.items()):
             if any(marks.addresses):
@@ -135,7 +168,7 @@ class _Bundle:
                 alike = [k for k, it in enumerate(new) if it == marks]
             come = [k for k in alike if k in strangers]
             stayed = [(was, now) for was, now in self.places.items() if now in alike]
-            edited = any(self._old[was] != new[now] for was, now in stayed)
+            edited = any(self.old[was] != new[now] for was, now in stayed)
             mistakable = come and any(now not in named for _, now in stayed)
             counted = len(come) in (0, len(flags)) or (all(flags) and len(come) < len(flags))
             if edited or mistakable or not counted:

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -23,10 +24,17 @@ CARRY_LIMIT_S = 300.0
 RETRY_S = 5.0
 
 
-async def carrying(catalog: Catalog, version: str, basis: Basis | None, to: bytes) -> tasks.Carry:
-    task = tasks.Carry(await catalog.blobs.get(version), to, basis)
-    with contextlib.suppress(Lost, NoSuchBlob):  # earlier releases did not keep it
-        task.pinned_on = await catalog.blobs.get(basis.topology) if basis else b""
+async def carrying(
+    catalog: Catalog, cluster: ClusterState, version: str, basis: Basis | None
+) -> tasks.Carry:
+    """To the topology of this moment."""
+    text, files = cluster.text, cluster.settings.files
+    task = tasks.Carry(await catalog.blobs.get(version), text, basis)
+    if basis:
+        later = list(takewhile(basis.topology.__ne__, reversed(files)))
+        with contextlib.suppress(Lost, NoSuchBlob):  # earlier releases did not keep them
+            task.pinned_on = await catalog.blobs.get(basis.topology)
+            task.since = [await catalog.blobs.get(file) for file in later[:0:-1]]
     return task
 
 
@@ -59,10 +67,10 @@ class Pins:
         return None if fit and fit.final else job.pin
 
     async def _carry(self, name: str, pin: Pin) -> None:
-        catalog, file, text = self._catalog, self._cluster.file, self._cluster.text
+        catalog, file = self._catalog, self._cluster.file
         pinned = catalog.plans[pin.plan]
         try:
-            task = await carrying(catalog, pinned.version, pin.basis, text)
+            task = await carrying(catalog, self._cluster, pinned.version, pin.basis)
             carried = await self._pool.run(task, tasks.Carried, CARRY_LIMIT_S)
             basis = replace(carried.basis, topology=file)
             if not carried.schedule:

@@ -187,6 +187,7 @@ class Catalog:
         listed = await self.store.scan(BLOB_PREFIX)
         named = set(self._storing)
         named.update(wiring.file for row in self.settings.values() for wiring in row.wirings)
+        named.update(file for row in self.settings.values() for file in row.files)
         named.update(job.wanted.matrix for job in self.jobs.values() if job.wanted)
         named.update(it.demand.matrix for job in self.jobs.values() for it in job.accepted)
         named.update(job.pin.basis.topology for job in self.jobs.values() if job.pin)

@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 
 SILENT_AFTER_S = 10.0
 KEPT_WIRINGS = 16
+KEPT_FILES = 32  # through which a stored schedule's cables are followed
 MIN_FACTOR = 1e-3  # a link that is slower than this counts as dead
 LOGGED_LINKS = 16
 MAX_FACTOR = 64.0  # a file may be wrong by a few generations of links, and no more
@@ -97,6 +98,7 @@ class ClusterState:
             settings,
             revision=settings.revision + 1,
             wirings=(*earlier[1 - KEPT_WIRINGS :], wiring),
+            files=(*settings.files[1 - KEPT_FILES :], file),
             first_base=first_base(settings, wiring.address_base),
             **drains.carried_over(self.topology, topology, settings),
         )

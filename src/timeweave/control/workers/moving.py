@@ -10,7 +10,7 @@ import numpy as np
 from timeweave.errors import InputError
 from timeweave.model.documents import require
 from timeweave.model.names import named_links
-from timeweave.model.recabling import Recabling
+from timeweave.model.recabling import trace
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import Topology
 from timeweave.protocol.cutter import DEAD_BYTES_PER_S
@@ -18,11 +18,11 @@ from timeweave.protocol.cutter import DEAD_BYTES_PER_S
 ABSENT = "", "", 0
 
 
-def link_numbers(old: Topology, new: Topology) -> np.ndarray:
-    """For each link of `old`, its number in `new`, or -1 if it has gone or is in doubt."""
+def link_numbers(*topologies: Topology) -> np.ndarray:
+    """For each link of the first, its number in the last, or -1 if it has gone or is in doubt."""
+    old, new, names = topologies[0], topologies[-1], trace(topologies)
     index = {name: link for link, name in enumerate(named_links(new)) if new.rate[link]}
-    follow = Recabling(old, new).follow
-    numbers = [index.get(follow(name) or ABSENT, -1) for name in named_links(old)]
+    numbers = [index.get(names[name] or ABSENT, -1) for name in named_links(old)]
     return np.where(old.rate > 0, np.array(numbers, np.int64), -1)
 
 

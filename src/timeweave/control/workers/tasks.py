@@ -53,6 +53,7 @@ class Carry(msgspec.Struct, tag=True):
     topology: bytes
     basis: Basis | None  # the pin's, or the plan's
     pinned_on: bytes = b""  # the topology of that, if its file is still kept
+    since: list[bytes] = []  # those that were applied in between, in order
 
 
 class Cut(msgspec.Struct, tag=True):

@@ -146,11 +146,25 @@ def solve(task: tasks.Solve) -> tasks.Verified:
     schedule, verdict = _on_enough(problem, lambda workload: _plan(workload, task, deadline))
     # It is judged by the buffers of its own share, even if it had to be given more.
     own = buffer_shares(_topology(problem.topology, problem.slowdown), problem.basis.shares)
+    facts = _facts(schedule, verdict, own)
+    if problem.basis.no_relay:
+        schedule = _unbarred(schedule, problem.demand)
     data = encode_schedule(schedule)
-    verified = tasks.Verified(data, _facts(schedule, verdict, own))
+    verified = tasks.Verified(data, facts)
     if task.cut and len(data) < tasks.PART_BYTES:
         verified.slices = _slices(schedule, tasks.Cut(data, version_of(data)))
     return verified
+
+
+def _unbarred(schedule: Schedule, demand: Demand) -> Schedule:
+    """With only its job's own `no_relay`, as a drained member is agents' last resort."""
+    workload, certificate = schedule.workload, schedule.certificate
+    own = (host for host in workload.no_relay if workload.topology.names[host] in demand.no_relay)
+    workload = replace(workload, no_relay=tuple(own))
+    if workload.collective == "all-to-all" and not workload.moves_nothing:
+        certificate = api.certificate(workload, Options(deadline=time.monotonic()))
+    verify(schedule := replace(schedule, workload=workload, certificate=certificate))
+    return schedule
 
 
 def _plan(workload: Workload, task: tasks.Solve, deadline: float) -> tuple[Schedule, Verdict]:
@@ -191,7 +205,8 @@ def carry(task: tasks.Carry) -> tasks.Carried:
     schedule, topology = decode_schedule(task.schedule), _topology(task.topology)
     # A schedule has the rates that it was planned for, by which no cable would be known.
     before = decode_topology(task.pinned_on) if task.pinned_on else schedule.workload.topology
-    numbers, count = link_numbers(before, topology), len(topology.rate)
+    since = map(decode_topology, task.since)
+    numbers, count = link_numbers(before, *since, topology), len(topology.rate)
     whole = pack_by_link(np.ones(len(numbers)))
     then = task.basis or Basis("", whole, whole)
     in_place = before.wiring == topology.wiring and not _has_moved(numbers)
