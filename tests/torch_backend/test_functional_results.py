@@ -45,3 +45,23 @@ def test_an_eager_call_takes_a_registered_functional_result(bed, tmp_path):
 
 def test_an_eager_call_takes_an_empty_functional_result(bed, tmp_path):
     run_program(bed, tmp_path, IN_FLIGHT + ON_AN_EMPTY_RESULT)
+
+
+# Rank 1 makes Gloo's call only after the barrier.
+BESIDE_GLOO = """
+gloo, (first, second) = dist.new_group(backend="gloo"), torch.ones(2, 4)
+with functional.allow_inflight_collective_as_graph_input_ctx():
+    work = dist.all_reduce(first, async_op=True)
+    other = rank or dist.all_reduce(second, group=gloo, async_op=True)
+    work.wait()
+    dist.barrier()
+    (dist.all_reduce(second, group=gloo, async_op=True) if rank else other).wait()
+dist.barrier()
+assert first.eq(2).all() and second.eq(2).all()
+assert torch._C._distributed_c10d._get_work_registry_size() == 0
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="clearing the registry waits for it")
+def test_a_wait_is_not_for_gloos_call_on_the_same_storage(bed, tmp_path):
+    run_program(bed, tmp_path, IN_FLIGHT.replace("time.sleep(3 * rank)", "") + BESIDE_GLOO)
