@@ -62,6 +62,5 @@ assert torch._C._distributed_c10d._get_work_registry_size() == 0
 """
 
 
-@pytest.mark.xfail(strict=True, reason="clearing the registry waits for it")
 def test_a_wait_is_not_for_gloos_call_on_the_same_storage(bed, tmp_path):
     run_program(bed, tmp_path, IN_FLIGHT.replace("time.sleep(3 * rank)", "") + BESIDE_GLOO)

@@ -5,6 +5,8 @@ Python can look at it, or take a call out, only through `wait_tensor`. So when t
 
 1. Its own calls are not waited for. Those that have not succeeded are put back, for the program.
 2. It is on the program's thread, which would take a storage for ready while its calls are out.
+3. Another backend's calls would be waited for. So a storage that the program may have given to one
+   is cleared only once the registry has no more calls than were put there from here.
 """
 
 from __future__ import annotations
@@ -17,15 +19,22 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import torch
 from torch import Tensor
 from torch._C import _distributed_c10d as native
+from torch.distributed.distributed_c10d import _world
+
+from timeweave.client.torch import NAME
 
 if TYPE_CHECKING:
     from timeweave.client.torch.work import Work
+
+MAX_KEPT_CALLS = 128  # finished ones, by rule 3. Gloo leaves its messages there for good
 
 
 class _Entry(NamedTuple):
     tensor: Tensor
     thread: threading.Thread
     open: set[Work]
+    size: int  # how many were put there
+    may_be_shared: bool
 
 
 class _Thread(threading.local):
@@ -43,7 +52,7 @@ def register(work: Work, tensors: Iterable[Tensor]) -> None:
     if native._allow_inflight_collective_as_graph_input():
         for tensor in _stored(tensors):
             native._register_work(tensor, work)
-            _clear_after(tensor, [work])
+            _clear_after(tensor, [work], adds=True)
 
 
 def makers(result: Any) -> list[Work]:
@@ -74,14 +83,31 @@ def note_end(work: Work) -> None:
 
 def clear_finished() -> None:
     """The registry would keep them, and their tensors, for good."""
-    for storage in _due.copy() if _due else ():
+    if not _due:
+        return
+    has_strangers = _has_strangers()
+    for storage in _due.copy():
         entry = _to_clear.get(storage)
         if entry and entry.thread is not threading.current_thread() and entry.thread.is_alive():
+            continue
+        if entry and entry.may_be_shared and has_strangers:
             continue
         _due.discard(storage)
         if entry and not entry.open:
             _to_clear.pop(storage, None)
             _look(entry.tensor)
+
+
+def _has_strangers() -> bool:
+    """Rule 3. Each thread has a registry of its own."""
+    others = (group for group in list(_world.pg_map) if group.name() != NAME)
+    if not any(torch.device("cpu") in group._device_types for group in others):
+        return False
+    thread = threading.current_thread()
+    entries = [entry for entry in _to_clear.copy().values() if entry.thread is thread]
+    if sum(entry.size for entry in entries if not entry.open) > MAX_KEPT_CALLS:
+        return False
+    return bool(native._get_work_registry_size() > sum(entry.size for entry in entries))
 
 
 def _look(tensor: Tensor) -> list[Work]:
@@ -95,16 +121,19 @@ def _look(tensor: Tensor) -> list[Work]:
         works = [work for work in dict.fromkeys(found) if not work.has_ended or work.error]
         for work in works:
             native._register_work(tensor, work)
-    _clear_after(tensor, [work for work in works if not work.error])
+    _clear_after(tensor, [work for work in works if not work.error], adds=False)
     return works
 
 
-def _clear_after(tensor: Tensor, works: list[Work]) -> None:
+def _clear_after(tensor: Tensor, works: list[Work], adds: bool) -> None:
+    """They have been added to the storage's calls, or else put back in place of them all."""
     if works:
         storage = torch._C._storage_id(tensor)
-        known = entry.open if (entry := _to_clear.get(storage)) else set()
+        entry = _to_clear.get(storage)
+        known, size = (entry.open, entry.size * adds) if entry else (set(), 0)
         known.update(works)
-        _to_clear[storage] = _Entry(tensor.data, threading.current_thread(), known)
+        thread, is_shared = threading.current_thread(), adds or bool(entry and entry.may_be_shared)
+        _to_clear[storage] = _Entry(tensor.data, thread, known, size + len(works), is_shared)
         for work in works:
             work.registered_on |= {storage}
             if work.has_ended:
