@@ -4,7 +4,7 @@ Found by a tester, a model that had written none of the code. It is the twin of 
 
 **Cause.** Jobs with the same workload get one version, whose record names only the first.
 
-**Fix.** The version goes to the job that has it in its history, or else to the one on its hosts.
+**Fix.** The version goes to the job that has it in its history, or else to the one with that very workload.
 
 **Cost.** If several jobs have had it, the command is refused until `--job` names one.
 

@@ -247,7 +247,37 @@ def test_a_topology_is_refused_if_nothing_shows_whether_it_keeps_a_drained_cable
         apply(service, bundle(*"AB", addressed=False))
     drain(service, "l0:l1")
     apply(service, bundle(*"AB", addressed=False))
-    assert service.status().drained_links == ["l0->l1"] * 2
+    assert service.status().drained_links == ["l0->l1"] * 3  # one of which is away
+
+
+def test_a_cable_in_doubt_outlasts_the_drain_of_its_pair(service):
+    apply(service, bundle(*"ABC", addressed=False))
+    drain(service, "5")
+    drain(service, "l0:l1")
+    apply(service, bundle(*"AB", addressed=False))
+    assert drain(service, "l0:l1", undo=True)["links"].count("l0->l1") >= 2
+
+
+def test_a_pair_with_one_cable_opened_is_still_undone_as_a_pair(service):
+    apply(service, bundle(*"ABC"))
+    drain(service, "l0:l1")
+    assert drain(service, "5", undo=True)["links"] == ["l0->l1"] * 2
+    service.submit("train", size=SIZE)
+    apply(service, bundle(*"BCA"))
+    assert list(map(bool, link_bytes(service.schedule(settled(service).version))[8::2])) == [
+        True,
+        False,
+        False,
+    ]
+    assert drain(service, "l0:l1", undo=True)["links"] == []
+
+
+def test_an_earlier_releases_drain_of_one_cable_outlasts_that_of_its_pair():
+    stored, listed = Stored(), (("l0", "l1", 1), ("l1", "l0", 1))
+    stored.topology, stored.settings = bundle(*"ABC"), ClusterSettings(drained_links=listed)
+    for undo in (False, True, True):
+        stored.drain("l0:l1", undo)
+    assert stored.settings.drained_links == listed
 
 
 def test_cables_with_no_addresses_are_told_by_their_rates():

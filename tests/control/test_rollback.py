@@ -99,3 +99,11 @@ def test_a_rollback_during_a_submit_goes_back_only_to_before_that(service):
     for _ in range(2):
         job = service.command("schedule", "rollback", "train")
         assert (job["version"], job["pending"]) == (present, False)
+
+
+def test_a_removed_jobs_version_does_not_reshape_another_on_its_hosts(service):
+    version = service.submit("probe", size=SIZE).version
+    kept = service.submit("train", size=2 * SIZE).version
+    service.command("job", "remove", "probe")
+    assert service.command("schedule", "rollback", version)["name"] == "probe"
+    assert kept in service.settle()["train"].history[-1:]

@@ -164,7 +164,8 @@ class Jobs:
         jobs = self._catalog.jobs.items()
         names = sorted(name for name, job in jobs if plan.version in (*job.history, job.previous))
         require(len(names) < 2, f"name the job: it could be {' or '.join(names)}")
-        return names[0] if names else self._job_on(plan.demand, [plan.job], plan.job)
+        alike = [need.job for need in self._assignments.needs_of(plan.demand)]
+        return (names or (alike if len(alike) == 1 else [plan.job]))[0]
 
     def _has_carried(self, name: str, version: str) -> bool:
         """Whether the job's pin is to this version, and runs here in other numbers."""
@@ -307,7 +308,7 @@ class Jobs:
         if not (job and job.plan and self._catalog.plans[job.plan].demand == demand):
             raise Refused(f"a later request changed or removed the job {name!r}", 409)
 
-    def _job_on(self, demand: Demand, owners: list[str], default: str = DEFAULT_JOB) -> str:
+    def _job_on(self, demand: Demand, owners: list[str]) -> str:
         """The one job that an upload is evidently meant for. `owners` have had this version."""
         self._planning.refresh()
         shape = (demand.collective, demand.hosts, demand.ranks)
@@ -319,7 +320,7 @@ class Jobs:
         if owner := next((it for it in owners if it in (names or self._assignments.active)), ""):
             return owner
         require(len(names) < 2, f"name the job: it could be {' or '.join(sorted(names))}")
-        return min(names, default=default)
+        return min(names, default=DEFAULT_JOB)
 
     def _pin(self, name: str, plan: Plan, as_previous: bool) -> JobInfo:
         job, now = self._admit(name, plan.demand), self._assignments.alone(plan.demand)

@@ -8,6 +8,7 @@ every drain between the two.
 from __future__ import annotations
 
 from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
 from itertools import groupby
 from typing import Any
 
@@ -29,7 +30,11 @@ def closed(links: Sequence[NamedLink], settings: ClusterSettings) -> np.ndarray:
     if not (switches or pairs or cables):
         return np.zeros(len(links), bool)
     named = map(_cable, links[::2])
-    shut = [k in cables or k[:2] in pairs or not switches.isdisjoint(k[:2]) for k in named]
+    opened = set(settings.opened_cables)
+    shut = [
+        k in cables or (k[:2] in pairs and k not in opened) or not switches.isdisjoint(k[:2])
+        for k in named
+    ]
     return np.repeat(np.array(shut, bool), 2)
 
 
@@ -68,9 +73,16 @@ def carried_over(old: Topology, new: Topology, settings: ClusterSettings) -> dic
         try:
             cables += followed(list(of_pair))
         except InDoubt:
-            if pair not in settings.drained_pairs:  # whose drain then stands for theirs
+            if pair not in settings.drained_pairs:
                 raise
+            own = (k for k in (*settings.drained_cables, *named_links(old)) if k[:2] == pair)
+            cables += followed(set(own))  # all that it might be, which are closed anyway
+    opened: list[NamedLink] = []
+    for cable in settings.opened_cables:
+        with suppress(InDoubt):
+            opened += followed([cable])
     return {
+        "opened_cables": tuple(opened),
         "drained_cables": tuple(cables),
         "drained_links": _with((*listed, *of_switches), _links_at(new, switches)),
     }
@@ -79,8 +91,7 @@ def carried_over(old: Topology, new: Topology, settings: ClusterSettings) -> dic
 def _change_cable(
     topology: Topology, settings: ClusterSettings, entry: int, undo: bool
 ) -> dict[str, Any]:
-    names = named_links(topology)
-    cable, cables = _cable(names[2 * entry]), settings.drained_cables
+    cable, cables = _cable(named_links(topology)[2 * entry]), settings.drained_cables
     if not undo:
         return {"drained_cables": _with(cables, [cable])}
     listed = settings.drained_links
@@ -88,10 +99,14 @@ def _change_cable(
         cable in cables or cable[:2] in settings.drained_pairs
     ):
         listed = tuple(k for k in listed if _cable(k) != cable)
-    if cable[:2] in settings.drained_pairs:  # the others between these two stay drained
-        cables = _with(cables, (link for link in names if link[:2] == cable[:2]))
+    pairs, opened = settings.drained_pairs, settings.opened_cables
+    if cable[:2] in pairs:  # the others between these two stay drained
+        opened = _with(opened, [cable])
+        if _cables_of(topology, cable[:2]).issubset(opened):
+            pairs, opened = _without(pairs, [cable[:2]]), _others(opened, cable[:2])
     return {
-        "drained_pairs": _without(settings.drained_pairs, [cable[:2]]),
+        "drained_pairs": pairs,
+        "opened_cables": opened,
         "drained_cables": _without(cables, [cable]),
         "drained_links": listed,
     }
@@ -105,15 +120,26 @@ def _change_pair(
     pair = _cable((one, other, 0))[:2]
     if pair not in drained:
         find_cables(topology, one, other)
-    if not undo:
-        return {"drained_pairs": _with(settings.drained_pairs, [pair])}
-    cables, listed = settings.drained_cables, settings.drained_links
-    if target == f"{one}->{other}":
-        cables = tuple(k for k in cables if k[:2] != pair)
-    if pair not in settings.drained_pairs or _whole_switches(topology, listed).isdisjoint(pair):
-        listed = tuple(k for k in listed if _cable(k)[:2] != pair)
-    pairs = _without(settings.drained_pairs, [pair])
-    return {"drained_pairs": pairs, "drained_cables": cables, "drained_links": listed}
+    pairs, listed = settings.drained_pairs, settings.drained_links
+    change = {
+        "drained_pairs": (_without if undo else _with)(pairs, [pair]),
+        "opened_cables": _others(settings.opened_cables, pair),
+    }
+    # Earlier releases stored the drain of a pair as all of its links.
+    was_listed = pair not in pairs and _cables_of(topology, pair).issubset(map(_cable, listed))
+    if undo and target == f"{one}->{other}":
+        change["drained_cables"], was_listed = _others(settings.drained_cables, pair), True
+    if undo and was_listed:
+        change["drained_links"] = _others(listed, pair)
+    return change
+
+
+def _cables_of(topology: Topology, pair: tuple[str, str]) -> set[NamedLink]:
+    return {link for link in named_links(topology) if link[:2] == pair}
+
+
+def _others(links: Iterable[NamedLink], pair: tuple[str, str]) -> tuple[NamedLink, ...]:
+    return tuple(link for link in links if _cable(link)[:2] != pair)
 
 
 def _unlisted(topology: Topology, settings: ClusterSettings, switch: str) -> tuple[NamedLink, ...]:

@@ -256,6 +256,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     drained_switches: tuple[str, ...] = ()
     drained_pairs: tuple[tuple[str, str], ...] = ()  # every cable between two nodes, in order
     drained_cables: tuple[NamedLink, ...] = ()  # single ones, with their nodes in order
+    opened_cables: tuple[NamedLink, ...] = ()  # likewise: those that their pair's drain spares
     files: tuple[str, ...] = ()  # of the latest topologies, ending with the present one
     first_base: str = ""  # where addresses start again at the end of their network
 
