@@ -92,3 +92,14 @@ def test_an_anchor_that_fails_midway_takes_no_late_host_with_it(keeps_asking, ba
         if contacts is not None and now_s >= 0.5:
             break
     assert contacts is not None and contacts.beyond <= {"h0"}
+
+
+def test_a_majority_that_comes_after_the_cut_off_hosts_still_goes_on():
+    joins = [replace(JOINS[0], ticket=f"t{i}", host=f"h{i}", ranks=(i,)) for i in range(10)]
+    muster, majority = Muster({1}), {join.host for join in joins[4:]}
+    for tick in range(60):
+        now_s, came = tick / 2, joins[: 4 if tick < 30 else 10]
+        contacts = muster.contacts(came, [Asking(each, 0, now_s) for each in came], (), now_s)
+        side = majority if muster.anchor.host in majority else {muster.anchor.host}
+        joins = [replace(j, anchor=muster.anchor, reaches_anchor=j.host in side) for j in joins]
+    assert contacts.reached == majority

@@ -50,6 +50,7 @@ class Muster:
         self._known = known
         self._since_s = 0.0
         self._outnumbered: list[frozenset[str]] = []  # the sides of earlier anchors
+        self._tried_before = self._tried_among = 0  # anchors and processes, when the count began
         self._is_last = False  # no further side is looked for
         self._doubts, self._failing_s = 0, inf  # the second since a new failure in this round
         self._failed: set[str] = set()  # the hosts that could not reach it, before this round
@@ -105,11 +106,13 @@ class Muster:
 
     def _candidates(self, members: Sequence[Join], asking: set[str]) -> Collection[str]:
         """Hosts whose side has yet to be found, or else those of the largest side."""
+        if not self._outnumbered or len(members) >= 2 * self._tried_among:  # most have come since
+            self._tried_before, self._tried_among = len(self._outnumbered), len(members)
         untried = asking.difference(*self._outnumbered)
         sides = (side & asking for side in reversed(self._outnumbered))
         largest = max(sides, key=lambda side: _ranks_on(side, members), default=frozenset())
-        self._is_last |= bool(self._outnumbered) and (
-            len(self._outnumbered) >= MAX_ANCHORS
+        self._is_last = bool(self._outnumbered) and (
+            len(self._outnumbered) >= self._tried_before + MAX_ANCHORS
             or _ranks_on(untried, members) <= _ranks_on(largest, members)
         )
         return (largest or asking) if self._is_last else untried
