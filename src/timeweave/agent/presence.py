@@ -10,6 +10,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import time
+from collections import deque
 from collections.abc import Collection
 from math import inf
 from pathlib import Path
@@ -40,6 +41,7 @@ LOOK_S = 0.5
 REPORT_S = 2.0
 URGENT_REPORT_S = 1.0  # while a reform may be counting its grace
 HEIR_HOLDS_S = 25.0  # its launch's name, though it has not come back to this agent
+MAX_FINISHED = 1024
 UNUSED_GROUPS, UNUSED_S = 256, 60.0  # how many closed ones are listed, and for how long
 
 
@@ -90,6 +92,8 @@ class Reporter:
         self._heirs: list[Heir] = []
         self._disturbed: set[str] = set()  # launches
         self._exits: list[_Bequest] = []  # yet to be reported
+        self._finished: deque[tuple[str, int]] = deque(maxlen=MAX_FINISHED)  # likewise
+        self._has_farewell = False  # of a launch's own messages, among those
         self._unused: TTLCache[Holding, None] = TTLCache(UNUSED_GROUPS, UNUSED_S, time.monotonic)
         self._started_s = self._reported_s = -inf
         self._sending = False
@@ -147,6 +151,13 @@ class Reporter:
             self._exits.append(_Bequest("", its, ranks))
             self.wake()
 
+    def note_finished(self, family: str, ranks: tuple[int, ...]) -> None:
+        """They have no more messages, which must outlast this agent. A subgroup's word can wait."""
+        self._finished.extend((family, rank) for rank in ranks)
+        if family.count("/") == 1:
+            self._has_farewell = True
+            self.wake()
+
     def note_unused(self, its: Membership, ranks: tuple[int, ...]) -> None:
         """They have closed it with no step made, so nobody should think that they have yet to."""
         if its.group != launch_name(its.group) and not (its.generation or family_of(its.group)):
@@ -182,7 +193,8 @@ class Reporter:
             for each, its in holders
             if its.generation or each.ended or each.troubled or isinstance(each, Heir)
         }
-        if not self._disturbed and not self._exits:
+        has_news = self._exits or self._has_farewell
+        if not self._disturbed and not has_news:
             self._soundings.follow([])
             return
         self.wake()
@@ -193,13 +205,15 @@ class Reporter:
             if launch_name(its.group) in self._disturbed and each.silent_s() < WARN_S
         ]
         due_s = self._reported_s + (URGENT_REPORT_S if urgent else REPORT_S) - LOOK_S / 2
-        if (self._exits or (seats and now_s > due_s)) and not self._sending:
+        if (has_news or (seats and now_s > due_s)) and not self._sending:
             self._reported_s, self._sending = now_s, True
             exits = [
                 Seated(e.membership.group, e.membership.generation, e.ranks) for e in self._exits
             ]
             soundings, self._exits = self._soundings, []
-            report = Presence(self._host, seats, exits, soundings.incarnation, soundings.look())
+            news = soundings.incarnation, soundings.look(), list(self._finished)
+            report, self._has_farewell = Presence(self._host, seats, exits, *news), False
+            self._finished.clear()
             crew.run(self._send, report).add_done_callback(lambda sent: self._tell(sent.result()))
         elif not seats:
             self._soundings.follow([])

@@ -172,6 +172,7 @@ class Presence(msgspec.Struct, frozen=True):
     exits: list[Seated] = []  # the last places, in their launches, of processes that have ended
     incarnation: int | None = None  # None from releases that take only `abandoned` for an answer
     contacts: list[Contact] = []
+    finished: list[tuple[str, int]] = []  # the ranks that will make no more routes of each family
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):

@@ -6,7 +6,7 @@ from math import inf
 import numpy as np
 import pytest
 
-from tests.client.simulation.programs import staged
+from tests.client.simulation.programs import Program, staged
 from timeweave import CollectiveError
 from timeweave.client.bell import Bell
 
@@ -104,3 +104,43 @@ def test_a_join_may_wait_for_ever():
     bell, rung = Bell(), []
     threading.Timer(0.05, lambda: (rung.append(True), bell.ring())).start()
     assert bell.until(lambda: rung, inf)
+
+
+@pytest.mark.parametrize("call", ["message", "subgroup"])
+def test_a_replacement_does_not_hide_a_death_once_its_agent_has_died_too(call):
+    def work(group):
+        part = group.subgroup(range(3))
+        part.barrier()
+        stage.sleep(10)
+        group.reform(admit=True)
+        stage.sleep(1000 * group.rank)
+        part.send(np.zeros(1), 2) if call == "message" else part.subgroup([0, 2]).barrier()
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3), timeout_s=600)
+        stage.kernel.run(2)
+        programs[2].die()
+        stage.kernel.run(2)
+        stage.cluster.agents["h2"].die()
+        stage.cluster.start_agent("h2")
+        Program(stage.cluster, lambda _: stage.sleep(1000), 2, 3, 2, 600)
+        (error,) = stage.results(programs[:1], within_s=30)
+        assert "rank 2" in str(error) or "host h2" in str(error)
+
+
+@pytest.mark.xfail(strict=True, reason="the agent does not pass its word on")
+@pytest.mark.parametrize("restarted", ["h0", "h2"])
+def test_a_rank_that_closed_in_order_is_not_taken_for_dead_after_a_restart(restarted):
+    def work(group):
+        group.barrier()
+        if group.rank == 2:
+            group.close()
+            return stage.cluster.world.after(0, programs[2].die)
+        stage.sleep(60 if group.rank else 10)
+        return bool(group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1)))
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3), timeout_s=600)
+        stage.kernel.run(3)
+        stage.cluster.restart_agent(restarted, away_s=1)
+        assert stage.results(programs[:2]) == [True] * 2

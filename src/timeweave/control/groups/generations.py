@@ -62,6 +62,7 @@ class Record(msgspec.Struct, frozen=True):
     owed: tuple[Owed, ...] = ()
     unheard: dict[int, tuple[int, ...]] = {}  # by rank: generations of whose end it may yet ask
     entered: dict[int, int] = {}  # by rank: the generation that admitted its process, unless 0
+    replaced: dict[int, int] = {}  # the same for new processes only, as their program counts
     launch_size: int = 0
     subgroup_steps: dict[int, int] = {}  # that were in doubt when it formed
     departure: Departure = Departure.NONE  # if it is `broken` only since a rank has gone
@@ -322,7 +323,7 @@ def _next(
         if not join.lacks_state and join.state_step <= step
         if all(each in counted for each in join.state_messages)
     )
-    unheard = _unheard(record, arrivals)
+    unheard, new = _unheard(record, arrivals), _ranks(j for j in arrivals if j.generation < 0)
     asked, oldest = set(chain(*unheard.values())), generation - REMEMBERED_GENERATIONS
     ends = {old: last for old, last in record.settled.items() if old >= oldest or old in asked}
     if settled:
@@ -338,6 +339,7 @@ def _next(
         owed=owed,
         unheard=unheard,
         entered=record.entered | dict.fromkeys(_ranks(arrivals) - _ranks(stayed), generation),
+        replaced=record.replaced | dict.fromkeys(new, generation - record.resumptions),
         launch_size=first.launch_size,
     )
 

@@ -34,6 +34,7 @@ from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.model.membership import Departure, Membership
+from timeweave.protocol.liveness.processes import parent_generation
 from timeweave.remote.connection import Refused
 from timeweave.remote.credentials import foreign
 from timeweave.remote.quota import Quota
@@ -283,6 +284,7 @@ class Rendezvous:
             self.deaths.hear_of(seat)
         for seat in presence.exits:
             self.deaths.note_exit(presence.host, seat)
+        self.deaths.note_finished(presence.finished)
         waiting = {(s.group, s.generation) for s in presence.seats if s.troubled and not s.ended}
         abandoned = [
             Abandoned(group, generation, meeting.broken)
@@ -448,6 +450,9 @@ class Rendezvous:
         exited = min(meeting.waiting.missing.intersection(exits), default=None)
         if failed:
             meeting.end_resuming(_failure(failed[0]), failed[0].departure)
+        elif finished := self.deaths.finished(group, meeting.waiting.missing):
+            reason = f"{name_ranks(finished)} has left: it has no more messages"
+            meeting.end_resuming(reason, Departure.FINISHED)
         elif exited is not None:
             reason = f"rank {exited} on host {exits[exited]} has left: it has exited"
             meeting.end_resuming(reason, Departure.EXITED)
@@ -492,16 +497,24 @@ class Rendezvous:
             log.info("group formed", extra=details | {"hosts": len(formed.members)})
 
     async def _exits(self, group: str, record: Record | None) -> dict[int, str]:
-        """Only the launch's own record says which processes have been replaced."""
-        if not (record and self.deaths.has_exits(group)):
+        """The host of each rank whose process has ended, or been replaced since it was made.
+
+        Only the launch's own record says which have been replaced.
+        """
+        if record is None:
             return {}
+        whole: Record | None = record
         if (launch := launch_name(group)) != group:
             if launch not in self._launches:
                 self._launches[launch] = (await self._archive.read(launch))[0]
-            record = self._launches.get(launch)
-        if record is None:
+            whole = self._launches.get(launch)
+        if whole is None:
             return self.deaths.exits(group, {})
-        return self.deaths.exits(group, record.entered, record.membership)
+        exits = self.deaths.exits(group, whole.entered, whole.membership)
+        if whole.replaced and (made_in := parent_generation(record.membership)) is not None:
+            places = ((rank, m.host) for m in record.membership.members for rank in m.ranks)
+            exits |= {rank: host for rank, host in places if whole.replaced.get(rank, 0) > made_in}
+        return exits
 
     def _cut_off_in_parents(self, group: str) -> list[Join]:
         """A rank whose data links are cut still looks alive from here, but its parents know."""
