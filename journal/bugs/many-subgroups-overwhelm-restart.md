@@ -14,6 +14,9 @@ With 8 hosts on 4 shared cores, the job's calls now paused for 2.6 s, and all 30
 
 **A failed try.** Spacing each process's requests by 10 ms was enough for 4 hosts. With 8, the cores were still full, and nothing had formed after 69 s.
 
-**Cost.** Idle subgroups behind one that lacks a busy rank resume only when that rank is back, or at their next call, and need a controller then.
+**A bug that it caused.** A tester found that routes which only listen, and so wait for long, kept their places for good. Later ones then never
+resumed, and failed once no controller answered. One with a call now makes room at once, and an idle one after a second or more.
 
-**Test.** `test_idle_subgroups_resume_a_few_at_a_time` and the test after it, in `tests/client/simulation/test_resuming.py`.
+**Cost.** Idle subgroups resume some seconds later, or minutes if hundreds lack a busy rank, and need a controller until then.
+
+**Test.** `test_idle_subgroups_resume_a_few_at_a_time` and the tests after it, in `tests/client/simulation/test_resuming.py`.

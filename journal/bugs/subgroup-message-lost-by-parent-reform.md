@@ -7,11 +7,14 @@ reformed its parent, as the manual says. `unreceived` was empty.
 
 **Cause.** A reform handed over only its own group's messages.
 
-**Fix.** A closed subgroup leaves its messages to the next reform of any parent, which hands them over and settles those in doubt. Since
+**Fix.** A subgroup that is closed after a failure leaves its messages to the next reform of any parent, which hands them over and settles those in doubt. Since
 one end may reform the subgroup and the other only a parent, a subgroup's route has its verdict stored in
 [its own record](parent-overrules-subgroup-reform.md). A subgroup that is still open keeps its messages for its own reform.
 
+**A bug that it caused.** At first every closed subgroup did so. A tester found that a program which takes only the first of several answers then
+grew without bound, and was later handed them as its parent's. So it takes a failure, and each message names its subgroup.
+
 **Cost.** A write to the store for each of a subgroup's routes in doubt. A message that nobody received stays in memory until a parent reforms.
 
-**Test.** `test_a_parents_reform_hands_over_what_a_closed_subgroup_has_set_aside` and `test_a_subgroups_message_in_doubt_has_one_verdict` in
+**Test.** `test_a_parents_reform_hands_over_what_a_failure_left_in_a_closed_subgroup` and `test_a_subgroups_message_in_doubt_has_one_verdict` in
 `tests/client/simulation/test_one_verdict.py`.

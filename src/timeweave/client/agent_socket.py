@@ -10,6 +10,7 @@ import struct
 import time
 import weakref
 from collections import deque
+from collections.abc import Callable
 
 import msgspec
 
@@ -23,6 +24,7 @@ from timeweave.remote.statedir import AGENT_SOCKETS, StateDir
 
 SILENCE_S = 20  # an agent that says nothing for this long, with a call open, is frozen
 RETRY_S = 0.05
+CHECK_S = 0.5
 SPIN_S = 1e-3  # a longer wait gains little from saving one wake-up
 LOST_CORE_S = 100e-6  # a yield that takes this long has let another task run
 MAX_FUTILE_RESTS, MAX_CROWDED_RESTS = 64, 16384  # waits without a spin, after one that went badly
@@ -51,8 +53,10 @@ class NoAgent(CollectiveError):
 class AgentSocket:
     """One thread may receive while another sends."""
 
-    def __init__(self, state: StateDir, host: str, timeout_s: float) -> None:
-        """Blocks until the agent, which may be restarting, has answered."""
+    def __init__(
+        self, state: StateDir, host: str, timeout_s: float, check: Callable[[], None] | None = None
+    ) -> None:
+        """Blocks until the agent, which may be restarting, has answered, or `check` raises."""
         self.host = host
         self.inbox: deque[bytes] = deque()  # packets yet to be acted on; an empty one is the end
         self.last_words = ""  # the agent's, if it stops with no verdict
@@ -72,7 +76,7 @@ class AgentSocket:
                 ) from error
             try:
                 self._connect(state)
-                if welcome := self.greet("", max(deadline - time.monotonic(), 0.1)):
+                if welcome := self.greet("", max(deadline - time.monotonic(), 0.1), None, check):
                     self.incarnation = welcome.incarnation
                     return
                 stopping = True
@@ -94,6 +98,8 @@ class AgentSocket:
                 )
                 absence.stopping, absence.silent = stopping, silent
                 raise absence
+            if check:
+                check()
             time.sleep(RETRY_S)
 
     def _connect(self, state: StateDir) -> None:
@@ -113,13 +119,20 @@ class AgentSocket:
         self._poll = poller.poll
 
     def greet(
-        self, group: str, timeout_s: float, request: Join | None = None
+        self,
+        group: str,
+        timeout_s: float,
+        request: Join | None = None,
+        check: Callable[[], None] | None = None,
     ) -> ipc.Welcome | None:
         """None if the agent is stopping. Raises OSError or EOFError if it is frozen or gone."""
         if request:
             self._share_pulse()
         self.send(ipc.Hello(self._secret, ipc.PROTOCOL, group, request))
         self._greetings += 1
+        while check and timeout_s > CHECK_S and not self.fetch(CHECK_S):
+            check()
+            timeout_s -= CHECK_S
         while isinstance(answer := self.receive(timeout_s), ipc.Welcome):
             self._greetings -= 1
             if self._greetings <= 0:  # else it answers one that was not waited for

@@ -143,6 +143,14 @@ class Channel:
         return None if self.departure and not self.failed_calls else self.failure
 
     @property
+    def is_near_a_failure(self) -> bool:
+        """Whether it or a parent has failed, and not just lost a rank that nobody has missed."""
+        return any(
+            each.failure_of_messages or (each.failure and each.ledger.met.has_seen)
+            for each in (self, *self._ancestors())
+        )
+
+    @property
     def has_left_a_resumption(self) -> bool:
         """Then that may have been decided without this process hearing of it."""
         return self._attempt is not None
@@ -169,17 +177,18 @@ class Channel:
     def reach_agent(self, failure: Callable[[], str | None]) -> AgentSocket:
         """For a subgroup. Waiting must not put off an error, so `failure` can end it."""
         own, start_s = self.seat.identity, time.monotonic()
-        while True:
-            try:
-                return AgentSocket(own.state, own.host, GREETING_S)
-            except NoAgent as absence:
-                (lost_s, words), waited_s = self._kin.agent_lost, time.monotonic() - start_s
-                if reason := failure() or (lost_s > start_s and words):
-                    raise CollectiveError(reason) from None
-                if waited_s > SILENCE_S:
-                    state = "is frozen" if absence.silent else "has stopped"
-                    reason = f"the agent of host {own.host} {state}: {waited_s:.0f} s silent"
-                    raise CollectiveError(reason) from None
+
+        def check() -> None:
+            lost_s, words = self._kin.agent_lost
+            if reason := failure() or (lost_s > start_s and words):
+                raise CollectiveError(reason)
+
+        try:
+            return AgentSocket(own.state, own.host, SILENCE_S, check)
+        except NoAgent as absence:
+            state = "is frozen" if absence.silent else "has stopped"
+            reason = f"the agent of host {own.host} {state}: {SILENCE_S} s silent"
+            raise CollectiveError(reason) from None
 
     def wait_for_room(self) -> None:
         calls = self.ledger.open
@@ -530,12 +539,13 @@ class Channel:
             self._wait_for_turn()
         if not wishes.reason:
             attempt.start()
-        problem = ""
+        problem, name, since_s = "", self.seat.first.group, time.monotonic()
         while not (wishes.reason or attempt.ended or problem):
+            self._kin.turns.note_wait(name, since_s, bool(self.ledger.open))
             with contextlib.suppress(Empty):
                 self._nudges.get(timeout=TICK_S)
             problem = attempt.overdue(self._deadline.called_s if self.ledger.open else None, due_s)
-        self._kin.turns.leave(self.seat.first.group)
+        self._kin.turns.leave(name)
         if attempt.admission and not wishes.reason:
             self._resume(attempt.admission, attempt.joiner.contact_s)
         else:

@@ -346,9 +346,13 @@ class Group:
         stem = subgroup_stem(self._channel.seat.first, self.generation)
         group = f"{stem}.{digest}.{self._subgroup_counts[digest]}"
         channel, timeout_s = self._channel, _read_timeout(timeout_s)
+        had_failed = channel.failure  # which need not concern the subgroup
         try:
             return self._open_subgroup(
-                group, chosen, timeout_s, lambda: channel.failure_of_messages
+                group,
+                chosen,
+                timeout_s,
+                lambda: None if had_failed else channel.failure_of_messages,
             )
         except BaseException as error:  # it stands for the call that was to be made there
             channel.ledger.note_raised(inf)
@@ -554,8 +558,10 @@ class Group:
         """Wait for calls in flight, then leave this group and its subgroups."""
         was_open, self._closed = not self._closed, True
         _open_groups.discard(self)
+        has_failed = self._pairs.is_stopping or self._channel.is_near_a_failure
         self._pairs.close()
-        if was_open and self.can_reform and "/" in self._request.group:
+        is_owed = has_failed or self._pairs.doubts()
+        if is_owed and was_open and self.can_reform and "/" in self._request.group:
             self._descendants.bequeath(self._request.group, self._pairs)
         for subgroup in self._subgroups:
             subgroup.close()

@@ -81,7 +81,7 @@ class Pairs:
         self.numbered = self._posted = 0  # of the transfers
         self.numbers = itertools.count(1)
         self.met, self._standing = channel.ledger.met, standing
-        self._settled = False
+        self._settled = self._was_ended = False
         self._lost: set[int] = set()  # those that failed and do not count
         self._unfinished: set[int] = set()
         self._doubts: dict[Message, Transfer] = {}
@@ -205,7 +205,14 @@ class Pairs:
         counted = [m for m, step in asked if m and step is not None and m.number <= step]
         if all(step is not None for _, step in asked):
             self.settle(counted)
-        return self.unreceived(counted)
+        messages = tuple(Unreceived(*each) for each in self.unreceived(counted))
+        for each in messages:
+            each.subgroup = self.group
+        return messages
+
+    @property
+    def is_stopping(self) -> bool:
+        return self._was_ended or bool(self.failure)
 
     @property
     def has_unreceived(self) -> bool:
@@ -243,6 +250,7 @@ class Pairs:
             self._end_all(reason, Failure(reason, self._channel.unreachable))
 
     def _end_all(self, reason: str, told: Failure) -> None:
+        self._was_ended = True
         if self._has_work:
             self._hand_over(lambda: self._stop(reason, told))
         elif not self.failure and self._pid == os.getpid():
@@ -252,9 +260,7 @@ class Pairs:
     def _tell_agent(self, told: Failure) -> None:
         """Rule 4."""
         own = self._channel.seat.identity
-        ending = ipc.EndMessages(
-            self._family, own.ranks[:1], shorten(ABORTED + told.reason), *told[1:]
-        )
+        ending = ipc.EndMessages(self._family, own.ranks, shorten(ABORTED + told.reason), *told[1:])
 
         def reconnect() -> None:
             with contextlib.suppress(CollectiveError):

@@ -14,18 +14,23 @@ from timeweave.client.pending import Notifier, Receipt
 from timeweave.errors import CollectiveError
 
 if TYPE_CHECKING:
+    from timeweave.client.group import Group
     from timeweave.client.pairs import Pairs
     from timeweave.client.route import Failure
 
 CHECK_S = 0.25
 
 
-class Unreceived(NamedTuple):
-    """A message whose send counts, and which no receive took before the group failed."""
-
+class _Message(NamedTuple):
     source: int  # a launch id
     tag: int
     data: bytes
+
+
+class Unreceived(_Message):
+    """A message whose send counts, and which no receive took before the group failed."""
+
+    subgroup: Group | None = None  # the closed one that it was sent in, if not the reforming group
 
 
 class Transfer(Notifier):

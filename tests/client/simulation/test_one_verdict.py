@@ -119,7 +119,8 @@ def test_a_random_order_of_reforms_gives_one_verdict(seed):
     assert nested.run_story(seed)
 
 
-def test_a_parents_reform_hands_over_what_a_closed_subgroup_has_set_aside():
+@pytest.mark.parametrize("fails", [True, False])
+def test_a_parents_reform_hands_over_what_a_failure_left_in_a_closed_subgroup(fails):
     def work(group):
         with group.subgroup(range(2)) as part, part.subgroup(range(2)) as inner:
             for tag in 1, 2:
@@ -127,11 +128,18 @@ def test_a_parents_reform_hands_over_what_a_closed_subgroup_has_set_aside():
                     inner.send(np.array([tag], np.uint8), 0, tag)
                 elif tag == 2:
                     inner.recv(np.zeros(1, np.uint8), 1, tag)
-        return group.reform().unreceived, group.reform().unreceived
+            group.barrier()
+            if fails:
+                with pytest.raises(CollectiveError):
+                    group.abort() if group.rank else None
+                    group.barrier()
+        messages = group.reform().unreceived
+        assert all(each.subgroup is inner for each in messages)
+        return messages, group.reform().unreceived
 
     with staged(2) as stage:
         found = stage.results(stage.launch(work, range(2)))
-    assert found == [(((1, 1, b"\x01"),), ()), ((), ())]
+    assert found == [(((1, 1, b"\x01"),) * fails, ()), ((), ())]
 
 
 @pytest.mark.parametrize("told", [(), ("h0",), ("h1",), ("h0", "h1")])

@@ -110,11 +110,11 @@ def test_an_agent_that_is_killed_during_a_restart_does_not_hold_up_the_reform():
         assert stage.results(programs[:1], within_s=12) == [(0, 1, 3, 4)]
 
 
-def test_idle_subgroups_resume_a_few_at_a_time():
+def test_idle_subgroups_resume_a_few_at_a_time(monkeypatch):
     """Each rank has made them in another order. In the end, they need no controller."""
 
     def work(group):
-        names = [str(number) for number in range(40)]
+        names = [str(number) for number in range(36)]
         Random(group.rank).shuffle(names)
         parts = dict(sorted((name, group.subgroup(range(3), name)) for name in names))
         for part in parts.values():
@@ -122,13 +122,14 @@ def test_idle_subgroups_resume_a_few_at_a_time():
         stage.sleep(due_s - stage.kernel.now())
         return all(part.barrier() for part in parts.values())
 
+    monkeypatch.setattr(turns, "AT_ONCE", 2)
     with staged(3) as stage:
-        due_s = stage.kernel.now() + 50
+        due_s = stage.kernel.now() + 60
         programs = stage.launch(work, range(3))
-        stage.kernel.run(15)
+        stage.kernel.run(25)
         stage.cluster.restart_agent("h1", away_s=15)
         stage.kernel.run(14)
-        assert len(stage.cluster.term.rendezvous._meetings) < 40
+        assert len(stage.cluster.term.rendezvous._meetings) < 36
         stage.kernel.run(15)
         stage.cluster.term.die()
         assert stage.results(programs) == [True] * 3
@@ -165,3 +166,27 @@ def test_a_label_that_came_with_the_commit_reaches_a_rank_that_missed_it(monkeyp
     with staged(3) as stage:
         programs = stage.launch(lambda group: group.barrier().fallback, range(3))
         assert stage.results(programs) == [True] * 3
+
+
+@pytest.mark.parametrize("blocker", ["listener", "unmade"])
+def test_those_that_wait_for_long_do_not_keep_the_rest_from_resuming(blocker, monkeypatch):
+    def work(group):
+        if group.rank == 3 and blocker == "listener":
+            group.irecv(np.zeros(1), tag=9)
+        elif group.rank == 3:
+            for _ in range(6):
+                group.subgroup(range(4))
+        for pause_s in 0, 33:
+            stage.sleep(pause_s)
+            if group.rank >= 2:
+                group.send(np.zeros(1), 2) if group.rank == 3 else group.recv(np.zeros(1), 3)
+        return True
+
+    monkeypatch.setattr(turns, "AT_ONCE", 2)
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4))
+        stage.kernel.run(10)
+        stage.cluster.restart_agent("h3", away_s=1)
+        stage.kernel.run(20)
+        stage.cluster.term.die()
+        assert stage.results(programs) == [True] * 4
