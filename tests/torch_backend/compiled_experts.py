@@ -9,6 +9,7 @@ import traceback
 from datetime import timedelta
 from functools import partial
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -319,6 +320,21 @@ def eager_once_warmed_up(group):
         return torch.compiler.set_stance("eager_on_recompile")(lambda x: run(x))
 
     check(group, model, prepare, frozen=True)
+
+
+@case
+def placements_that_are_not_plain_numbers(group):
+    def layer(x, where):
+        rows, ids, _, route = experts.dispatch(x, chosen, x, by_expert=True, group=group, **where)
+        return experts.combine(rows * ids[:, None], route)
+
+    ranks, chosen = np.array([1, 0, 0, 1]), torch.arange(4)[:, None]
+    placements = [{"placement": form(ranks)} for form in (np.array, torch.tensor, list)]
+    for where in *placements, {"num_experts": np.int64(4)}:
+        torch.compiler.reset()
+        x = torch.ones(4, 1, requires_grad=True)
+        (y := compiled(layer, fullgraph=False)(x, where)).sum().backward()
+        assert (y == chosen).all() and (x.grad == chosen).all()
 
 
 @case

@@ -29,6 +29,7 @@ CASES = [
     "checkpoint_that_only_one_rank_can_compile",
     "repeated_call_never_pairs_with_a_new_one",
     "eager_once_warmed_up",
+    "placements_that_are_not_plain_numbers",
     "rank_whose_empty_inputs_need_no_gradient",
     "compiled_autograd",
     "forward_mode_is_refused",

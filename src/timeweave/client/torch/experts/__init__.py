@@ -19,6 +19,7 @@ from timeweave.client.torch.experts.operators import RECORDING
 from timeweave.client.torch.experts.ordering import kept
 from timeweave.client.torch.experts.tracing import (
     eager_form,
+    hides_values,
     is_graph_input,
     is_traced,
     leaves_graph,
@@ -128,7 +129,7 @@ def _dispatch(
             table.count,
             None if placement is None else table.ranks[:-1].tolist(),
         )
-    if leaves_graph(asks := must_ask(x, weights)):
+    if leaves_graph(asks := must_ask(x, weights)) or hides_values(num_experts, placement):
         return _eager_dispatch(x, ids, weights, num_experts, placement, by_expert, group)
     count = len(placement) if num_experts is None else num_experts
     own = count // group.size() if placement is None else list(placement).count(group.rank())

@@ -36,6 +36,14 @@ def leaves_graph(asks: bool) -> bool:
     return is_dynamo_compiling() and _leaves_graph(asks, torch.is_grad_enabled())
 
 
+def hides_values(number: Any, numbers: Any) -> bool:
+    """Dynamo takes numpy's arrays and integers for tensors, whose values it cannot see."""
+    if not is_dynamo_compiling():
+        return False
+    given = [number, *numbers] if isinstance(numbers, (list, tuple, range)) else [number, numbers]
+    return not all(each is None or isinstance(each, int) for each in given)
+
+
 def eager_form(function: Callable[..., Any]) -> Callable[..., Any]:
     """For leaving a graph. From now on `function` is traced into its caller's, or not at all.
 
