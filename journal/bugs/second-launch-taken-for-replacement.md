@@ -1,0 +1,11 @@
+# A second launch's first ranks are taken for replacements
+
+**Open, and no fix is possible with what a process knows.** A model found it while it fixed [another bug](waiting-launch-evicts-running-one.md).
+
+**How it shows.** A launch has lost some ranks, and calls `reform(admit=True)`. Of a second launch with the same name and size, only those
+ranks have started. They are admitted.
+
+**Why.** Such a process has the name, size and rank that a replacement has, and a replacement may be on any host. The scheduler's own ids
+do not help, since a replacement may come from another `srun` too. The manual forbids two running launches to share a name.
+
+**Test.** `test_the_first_rank_of_a_second_launch_is_not_taken_for_a_replacement` in `tests/client/simulation/test_open_bugs.py`, which is expected to fail.
