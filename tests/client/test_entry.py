@@ -1,5 +1,6 @@
 """A signal that comes during `a @ b` is handled only as the next function begins."""
 
+import contextlib
 import ctypes
 import signal
 from collections import defaultdict
@@ -28,10 +29,6 @@ def interrupt(signals, call, *arguments):
     assert any("timeweave/client" in str(each.path) for each in raised.traceback[1:])
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="it lands before the call's `try`")
-
-
-@OPEN
 @pytest.mark.parametrize("name", ["all_to_all", "start.all_to_all", "start.all_reduce", "send"])
 def test_a_call_that_is_interrupted_as_it_begins_does_not_count(agent, state, signals, name):
     out, data = buffers()
@@ -41,12 +38,12 @@ def test_a_call_that_is_interrupted_as_it_begins_does_not_count(agent, state, si
     assert reform(agent, state, -1)[0].counted is False
 
 
-@OPEN
 @pytest.mark.parametrize("name", ["wait", "join"])
 @pytest.mark.parametrize("is_message", [False, True])
 def test_so_is_a_wait(agent, state, signals, name, is_message):
     out, data = buffers()
     pending = agent.group.irecv(out, 0) if is_message else agent.group.start.all_to_all(out, data)
     interrupt(signals, getattr(pending, name))
-    agent.send(ipc.Failed("host b is dead"))
+    with contextlib.suppress(BrokenPipeError):  # it has aborted, and hung up
+        agent.send(ipc.Failed("host b is dead"))
     assert reform(agent, state, -1)[0].counted is False

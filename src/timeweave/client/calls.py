@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Hashable
+from functools import wraps
 from math import inf
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar, cast
 
 import numpy as np
 
@@ -17,10 +18,32 @@ from timeweave.client.arguments import (
     views_of,
 )
 from timeweave.client.channel import Channel
+from timeweave.client.entry import tries_from_entry
 from timeweave.client.newcomer import Standing
 from timeweave.client.pending import Pending
 from timeweave.client.programs import Compiler
 from timeweave.errors import CollectiveError, InputError
+
+F = TypeVar("F", bound=Callable[..., Pending])
+
+
+def _noted(method: F) -> F:
+    """For an exception that lands before `_start` can catch it."""
+
+    @wraps(method)
+    @tries_from_entry
+    def noted(self: Calls, /, *arguments: Any, _before: Any = inf, **keywords: Any) -> Pending:
+        try:
+            _before = self._channel.ledger.whole_step
+            return method(self, *arguments, **keywords)
+        except BaseException as error:
+            channel = self._channel
+            channel.ledger.note_raised(channel.ledger.step_since(_before))
+            if not channel.failure:
+                channel.abort(f"was interrupted by {type(error).__name__}")
+            raise
+
+    return cast(F, noted)
 
 
 class Calls:
@@ -37,27 +60,33 @@ class Calls:
         self._channel, self._standing = channel, standing
         self._size, self._ranks = channel.seat.membership.size, channel.seat.ranks
 
+    @_noted
     def all_to_all(
         self, out: Arrays, data: Arrays, out_counts: Any = None, in_counts: Any = None
     ) -> Pending:
         return self._start(Compiler.all_to_all, out, data, out_counts, in_counts)
 
+    @_noted
     def all_gather(self, out: Arrays, data: Arrays) -> Pending:
         return self._start(Compiler.all_gather, out, data)
 
+    @_noted
     def reduce_scatter(
         self, out: Arrays, data: Arrays, op: str = "sum", reproducible: bool = False
     ) -> Pending:
         return self._start(Compiler.reduce_scatter, out, data, _plain(op), reproducible)
 
+    @_noted
     def all_reduce(
         self, out: Arrays, data: Arrays, op: str = "sum", reproducible: bool = False
     ) -> Pending:
         return self._start(Compiler.all_reduce, out, data, _plain(op), reproducible)
 
+    @_noted
     def broadcast(self, buffer: Arrays, root: int = 0) -> Pending:
         return self._start(Compiler.broadcast, (), buffer, root)
 
+    @_noted
     def barrier(self) -> Pending:
         return self._start(Compiler.barrier, (), ())
 

@@ -26,6 +26,7 @@ from timeweave.client.bell import Shielded
 from timeweave.client.calls import Calls
 from timeweave.client.channel import FORKED, Channel
 from timeweave.client.descendants import Descendant, Descendants
+from timeweave.client.entry import tries_from_entry
 from timeweave.client.environment import Identity, identify
 from timeweave.client.errors_met import Book, Elsewhere, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
@@ -77,14 +78,16 @@ def _one_verdict(
     moves_tokens = call.__name__ in ("dispatch", "combine")
 
     @functools.wraps(call)
-    def guarded(group: Group, /, *arguments: P.args, **keywords: P.kwargs) -> T:
-        steps_before, messages_before = group._channel.ledger.whole_step, group._pairs.numbered
+    @tries_from_entry
+    def guarded(group: Group, /, *arguments: Any, _before: Any = (inf, inf), **keywords: Any) -> T:
         try:
+            _before = group._channel.ledger.whole_step, group._pairs.numbered
             result = call(group, *arguments, **keywords)
             if moves_tokens:  # no exception can land between here and the caller
                 group._channel.ledger.unreturned = {}
             return result
         except BaseException as error:
+            steps_before, messages_before = _before
             if call.__name__.endswith(("send", "recv")):
                 group._pairs.note_raised(messages_before, call.__name__.endswith("recv"))
             else:

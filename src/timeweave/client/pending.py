@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from math import inf
 from typing import TYPE_CHECKING, Any, Self
 
+from timeweave.client.entry import tries_from_entry
 from timeweave.client.errors_met import Way
 from timeweave.errors import CollectiveError
 
@@ -119,6 +120,7 @@ class Pending(Notifier):
         self._note_look()
         return outcome
 
+    @tries_from_entry
     def wait(self) -> Receipt:
         """Block until the call ends. Raises CollectiveError; Ctrl-C aborts the group."""
         try:
@@ -137,6 +139,7 @@ class Pending(Notifier):
                 self._channel.ledger.note_raised(self.step)
             raise
 
+    @tries_from_entry
     def join(self, timeout_s: float | None = None) -> bool:
         """Block until the call ends, well or badly. False if it has not after `timeout_s`."""
         try:

@@ -9,6 +9,7 @@ import numpy as np
 
 from timeweave.client.arguments import poison
 from timeweave.client.bell import Bell
+from timeweave.client.entry import tries_from_entry
 from timeweave.client.errors_met import Way
 from timeweave.client.pending import Notifier, Receipt
 from timeweave.errors import CollectiveError
@@ -66,9 +67,14 @@ class Transfer(Notifier):
         """Why it failed; None if it succeeded or is still running."""
         return outcome if isinstance(outcome := self._look(), CollectiveError) else None
 
+    @tries_from_entry
     def wait(self) -> Receipt:
         """Block until it ends. Raises CollectiveError; Ctrl-C aborts the group."""
-        self.join()
+        try:
+            self.join()
+        except BaseException:
+            self._pairs.note_raised_at(self.number)
+            raise
         if isinstance(self.outcome, Receipt):
             return self.outcome
         assert self.outcome
@@ -76,6 +82,7 @@ class Transfer(Notifier):
             self._pairs.note_raised_at(self.number)
         raise self.outcome
 
+    @tries_from_entry
     def join(self) -> None:
         """Block until it ends, well or badly. The arrival timeout counts from now."""
         try:
