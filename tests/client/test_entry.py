@@ -38,6 +38,11 @@ def test_a_call_that_is_interrupted_as_it_begins_does_not_count(agent, state, si
     assert reform(agent, state, -1)[0].counted is False
 
 
+def test_so_is_the_making_of_a_subgroup(agent, state, signals):
+    interrupt(signals, agent.group.subgroup, [0, 1])
+    assert reform(agent, state, -1)[0].counted is False
+
+
 @pytest.mark.parametrize("name", ["wait", "join"])
 @pytest.mark.parametrize("is_message", [False, True])
 def test_so_is_a_wait(agent, state, signals, name, is_message):

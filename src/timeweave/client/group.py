@@ -332,6 +332,7 @@ class Group:
         like = np.broadcast_to(np.empty((), dtype), shape)
         return allocate(like.nbytes).view(dtype).reshape(like.shape)
 
+    @tries_from_entry
     def subgroup(
         self, ranks: Iterable[int], name: str = "", arrival_timeout_s: float | None = None
     ) -> Group | None:
@@ -339,6 +340,17 @@ class Group:
 
         It waits for nobody, and only its members need call. It fails and reforms on its own.
         """
+        try:
+            return self._subgroup(ranks, name, arrival_timeout_s)
+        except (CollectiveError, InputError, TypeError):
+            raise
+        except BaseException as interruption:
+            self._lose_subgroup(interruption)
+            raise
+
+    def _subgroup(
+        self, ranks: Iterable[int], name: str, arrival_timeout_s: float | None
+    ) -> Group | None:
         self._check_process()
         timeout_s = self.arrival_timeout_s if arrival_timeout_s is None else arrival_timeout_s
         chosen = {self.members[read_rank("a subgroup's rank", rank, self.size)] for rank in ranks}
@@ -357,11 +369,15 @@ class Group:
                 timeout_s,
                 lambda: None if had_failed else channel.failure_of_messages,
             )
-        except BaseException as error:  # it stands for the call that was to be made there
-            channel.ledger.note_raised(inf)
-            channel.abort(f"could not make a subgroup: {str(error) or type(error).__name__}")
-            self._pairs.interrupt(error)
+        except (CollectiveError, InputError) as error:
+            self._lose_subgroup(error)
             raise
+
+    def _lose_subgroup(self, error: BaseException) -> None:
+        """It stands for the call that was to be made there."""
+        self._channel.ledger.note_raised(inf)
+        self._channel.abort(f"could not make a subgroup: {str(error) or type(error).__name__}")
+        self._pairs.interrupt(error)
 
     def _check_process(self) -> None:
         if os.getpid() != self._pid:
