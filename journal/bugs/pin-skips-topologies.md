@@ -7,6 +7,8 @@ regression of [following cables more strictly](returning-cable-followed-by-place
 
 **Fix.** The last 32 topologies are kept, and a pin or a rollback follows parallel cables through each in turn.
 
+**Then.** The tester found that a carried or uploaded version still leapt. Each now records the topology that it was verified on.
+
 **Wrong guess.** I had known of the leap, and taken it for too rare to be worth those files.
 
 **Limit.** From further back, the first step is still a leap.

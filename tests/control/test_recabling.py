@@ -162,6 +162,20 @@ def test_a_pin_follows_its_cable_through_each_topology_in_turn(service, added):
     assert settled(service).pinned and list(map(bool, carried(service))) == [True, False]
 
 
+def test_so_does_a_version_that_was_itself_carried_over(service):
+    def with_spare(topology):
+        return replace(topology, hosts=(*topology.hosts, Host("spare", 0)))
+
+    apply(service, rated(25))
+    pinned(service)
+    apply(service, with_spare(rated(25)))
+    version = settled(service).version
+    for rates in ((50,), (50, 25)):
+        apply(service, with_spare(rated(*rates)))
+    service.command("schedule", "rollback", version)
+    assert list(map(bool, carried(service))) == [True, False]
+
+
 def test_a_pin_is_set_aside_when_another_cable_takes_the_place_of_its_own(service):
     apply(service, bundle(*"AB"))
     version = pinned(service)

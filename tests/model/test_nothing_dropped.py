@@ -127,6 +127,9 @@ def test_other_text_is_reported(run):
         (" ", ["{columns} 0 1 2 3", "{rows}"]),
         (" ", ["{columns}Rank 0 1 2 3", "rank"]),
         (" ", ["0 1 2 3", "{rows}"]),
+        (",", ["{rows}_rank\\{columns}_rank,0,1,2,3"]),
+        (",", ["{rows} rank / {columns} rank,0,1,2,3"]),
+        (",", ["{columns}_server,0,1,2,3", "{rows}_global_rank"]),
     ],
 )
 def test_a_pivot_is_refused_if_the_names_of_its_axes_say_that_rows_receive(tmp_path, mark, heading):

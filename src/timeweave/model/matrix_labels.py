@@ -78,6 +78,10 @@ def require_senders_in_rows(
     if not (all_say(_SENDER, rows) or all_say(_RECEIVER, columns)):
         side, other = _side_named(corner), _side_named(below)
         turned |= other == _RECEIVER or (side == _SENDER and other == "")
+        turned |= list(map(_side_named, re.split(r"[/\\]", corner, maxsplit=2))) == [
+            _RECEIVER,
+            _SENDER,
+        ]
         require(
             side != _RECEIVER or other is not None,
             f"its corner {corner[:80]!r} says that rows receive, but a row must be a sender; turn "
@@ -93,6 +97,7 @@ def _side_named(text: str) -> str | None:
     """By an axis's name, such as `dst_rank` or `FromHost`. Empty for `rank`; None if it is none."""
     for side, more in (("", ""), (_SENDER, "|send|tx"), (_RECEIVER, "|recv|receive|rx|target")):
         name = rf"\W*({_AXIS})?[\W_]*({side}{more})s?[\W_]*({_AXIS})?\W*"
+        name += rf"|\W*({side}{more})_\w+\W*" * bool(side)
         if text.strip() and re.fullmatch(name, text[:MAX_NAME_LENGTH], re.I):
             return side
     return None

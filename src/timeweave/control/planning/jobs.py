@@ -137,7 +137,7 @@ class Jobs:
         if self._has_carried(name, old.version):
             return self._keep_pin(name, change, as_previous)
         old = next((it for it in self._assignments.plans_with(old.version) if it.job == name), old)
-        task = await carrying(catalog, self._cluster, old.version, old.basis)
+        task = await carrying(catalog, self._cluster, old.version, old.topology, old.basis)
         matrix = await catalog.blobs.get(old.demand.matrix) if old.demand.matrix else b""
         carried = await self._in_worker(task, tasks.Carried)
         checked = tasks.Checked(carried.facts, old.demand, matrix)
@@ -157,7 +157,8 @@ class Jobs:
             if topology != self._cluster.file:
                 raise Refused("the topology changed while the schedule was being verified", 409)
             demand, stamp = checked.demand, self._catalog.stamp()
-            yield Plan(version, demand, None, checked.facts, "", len(schedule), stamp)
+            plan = Plan(version, demand, None, checked.facts, "", len(schedule), stamp)
+            yield replace(plan, verified_on=topology)
 
     def _holder_of(self, plan: Plan) -> str:
         """Jobs with the same workload are given one version, which names only the first."""

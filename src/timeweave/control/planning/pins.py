@@ -25,15 +25,15 @@ RETRY_S = 5.0
 
 
 async def carrying(
-    catalog: Catalog, cluster: ClusterState, version: str, basis: Basis | None
+    catalog: Catalog, cluster: ClusterState, version: str, since: str, basis: Basis | None
 ) -> tasks.Carry:
-    """To the topology of this moment."""
+    """From the topology with the file `since` to that of this moment."""
     text, files = cluster.text, cluster.settings.files
     task = tasks.Carry(await catalog.blobs.get(version), text, basis)
-    if basis:
-        later = list(takewhile(basis.topology.__ne__, reversed(files)))
+    if since:
+        later = list(takewhile(since.__ne__, reversed(files)))
         with contextlib.suppress(Lost, NoSuchBlob):  # earlier releases did not keep them
-            task.pinned_on = await catalog.blobs.get(basis.topology)
+            task.pinned_on = await catalog.blobs.get(since)
             task.since = [await catalog.blobs.get(file) for file in later[:0:-1]]
     return task
 
@@ -70,7 +70,8 @@ class Pins:
         catalog, file = self._catalog, self._cluster.file
         pinned = catalog.plans[pin.plan]
         try:
-            task = await carrying(catalog, self._cluster, pinned.version, pin.basis)
+            since = pin.basis.topology
+            task = await carrying(catalog, self._cluster, pinned.version, since, pin.basis)
             carried = await self._pool.run(task, tasks.Carried, CARRY_LIMIT_S)
             basis = replace(carried.basis, topology=file)
             if not carried.schedule:
@@ -80,7 +81,7 @@ class Pins:
                 size_bytes = len(carried.schedule)
                 plan = replace(pinned, version=version, basis=None, facts=carried.facts)
                 if self._unsettled(name) == pin:
-                    catalog.plans[plan.key] = replace(plan, size_bytes=size_bytes)
+                    catalog.plans[plan.key] = replace(plan, size_bytes=size_bytes, verified_on=file)
                     self._record(name, pin, Fit(plan.key, basis))
         except TimeweaveError as error:
             log.warning("pin set aside", extra={"job": name, "error": str(error)})

@@ -192,9 +192,7 @@ class Catalog:
         named.update(it.demand.matrix for job in self.jobs.values() for it in job.accepted)
         named.update(job.pin.basis.topology for job in self.jobs.values() if job.pin)
         for plan in self.plans.values():
-            named.update(
-                (plan.version, plan.demand.matrix, plan.basis.topology if plan.basis else "")
-            )
+            named.update((plan.version, plan.demand.matrix, plan.topology))
         for key in {entry.key for entry in listed} - set(map(blob_key, named)):
             self.write(key, None)
 

@@ -153,6 +153,11 @@ class Plan(msgspec.Struct, frozen=True, dict=True):
     published_at: float  # from `Catalog.stamp`, as is a job's `submitted_at`
     rough: bool = False  # planned in haste, and slower methods have yet to try to beat it
     acknowledged: bool = False  # a person or script was told its version, so it is kept for longer
+    verified_on: str = ""  # with no basis: the topology's file, unless an earlier release wrote it
+
+    @property
+    def topology(self) -> str:
+        return self.basis.topology if self.basis else self.verified_on
 
     @cached_property
     def key(self) -> str:
