@@ -10,6 +10,7 @@ from benchmarks import clusters
 from benchmarks.simulated import Scene, simulate
 from timeweave.model.groups_file import GroupsEntry, mix_of
 from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.protocol.send.ceilings import among
 
 HOSTS = tuple(Host(f"h{number}") for number in range(4))
 PORTS = tuple(Link(it.name, "s", 100, max_gbps=10 if it.name == "h3" else None) for it in HOSTS)
@@ -57,3 +58,8 @@ def test_so_do_the_short_steps_of_many_groups():
     assert simulate(Scene(mix, 6, slowdown=SLOWDOWN, gap_s=0, call_spread_s=0), note).ok
     rate = np.sum(carried[2:], axis=0).max() / (ends_s[-1] - ends_s[1])
     assert 0.7 < rate / (STAR.ceiling[6] / SLOWDOWN) < 1.15
+
+
+def test_idle_groups_leave_a_lone_step_its_hosts_part():
+    assert among({0: 0.001}, crowd=200, hosts=16, open_here=1) == {0: 0.016}
+    assert among({0: 0.001}, crowd=200, hosts=16, open_here=50) == {0: 0.2}

@@ -51,7 +51,8 @@ class Step:
         least = 1 / max(tuning.LONGEST_PACE_S, tuning.LONGEST_PACE_RATIO * self.planned_s)
         lead, speed = 1.0 if compiled.brief else lead, max(speed, least)
         if ceilings := compiled.ceilings:
-            ceilings = among(ceilings, flow.party.steering.crowd)
+            crowd, hosts = flow.party.steering.crowd, len(self.topology.hosts)
+            ceilings = among(ceilings, crowd, hosts, sender.open_count + 1)
             self._began_s = sender.now()
             opening = compiled.share, lead, speed, self._began_s
             lead, speed = sender.debts.opening(ceilings, *opening)

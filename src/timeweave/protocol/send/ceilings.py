@@ -42,10 +42,15 @@ def own_times(choices: Choices, sends: np.ndarray, planned: np.ndarray) -> Times
     return _times(choices, links, own[links] * senders[links].clip(max=len(choices.nodes) - 1))
 
 
-def among(times: Times, crowd: int) -> Times:
-    """When so many groups divide the links. Most may be idle, which must not fail a step."""
+def among(times: Times, crowd: int, hosts: int, open_here: int) -> Times:
+    """When so many groups divide the links. Most may be idle, which must not fail a step.
+
+    However many there are, it is enough that each host's open steps keep to one host's part.
+    """
     longest_s = max(*times.values(), 1e-9)
-    parts = min(crowd, max(ALWAYS_COUNTED, tuning.LONGEST_PACE_S / longest_s))
+    parts = min(
+        crowd, max(ALWAYS_COUNTED, min(hosts * open_here, tuning.LONGEST_PACE_S / longest_s))
+    )
     return {link: time_s * parts for link, time_s in times.items()}
 
 

@@ -58,6 +58,10 @@ class Sender:
     def idle(self) -> bool:
         return not self._open
 
+    @property
+    def open_count(self) -> int:
+        return len(self._open)
+
     def choices(self, part: Slice) -> Choices:
         version = part.summary.version
         if version not in self._choices or self._choices[version].part is not part:

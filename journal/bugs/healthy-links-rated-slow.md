@@ -1,0 +1,18 @@
+# `status` and `why` name healthy links under a large gather or sum (open)
+
+Found by the project's own benchmarks. At real speed, a lone reduce-scatter on 32 simulated hosts gets 11 to 20 healthy links rated at 0.54 to 0.9 within ten
+steps, and they stay so. `training` on 256 hosts had 59. An all-to-all has none.
+
+**Cause.** A tree's sends wait for each other, and so leave in bursts. A full port then has queues and losses, and yet idles in between. It looks busy, and delivers
+less than its pace asks, which is the coordinator's sign of a slow link. At that speed a frame's own time is below the hosts' noise, so nothing clears it.
+
+**Tried.** A link that is really the limit should never be idle, so we asked that every frame of three rounds has waited at it.
+
+| Rule | Healthy links named, on three seeds | Why it lost |
+|---|---|---|
+| For the estimate to fall | 1, 3, 3 | Some are still named. It was not run on slow links, as the next row showed the flaw |
+| Only for the controllers to hear of a fall to over half | 0, 0, 2 | Uplinks that really had 60% and 85% were never named: senders' reflexes keep their queues short |
+
+**To try.** The coordinator does not know which of a host's frames were held back by the tree and not by a window. Reports could say so, and `offered` leave those out.
+
+**Test.** `tests/simulated/test_healthy_links.py`, which is expected to fail.
