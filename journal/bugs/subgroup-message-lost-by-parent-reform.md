@@ -7,12 +7,13 @@ reformed its parent, as the manual says. `unreceived` was empty.
 
 **Cause.** A reform handed over only its own group's messages.
 
-**Fix.** A subgroup that is closed after a failure leaves its messages to the next reform of any parent, which hands them over and settles those in doubt. Since
+**Fix.** A closed subgroup leaves its messages to the next reform of any parent, which hands them over and settles those in doubt. Since
 one end may reform the subgroup and the other only a parent, a subgroup's route has its verdict stored in
 [its own record](parent-overrules-subgroup-reform.md). A subgroup that is still open keeps its messages for its own reform.
 
 **A bug that it caused.** At first every closed subgroup did so. A tester found that a program which takes only the first of several answers then
-grew without bound, and was later handed them as its parent's. So it takes a failure, and each message names its subgroup.
+grew without bound, and was later handed them as its parent's. So it takes a failure, and each message names its subgroup. Asking for one
+at the close lost messages again, where the error had come in a sibling. Now a subgroup that closes in order keeps them until the program goes on.
 
 **Cost.** A write to the store for each of a subgroup's routes in doubt. A message that nobody received stays in memory until a parent reforms.
 

@@ -49,19 +49,34 @@ class Descendants:
         self._known: dict[Descendant, None] = {}  # oldest first
         self._tidy_at = 2 * MAX_ENDED
         self._closed: dict[Pairs, str] = {}  # with the names of their groups
+        self._in_order: dict[Pairs, int] = {}  # those that had not failed: parents' calls then
 
-    def bequeath(self, group: str, pairs: Pairs) -> None:
-        """A closed subgroup cannot reform, so a parent must settle and hand over its messages."""
+    def bequeath(self, group: str, pairs: Pairs, has_failed: bool) -> None:
+        """A closed subgroup cannot reform, so a parent must settle and hand over its messages.
+
+        One that has not failed may be closed on the way to a reform. But if the program makes
+        another subgroup, or calls in a parent, it has done with those messages.
+        """
         if pairs.has_unreceived or pairs.doubts():
             self._closed[pairs] = group
+            if not (has_failed or pairs.doubts()):
+                self._in_order[pairs] = pairs.parents_calls
             self.forget([e for e in self._closed.copy() if not e.has_unreceived][:-MAX_ENDED])
 
     def closed_below(self, group: str) -> list[Pairs]:
+        self.forget([e for e, calls in self._in_order.copy().items() if e.parents_calls > calls])
         return [each for each, name in self._closed.copy().items() if name.startswith(f"{group}/")]
+
+    def was_in_order(self, pairs: Pairs) -> bool:
+        return pairs in self._in_order
+
+    def note_subgroup(self) -> None:
+        self.forget(list(self._in_order))
 
     def forget(self, settled: Iterable[Pairs]) -> None:
         for each in settled:
             self._closed.pop(each, None)
+            self._in_order.pop(each, None)
 
     def add(self, descendant: Descendant) -> None:
         self._known[descendant] = None

@@ -187,6 +187,7 @@ class Group:
         seat.arrival_timeout_s = timeout_s
         self._joiner.enter(agent)
         self._subgroup_counts: Counter[str] = Counter()
+        self._had_failed = False  # before a reform closed it
         self.generation = seat.first.generation - answer.resumptions
         self.members, self.ranks, self.newcomers = seat.members, seat.ranks, answer.newcomers
         self.hosts = tuple(member.host for member in seat.first.members for _ in member.ranks)
@@ -358,6 +359,7 @@ class Group:
             return None
         digest = hashlib.sha256(msgspec.json.encode([name, sorted(chosen)])).hexdigest()[:12]
         self._subgroup_counts[digest] += 1
+        self._descendants.note_subgroup()
         stem = subgroup_stem(self._channel.seat.first, self.generation)
         group = f"{stem}.{digest}.{self._subgroup_counts[digest]}"
         channel, timeout_s = self._channel, _read_timeout(timeout_s)
@@ -467,6 +469,7 @@ class Group:
     def _ask_to_reform(self, has_state: bool | None, **options: object) -> Admission:
         old, pairs = self._channel, self._pairs
         departure = old.departure if old.failure else Departure.EXITED  # of its own accord
+        self._had_failed |= bool(old.failure_of_messages or pairs.failure)
         pairs.close()
         old.close()
         blames = (
@@ -519,7 +522,8 @@ class Group:
             self._pairs.settle(answer.messages)
         unreceived = self._pairs.unreceived(answer.messages)
         for orphan in self._orphans:
-            unreceived += orphan.settle_by(answer.subgroup_steps)
+            if self._follows_a_failure(answer) or not self._descendants.was_in_order(orphan):
+                unreceived += orphan.settle_by(answer.subgroup_steps)
         counted, result = self._counted(), self._result(settled_step)
         self._forget_failures()
         self._enter(agent, answer, old.seat.arrival_timeout_s)
@@ -530,6 +534,12 @@ class Group:
         step, rejoined = seat.first.committed_step, seat.is_newcomer
         settled = self.members, self.generation, step, counted, rejoined, answer.newcomers
         return Reformed(*settled, result, unreceived)
+
+    def _follows_a_failure(self, answer: Answer) -> bool:
+        assert answer.membership
+        old, kept = self._channel, {r for each in answer.membership.members for r in each.ranks}
+        has_lost = not kept.difference(answer.newcomers).issuperset(self.members)
+        return has_lost or old.ledger.met.has_seen or self._had_failed
 
     def _counted(self) -> bool:
         ledger = self._channel.ledger
@@ -579,9 +589,8 @@ class Group:
         _open_groups.discard(self)
         has_failed = self._pairs.is_stopping or self._channel.is_near_a_failure
         self._pairs.close()
-        is_owed = has_failed or self._pairs.doubts()
-        if is_owed and was_open and self.can_reform and "/" in self._request.group:
-            self._descendants.bequeath(self._request.group, self._pairs)
+        if was_open and self.can_reform and "/" in self._request.group:
+            self._descendants.bequeath(self._request.group, self._pairs, has_failed)
         for subgroup in self._subgroups:
             subgroup.close()
         self._channel.close()

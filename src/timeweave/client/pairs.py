@@ -211,6 +211,11 @@ class Pairs:
         return messages
 
     @property
+    def parents_calls(self) -> int:
+        """A number that rises with each collective in a group above this one."""
+        return sum(each.ledger.numbered for each in self._channel._ancestors())
+
+    @property
     def is_stopping(self) -> bool:
         return self._was_ended or bool(self.failure)
 

@@ -142,6 +142,37 @@ def test_a_parents_reform_hands_over_what_a_failure_left_in_a_closed_subgroup(fa
     assert found == [(((1, 1, b"\x01"),) * fails, ()), ((), ())]
 
 
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_a_failure_that_was_met_in_a_sibling_or_not_at_all_loses_no_message(goes_on):
+    """Unless the program has gone on in the parent since it closed that subgroup."""
+
+    def work(group):
+        mail, pair = group.subgroup(range(3)), group.subgroup([0, 3])
+        if group.rank == 1:
+            for rank, tag in (0, 1), (0, 2), (2, 1), (2, 2):
+                mail.send(np.zeros(1), rank, tag)
+        elif mail:
+            mail.recv(np.zeros(1), 1, 2)
+        if goes_on:
+            mail and mail.close()
+            group.barrier()
+        stage.sleep(2)
+        if group.rank == 3:
+            programs[3].freeze()
+            stage.sleep(1)
+        elif pair:
+            with pytest.raises(CollectiveError):
+                pair.barrier()
+        else:
+            stage.sleep(19)
+        mail.close()
+        return len(group.reform().unreceived)
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4))
+        assert stage.results(programs[:3]) == [1 - goes_on, 0, 1 - goes_on]
+
+
 @pytest.mark.parametrize("told", [(), ("h0",), ("h1",), ("h0", "h1")])
 @pytest.mark.parametrize("order", ["parent", "sender first", "receiver first"])
 def test_a_subgroups_message_in_doubt_has_one_verdict(told, order, monkeypatch):
