@@ -320,6 +320,8 @@ class Connection:
                 blamed = self._known(message.unreachable)
                 verdict = Verdict(shorten(message.reason), blamed, departure=message.departure)
                 self._node.end_messages(message.family, message.ranks, verdict)
+                if message.departure is Departure.FINISHED:
+                    self._door.reporter.note_finished(message.family, message.ranks)
             case _:
                 raise InputError(f"{type(message).__name__} came out of turn")
 

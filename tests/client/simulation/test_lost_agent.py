@@ -128,7 +128,6 @@ def test_a_replacement_does_not_hide_a_death_once_its_agent_has_died_too(call):
         assert "rank 2" in str(error) or "host h2" in str(error)
 
 
-@pytest.mark.xfail(strict=True, reason="the agent does not pass its word on")
 @pytest.mark.parametrize("restarted", ["h0", "h2"])
 def test_a_rank_that_closed_in_order_is_not_taken_for_dead_after_a_restart(restarted):
     def work(group):

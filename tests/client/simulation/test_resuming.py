@@ -14,7 +14,8 @@ from timeweave.client import turns
 
 
 @pytest.mark.parametrize("host", ["h0", "h1", "h2", "h3"])
-def test_a_cut_is_reported_while_a_resumption_waits_for_a_busy_rank(host):
+@pytest.mark.parametrize("new_leader", [False, True])
+def test_a_cut_is_reported_while_a_resumption_waits_for_a_busy_rank(host, new_leader):
     def work(group):
         group.barrier()
         stage.sleep(10 * (group.rank == 3))
@@ -28,7 +29,8 @@ def test_a_cut_is_reported_while_a_resumption_waits_for_a_busy_rank(host):
         stage.cluster.restart_agent("h1", away_s=0.2)
         stage.kernel.run(9)
         stage.cluster.agents[host].cut_s = stage.kernel.now()
-        stage.cluster.world.after(12, stage.cluster.kill_leader)
+        if new_leader:
+            stage.cluster.world.after(12, stage.cluster.kill_leader)
         assert stage.results(programs[:3], within_s=30) == [None] * 3
 
 
