@@ -280,6 +280,23 @@ def test_an_earlier_releases_drain_of_one_cable_outlasts_that_of_its_pair():
     assert stored.settings.drained_links == listed
 
 
+def test_an_earlier_releases_drain_of_a_pair_ends_with_its_undo_after_a_new_cable():
+    stored, listed = Stored(), (("l0", "l1", 0), ("l1", "l0", 0))
+    stored.topology, stored.settings = bundle("A"), ClusterSettings(drained_links=listed)
+    stored.apply(bundle(*"BA"))
+    assert drains.closed(named_links(stored.topology), stored.settings)[8:].all()
+    stored.drain("l0:l1", undo=True)
+    assert not stored.settings.drained_links
+
+
+def test_a_topology_is_refused_if_an_opened_cable_is_in_doubt(service):
+    apply(service, bundle(*"ABC", addressed=False))
+    drain(service, "l0:l1")
+    drain(service, "4", undo=True)
+    with pytest.raises(Refused, match="between l0 and l1"):
+        apply(service, bundle(*"AB", addressed=False))
+
+
 def test_cables_with_no_addresses_are_told_by_their_rates():
     def pair(*rates):
         return Topology((Host("a"), Host("b")), tuple(Link("a", "b", gbps) for gbps in rates))

@@ -8,7 +8,6 @@ every drain between the two.
 from __future__ import annotations
 
 from collections.abc import Collection, Iterable, Sequence
-from contextlib import suppress
 from itertools import groupby
 from typing import Any
 
@@ -66,8 +65,10 @@ def carried_over(old: Topology, new: Topology, settings: ClusterSettings) -> dic
     """The drains of single cables, in a new topology's names. Raises as `follow_all` does."""
     switches = _whole_switches(old, settings.drained_links)
     followed = Recabling(old, new).follow_all
-    listed = followed([k for k in settings.drained_links if switches.isdisjoint(k[:2])])
-    of_switches = (k for k in settings.drained_links if not switches.isdisjoint(k[:2]))
+    pairs = _whole_pairs(old, settings.drained_links)
+    whole = {k for k in settings.drained_links if switches & {*k[:2]} or k[:2] in pairs}
+    listed = followed(set(settings.drained_links) - whole)
+    of_pairs = (k for k in named_links(new) if k[:2] in pairs) if pairs else ()
     cables: list[NamedLink] = []
     for pair, of_pair in groupby(sorted(settings.drained_cables), lambda cable: cable[:2]):
         try:
@@ -77,14 +78,10 @@ def carried_over(old: Topology, new: Topology, settings: ClusterSettings) -> dic
                 raise
             own = (k for k in (*settings.drained_cables, *named_links(old)) if k[:2] == pair)
             cables += followed(set(own))  # all that it might be, which are closed anyway
-    opened: list[NamedLink] = []
-    for cable in settings.opened_cables:
-        with suppress(InDoubt):
-            opened += followed([cable])
     return {
-        "opened_cables": tuple(opened),
+        "opened_cables": followed(settings.opened_cables),
         "drained_cables": tuple(cables),
-        "drained_links": _with((*listed, *of_switches), _links_at(new, switches)),
+        "drained_links": _with((*listed, *whole, *of_pairs), _links_at(new, switches)),
     }
 
 
@@ -166,6 +163,14 @@ def _whole_switches(topology: Topology, listed: Collection[NamedLink]) -> set[st
         return set()
     unlisted = {tail for tail, _, _ in set(named_links(topology)).difference(listed)}
     return {link[0] for link in listed} & {switch.name for switch in topology.switches} - unlisted
+
+
+def _whole_pairs(topology: Topology, listed: Collection[NamedLink]) -> set[tuple[str, str]]:
+    """And a pair's, likewise. These are in both orders."""
+    if not listed:
+        return set()
+    links = set(named_links(topology))
+    return {k[:2] for k in links.intersection(listed)} - {k[:2] for k in links.difference(listed)}
 
 
 def _links_at(topology: Topology, nodes: set[str]) -> list[NamedLink]:
