@@ -12,10 +12,11 @@ one end may reform the subgroup and the other only a parent, a subgroup's route 
 [its own record](parent-overrules-subgroup-reform.md). A subgroup that is still open keeps its messages for its own reform.
 
 **A bug that it caused.** At first every closed subgroup did so. A tester found that a program which takes only the first of several answers then
-grew without bound, and was later handed them as its parent's. So it takes a failure, and each message names its subgroup. Asking for one
-at the close lost messages again, where the error had come in a sibling. Now a subgroup that closes in order keeps them until the program goes on.
+grew without bound, and was later handed them as its parent's. So each message names its subgroup. Keeping them only if there had been a failure
+by the close lost messages again, where the error had come in a sibling. Now a subgroup that closes in order keeps them until the program goes on. Handing those over only after a failure lost them a third time, since
+a rank that was a bystander cannot tell that there was one.
 
 **Cost.** A write to the store for each of a subgroup's routes in doubt. A message that nobody received stays in memory until a parent reforms.
 
-**Test.** `test_a_parents_reform_hands_over_what_a_failure_left_in_a_closed_subgroup` and `test_a_subgroups_message_in_doubt_has_one_verdict` in
+**Test.** `test_a_parents_reform_hands_over_what_is_left_in_a_closed_subgroup` and `test_a_subgroups_message_in_doubt_has_one_verdict` in
 `tests/client/simulation/test_one_verdict.py`.

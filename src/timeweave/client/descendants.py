@@ -67,9 +67,6 @@ class Descendants:
         self.forget([e for e, calls in self._in_order.copy().items() if e.parents_calls > calls])
         return [each for each, name in self._closed.copy().items() if name.startswith(f"{group}/")]
 
-    def was_in_order(self, pairs: Pairs) -> bool:
-        return pairs in self._in_order
-
     def note_subgroup(self) -> None:
         self.forget(list(self._in_order))
 

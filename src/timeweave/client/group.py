@@ -187,7 +187,6 @@ class Group:
         seat.arrival_timeout_s = timeout_s
         self._joiner.enter(agent)
         self._subgroup_counts: Counter[str] = Counter()
-        self._had_failed = False  # before a reform closed it
         self.generation = seat.first.generation - answer.resumptions
         self.members, self.ranks, self.newcomers = seat.members, seat.ranks, answer.newcomers
         self.hosts = tuple(member.host for member in seat.first.members for _ in member.ranks)
@@ -469,7 +468,6 @@ class Group:
     def _ask_to_reform(self, has_state: bool | None, **options: object) -> Admission:
         old, pairs = self._channel, self._pairs
         departure = old.departure if old.failure else Departure.EXITED  # of its own accord
-        self._had_failed |= bool(old.failure_of_messages or pairs.failure)
         pairs.close()
         old.close()
         blames = (
@@ -522,8 +520,7 @@ class Group:
             self._pairs.settle(answer.messages)
         unreceived = self._pairs.unreceived(answer.messages)
         for orphan in self._orphans:
-            if self._follows_a_failure(answer) or not self._descendants.was_in_order(orphan):
-                unreceived += orphan.settle_by(answer.subgroup_steps)
+            unreceived += orphan.settle_by(answer.subgroup_steps)
         counted, result = self._counted(), self._result(settled_step)
         self._forget_failures()
         self._enter(agent, answer, old.seat.arrival_timeout_s)
@@ -534,12 +531,6 @@ class Group:
         step, rejoined = seat.first.committed_step, seat.is_newcomer
         settled = self.members, self.generation, step, counted, rejoined, answer.newcomers
         return Reformed(*settled, result, unreceived)
-
-    def _follows_a_failure(self, answer: Answer) -> bool:
-        assert answer.membership
-        old, kept = self._channel, {r for each in answer.membership.members for r in each.ranks}
-        has_lost = not kept.difference(answer.newcomers).issuperset(self.members)
-        return has_lost or old.ledger.met.has_seen or self._had_failed
 
     def _counted(self) -> bool:
         ledger = self._channel.ledger

@@ -119,8 +119,8 @@ def test_a_random_order_of_reforms_gives_one_verdict(seed):
     assert nested.run_story(seed)
 
 
-@pytest.mark.parametrize("fails", [True, False])
-def test_a_parents_reform_hands_over_what_a_failure_left_in_a_closed_subgroup(fails):
+@pytest.mark.parametrize("then", ["failure", "nothing", "subgroup"])
+def test_a_parents_reform_hands_over_what_is_left_in_a_closed_subgroup(then):
     def work(group):
         with group.subgroup(range(2)) as part, part.subgroup(range(2)) as inner:
             for tag in 1, 2:
@@ -129,17 +129,19 @@ def test_a_parents_reform_hands_over_what_a_failure_left_in_a_closed_subgroup(fa
                 elif tag == 2:
                     inner.recv(np.zeros(1, np.uint8), 1, tag)
             group.barrier()
-            if fails:
+            if then == "failure":
                 with pytest.raises(CollectiveError):
                     group.abort() if group.rank else None
                     group.barrier()
+        if then != "nothing":
+            group.subgroup(range(2))
         messages = group.reform().unreceived
         assert all(each.subgroup is inner for each in messages)
         return messages, group.reform().unreceived
 
     with staged(2) as stage:
         found = stage.results(stage.launch(work, range(2)))
-    assert found == [(((1, 1, b"\x01"),) * fails, ()), ((), ())]
+    assert found == [(((1, 1, b"\x01"),) * (then != "subgroup"), ()), ((), ())]
 
 
 @pytest.mark.parametrize("goes_on", [False, True])
