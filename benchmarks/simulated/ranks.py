@@ -57,7 +57,9 @@ class Client:
     def all_called(self, step: int) -> None:
         pass
 
-    def beat(self, left_s: float, trouble: str = "", slow_s: float = 0.0) -> None:
+    def beat(
+        self, left_s: float, trouble: str = "", slow_s: float = 0.0, planned_s: float = 0.0
+    ) -> None:
         pass
 
     def silent_s(self) -> float:

@@ -321,7 +321,9 @@ class Client:
                 self.job.require(not step.decided, "a step both committed and failed for certain")
                 step.failed_for_certain = True
 
-    def beat(self, left_s: float, trouble: str = "", slow_s: float = 0.0) -> None:
+    def beat(
+        self, left_s: float, trouble: str = "", slow_s: float = 0.0, planned_s: float = 0.0
+    ) -> None:
         self.gives_up_s = self.job.network.now + left_s
 
     def silent_s(self) -> float:

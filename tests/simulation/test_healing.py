@@ -2,10 +2,14 @@
 
 from __future__ import annotations
 
+from dataclasses import replace
+
 import pytest
 
 from tests.simulation.healing import LongCall, crawl, run_healing
+from tests.simulation.job import Version
 from tests.simulation.test_deadlines import slow_down
+from timeweave.plan.api import plan
 
 
 @pytest.mark.parametrize("paused", [0, 2])
@@ -40,6 +44,32 @@ def test_a_rolling_restart_does_not_give_a_slowed_step_more_time(gap_s, apart_s)
     job.roll(1, 15, gap_s, apart_s)
     errors = job.errors()
     assert errors[-1][0] < 30 and any("too slow" in error for _, error in errors)
+
+
+def test_a_new_plan_that_allows_for_a_slow_link_does_not_lift_the_limit():
+    job = LongCall(1)
+    job.at(0, slow_down, 3, 0.04)
+    slowed = plan(replace(job.workload, topology=job.workload.topology.slowed(25)))[0]
+    job.at(1, lambda _: job.network.controller.publish(Version(slowed, "slowed")))
+    job.restart(1, job.began_s + 1, 1)
+    job.network.run(job.began_s + 20, lambda: job.membership.generation)
+    job.network.run(
+        job.network.now + 20,
+        lambda: job.clients[0].group and job.clients[0].group.root.round.own_planned_s,
+    )
+    job.network.run(job.network.now + 1)
+    step = job.clients[0].group.root.round
+    job.network.close()
+    assert step.planned_s < 2 < 20 < step.own_planned_s
+
+
+@pytest.mark.parametrize("slowed", [0, 2])
+def test_a_queue_that_has_drained_takes_no_time_from_a_pause(slowed):
+    job = LongCall(2, queue_kib=64)
+    job.at(0, slow_down, slowed, 0.02)
+    job.at(9, slow_down, slowed, 1)
+    job.pause(slowed, 8, 14)
+    assert not job.errors()
 
 
 def test_a_rolling_restart_fails_no_step_that_is_too_long_to_end_between_two():

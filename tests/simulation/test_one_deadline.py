@@ -147,6 +147,16 @@ def test_two_pauses_that_overlap_cost_only_time(first, second, offset_s):
     assert not job.run(FAULT_S + 60)
 
 
+@pytest.mark.parametrize(("first", "second"), [(3, 0), (0, 3), (3, 2)])
+@pytest.mark.parametrize("offset_s", [0, 0.3, 0.6])
+@pytest.mark.parametrize(("for_s", "then_s"), [(14.9, 14.9), (14.9, 12.2), (12.2, 14.9)])
+def test_they_may_last_27_seconds_in_all(first, second, offset_s, for_s, then_s):
+    job = TimedJob()
+    job.stall(first, FAULT_S + offset_s, for_s)
+    job.stall(second, FAULT_S + offset_s + 27 - then_s, then_s)
+    assert not job.run(FAULT_S + 60)
+
+
 @pytest.mark.xfail(strict=True, reason="until they end, they look like two hosts that are gone")
 def test_two_pauses_of_nearly_fifteen_seconds_each():
     job = TimedJob()
@@ -291,6 +301,24 @@ def test_a_pause_that_begins_late_in_a_restart_costs_no_error():
     job.restart(3, FAULT_S, 15)
     job.stall(1, FAULT_S + 14, 14)
     assert not job.run(FAULT_S + 80)
+
+
+@pytest.mark.parametrize(("restarted", "paused"), [(3, 1), (0, 1)])
+def test_nor_does_a_long_one_if_the_resumption_had_found_its_host_in_reach(restarted, paused):
+    job = TimedJob()
+    job.restart(restarted, FAULT_S, 20)
+    job.contact_s = FAULT_S + 18
+    job.stall(paused, FAULT_S + 19.5, 14.5)
+    assert not job.run(FAULT_S + 80)
+
+
+@pytest.mark.parametrize("restarted", [0, 3])
+def test_that_says_nothing_of_the_host_whose_agent_was_away(restarted):
+    job = TimedJob()
+    job.restart(restarted, FAULT_S - 1, 20)
+    job.contact_s = FAULT_S + 18
+    job.network.at(FAULT_S, partial(cut_off, job, restarted))
+    assert last_failure_s(job) < 30
 
 
 def test_a_rolling_restart_does_not_put_off_the_arrival_timeout():

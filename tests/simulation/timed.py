@@ -10,7 +10,7 @@ from functools import cache, partial
 from math import inf
 from random import Random
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from tests.simulation import history
 from tests.simulation.job import Client, Controller, Job, Version, require
@@ -71,9 +71,13 @@ class TimedClient(Client):
             self._hear()
             super().committed(number)
 
-    def beat(self, left_s: float, trouble: str = "", slow_s: float = 0.0) -> None:
+    def beat(
+        self, left_s: float, trouble: str = "", slow_s: float = 0.0, planned_s: float = 0.0
+    ) -> None:
         self._hear()
-        if self.deadline.note_beat(ipc.Beat(left_s, trouble=trouble, slow_s=slow_s)):
+        if self.deadline.note_beat(
+            ipc.Beat(left_s, trouble=trouble, slow_s=slow_s, planned_s=planned_s)
+        ):
             self.give_up("its agent keeps stalling")
 
     def failed(self, reason: str, certain: bool, unreachable: tuple, resumable=False, *_) -> None:
@@ -88,7 +92,7 @@ class TimedClient(Client):
             self.failure, self.failed_s = f"{self.deadline.trouble}; {why}", self.job.network.now
             self.exit()
 
-    def resume(self) -> None:
+    def resume(self, contact_s: float | None, restarted: tuple[str, ...]) -> None:
         job, settled = self.job, self.job.membership.committed_step
         moving = self._all_called > settled
         self._all_called, self.resume_by_s, self.holds = -1, inf, False
@@ -96,8 +100,8 @@ class TimedClient(Client):
             self.deadline.note_commit()
         had_calls = self._made > settled + 1
         self.seen, self.number, self._made = settled, settled + 1, settled + 1 + had_calls
-        carried = self.deadline.resume(had_calls, moving)
-        clocks, self.resumed_s = astuple(carried), job.network.now if carried.moving else -inf
+        clocks = self.deadline.resume(had_calls, moving, contact_s, restarted)
+        self.resumed_s = job.network.now if clocks.moving else -inf
         self._hear()
         self.group = None
 
@@ -140,6 +144,7 @@ class TimedJob(Job):
         network.queue_bytes = 32 << 10
         self._away: set[Host] = set()
         self.stalls: list[tuple[float, float]] = []
+        self.contact_s: float | None = None  # as a long resumption would have found
         self.moved_s: dict[int, float] = {}  # when all agents first had each step
         super().__init__(
             network, 1 << 30, lambda _: block, skew_s=0.5, arrival_timeout_s=arrival_timeout_s
@@ -200,8 +205,9 @@ class TimedJob(Job):
             old, generation=old.generation + 1, members=agents, committed_step=settled
         )
         self.steps = {number: step for number, step in self.steps.items() if number <= settled}
+        restarted = tuple(member.host for member in set(agents) - set(old.members))
         for client in clients:
-            client.resume()
+            client.resume(self.contact_s, restarted)
 
     def run(self, until_s: float) -> list[TimedClient]:
         """The clients that have failed by then."""

@@ -19,7 +19,7 @@ from math import inf
 from typing import TYPE_CHECKING
 
 import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from timeweave.agent import ipc
 from timeweave.agent.beacon import Beacon
@@ -119,12 +119,16 @@ class Connection:
             verdict.unreachable = verdict.unreachable[: len(verdict.unreachable) // 2]
         self._send(verdict)
 
-    def beat(self, left_s: float, trouble: str = "", slow_s: float = 0.0) -> None:
+    def beat(
+        self, left_s: float, trouble: str = "", slow_s: float = 0.0, planned_s: float = 0.0
+    ) -> None:
         if left_s < CLIENT_GIVES_UP_S - WARN_S:
             self._troubled_s = self._loop.time()
             self._door.reporter.wake()
         if unread_bytes(self._socket) < BEATS_BYTES:  # or its rank is busy, and the next will do
-            self._send(ipc.Beat(left_s, trouble=shorten(trouble), slow_s=slow_s))
+            self._send(
+                ipc.Beat(left_s, trouble=shorten(trouble), slow_s=slow_s, planned_s=planned_s)
+            )
 
     @property
     def troubled(self) -> bool:
@@ -439,9 +443,9 @@ class Connection:
                 self._node.services.processes.replace(launch_of(membership), own, attach.generation)
             timeout_s, self.ended, self.departed = attach.arrival_timeout_s, False, False
             self._member = self._node.attach(
-                self, membership, attach.ranks, timeout_s, attach.can_reform, astuple(attach.clocks)
+                self, membership, attach.ranks, timeout_s, attach.can_reform, attach.clocks
             )
             self.joining, self.membership, self.ranks = False, membership, attach.ranks
-            if attach.clocks.unwatched_s:
+            if attach.clocks.away_s:
                 self.resumed_s = time.monotonic()
             self._door.reporter.attached(membership.group, attach.ranks)

@@ -14,6 +14,7 @@ import msgspec
 from timeweave.model.membership import Departure, Membership
 from timeweave.model.routing import TokenKind
 from timeweave.model.workload import Collective
+from timeweave.protocol.agree.clocks import Clocks
 from timeweave.remote import release
 from timeweave.remote.rendezvous import Join
 
@@ -26,7 +27,6 @@ MAX_TIMEOUT_S = 1e12
 Size = Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
 Words = Annotated[str, msgspec.Meta(max_length=200)]
 Timeout = Annotated[float, msgspec.Meta(gt=0, le=MAX_TIMEOUT_S)]
-Age = Annotated[float, msgspec.Meta(ge=0, le=MAX_TIMEOUT_S)]
 
 
 def protocol_mismatch(host: str, agents: int, clients: int) -> str:
@@ -80,16 +80,6 @@ class Dialed(msgspec.Struct, tag=True):
     """Comes with a TCP connection to that controller (SCM_RIGHTS), or says why not."""
 
     problem: str = ""
-
-
-class Clocks(msgspec.Struct, frozen=True):
-    """What a client brings from the generation that an agent's restart has ended."""
-
-    unwatched_s: Age = 0.0  # since all hosts were known to be in reach
-    waited_s: Age = 0.0  # for ranks that are late for its first open call
-    moving: bool = False  # that call's step was under way
-    slow_s: Age = 0.0  # since its links were known to be fast enough, if it has such a call
-    troubled: bool = False  # its step had a trouble, which only moving well will end
 
 
 class Attach(msgspec.Struct, tag=True):
@@ -197,6 +187,7 @@ class Beat(msgspec.Struct, tag=True):
     last_words: str = ""  # why the connection is about to end with no verdict
     trouble: str = ""  # what the time is running out for
     slow_s: float = 0.0  # for `Clocks`: for how long the links may have been too slow
+    planned_s: float = 0.0  # likewise, from a root
 
 
 ToAgent = (

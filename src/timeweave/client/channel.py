@@ -573,6 +573,7 @@ class Channel:
         with self._lock, contextlib.closing(self.agent):
             all_called = self._all_called
             self.agent, self._all_called, self._attempt = agent, -1, None
+            agents = {member.incarnation for member in self.seat.membership.members}
             self.seat.resume_in(answer)
             settled_step, ledger = self.seat.membership.committed_step, self.ledger
             if settled_step > ledger.committed:
@@ -580,8 +581,9 @@ class Channel:
             ledger.rewind(settled_step, answer.fallback)
             ledger.resumed_in = self.seat.membership
             self._enter(RUNNING)
-            moving = all_called > settled_step
-            carried = self._deadline.resume(bool(ledger.unsent), moving, contact_s)
+            members, moving = self.seat.membership.members, all_called > settled_step
+            restarted = tuple(each.host for each in members if each.incarnation not in agents)
+            carried = self._deadline.resume(bool(ledger.unsent), moving, contact_s, restarted)
             clocks.doubt_until_s = min(clocks.doubt_until_s, time.monotonic() + DOUBT_S)
             with contextlib.suppress(OSError):
                 agent.attach(replace(self.seat.attachment(), clocks=carried))

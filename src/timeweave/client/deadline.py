@@ -12,13 +12,14 @@ from math import inf
 from timeweave.agent import ipc
 from timeweave.client.agent_socket import SILENCE_S
 from timeweave.client.resuming import RESUME_S
+from timeweave.protocol.agree.clocks import Clocks
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
 from timeweave.protocol.liveness.timing import WARN_S
 
 UNTROUBLED_S = CLIENT_GIVES_UP_S - WARN_S  # left, at least, if the agent knows of no trouble
 LAST_CHANCE_S = 2.5  # for an agent that has just woken to find that its bad news is old
 RESUMED_CHANCE_S = 4.0  # for the next generation to find that a trouble is over
-OLDEST_SUSPICION_S = 17.0  # as a restart begins, so that the next generation can still end it
+OLDEST_SUSPICION_S = 20.0  # that dates a newer trouble, which the step must have time to end
 LONGEST_WAIT_S = 1.0  # between two looks; a longer one was a pause of this process
 
 
@@ -29,19 +30,21 @@ class Deadline:
         self.silent_s = 0.0  # of the agent, counted in waits
         self.called_s = 0.0  # when the call became the first
         self.trouble = ""  # as the agent last described it
-        self._slow_since_s = inf  # likewise
+        self._slow_since_s, self._planned_s = inf, 0.0  # likewise
         self._moved = False  # all have made the call
         self._doubted = False  # a trouble from before a restart has yet to be denied
         self._looked_s = self._ended_s = self._well_s = 0.0
 
     def note_commit(self) -> None:
         self.left_s, self.trouble, self.called_s, self._doubted = inf, "", self._now(), False
-        self._slow_since_s, self._moved, self._well_s = inf, False, self._ended_s
+        self._slow_since_s, self._planned_s, self._moved = inf, 0.0, False
+        self._well_s = self._ended_s
 
     def note_beat(self, beat: ipc.Beat) -> bool:
         """True if the time is up."""
         self._spend()
         self._slow_since_s = self._looked_s - beat.slow_s if beat.slow_s else inf
+        self._planned_s = beat.planned_s
         self._doubted &= beat.left_s < UNTROUBLED_S
         left_s = min(beat.left_s, self.left_s) if self._doubted else beat.left_s
         self.left_s = max(left_s, min(self.left_s, LAST_CHANCE_S))
@@ -63,30 +66,43 @@ class Deadline:
         troubled_s = max(CLIENT_GIVES_UP_S - self.left_s, untold_s)
         self._well_s = now_s - troubled_s
         self._doubted = bool(self.trouble)
-        since_s = max(self._slow_since_s, now_s - OLDEST_SUSPICION_S)
-        self._slow_since_s = min(since_s, self._well_s) if has_calls else inf
+        self._slow_since_s = min(self._slow_since_s, self._well_s) if has_calls else inf
         self._moved |= moving
         if self._moved:  # so no rank has been late yet
             self.called_s = now_s
         return now_s + self.left_s - RESUMED_CHANCE_S if self._doubted else inf
 
-    def resume(self, has_calls: bool, moving: bool, contact_s: float | None = None) -> ipc.Clocks:
+    def resume(
+        self,
+        has_calls: bool,
+        moving: bool,
+        contact_s: float | None = None,
+        restarted: tuple[str, ...] = (),
+    ) -> Clocks:
         """What the next agent must be told, to go on where the last one stopped.
 
-        `contact_s` is when the resumption last found the hosts in reach of each other, if it did.
+        `contact_s` is when the resumption last found all hosts but the `restarted` in reach of each
+        other, if it has looked.
         """
         now_s = self._looked_s = self._now()
         self._moved |= moving
         # A longer resumption has waited for a rank that was only late, so the 30 s do not apply.
         if now_s > self._ended_s + RESUME_S + WARN_S:
             self._well_s, self._slow_since_s = contact_s or now_s, inf
-        unwatched_s, slow_s = now_s - self._well_s, max(now_s - self._slow_since_s, 0.0)
-        self.left_s = max(CLIENT_GIVES_UP_S - unwatched_s, RESUMED_CHANCE_S) if has_calls else inf
+        troubled = self._doubted and self._moved and self._slow_since_s < inf
+        if troubled:
+            since_s = max(self._slow_since_s, now_s - OLDEST_SUSPICION_S)
+            self._slow_since_s = min(since_s, self._well_s)
+        away_s = now_s - min(self._well_s, self._slow_since_s)  # a slow link can hide a host
+        unwatched_s = away_s if self._doubted or not contact_s else min(away_s, now_s - contact_s)
+        spent_s = min(unwatched_s, now_s - self._well_s)
+        self.left_s = max(CLIENT_GIVES_UP_S - spent_s, RESUMED_CHANCE_S) if has_calls else inf
         self.silent_s = 0.0
         if self._moved or not has_calls:
             self.called_s = now_s
-        troubled = self._doubted and self._moved and slow_s > 0
-        return ipc.Clocks(unwatched_s, now_s - self.called_s, self._moved, slow_s, troubled)
+        slow_s = max(now_s - self._slow_since_s, 0.0)
+        call = now_s - self.called_s, self._moved, self._planned_s, slow_s, troubled
+        return Clocks(unwatched_s, restarted, away_s, *call)
 
     def _spend(self) -> None:
         before_s, self._looked_s = self._looked_s, self._now()

@@ -16,6 +16,7 @@ from timeweave.model.membership import Membership
 from timeweave.protocol import datagrams
 from timeweave.protocol.advice import Message as SteerMessage
 from timeweave.protocol.agree import limits
+from timeweave.protocol.agree.clocks import Clocks
 from timeweave.protocol.agree.context import Services
 from timeweave.protocol.agree.group import Group
 from timeweave.protocol.agree.messages import (
@@ -77,19 +78,19 @@ class Node:
         ranks: tuple[int, ...],
         timeout_s: float,
         can_reform: bool = True,
-        clocks: tuple[float, float, bool, float, bool] = (0.0, 0.0, False, 0.0, False),
+        clocks: Clocks | None = None,
     ) -> Group:
         """Join a client to a generation. It then calls and leaves through the Group.
 
-        `clocks` are those of a client that resumes, for `Carried.add`.
+        `clocks` are those of a client that resumes.
         """
         own = self._own_ranks(membership)
         if not ranks or not set(ranks) <= set(own):
             raise InputError(f"ranks {ranks} are not ranks of host {self.site.host}")
         group = self._group_of(membership)
         group.attach(client, ranks, timeout_s, can_reform)
-        if not group.verdict:
-            group.context.carried.add(self.site.world.now(), *clocks)
+        if clocks and not group.verdict:
+            group.context.carried.add(self.site.world.now(), clocks)
         self.services.processes.attach(client, launch_of(membership), ranks)
         self._seated[client] = group
         return group

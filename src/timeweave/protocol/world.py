@@ -85,10 +85,12 @@ class Client(Protocol):
     ) -> None:
         """`resumable` says that an agent is restarting in good order, and nothing went wrong."""
 
-    def beat(self, left_s: float, trouble: str = "", slow_s: float = 0.0) -> None:
+    def beat(
+        self, left_s: float, trouble: str = "", slow_s: float = 0.0, planned_s: float = 0.0
+    ) -> None:
         """The agent is alive. Without better news, the client may wait no longer than this.
 
-        `slow_s` is for how long the links may have been too slow.
+        The client keeps the last two through a restart, for `Clocks`.
         """
 
     def silent_s(self) -> float:

@@ -12,11 +12,13 @@ the first.
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from math import inf
 
 from msgspec.structs import replace
 
 from timeweave.protocol.agree import limits
+from timeweave.protocol.agree.clocks import Clocks
 from timeweave.protocol.agree.round import Round
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import Trouble
@@ -30,63 +32,65 @@ class Carried:
     def __init__(self, formed_s: float) -> None:
         self.called_s = inf  # of the first step
         self._heard_s, self._silent_by_s = inf, formed_s + limits.UNPROVEN_S
+        self._away_s = inf  # in its place, for the next
+        self._restarted: set[str] = set()
         # The rest only at the root.
         self._slow_s, self._troubled = inf, False  # the date, and whether a trouble had it
         self._moves_by_s = formed_s + limits.TRIAL_S  # or the step has waited for a late rank
-        self.slow_since_s = inf  # for the clients to keep
+        self.slow_since_s = inf  # for the clients to keep, as is the next
+        self.planned_s = 0.0
+        self.first_planned_s = inf  # it holds with the date: a new plan may allow for a slow link
 
-    def add(
-        self,
-        now: float,
-        unwatched_s: float,
-        waited_s: float,
-        moving: bool,
-        slow_s: float,
-        troubled: bool,
-    ) -> None:
-        """As one client tells them: see `ipc.Clocks`."""
-        if unwatched_s:  # a slow link can hide a host too
-            self._heard_s = min(self._heard_s, now - max(unwatched_s, slow_s))
-        if waited_s:
-            self.called_s = min(self.called_s, now - waited_s)
-        if slow_s:
-            self.slow_since_s = self._slow_s = min(self._slow_s, now - slow_s)
-        if moving:
+    def add(self, now: float, clocks: Clocks) -> None:
+        """As one client tells them."""
+        if clocks.away_s:
+            self._heard_s = min(self._heard_s, now - clocks.unwatched_s)
+            self._away_s = min(self._away_s, now - clocks.away_s)
+            self._restarted.update(clocks.restarted)
+        if clocks.waited_s:
+            self.called_s = min(self.called_s, now - clocks.waited_s)
+        if clocks.slow_s:
+            self.slow_since_s = self._slow_s = min(self._slow_s, now - clocks.slow_s)
+        if clocks.moving:
             self._moves_by_s = inf
-        self._troubled |= troubled
+        if clocks.planned_s:
+            self.planned_s = self.first_planned_s = clocks.planned_s
+        self._troubled |= clocks.troubled
 
     def note_commit(self) -> None:
-        self._heard_s = self.called_s = inf
+        self._heard_s = self._away_s = self.called_s = inf
 
     # Hosts in reach
 
     def note_heard(self, heard_s: float) -> None:
         """All whom this host watches have been alive since then."""
         if heard_s > self._silent_by_s:
-            self._heard_s = inf
+            self._heard_s = self._away_s = inf
 
     def unproven_since_s(self, now: float) -> float:
         """Infinite once a silence would have shown."""
         unproven = now < self._silent_by_s + timing.WARN_S
-        return self._silent_since_s(limits.ROOT_GIVES_UP_S) if unproven else inf
+        return self._leave_time(self._heard_s, limits.ROOT_GIVES_UP_S) if unproven else inf
 
-    def silence(self, trouble: Trouble | None, longest_s: float) -> Trouble | None:
-        """It may be a pause that has only just begun, so it has all the time that is left."""
-        since_s = self._silent_since_s(longest_s)
-        if not trouble or not since_s < trouble.since_s <= self._silent_by_s:
+    def silence(self, trouble: Trouble, hosts: Iterable[str], longest_s: float) -> Trouble:
+        """Of one of these hosts. It may be a pause that is new, so it has all the time there is."""
+        known_s = self._heard_s if self._restarted.isdisjoint(hosts) else self._away_s
+        since_s = self._leave_time(known_s, longest_s)
+        if not since_s < trouble.since_s <= self._silent_by_s:
             return trouble
         limit_s = min(trouble.due_s - since_s, longest_s)
         return replace(trouble, since_s=since_s, limit_s=limit_s, slack_s=0.0)
 
-    def _silent_since_s(self, longest_s: float) -> float:
+    def _leave_time(self, since_s: float, longest_s: float) -> float:
         """However long the restart took, hosts get time to answer."""
-        return max(self._heard_s, self._silent_by_s + timing.WARN_S - longest_s)
+        return max(since_s, self._silent_by_s + timing.WARN_S - longest_s)
 
     # Links that are fast enough
 
     def note_step(self, step: Round, leads: bool, now: float) -> None:
         """It has committed. `leads` says that its call has another."""
-        self._slow_s, self._troubled = inf, False
+        self._slow_s = self.first_planned_s = inf
+        self._troubled, self.planned_s = False, 0.0
         if leads and step.trickle:
             moved_s = step.trickle.moved_s(step.stage_s)
             if now - step.stage_s - moved_s < limits.LONGEST_LAST_SILENCE_S + timing.WAKING_S:
@@ -114,7 +118,9 @@ class Carried:
         trial_s = -inf if is_sure else onset_s + limits.TRIAL_S  # it may soon pass
         if trouble:
             since_s = max(since_s, trial_s - limits.ROOT_GIVES_UP_S)
-        self.slow_since_s = min(since_s, onset_s)
+        if since_s == inf:
+            self._forget(step, now)
+        self.slow_since_s = min(since_s if since_s < inf else self._slow_s, onset_s)
         if since_s == inf or not (trouble or self._troubled):
             return None
         if not trouble:
@@ -123,12 +129,22 @@ class Carried:
         limit_s = max(trial_s - since_s, limits.TRICKLE_S)
         return Trouble(since_s, limit_s, trouble.reason, trouble.blamed)
 
+    def _forget(self, step: Round, now: float) -> None:
+        """The date fails this step no more. The next restart needs it unless the step is fast."""
+        self._troubled, self._moves_by_s, self.first_planned_s = False, -inf, inf
+        if not step.trickle or step.trickle.fast_s > step.stage_s + limits.UNPROVEN_STEP_S:
+            self._slow_s = inf
+        if step.trickle and self._slow_s == inf and now > step.stage_s + limits.PAUSE_S:
+            self.planned_s = step.planned_s
+
     def _holds(self, step: Round, now: float, onset_s: float) -> bool:
         """Whether the date does. Hosts on healthy links hide a slow one until they are done."""
         if not (trickle := step.trickle):
             return now < self._moves_by_s
-        well_s = trickle.moved_s(step.stage_s) - trickle.moved_s(onset_s)
+        moved_s = trickle.moved_s(step.stage_s)
+        well_s = moved_s - trickle.moved_s(onset_s)
         proof_s = limits.UNPROVEN_STEP_S + min(step.planned_s, limits.LONGEST_HIDING_S)
-        if self._troubled and now > self._slow_s + limits.UNDENIED_S - timing.HEARTBEAT_S:
-            proof_s = timing.WAKING_S  # there is no time for more
+        is_due = self._troubled and now > self._slow_s + limits.UNDENIED_S - timing.HEARTBEAT_S
+        if is_due and moved_s < step.planned_s:  # it has begun well, and there is no time for more
+            proof_s = timing.WAKING_S
         return well_s < proof_s and step.stage_s < self._moves_by_s

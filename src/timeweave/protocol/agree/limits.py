@@ -9,7 +9,7 @@ INHERITED_S = 10.0  # of a silence before a group formed; a host that has come b
 ROOT_SILENCE_S = 23.0  # longer, so that a root that still speaks gets to name the culprit
 DEAF_S = 24.0  # for a host that the root hears, but that frames do not reach
 TRICKLE_S = 24.0
-LONGEST_TELLING_S = 7.0  # that the last two end sooner, where the verdict must wait in a queue
+LONGEST_TELLING_S = 4.0  # that the last two end sooner, where the verdict must wait in a queue
 SPARED_S = 26.5  # after a step has slowed, when it is too late to fail it for that
 # These three count from the earliest that the trouble can have begun, so they need less room. They
 # come as late as they can, since a silent host may be about to say that the trouble is over.
@@ -25,6 +25,7 @@ UNPROVEN_S = 0.5  # after a resumption: a silence that began by then may have be
 UNPROVEN_STEP_S = 2.5  # the same for a step, whose first bytes may pass however slow the rest is
 LONGEST_HIDING_S = 4.0  # added to that, or its planned time if that is less
 UNDENIED_S = 27.5  # for a trouble from before a restart, whose step has yet to move well
+RERUN_SHARE = 2 / 3  # of its limit, which it must be set to keep to in order to clear the links
 TRIAL_S = 8.0  # that such a step gets, as far as the 30 s allow
 QUEUED_S = 1.5  # a round trip that shows a long queue, which then explains silences
 PAUSE_S = 2.0  # a host that has not been heard for so long may be paused

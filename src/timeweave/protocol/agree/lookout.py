@@ -122,7 +122,7 @@ class Lookout:
         is_late = self.step and is_slow(now - self.moving_s, self.step.planned_s)
         slow_s = now - min(carried.slow_since_s, self.moving_s if is_late else now)
         for client in self._callers.waiting:
-            client.beat(left_s, trouble.reason if trouble else "", slow_s)
+            client.beat(left_s, trouble.reason if trouble else "", slow_s, carried.planned_s)
 
     def _root_silence(self, now: float) -> Trouble | None:
         root, heard_s = self._uplink.root, self._uplink.heard_s
@@ -130,7 +130,8 @@ class Lookout:
             return None
         reason, blamed = f"{self._roster.name(0)} fell silent", (self._roster.hosts[0],)
         silence = Trouble(heard_s, limits.ROOT_SILENCE_S, reason, blamed, root.lag_s)
-        return self._context.carried.silence(silence, limits.MEMBER_GIVES_UP_S)
+        ends = self._roster.hosts[0], self._roster.hosts[self._roster.me]
+        return self._context.carried.silence(silence, ends, limits.MEMBER_GIVES_UP_S)
 
     def _is_root_lost(self, now: float, silence: Trouble) -> bool:
         """What came while this agent stood still proves little, but is worth waiting for."""

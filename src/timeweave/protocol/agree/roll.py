@@ -208,8 +208,11 @@ class Roll:
 
     def loss(self, now: float, links_are_slow: bool) -> Trouble | None:
         """Of a host or a rank, unless it has only paused."""
-        silence = self._silence(now, links_are_slow)
-        silence = self._context.carried.silence(silence, limits.ROOT_GIVES_UP_S)
+        if silence := self._silence(now, links_are_slow):
+            hosts = (
+                self._roster.hosts if len(silence.blamed) == len(self._peers) else silence.blamed
+            )
+            silence = self._context.carried.silence(silence, hosts, limits.ROOT_GIVES_UP_S)
         return worst([silence, *self._gone.values(), *self._frozen(now)])
 
     def _frozen(self, now: float) -> Iterator[Trouble | None]:

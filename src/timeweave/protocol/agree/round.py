@@ -37,6 +37,7 @@ class Round:
     _counted = ""  # the signature of the first call with counts
     own_planned_s = 0.0  # the longest of the hosts' own estimates
     real_planned_s: float | None = None  # by all hosts' loads, once a slow step has them
+    first_planned_s = inf  # before a restart, if the links have been suspect since
     trickle: Trickle | None = None  # once it has been looked at while it moves
 
     def __init__(self, roster: Roster, number: int) -> None:
@@ -98,7 +99,7 @@ class Round:
 
     @property
     def planned_s(self) -> float:
-        return self.real_planned_s or self.own_planned_s
+        return min(self.real_planned_s or self.own_planned_s, self.first_planned_s)
 
     def wants_load(self, position: int, now: float) -> bool:
         """Only a step that takes long has any use for its limit."""
@@ -135,6 +136,7 @@ class Round:
         waiting = sorted(self.calls.keys() - self.votes.keys())
         left = sum(max(1 - self.calls[i].progress, 1e-6) for i in waiting) / len(self.calls)
         planned_s = self.planned_s
+        trickle.share = limits.RERUN_SHARE if self.first_planned_s < inf else 1.0
         trickle.note((now, left), heard_s, telling_s > limits.QUEUED_S, planned_s, spared)
         if trickle.moved_s(since_s := trickle.since_s) < timing.WARN_S:
             return None

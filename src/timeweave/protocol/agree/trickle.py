@@ -57,7 +57,8 @@ class Trickle:
         self._samples = deque([(began_s, 1.0)])  # one is TRICKLE_S old
         self._pauses: list[_Pause] = []
         self._is_due = self.is_queued = False
-        self._fast_s, self._is_spared = began_s, False  # when it last moved about as planned
+        self.fast_s, self._is_spared = began_s, False  # when it last moved about as planned
+        self.share = 1.0  # of its limit that it has
         self.since_s = inf  # when it began to trickle
         self.is_tight = False  # it is so slow that a short pause would take it past its limit
         self.crawled_s = -inf  # when it last moved though spared
@@ -75,14 +76,13 @@ class Trickle:
         self._note_pause(latest, min(heard_s, samples[-1][0]))
         self.is_queued = is_queued
         if (self._left_at(now - SHORTEST_S) - left) * limits.SLOWED_RATIO * planned_s > SHORTEST_S:
-            self._fast_s, self._is_spared = now - SHORTEST_S, False
-        spared |= now > self._fast_s + limits.SPARED_S
+            self.fast_s, self._is_spared = now - SHORTEST_S, False
+        spared |= now > self.fast_s + limits.SPARED_S
         self._is_spared |= spared and not self._is_due
         if self._is_spared and left < self._left_at(now - STEADY_S):
             self.crawled_s = now
         limit_s = max(MARGIN * limits.STEP_LIMIT_S, step_limit_s(planned_s))
-        if self._is_spared:
-            limit_s *= SPARED_RATIO
+        limit_s *= SPARED_RATIO if self._is_spared else self.share
         rates = [(sample[0], self._moved(sample, latest)) for sample in samples]
 
         def passes(for_s: float, share: float, total_s: float) -> bool:

@@ -100,8 +100,9 @@ class Peer:
 
     @property
     def queued_s(self) -> float:
-        """For how long messages have lately been under way, there and back."""
-        return max(median_low(self._delays_s), 0.0)
+        """For how long messages are under way, there and back. A silent peer may be paused."""
+        is_heard = self._now() < self.arrived_s + timing.WARN_S
+        return max(min(median_low(self._delays_s), self._delays_s[-1]), 0.0) * is_heard
 
     def beware(self) -> None:
         """A message to or from it has been lost."""
