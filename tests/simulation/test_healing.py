@@ -72,6 +72,15 @@ def test_a_queue_that_has_drained_takes_no_time_from_a_pause(slowed):
     assert not job.errors()
 
 
+@pytest.mark.parametrize("factor", [0.01, 0.014, 0.02])
+@pytest.mark.parametrize("slowed", [0, 2])
+def test_hosts_that_no_verdict_can_reach_in_time_keep_the_deadline_themselves(slowed, factor):
+    job = LongCall(2, queue_kib=256)
+    job.at(0.5, slow_down, slowed, factor)
+    errors = job.errors()
+    assert len(errors) == 5 and errors[-1][0] < 30.5
+
+
 def test_a_rolling_restart_fails_no_step_that_is_too_long_to_end_between_two():
     job = LongCall(10)
     job.roll(1, 8, 1, 1)

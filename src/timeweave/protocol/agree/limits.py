@@ -9,7 +9,7 @@ INHERITED_S = 10.0  # of a silence before a group formed; a host that has come b
 ROOT_SILENCE_S = 23.0  # longer, so that a root that still speaks gets to name the culprit
 DEAF_S = 24.0  # for a host that the root hears, but that frames do not reach
 TRICKLE_S = 24.0
-LONGEST_TELLING_S = 4.0  # that the last two end sooner, where the verdict must wait in a queue
+LONGEST_TELLING_S = 2.0  # that the last two end sooner, where the verdict must wait in a queue
 SPARED_S = 26.5  # after a step has slowed, when it is too late to fail it for that
 # These three count from the earliest that the trouble can have begun, so they need less room. They
 # come as late as they can, since a silent host may be about to say that the trouble is over.

@@ -17,6 +17,7 @@ from timeweave.protocol.calls import abridge
 from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.liveness import timing
+from timeweave.protocol.liveness.peers import Peer
 from timeweave.protocol.liveness.trouble import Trouble, worst
 from timeweave.remote.rendezvous import name_ranks
 
@@ -38,6 +39,7 @@ class Lookout:
         self._all_called: bool | None = None  # False until the clients have been told so
         self.step: AnyStep | None = None  # while every host is known to run it
         self.moving_s = 0.0  # since when
+        self._moved: tuple[float, float] | None = None  # the same for its call, and its plan
         self._last_look_s = inf  # as the root has last said
         self.trouble: Trouble | None = None  # found here
         self._root_trouble = root_trouble
@@ -54,7 +56,13 @@ class Lookout:
         self._watch.ensure(limits.WATCH_S)
         return True
 
-    def close_call(self) -> None:
+    def note_moving(self, step: AnyStep, now: float) -> None:
+        self.step, self.moving_s = step, now
+        self._moved = self._moved or (now, step.planned_s)
+
+    def close_call(self, leads: bool = False) -> None:
+        """`leads` says that the call has another step."""
+        self._moved = self._moved if leads else None
         self.called_s = self.step = self.trouble = self._all_called = None
         self._last_look_s = inf
 
@@ -98,7 +106,7 @@ class Lookout:
         own, step = self.trouble, self.step
         if own and step and is_slow(own.since_s - self.moving_s, step.planned_s):
             own = None  # only the root can tell whether it merely starves
-        trouble = worst([own, self._root_trouble()])
+        trouble = worst([own, self.jam(now, uplink.root), self._root_trouble()])
         silence = self._root_silence(now)
         if self.called_s is not None and not attentive:
             self._watch.set(limits.WATCH_S / 2)
@@ -123,6 +131,22 @@ class Lookout:
         slow_s = now - min(carried.slow_since_s, self.moving_s if is_late else now)
         for client in self._callers.waiting:
             client.beat(left_s, trouble.reason if trouble else "", slow_s, carried.planned_s)
+
+    def jam(self, now: float, peer: Peer | None) -> Trouble | None:
+        """Behind so long a queue no verdict comes in time, so each end keeps this deadline itself.
+
+        A queue that builds up in a call that was slow already would only fail it late.
+        """
+        if not peer or not self._moved or peer.jammed_s == inf:
+            return None
+        began_s, planned_s = self._moved
+        since_s = max(peer.jammed_s, began_s)
+        if is_slow(since_s - began_s, planned_s) or not is_slow(now - began_s, planned_s):
+            return None
+        links = name_slow_links(self._exchange.slow_links() or peer.search.describe())
+        ends = f"{self._context.site.host} and {peer.agent[0]}"
+        reason = f"too slow: messages between hosts {ends} wait in a long queue; {links}"
+        return Trouble(since_s, limits.DEAF_S, reason, (), timing.HEARTBEAT_S)
 
     def _root_silence(self, now: float) -> Trouble | None:
         root, heard_s = self._uplink.root, self._uplink.heard_s

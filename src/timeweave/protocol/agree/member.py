@@ -360,8 +360,8 @@ class Member:
     def _go_ahead(self) -> None:
         record = self.history[-1]
         if self.step and record.paced_s is None:
-            record.paced_s = self.lookout.moving_s = self._now()
-            self.lookout.step = self.step
+            record.paced_s = self._now()
+            self.lookout.note_moving(self.step, record.paced_s)
             self.step.confirm()
             if self.state is RUNNING:
                 self._uplink.relax()
@@ -466,7 +466,7 @@ class Member:
         self.attendance.committed(self.number, record.committed_s)
         for client in self.callers.waiting:
             self.attendance.called(self.callers.ranks[client], record.committed_s)
-        self.lookout.close_call()
+        self.lookout.close_call(self.leads)
         self._context.carried.note_commit()
         self.state, self.number, self._confirmed = WAITING, self.number + 1, False
         self._call = self.step = self._vote = None

@@ -17,7 +17,7 @@ from timeweave.protocol.agree.trickle import is_out_of_time
 from timeweave.protocol.calls import abridge
 from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.liveness import timing
-from timeweave.protocol.liveness.peers import Watcher
+from timeweave.protocol.liveness.peers import Peer, Watcher
 from timeweave.protocol.liveness.trouble import Trouble, shift, worst
 from timeweave.remote.rendezvous import name_ranks
 
@@ -195,6 +195,11 @@ class Roll:
         """How long a verdict may wait in a queue on its way."""
         queued_s = max((peer.queued_s for peer in self._peers.values()), default=0.0)
         return min(queued_s, limits.LONGEST_TELLING_S)
+
+    @property
+    def jammed(self) -> Peer | None:
+        """The member whose way has been so for longest, if any is."""
+        return min(self._peers.values(), key=lambda peer: peer.jammed_s, default=None)
 
     def is_lost(self, position: int) -> bool:
         arrived_s = self._peers[position].arrived_s if position else -inf

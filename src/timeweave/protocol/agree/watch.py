@@ -84,7 +84,9 @@ class Watch:
             deafness = replace(deafness, since_s=step.crawled_s)
             deafness = deafness if now > step.crawled_s + timing.WARN_S else None
         older = carried.slowness(step, now, trickling, deafness)
-        self._slowness = worst([deafness, trickling, older])
+        self._slowness = worst(
+            [deafness, trickling, older, self._own.lookout.jam(now, root.roll.jammed)]
+        )
         self._trouble, self._assessed_s = worst([self._loss, self._slowness]), now
         if self._loss:
             self._lost_s = now
