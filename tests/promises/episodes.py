@@ -88,6 +88,7 @@ EDGES_DECK = (
     "restart-many",
     "near-verdict controller",
     "pauses-follow",
+    "pauses-overlap-fully",
 )
 VERDICTS_S = (18.0, 20.0, 21.0, 22.0, 23.0, 24.0, 26.0)
 REFORM_S = 2.5  # for which the controllers wait for absent ranks
@@ -271,6 +272,10 @@ class Episodes:
 
     def _pauses_overlap(self) -> list[Blow]:
         return [self._silence(12.0), replace(self._silence(12.0), gap_s=11.0)]
+
+    def _pauses_overlap_fully(self) -> list[Blow]:
+        """For as long in all as the manual allows, less the time that injecting may take."""
+        return [self._silence(14.0), replace(self._silence(14.0), gap_s=12.8)]
 
     def _pauses_follow(self) -> list[Blow]:
         return [self._silence(12.0), replace(self._silence(12.0), gap_s=12.8)]
