@@ -9,7 +9,8 @@ other ranks' next forward pass.
 **Fix.** Wherever Dynamo may give up, a checkpoint with calls in it runs eagerly on every rank (`client/torch/experts/tracing.py`). A call that is
 repeated going backward also says so in its label, and pairs only with another such.
 
-**Tests.** `checkpoint_that_only_one_rank_can_compile` and `repeated_call_never_pairs_with_a_new_one` in `tests/torch_backend/compiled_experts.py`.
+**Tests.** `checkpoint_that_only_one_rank_can_compile`, `checkpoint_of_a_region_with_one_rank_eager` and
+`repeated_call_never_pairs_with_a_new_one` in `tests/torch_backend/compiled_experts.py`.
 
 **Costs and other tries.** Only `fullgraph=True` compiles such a checkpoint. A program that asks for that on some ranks only fails with "calls do not
 match". Having eager checkpoints save the calls too would have cost every program that memory. The mismatch was known before the find, and wrongly

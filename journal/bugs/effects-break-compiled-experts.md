@@ -13,7 +13,7 @@ Inductor still takes them all for collectives.
 **Tests.** `branches`, `memory_budgets`, `memory_budget_with_sizes_from_data`, `ddp_with_several_buckets` and `equal_calls_and_unused_results` in
 `tests/torch_backend/compiled_experts.py`. `random_experts.py` there compares seeded programs with the same sums made without calls.
 
-**Costs and other tries.** Importing the experts wraps four private functions of the compiler (`patches.py`), so these tests run on both
+**Costs and other tries.** Importing the experts wraps five private functions of the compiler (`patches.py`), so these tests run on both
 supported versions of PyTorch. Marking the calls themselves as side effects would have let the partitioner copy them into the backward graph.
 Marks that are set while tracing get overwritten, hence a pass. Random programs then found that 2.13 can ignore what must be saved under a tight
 budget, and that weighing an `item()` there leaves Inductor a size that nothing defines. The DDP case passed at first only because, without

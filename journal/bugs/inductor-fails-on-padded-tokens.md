@@ -7,4 +7,4 @@ Found by a tester, a model that had written none of the code. It raised a `TypeE
 **Fix.** The operators have [no effect now](effects-break-compiled-experts.md). The [zero gradients](compiled-dispatch-zero-gradient.md) that the
 crash was hiding went in the same change.
 
-**Test.** `test_the_default_compiler_takes_padded_tokens` in `tests/torch_backend/test_compiled_experts.py`.
+**Test.** `test_the_default_compiler_takes_padded_tokens_and_branches` in `tests/torch_backend/test_compiled_experts.py`.

@@ -338,6 +338,22 @@ def placements_that_are_not_plain_numbers(group):
 
 
 @case
+def hooks_that_are_compiled_in(group):
+    hooks = [torch.fx.symbolic_trace(lambda saved: torch.clone(saved))] * 2
+    with torch.autograd.graph.saved_tensors_hooks(*hooks):
+        check(group, Model(lambda first, second, x: first(x)))
+
+
+@case
+def checkpoint_of_a_region_with_one_rank_eager(group):
+    """As when that rank has reached the limit of recompilations."""
+    region = torch.compiler.nested_compile_region(lambda layer, x: layer(x))
+    model = Model(lambda first, second, x: recomputed(region, first, x))
+    with torch._dynamo.config.patch(capture_dynamic_output_shape_ops=True):
+        check(group, model, partial(compiled, fullgraph=False, disable=group.rank() == 1))
+
+
+@case
 def rank_whose_empty_inputs_need_no_gradient(group):
     """Without `fullgraph`, as in eager code."""
     model = Model(lambda first, second, x: first(x if x.shape[0] else x.detach()))

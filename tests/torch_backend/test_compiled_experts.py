@@ -30,6 +30,8 @@ CASES = [
     "repeated_call_never_pairs_with_a_new_one",
     "eager_once_warmed_up",
     "placements_that_are_not_plain_numbers",
+    "hooks_that_are_compiled_in",
+    "checkpoint_of_a_region_with_one_rank_eager",
     "rank_whose_empty_inputs_need_no_gradient",
     "compiled_autograd",
     "forward_mode_is_refused",
@@ -60,18 +62,14 @@ def test_compiled_experts_give_the_plain_result(said, case):
 
 
 @needs_inductor
-def test_the_default_compiler_takes_padded_tokens(launch):
-    said = launch("compiled_experts.py", "inductor", "tokens_filled_through_a_view")
-    assert said.count("right: ") == 2
+def test_the_default_compiler_takes_padded_tokens_and_branches(launch):
+    said = launch("compiled_experts.py", "inductor", "tokens_filled_through_a_view", "branches")
+    assert said.count("right: ") == 4
 
 
 @needs_inductor
 def test_the_default_compiler_keeps_every_call_in_its_place(launch):
     launch("uneven_experts.py", "inductor")
-
-
-def test_random_programs_give_the_plain_result(launch):
-    launch("random_experts.py", "aot_eager_decomp_partition", *range(8))
 
 
 def test_idle_experts_and_rare_rows(launch):

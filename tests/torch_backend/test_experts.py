@@ -14,6 +14,11 @@ def test_gradients_are_those_of_one_process(bed, tmp_path, ranks):  # noqa: F811
     run(bed, tmp_path, [sys.executable, HERE / "expert_gradients.py", *ranks])
 
 
+def test_random_programs_give_the_plain_result(bed, tmp_path):  # noqa: F811
+    command = [sys.executable, HERE / "random_experts.py", "aot_eager_decomp_partition", *range(8)]
+    run(bed, tmp_path, command, hosts=["b", "c"])
+
+
 @pytest.mark.skipif(not importlib.util.find_spec("transformers"), reason="it is optional")
 def test_qwen_learns_as_it_does_on_gloo(bed, tmp_path):  # noqa: F811
     command = [sys.executable, EXAMPLES / "qwen_moe.py", "--json", "--width=32"]

@@ -31,7 +31,7 @@ from timeweave.client.torch.experts.tracing import is_traced
 # Arguments that name a call. As in eager code, they must bypass the hooks for saved tensors.
 NAMES = frozenset({"key", "ticket"})
 ORIGIN = frozenset({"nn_module_stack", "stack_trace", "torch_fn", "custom"})  # of every node
-FORWARD_CALL = "timeweave_forward_call"
+FORWARD_CALL, NAMES_CALL = "timeweave_forward_call", "timeweave_names_call"  # marks on nodes
 
 _ordered: set[Any] = set()
 
@@ -135,7 +135,7 @@ class Chain:
             node.update_arg(len(node.args) - 1, self._baton)
             for argument, given in zip(node.target._schema.arguments, node.args, strict=True):
                 if argument.name in NAMES:
-                    given.meta["saved_tensor_with_no_vc_check"] = True
+                    given.meta["saved_tensor_with_no_vc_check"] = given.meta[NAMES_CALL] = True
         elif subgraphs := _subgraphs(self._module, node):
             for subgraph in subgraphs:
                 Chain(subgraph).link_all()

@@ -10,6 +10,7 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch._dynamo.exc import SkipFrame
 from torch._dynamo.symbolic_convert import InstructionTranslator
 from torch._dynamo.utils import _get_error_on_graph_break
 from torch._guards import active_fake_mode
@@ -68,8 +69,12 @@ def _leaves_graph(asks: bool, is_recording: bool) -> bool:
     while tracer.parent is not None:
         around.add(tracer.source_target)
         tracer = tracer.parent
-    # A break is an error in most other operators that hold a graph.
-    return around <= {tag_activation_checkpoint} and (asks or (is_recording and bool(around)))
+    is_recomputed = is_recording and tag_activation_checkpoint in around
+    if around <= {tag_activation_checkpoint}:
+        return asks or is_recomputed
+    if is_recomputed:  # a break is an error in most other operators that hold a graph
+        raise SkipFrame("a checkpoint around dispatch or combine runs eagerly")
+    return False
 
 
 @assume_constant_result
