@@ -7,6 +7,10 @@ covered only as many cables as the folder had.
 
 **Fix.** The command follows each cable into the cluster's topology, or refuses. An entry with no index is stored as every cable between its ends, now and later.
 
+The tester also suspected, rightly, that a carried pin marked a new cable of such a pair as merely closed, which agents may take for a detour.
+
+**Limit.** A schedule's file lists links, so a job that is given one by `publish` avoids only those.
+
 **Cost.** A controller of 0.3.0 refuses such an entry from a newer command.
 
-**Test.** The last two in `tests/control/test_recabling.py`.
+**Test.** The last three in `tests/control/test_recabling.py`.

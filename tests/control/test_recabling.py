@@ -8,9 +8,10 @@ from dataclasses import replace
 import pytest
 
 from benchmarks.service import link_bytes
-from tests.control.test_operator import HOSTS, SIZE, apply, bundle, drain, pinned, settled
+from tests.control.test_operator import HOSTS, SIZE, apply, bundle, drain, fabric, pinned, settled
 from timeweave.model.recabling import GONE, InDoubt, Recabling, trace
 from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.protocol.cutter import DEAD_BYTES_PER_S
 from timeweave.remote.connection import Refused
 
 
@@ -228,3 +229,18 @@ def test_an_entry_with_no_index_avoids_the_cables_that_come_later(service, tmp_p
     for rates in ((25, 25), (40,), (50, 25, 100)):
         apply(service, with_spine(rated(*rates)))
         assert not any(carried(service)[: len(rates)])
+
+
+def test_a_carried_pin_bars_agents_from_those_too(service):
+    def with_cables(count):
+        return replace(fabric(), links=(*fabric().links, *[Link("l0", "l1", 25)] * count))
+
+    apply(service, with_cables(1))
+    version = service.submit(
+        "train", size=SIZE, hosts=HOSTS, avoid_links=[("l0", "l1", -1)]
+    ).version
+    service.command("schedule", "rollback", version)
+    apply(service, with_cables(2))
+    workload = service.schedule(settled(service).version).workload
+    new = len(workload.rate) - 2
+    assert new in workload.avoid_links and workload.topology.rate[new] > DEAD_BYTES_PER_S

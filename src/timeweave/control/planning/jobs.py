@@ -137,7 +137,7 @@ class Jobs:
         if self._has_carried(name, old.version):
             return self._keep_pin(name, change, as_previous)
         old = next((it for it in self._assignments.plans_with(old.version) if it.job == name), old)
-        task = await carrying(catalog, self._cluster, old.version, old.topology, old.basis)
+        task = await carrying(catalog, self._cluster, old, old.topology, old.basis)
         matrix = await catalog.blobs.get(old.demand.matrix) if old.demand.matrix else b""
         carried = await self._in_worker(task, tasks.Carried)
         checked = tasks.Checked(carried.facts, old.demand, matrix)

@@ -199,6 +199,8 @@ class Planning:
             )
             if not needs and demand.matrix:
                 return plan  # nobody wants it any more, and its matrix may have been swept
+            if demand.avoid_links and basis.topology != self._cluster.file:
+                return plan  # those links may have other names now
             known = self._catalog.plans.get(plan.key)
             rough = (
                 solve.effort is Effort.HASTY and not facts.fallback and facts.ratio > ROUGH_RATIO

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
-from timeweave.control.state.records import Basis, Fit, Pin
+from timeweave.control.state.records import Basis, Fit, Pin, Plan
 from timeweave.control.storage.files import Lost, NoSuchBlob
 from timeweave.control.workers import tasks
 from timeweave.control.workers.pool import Pool
@@ -25,11 +25,11 @@ RETRY_S = 5.0
 
 
 async def carrying(
-    catalog: Catalog, cluster: ClusterState, version: str, since: str, basis: Basis | None
+    catalog: Catalog, cluster: ClusterState, plan: Plan, since: str, basis: Basis | None
 ) -> tasks.Carry:
     """From the topology with the file `since` to that of this moment."""
     text, files = cluster.text, cluster.settings.files
-    task = tasks.Carry(await catalog.blobs.get(version), text, basis)
+    task = tasks.Carry(await catalog.blobs.get(plan.version), text, basis, plan.demand.avoid_links)
     if since:
         later = list(takewhile(since.__ne__, reversed(files)))
         with contextlib.suppress(Lost, NoSuchBlob):  # earlier releases did not keep them
@@ -71,7 +71,7 @@ class Pins:
         pinned = catalog.plans[pin.plan]
         try:
             since = pin.basis.topology
-            task = await carrying(catalog, self._cluster, pinned.version, since, pin.basis)
+            task = await carrying(catalog, self._cluster, pinned, since, pin.basis)
             carried = await self._pool.run(task, tasks.Carried, CARRY_LIMIT_S)
             basis = replace(carried.basis, topology=file)
             if not carried.schedule:

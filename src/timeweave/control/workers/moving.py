@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Collection
 from dataclasses import replace
 
 import msgspec
@@ -10,7 +11,7 @@ import numpy as np
 from timeweave.errors import InputError
 from timeweave.model.documents import require
 from timeweave.model.names import named_links
-from timeweave.model.recabling import trace
+from timeweave.model.recabling import Name, is_named, trace
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import Topology
 from timeweave.protocol.cutter import DEAD_BYTES_PER_S
@@ -33,7 +34,9 @@ def renumbered(values: np.ndarray, numbers: np.ndarray, count: int, rest: float)
     return placed
 
 
-def moved(schedule: Schedule, cluster: Topology, link: np.ndarray) -> Schedule:
+def moved(
+    schedule: Schedule, cluster: Topology, link: np.ndarray, avoided: Collection[Name] = ()
+) -> Schedule:
     """By `link_numbers`, and not yet verified. Raises InputError if something it uses has gone."""
     workload, old = schedule.workload, schedule.workload.topology
     node = _node_numbers(old, cluster)
@@ -49,6 +52,10 @@ def moved(schedule: Schedule, cluster: Topology, link: np.ndarray) -> Schedule:
     rate = renumbered(old.rate, link, len(cluster.rate), 0.0)
     unknown = np.flatnonzero((rate == 0) & (cluster.rate > 0))
     rate[unknown] = DEAD_BYTES_PER_S / 2
+    # Agents may take a link that is only closed, but none that the job avoids.
+    names = named_links(cluster)
+    barred = [new for new in unknown.tolist() if is_named(names[new], avoided)]
+    rate[barred] = cluster.rate[barred]
     rule = workload.rule
     workload = replace(
         workload,

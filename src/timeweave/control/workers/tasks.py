@@ -7,6 +7,7 @@ import struct
 import msgspec
 
 from timeweave.control.state.records import Basis, Demand, Facts
+from timeweave.remote.admin import NamedLink
 
 NUMBER = struct.Struct("<Q")
 PART_BYTES = 2 << 20  # the cutting of a larger schedule is shared out among workers
@@ -52,6 +53,7 @@ class Carry(msgspec.Struct, tag=True):
     schedule: bytes
     topology: bytes
     basis: Basis | None  # the pin's, or the plan's
+    avoid_links: tuple[NamedLink, ...] = ()  # its job's, in the later topology's names
     pinned_on: bytes = b""  # the topology of that, if its file is still kept
     since: list[bytes] = []  # those that were applied in between, in order
 

@@ -217,7 +217,7 @@ def carry(task: tasks.Carry) -> tasks.Carried:
     as_fast = topology.with_rates(np.maximum(topology.wire_rate, planned))
     if in_place and _has_buffers(schedule, topology):
         return tasks.Carried(b"", _verified_on(schedule, as_fast), then)
-    schedule = on_offered_routes(moved(schedule, topology, numbers))
+    schedule = on_offered_routes(moved(schedule, topology, numbers, task.avoid_links))
     facts = _verified_on(schedule, as_fast)
     factors = renumbered(then.factors, numbers, count, 1.0)
     basis = Basis("", pack_by_link(factors), pack_by_link(np.ones(count)))
