@@ -12,5 +12,4 @@ showed this in two of its first five runs.
 
 **Cost.** An error may also name a link that was suspected for a moment. Routes are not affected.
 
-**Still open.** The estimate itself flaps, and the controllers hear that such a link is whole. An echo's time cannot tell this link's rate from a
-queue elsewhere on its way, and we tried no rule for it. `test_the_controllers_never_hear_that_it_is_whole` is expected to fail.
+The controllers [also heard that such a link was whole](crawling-link-told-whole.md).

@@ -42,7 +42,6 @@ def test_every_error_names_it(seed):
     assert all("too slow" in error and "h2->switch" in error for error in errors), errors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="crawling link is taken for whole")
 def test_the_controllers_never_hear_that_it_is_whole():
     reports = [told for seed in range(3) for told in crawl(seed)[1]]
     assert reports and all(told.get(link, 0) < 1 for told in reports for link in CABLE)

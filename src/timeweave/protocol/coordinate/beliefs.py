@@ -8,6 +8,8 @@ from timeweave.protocol import tuning
 from timeweave.protocol.coordinate.blame import opposite
 from timeweave.protocol.coordinate.links import Links
 
+UNPROVEN_S = 60.0  # of steps, after which late echoes are put down to a latency that no file gave
+
 
 class Beliefs:
     def __init__(self, links: Links) -> None:
@@ -16,11 +18,17 @@ class Beliefs:
         self._anchor = self.told.copy()  # as estimated when it last moved much
         self._steady_s = np.zeros(len(self.told))  # of steps since then
 
+    @property
+    def unproven(self) -> np.ndarray:
+        """The links that wait for a prompt echo. Any sooner, it would only join their queue."""
+        return self._links.unproven & (self.told == 0) & (self._steady_s > tuning.RELAPSE_S)
+
     def adopt(self, told: np.ndarray) -> None:
         """Take the controllers' word for the links that this coordinator has not measured."""
         links = self._links
         news, self.told = (told != self.told) & ~links.measured, told
         links.dead[news] = told[news] == 0
+        links.unproven |= links.dead
         living = news & ~links.dead
         links.rate[living] = (told * links.nominal)[living]
 
@@ -38,6 +46,8 @@ class Beliefs:
         dead_s[was_slow] = tuning.LONGEST_QUEUE_S
         lasting = self._steady_s > np.where(links.dead, dead_s, usual_s)
         off = _differ(factors, self.told) | ((factors == 1) & (self.told != 1))
+        may_crawl = links.unproven & (self.told == 0) & (self._steady_s < UNPROVEN_S)
+        off &= ~(may_crawl & (factors > tuning.SLOW))
         if not (off & lasting).any():
             return {}
         # Links that changed together are told together, since each telling may cost a solve.

@@ -92,7 +92,7 @@ class Coordinator:
         if isinstance(message, Report):
             self._note(message, arrived_s)
         elif isinstance(message, Echo):
-            self.links.revive(int(self._bundles.leader[message.link]))
+            self._echoes.hear(message, int(self._bundles.leader[message.link]), arrived_s)
         else:
             self._seed, (links, factors) = np.ones(len(self._offered)), unpack(message.factors)
             self._seed[links] = factors
@@ -161,7 +161,7 @@ class Coordinator:
             self._awaited, self._sending, self._paced = set(), set(), {}
             if (self.links.dead & (self._beliefs.told > 0)).any():  # echoes can settle that
                 self._tell_controllers(took_s)
-                self._echoes.send(np.flatnonzero(self.links.dead).tolist(), set(self._hosts))
+                self._echoes.send(set(self._hosts), self._beliefs.unproven)
                 self._turn_at(now + self._round_s)
             return
         self._round += 1
@@ -177,7 +177,7 @@ class Coordinator:
             counts = self._counts(fresh + overtaken, now)
             self.links.learn(self._evidence(fresh, counts, now, took_s), self._round_s)
             self._tell_controllers(took_s)
-            self._echoes.send(np.flatnonzero(self.links.dead).tolist(), heard)
+            self._echoes.send(heard, self._beliefs.unproven)
         self._round_s = self._choose_round_s(fresh, stall_s)
         # Reports wait in the same queues as frames.
         waited_s = max(host.heard_s - host.sent_s for host in fresh)

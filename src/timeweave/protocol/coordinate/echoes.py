@@ -5,8 +5,12 @@ from __future__ import annotations
 from collections.abc import Callable, Mapping
 from math import inf
 from random import Random
+from struct import Struct
+
+import numpy as np
 
 from timeweave.model.routes import Route
+from timeweave.protocol import tuning
 from timeweave.protocol.advice import Echo, Message
 from timeweave.protocol.coordinate.links import Links
 from timeweave.protocol.fabric import Fabric, Way, both_ways, penalty
@@ -18,6 +22,7 @@ MOST_ECHOES = 16  # at one time
 LEAST_ECHO_BYTES = 2000  # on a very slow link; still more than a plain Ethernet packet
 ECHO_HEAD_BYTES = 200  # of a packet, for its lanes and headers
 PAIRS_TRIED = 24
+_DUE = Struct("<d")  # at the start of the padding
 
 
 class Echoes:
@@ -33,14 +38,30 @@ class Echoes:
         self._me, self._post = me, post
         self._echoed_s, self._random = -inf, Random(me)
 
-    def send(self, dead: list[int], hosts: set[int]) -> None:
-        if dead and self._world.now() > self._echoed_s + ECHO_GAP_S:
-            self._echoed_s = self._world.now()
-            for link in self._random.sample(dead, min(len(dead), MOST_ECHOES)):
-                self._echo(link, hosts, both_ways([dead]))
+    def send(self, hosts: set[int], unproven: np.ndarray) -> None:
+        """Also across these links, which are back, but have had only late ones."""
+        links = self._links
+        doubted = np.flatnonzero(links.dead | unproven).tolist()
+        if doubted and self._world.now() > self._echoed_s + ECHO_GAP_S:
+            self._echoed_s, dead = self._world.now(), np.flatnonzero(links.dead).tolist()
+            for link in self._random.sample(doubted, min(len(doubted), MOST_ECHOES)):
+                if not self._echo(link, hosts, both_ways([dead])):
+                    links.unproven[link] = False
 
-    def _echo(self, link: int, preferred: set[int], dead: Mapping[int, float]) -> None:
-        """A full packet, since some links lose only those."""
+    def hear(self, echo: Echo, link: int, arrived_s: float) -> None:
+        """A late one shows that its link lives, but it may crawl. A sender's own has no time."""
+        self._links.revive(link)
+        if len(echo.padding) < _DUE.size or arrived_s <= _DUE.unpack_from(echo.padding)[0]:
+            self._links.unproven[link] = False
+
+    def _patience_s(self, way: list[int], size: int) -> float:
+        links = self._links
+        flight_s = sum(self._fabric.latency_s[k] + size / links.rate[k] for k in way)
+        queues_s = tuning.BUSY_FRAMES * links.own_frame_s[way].sum()
+        return float(tuning.STALL_S + flight_s + queues_s)
+
+    def _echo(self, link: int, preferred: set[int], dead: Mapping[int, float]) -> bool:
+        """A full packet, since some links lose only those. False if it has no way."""
         fabric, table = self._fabric, self._fabric.table
         route = self._route_across(link, preferred, dead)
         # Where a hash might take it round the link, senders test that instead.
@@ -54,10 +75,13 @@ class Echoes:
                 way = b"".join(fabric.describe(leg).way for leg in (there, route, back))
                 slowest = self._links.rate[[*there, *route, *back]].min()
                 size = min(fabric.mtu, max(int(slowest * ECHO_GAP_S), LEAST_ECHO_BYTES))
-                padding = bytes(max(size - ECHO_HEAD_BYTES, 0))
+                due_s = self._world.now() + self._patience_s([*there, *route, *back], size)
+                padding = _DUE.pack(due_s).ljust(size - ECHO_HEAD_BYTES, b"\0")
                 self._post(way, Echo(fabric.topology.wiring, link, padding))
                 wait_s = min(size / (ECHO_SHARE * slowest) - ECHO_GAP_S, MOST_ECHO_GAP_S)
                 self._echoed_s = max(self._echoed_s, self._world.now() + wait_s)
+                return True
+        return False
 
     def _route_across(
         self, link: int, preferred: set[int], dead: Mapping[int, float]

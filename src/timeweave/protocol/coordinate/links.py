@@ -31,6 +31,7 @@ class Links:
         self.rate = nominal.copy()  # of a dead link, what it will have if it comes back
         self._floors, self.slump = Floors(count), Slump(nominal)
         self.dead = np.zeros(count, bool)
+        self.unproven = np.zeros(count, bool)  # no echo has crossed it in time since it was dead
         self._late_rounds = np.zeros(count, np.int64)  # in a row, of those in which it delivered
         self._crawled_s = np.full(count, np.inf)  # of its life, since it last showed itself slow
         self.measured = np.zeros(count, bool)  # frames have changed its estimate
@@ -288,6 +289,7 @@ class Links:
         patience_s += blame.least_s * self._deep  # frames that crawl arrive in bunches
         patience_s += seen.unheard * tuning.SILENT_S  # that host may only have stalled
         self.dead |= blame.busy & (self._silent_s > patience_s)
+        self.unproven |= self.dead
 
     def _learn_healing(self, own_s: np.ndarray, use: np.ndarray, seen: Evidence) -> np.ndarray:
         """The only way to clear a link with room to spare, and the quickest for a slow one.
