@@ -19,6 +19,7 @@ SIZED = ("all-to-all", "all-gather", "reduce-scatter")
 NOTHING = xxh3_64_intdigest(b"")  # the digest of an empty block
 BORROW_AFTER_S = 5.0
 SHORT_WAIT_S = 1.0  # the same, for a short call that then runs on the direct schedule
+OUTGROWN = 8  # times its schedule's size, from which a call with counts runs on it as a fallback
 ELECTION_S = 10.0  # after such a fault, by when the agents have found a leader again
 SIZE_SLACK = 16  # between a call and its plan: rounding, similar sizes, and wider partial sums
 
@@ -343,7 +344,7 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
 
     A group borrows only what it has run for a call of another size or, after the wait for a
     schedule, a newer version that was planned for such a call, or its direct schedule. Only a
-    short call runs on that without a label.
+    short call runs on that without a label. A call with counts may have outgrown its own.
     """
     labelled = {v: it for each in history.all(record.Labelled) for v, it in each.fallbacks.items()}
     planned = {each.version: each.size for each in history.all(record.Fetched) if each.size}
@@ -367,6 +368,9 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
                         for v in versions
                     )
                 )
+                if own[0] == "varying" and versions[0] in planned:
+                    largest = max(each.called.size for each in step.calls.values())
+                    lent = lent or largest >= OUTGROWN * planned[versions[0]]
                 borrowed |= {versions} if says and lent else set()
                 if None not in labels and says != any(labels) and not (says and lent):
                     yield f"{versions} are labelled {labels}, and a receipt says {says}"
