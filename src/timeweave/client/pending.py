@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.errors_met import Way
-from timeweave.errors import CollectiveError
+from timeweave.errors import CollectiveError, TimeweaveError
 
 if TYPE_CHECKING:
     from timeweave.client.channel import Channel
@@ -132,7 +132,8 @@ class Pending(Notifier):
             if threading.get_ident() == self._starter and not _is_calling_back():
                 self.has_raised = True
             raise outcome
-        except BaseException:
+        except BaseException as error:
+            self._abort_for(error)
             if _is_calling_back():
                 self._note_look()
             else:
@@ -145,9 +146,15 @@ class Pending(Notifier):
         try:
             self.let_end(timeout_s)
             return self.done()
-        except BaseException:
+        except BaseException as error:
+            self._abort_for(error)
             self._channel.ledger.note_raised(self.step)
             raise
+
+    def _abort_for(self, error: BaseException) -> None:
+        """The call must not go on with buffers that the program now takes for its own."""
+        if self.outcome is None and not isinstance(error, TimeweaveError):
+            self._channel.abort(f"was interrupted by {type(error).__name__}")
 
     def let_end(self, timeout_s: float | None = None) -> None:
         """For the group's own use: `join` within another call, which is then the one to raise."""

@@ -72,8 +72,8 @@ class Transfer(Notifier):
         """Block until it ends. Raises CollectiveError; Ctrl-C aborts the group."""
         try:
             self.join()
-        except BaseException:
-            self._pairs.note_raised_at(self.number)
+        except BaseException as interruption:
+            self._abort_for(interruption)
             raise
         if isinstance(self.outcome, Receipt):
             return self.outcome
@@ -91,10 +91,13 @@ class Transfer(Notifier):
                 self._pairs.check(self, since_s)
             self._look()
         except BaseException as interruption:
-            self._pairs.note_raised_at(self.number)
-            self._pairs.group.abort(f"interrupted by {type(interruption).__name__}")
-            self._pairs.interrupt(interruption)
+            self._abort_for(interruption)
             raise
+
+    def _abort_for(self, interruption: BaseException) -> None:
+        self._pairs.note_raised_at(self.number)
+        self._pairs.group.abort(f"interrupted by {type(interruption).__name__}")
+        self._pairs.interrupt(interruption)
 
     def finish(self, outcome: Receipt | CollectiveError) -> None:
         """For the group's own use."""
