@@ -502,6 +502,8 @@ class Channel:
         doubt_until_s, clocks.doubt_until_s = clocks.doubt_until_s, math.inf
         if verdict.resumable:
             return True
+        if not (verdict.unreachable or self._has_lost_an_agent(verdict)):
+            return False  # a rank has left, aborted or been late, which no restart explains
         unused = self.ledger.committed == self.seat.membership.committed_step
         if unused and time.monotonic() < doubt_until_s:
             clocks.doubt_until_s = 0.0  # once is enough

@@ -192,3 +192,21 @@ def test_those_that_wait_for_long_do_not_keep_the_rest_from_resuming(blocker, mo
         stage.kernel.run(20)
         stage.cluster.term.die()
         assert stage.results(programs) == [True] * 4
+
+
+def test_a_rank_that_closes_a_new_subgroup_during_a_restart_is_not_waited_for():
+    def work(group):
+        group.barrier()
+        part = group.subgroup(range(2))
+        if group.rank == 0:
+            part.barrier()
+        stage.sleep(3)
+        part and part.close()
+        stage.sleep(1000)
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3), timeout_s=600)
+        stage.kernel.run(1)
+        stage.cluster.restart_agent("h2", away_s=4)
+        (error,) = stage.results(programs[:1], within_s=4)
+        assert "rank 1 on host h1 has left" in str(error)
