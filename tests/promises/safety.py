@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import defaultdict, deque
 from collections.abc import Iterator
+from statistics import fmean
 
 from xxhash import xxh3_64_intdigest
 
@@ -19,7 +20,7 @@ SIZED = ("all-to-all", "all-gather", "reduce-scatter")
 NOTHING = xxh3_64_intdigest(b"")  # the digest of an empty block
 BORROW_AFTER_S = 5.0
 SHORT_WAIT_S = 1.0  # the same, for a short call that then runs on the direct schedule
-OUTGROWN = 8  # times its schedule's size, from which a call with counts runs on it as a fallback
+OUTGROWN = 4  # times its schedule's size, past which a call with counts may run on it as a fallback
 ELECTION_S = 10.0  # after such a fault, by when the agents have found a leader again
 SIZE_SLACK = 16  # between a call and its plan: rounding, similar sizes, and wider partial sums
 
@@ -335,7 +336,7 @@ def _may_wait_in_vain(history: History, generation: Generation, at: float) -> bo
     return any(each.at - record.REQUEST_LIMIT_S <= at for each in asks) and any(
         outage.on_controller or {*outage.victims, *outage.hides_controllers_from} & hosts
         for outage in history.outages
-        if outage.overlaps(at - ELECTION_S, at)
+        if outage.overlaps(at - ELECTION_S, at) and not outage.on_links
     )
 
 
@@ -369,8 +370,8 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
                     )
                 )
                 if own[0] == "varying" and versions[0] in planned:
-                    largest = max(each.called.size for each in step.calls.values())
-                    lent = lent or largest >= OUTGROWN * planned[versions[0]]
+                    mean = fmean(each.called.size for each in step.calls.values())
+                    lent = lent or mean > OUTGROWN * planned[versions[0]]
                 borrowed |= {versions} if says and lent else set()
                 if None not in labels and says != any(labels) and not (says and lent):
                     yield f"{versions} are labelled {labels}, and a receipt says {says}"

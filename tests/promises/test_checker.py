@@ -189,7 +189,7 @@ def on_direct(short_bytes, took_s, submitted="g"):
 
 
 def outgrown(size):
-    """A call with counts is the first to run on a schedule for 8 bytes, and is labelled."""
+    """A call with counts is labelled, on a new schedule for 8 bytes. One rank has it all."""
     return together(
         change("swap call 0", size=size), *(change(f"swap end {r}", fallback=True) for r in ALL)
     )
@@ -253,7 +253,7 @@ DOCTORED = [
     ("messages_exact", messages(6, unknown=True)),
     ("messages_exact", messages(5, unsent=[5])),
     ("fallbacks_labelled", NEWER),
-    ("fallbacks_labelled", outgrown(63)),
+    ("fallbacks_labelled", outgrown(96)),
     ("fallbacks_labelled", on_direct(short_bytes=8, took_s=0.9)),
     ("fallbacks_labelled", on_direct(short_bytes=7, took_s=1.1)),
     ("fallbacks_labelled", on_direct(short_bytes=8, took_s=1.1, submitted="other")),
@@ -359,7 +359,7 @@ DOCTORED = [
         lone_varying(*[safety.NOTHING] * 2),
         together(NEWER, delay(5, 5)),
         on_direct(short_bytes=8, took_s=1.1),
-        outgrown(64),
+        outgrown(99),
         relaunched(29, 30),
         messages(5, 6),
         together(SIX_NOT_RECEIVED, change("shrink 1", unreceived=[6])),
