@@ -81,6 +81,24 @@ def test_hosts_that_no_verdict_can_reach_in_time_keep_the_deadline_themselves(sl
     assert len(errors) == 5 and errors[-1][0] < 30.5
 
 
+@pytest.mark.parametrize("at_s", [15, 19, 20, 22])
+def test_a_step_that_was_set_to_finish_keeps_its_date_through_a_restart(at_s):
+    job = LongCall(2)
+    job.at(0, slow_down, 2, 0.055)
+    job.restart(1, job.began_s + at_s, 1)
+    assert all(after_s < 30 for after_s, _ in job.errors())
+
+
+@pytest.mark.parametrize("paused", [0, 2])
+def test_a_port_that_healed_during_a_restart_does_not_make_a_later_pause_fatal(paused):
+    job = LongCall(6)
+    job.slow(3, 0, 15, 0.02)
+    job.restart(3, job.began_s + 10, 4)
+    job.network.run(job.began_s + 30, lambda: job.membership.generation)
+    job.stall(paused, job.network.now + 2.5, 12)
+    assert not job.errors()
+
+
 def test_a_rolling_restart_fails_no_step_that_is_too_long_to_end_between_two():
     job = LongCall(10)
     job.roll(1, 8, 1, 1)

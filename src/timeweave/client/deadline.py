@@ -13,13 +13,12 @@ from timeweave.agent import ipc
 from timeweave.client.agent_socket import SILENCE_S
 from timeweave.client.resuming import RESUME_S
 from timeweave.protocol.agree.clocks import Clocks
-from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
+from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S, SPARED_S
 from timeweave.protocol.liveness.timing import WARN_S
 
 UNTROUBLED_S = CLIENT_GIVES_UP_S - WARN_S  # left, at least, if the agent knows of no trouble
 LAST_CHANCE_S = 2.5  # for an agent that has just woken to find that its bad news is old
 RESUMED_CHANCE_S = 4.0  # for the next generation to find that a trouble is over
-OLDEST_SUSPICION_S = 20.0  # that dates a newer trouble, which the step must have time to end
 LONGEST_WAIT_S = 1.0  # between two looks; a longer one was a pause of this process
 
 
@@ -89,11 +88,11 @@ class Deadline:
         # A longer resumption has waited for a rank that was only late, so the 30 s do not apply.
         if now_s > self._ended_s + RESUME_S + WARN_S:
             self._well_s, self._slow_since_s = contact_s or now_s, inf
-        troubled = self._doubted and self._moved and self._slow_since_s < inf
-        if troubled:
-            since_s = max(self._slow_since_s, now_s - OLDEST_SUSPICION_S)
-            self._slow_since_s = min(since_s, self._well_s)
-        away_s = now_s - min(self._well_s, self._slow_since_s)  # a slow link can hide a host
+        # A step that slowed longer ago could only fail late, so it starts afresh, to be spared.
+        is_in_time = 0 <= now_s - self._slow_since_s < SPARED_S - (not self._doubted)
+        troubled = self._doubted and self._moved and is_in_time
+        # A slow link can hide a host.
+        away_s = now_s - min(self._well_s, self._slow_since_s if is_in_time else inf)
         unwatched_s = away_s if self._doubted or not contact_s else min(away_s, now_s - contact_s)
         spent_s = min(unwatched_s, now_s - self._well_s)
         self.left_s = max(CLIENT_GIVES_UP_S - spent_s, RESUMED_CHANCE_S) if has_calls else inf

@@ -99,23 +99,26 @@ class Carried:
                 self._slow_s, self._moves_by_s = step.stage_s, now + limits.TRIAL_S
         self.slow_since_s = self._slow_s
 
-    def spares(self, step: Round, now: float) -> bool:
+    def spares(self, now: float) -> bool:
         """Whether it is too late to fail a step for what slowed its call before it."""
-        is_old = now > self._slow_s + limits.SPARED_S and not self._troubled
-        return is_old and self._holds(step, now, step.trickle.since_s if step.trickle else inf)
+        return now > self._slow_s + limits.SPARED_S and not self._troubled
 
     def slowness(
         self, step: Round, now: float, trickling: Trouble | None, deafness: Trouble | None
     ) -> Trouble | None:
         """What the call's date makes of these troubles of its step."""
         trouble, onset_s = trickling, inf
+        self._troubled = self._troubled and not step.is_fast_everywhere(now)
         if trickle := step.trickle:
             onset_s = trickle.since_s
             if deafness and trickle.moved_s(deafness.since_s) >= timing.WARN_S:
                 trouble, onset_s = deafness, min(onset_s, deafness.since_s)
         since_s = self._slow_s if self._holds(step, now, onset_s) else inf
-        is_sure = self._troubled or (trickle and trickle.is_queued)
-        trial_s = -inf if is_sure else onset_s + limits.TRIAL_S  # it may soon pass
+        trial_s = onset_s + limits.TRIAL_S  # it may soon pass
+        if self.spares(now):
+            trial_s += limits.TRIAL_S
+        elif self._troubled or (trickle and trickle.is_queued):
+            trial_s = -inf
         if trouble:
             since_s = max(since_s, trial_s - limits.ROOT_GIVES_UP_S)
         if since_s == inf:
@@ -141,10 +144,6 @@ class Carried:
         """Whether the date does. Hosts on healthy links hide a slow one until they are done."""
         if not (trickle := step.trickle):
             return now < self._moves_by_s
-        moved_s = trickle.moved_s(step.stage_s)
-        well_s = moved_s - trickle.moved_s(onset_s)
+        well_s = trickle.moved_s(step.stage_s) - trickle.moved_s(onset_s)
         proof_s = limits.UNPROVEN_STEP_S + min(step.planned_s, limits.LONGEST_HIDING_S)
-        is_due = self._troubled and now > self._slow_s + limits.UNDENIED_S - timing.HEARTBEAT_S
-        if is_due and moved_s < step.planned_s:  # it has begun well, and there is no time for more
-            proof_s = timing.WAKING_S
         return well_s < proof_s and step.stage_s < self._moves_by_s

@@ -58,7 +58,7 @@ class Lookout:
 
     def note_moving(self, step: AnyStep, now: float) -> None:
         self.step, self.moving_s = step, now
-        self._moved = self._moved or (now, step.planned_s)
+        self._moved = self._moved or (min(now, self._context.carried.slow_since_s), step.planned_s)
 
     def close_call(self, leads: bool = False) -> None:
         """`leads` says that the call has another step."""
@@ -103,8 +103,8 @@ class Lookout:
             self.trouble = self._deaf_peers(now)
         if bool(known) != bool(self.trouble):
             uplink.insist()
-        own, step = self.trouble, self.step
-        if own and step and is_slow(own.since_s - self.moving_s, step.planned_s):
+        own = self.trouble
+        if own and self._was_slow(own.since_s):
             own = None  # only the root can tell whether it merely starves
         trouble = worst([own, self.jam(now, uplink.root), self._root_trouble()])
         silence = self._root_silence(now)
@@ -132,6 +132,9 @@ class Lookout:
         for client in self._callers.waiting:
             client.beat(left_s, trouble.reason if trouble else "", slow_s, carried.planned_s)
 
+    def _was_slow(self, at_s: float) -> bool:
+        return self._moved is not None and is_slow(at_s - self._moved[0], self._moved[1])
+
     def jam(self, now: float, peer: Peer | None) -> Trouble | None:
         """Behind so long a queue no verdict comes in time, so each end keeps this deadline itself.
 
@@ -139,9 +142,8 @@ class Lookout:
         """
         if not peer or not self._moved or peer.jammed_s == inf:
             return None
-        began_s, planned_s = self._moved
-        since_s = max(peer.jammed_s, began_s)
-        if is_slow(since_s - began_s, planned_s) or not is_slow(now - began_s, planned_s):
+        since_s = max(peer.jammed_s, self._moved[0])
+        if self._was_slow(since_s) or not self._was_slow(now):
             return None
         links = name_slow_links(self._exchange.slow_links() or peer.search.describe())
         ends = f"{self._context.site.host} and {peer.agent[0]}"

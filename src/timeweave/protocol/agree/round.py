@@ -119,6 +119,13 @@ class Round:
     def crawled_s(self) -> float:
         return self.trickle.crawled_s if self.trickle else -inf
 
+    def is_fast_everywhere(self, now: float) -> bool:
+        """Whether every host has had its data about as fast as planned, as far as it has said."""
+        if self.stage is not Stage.MOVING or not self.planned_s:
+            return False
+        least = max(now - self.stage_s, timing.HEARTBEAT_S) / limits.SLOWED_RATIO / self.planned_s
+        return all(call.progress >= least for call in self.calls.values())
+
     def out_of_time(self, now: float, silent: int) -> str:
         moved_s = now - self.stage_s
         return (

@@ -79,7 +79,11 @@ class Trickle:
             self.fast_s, self._is_spared = now - SHORTEST_S, False
         spared |= now > self.fast_s + limits.SPARED_S
         self._is_spared |= spared and not self._is_due
-        if self._is_spared and left < self._left_at(now - STEADY_S):
+        if (
+            self._is_spared
+            and now > self.fast_s + 2 * SHORTEST_S
+            and left < self._left_at(now - STEADY_S)
+        ):
             self.crawled_s = now
         limit_s = max(MARGIN * limits.STEP_LIMIT_S, step_limit_s(planned_s))
         limit_s *= SPARED_RATIO if self._is_spared else self.share

@@ -77,7 +77,7 @@ class Watch:
         root, slow_links = self._root, self._own.slow_links()
         carried = self._context.carried
         step, quiet_s, telling_s = root.round, root.roll.quiet_s(now), root.roll.telling_s
-        step.first_planned_s, spared = carried.first_planned_s, carried.spares(step, now)
+        step.first_planned_s, spared = carried.first_planned_s, carried.spares(now)
         trickling = step.trickling(now, now - quiet_s, telling_s, slow_links, spared)
         self._loss, deafness = root.roll.loss(now, bool(slow_links)), root.roll.deafness()
         if deafness and deafness.since_s < step.crawled_s:

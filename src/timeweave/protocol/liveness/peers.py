@@ -221,7 +221,10 @@ class Peer:
         """A pause shows no queue: its echoes are either the same again, or come all at once."""
         longest_s = timing.JAMMED_S + timing.HEARTBEAT_S * bool(self._rooted)  # its root is first
         if is_prompt := arrived_s - left_s < longest_s:
-            self._prompt_s, self._late_echoes = max(self._prompt_s, left_s), 0
+            # A queue takes a while to grow so long.
+            is_growing = arrived_s - left_s > timing.WARN_S
+            self._prompt_s = max(self._prompt_s, left_s - timing.JAMMED_S * is_growing)
+            self._late_echoes = 0
         if left_s > self._delayed[0] and arrived_s > self._delayed[1] + timing.PING_WAIT_S:
             self._delayed = left_s, arrived_s
             self._delays_s.append(arrived_s - left_s)
