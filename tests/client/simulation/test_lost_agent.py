@@ -143,3 +143,33 @@ def test_a_rank_that_closed_in_order_is_not_taken_for_dead_after_a_restart(resta
         stage.kernel.run(3)
         stage.cluster.restart_agent(restarted, away_s=1)
         assert stage.results(programs[:2]) == [True] * 2
+
+
+@pytest.mark.parametrize("doubt", ["a rank has left", "it has just resumed"])
+def test_one_end_of_a_route_does_not_wait_alone_for_a_resumption(doubt):
+    """The other end's agent has been killed, and it has had its error."""
+
+    def work(group):
+        group.barrier()
+        if group.rank == 2:
+            return group.close() if doubt == "a rank has left" else stage.sleep(1000)
+        if doubt == "it has just resumed":
+            group.recv(np.zeros(1), 0) if group.rank else group.send(np.zeros(1), 1)
+        with pytest.raises(CollectiveError):
+            if group.rank:
+                group.recv(np.zeros(1), 0)
+            stage.sleep(due_s - stage.kernel.now())
+            group.send(np.zeros(1), 1)
+        if group.rank:
+            group.reform()
+
+    with staged(3) as stage:
+        due_s = stage.kernel.now() + 4.1
+        programs = stage.launch(work, range(3), timeout_s=600)
+        stage.kernel.run(2)
+        if doubt == "it has just resumed":
+            stage.cluster.restart_agent("h0", away_s=0.1)
+        stage.kernel.run(2)
+        stage.cluster.agents["h1"].die()
+        stage.cluster.start_agent("h1")
+        assert stage.results(programs[:1], within_s=6) == [None]

@@ -706,8 +706,9 @@ BUGS = {
         group.Group, "_forget_failures", only_own_failures_are_forgotten
     ),
     a_rank_reforms_in_place_of_making_a_subgroup: planting(offspring.Offspring, "abandon", nothing),
-    a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone: planting(
-        offspring.Offspring, "usable", offspring.Offspring.unused
+    a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone: together(
+        planting(offspring.Offspring, "usable", offspring.Offspring.unused),
+        planting(deaths.Deaths, "replaced_agents", lambda *_: ()),
     ),
     a_rank_is_busy_and_no_root_can_tell_it: no_holdings,
     a_routine_reform_follows_a_failure_that_nobody_met: planting(

@@ -10,7 +10,7 @@ from __future__ import annotations
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from math import inf
 
 from cachetools import LRUCache, TTLCache
@@ -45,6 +45,7 @@ class Deaths:
         self._hung_up: TTLCache[str, dict[tuple[int, ...], tuple[float, int, str]]]  # by launch
         self._hung_up = _table()  # and ranks: when, in which generation and on which host
         self._finished: LRUCache[tuple[str, int], None] = LRUCache(MAX_ENTRIES)  # family and rank
+        self._latest: TTLCache[str, tuple[int, float]] = _table()  # each host's, and since when
         self._orderly: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # agents that stopped so
 
     def hear_agent(self, host: str, incarnation: int, connection: object, stopping: bool) -> bool:
@@ -56,6 +57,8 @@ class Deaths:
         if incarnation not in stopped and (stopping or host in self._away):
             back_s = min(self._away.get(host, inf), now_s + GRACE_S)  # the next one has spoken
             self._away[host] = now_s + RESTART_S if stopping else back_s
+        known = self._latest.get(host)
+        self._latest[host] = known if known and known[0] == incarnation else (incarnation, now_s)
         _, before = self._heard.get(incarnation, (0, None))
         self._heard[incarnation] = time.monotonic(), connection
         self._closed.pop(incarnation, None)
@@ -110,6 +113,16 @@ class Deaths:
             for incarnation, (closed_s, host) in list(self._closed.items())
             if closed_s < due_s and silent_s(host) > GRACE_S
             for each in (incarnation, *self._stopped.get(host, ()))
+        )
+
+    def replaced_agents(self, hosts: Collection[str]) -> tuple[int, ...]:
+        """Those that died on these hosts, and whose ranks have had time to find the next one."""
+        due_s = time.monotonic() - GRACE_S
+        return tuple(
+            incarnation
+            for incarnation, (closed_s, host) in list(self._closed.items())
+            if host in hosts and (latest := self._latest.get(host))
+            if latest[0] != incarnation and max(closed_s, latest[1]) < due_s
         )
 
     def is_restarting(self, host: str) -> bool:

@@ -87,6 +87,7 @@ class Wait:
     reason: str
     in_doubt: bool = False
     missing: frozenset[int] = frozenset()  # the ranks that a resumption lacks
+    hosts: frozenset[str] = frozenset()  # theirs
 
 
 def _share(membership: Membership, present: set[int]) -> float:
@@ -136,7 +137,9 @@ def decide(
             away = [m.host for m in record.membership.members if missing.intersection(m.ranks)]
             where = ", ".join(filter(None, away[:MAX_NAMED_HOSTS]))
             reason = f"{name_ranks(missing)} did not come back" + f" on {where}" * bool(where)
-            return _mixed_protocols(members) or Wait(reason, missing=frozenset(missing))
+            return _mixed_protocols(members) or Wait(
+                reason, False, frozenset(missing), frozenset(away)
+            )
         return _mixed_protocols(members) or _resume(record, members)
     members = [join for join in members if not join.resuming]
     outsiders = _admissible(record, members, outsiders, alive)

@@ -338,10 +338,11 @@ class Rendezvous:
                         await self._load(join.group, meeting)
                     if join.departs:
                         await self._break(meeting, join)
-        if not (join.resuming and (missing := meeting.waiting.missing)):
+        if not (join.resuming and (waiting := meeting.waiting).missing):
             return meeting.answer(join)
-        silent_s = self._sightings.silent_s(join.group, missing, meeting.is_new)
-        return meeting.answer(join, silent_s, self.deaths.agents(self._sightings.host_silent_s))
+        silent_s = self._sightings.silent_s(join.group, waiting.missing, meeting.is_new)
+        dead = self.deaths.agents(self._sightings.host_silent_s)
+        return meeting.answer(join, silent_s, dead + self.deaths.replaced_agents(waiting.hosts))
 
     async def _hold(self, meeting: _Meeting, join: Join, brisk: bool) -> None:
         brisk_s = min(max(RESUME_POLL_S, self._held / POLLS_PER_S), POLL_S) * join.ready
