@@ -143,7 +143,7 @@ class Calls:
         channel.hazards.mark_refused(channel, outs, datas)
         if refused:
             raise RefusedCall(f"{name} on rank {self._ranks[0]}: {error}") from None
-        if isinstance(error, OSError | MemoryError):
+        if isinstance(error, OSError | MemoryError) and not isinstance(error, TimeoutError):
             raise CollectiveError(f"no shared memory for {name}: {error}") from error
         raise error
 

@@ -326,6 +326,8 @@ class Channel:
                 agent.send_packet(steps[call.sent - 1].packet)
         except ConnectionError:
             pass  # the reader is about to find out why
+        except TimeoutError:  # a signal's handler's, since a send that times out raises another
+            raise
         except OSError as error:
             self._hang_up(f"the agent of host {agent.host} takes no more messages ({error})")
 

@@ -341,7 +341,8 @@ class Group:
         It waits for nobody, and only its members need call. It fails and reforms on its own.
         """
         try:
-            return self._subgroup(ranks, name, arrival_timeout_s)
+            # Under a profiler, `tries_from_entry` works only for a function with a closure.
+            return (lambda: self._subgroup(ranks, name, arrival_timeout_s))()
         except (CollectiveError, InputError, TypeError):
             raise
         except BaseException as interruption:

@@ -88,6 +88,16 @@ class Notifier:
                     raise
                 log.exception("a call's callback failed")
 
+    def _on_exception(self, error: BaseException) -> None:
+        """In a wait. Call it through `super()`, which makes the wait a closure.
+
+        Under a profiler, `tries_from_entry` works only for those.
+        """
+        self._abort_for(error)
+
+    def _abort_for(self, error: BaseException) -> None:
+        raise NotImplementedError
+
     @property
     def _way_of_looking(self) -> Way:
         return Way.IN_CALLBACK if _is_calling_back() else Way.POLLED
@@ -133,7 +143,7 @@ class Pending(Notifier):
                 self.has_raised = True
             raise outcome
         except BaseException as error:
-            self._abort_for(error)
+            super()._on_exception(error)
             if _is_calling_back():
                 self._note_look()
             else:
@@ -147,7 +157,7 @@ class Pending(Notifier):
             self.let_end(timeout_s)
             return self.done()
         except BaseException as error:
-            self._abort_for(error)
+            super()._on_exception(error)
             self._channel.ledger.note_raised(self.step)
             raise
 

@@ -73,7 +73,7 @@ class Transfer(Notifier):
         try:
             self.join()
         except BaseException as interruption:
-            self._abort_for(interruption)
+            super()._on_exception(interruption)
             raise
         if isinstance(self.outcome, Receipt):
             return self.outcome
@@ -91,7 +91,7 @@ class Transfer(Notifier):
                 self._pairs.check(self, since_s)
             self._look()
         except BaseException as interruption:
-            self._abort_for(interruption)
+            super()._on_exception(interruption)
             raise
 
     def _abort_for(self, interruption: BaseException) -> None:
