@@ -9,8 +9,10 @@ covered only as many cables as the folder had.
 
 The tester also suspected, rightly, that a carried pin marked a new cable of such a pair as merely closed, which agents may take for a detour.
 
+A solve that spanned a new topology stored the old names, and now stores nothing.
+
 **Limit.** A schedule's file lists links, so a job that is given one by `publish` avoids only those.
 
 **Cost.** A controller of 0.3.0 refuses such an entry from a newer command.
 
-**Test.** The last three in `tests/control/test_recabling.py`.
+**Test.** The last four in `tests/control/test_recabling.py`.

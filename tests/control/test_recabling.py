@@ -244,3 +244,18 @@ def test_a_carried_pin_bars_agents_from_those_too(service):
     workload = service.schedule(settled(service).version).workload
     new = len(workload.rate) - 2
     assert new in workload.avoid_links and workload.topology.rate[new] > DEAD_BYTES_PER_S
+
+
+def test_a_solve_that_spans_a_new_topology_stores_no_old_names(service):
+    apply(service, bundle(*"AB"))
+    scripts = [service.script(function, SIZE, "hang") for function in ("plan", "plan_fallback")]
+    service.submit("train", size=SIZE, avoid_links=[("l0", "l1", 0), ("l1", "l0", 0)], wait=False)
+    while not service.solves():
+        time.sleep(0.02)
+    apply(service, bundle(*"BA"))
+    for script in scripts:
+        script.unlink()
+    service.settle()
+    for stored in service.call("GET", "/v1/schedules"):
+        links = service.schedule(stored["version"]).workload.topology.links
+        assert [it.tail_address for it in links] == [it.tail_address for it in bundle(*"BA").links]

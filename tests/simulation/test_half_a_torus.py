@@ -1,0 +1,40 @@
+"""Just over half of a torus goes on, on a schedule that still relays through the rest."""
+
+import pytest
+
+from benchmarks.clusters import torus
+from tests.simulation.job import Controller, Job, Version
+from tests.simulation.network import Network
+from timeweave.model.workload import Workload
+from timeweave.plan.api import plan_fallback
+
+TOPOLOGY = torus(6).slowed(1000)
+SURVIVORS = """
+######
+.....#
+######
+#.....
+#####.
+......
+"""
+
+
+def errors(seed):
+    hosts = tuple(host for host, mark in enumerate("".join(SURVIVORS.split())) if mark == "#")
+    workload = Workload(TOPOLOGY, "all-to-all", hosts, (1,) * len(hosts), len(hosts) << 12)
+    network = Network(TOPOLOGY, seed, Controller(Version(plan_fallback(workload)[0], "planned")))
+    job = Job(network, 3, lambda _: 1 << 10)
+    try:
+        network.run(60, lambda: 1 in job.steps)
+        for host in set(range(len(TOPOLOGY.hosts))).difference(hosts):
+            network.hosts[host].pause()
+        network.run(200, lambda: not job.running)
+    finally:
+        network.close()
+    return {client.failure for client in job.clients} - {""}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dead relays are tried one by one")
+def test_its_steps_find_the_ways_that_are_left():
+    for seed in range(8):
+        assert not errors(seed)
