@@ -7,8 +7,6 @@ Found by a tester, a model that had written none of the code. The error came 39 
 **Fix.** The client tells the next agent since when the call has been unwatched, and whether its step was moving. If the step then trickles from its
 start, the trouble has that date (`agree/carried.py`).
 
-**Wrong guesses.** Letting every restart's unwatched time add up failed a rolling upgrade under a late rank, so hearing all hosts ends it. **Open.**
-Where the slow link is so full that calls and verdicts take many seconds to cross it, the error can still be late: stories 26 and 30 of
-`tests.simulation.timed`, which are expected to fail.
+**Wrong guesses.** Letting every restart's unwatched time add up failed a rolling upgrade under a late rank, so hearing all hosts ends it.
 
 **Test.** `test_a_restart_does_not_give_a_slowed_step_more_time` in `tests/simulation/test_one_deadline.py`.

@@ -10,4 +10,7 @@ An agent that stood still waits that long too, and so does a root whose step a p
 **What is left.** Pauses that overlap for over 27 s in all can still fail a step. Until the second ends, a member cannot tell them from two hosts that
 are gone, and must report those within 30 s. **Costs.** When the root is lost second, errors come up to 2.75 s later than before.
 
-**Test.** `test_two_pauses_that_overlap_cost_only_time` in `tests/simulation/test_one_deadline.py`.
+**No rule keeps both promises.** Let a link drop one host's frames from 0 s, and let the same two pauses hide that. Every other host sees the same until the second
+ends, and only frames that are sent after that tell the cases apart. With pauses of 14.9 s that leaves 0.3 s to find out and tell every rank.
+
+**Tests.** `test_two_pauses_that_overlap_cost_only_time` and `test_they_may_last_27_seconds_in_all` in `tests/simulation/test_one_deadline.py`.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
@@ -10,6 +11,7 @@ from tests.simulation.healing import LongCall, crawl, run_healing
 from tests.simulation.job import Version
 from tests.simulation.test_deadlines import slow_down
 from timeweave.plan.api import plan
+from timeweave.protocol.exchange.step import Step
 
 
 @pytest.mark.parametrize("paused", [0, 2])
@@ -96,6 +98,43 @@ def test_a_port_that_healed_during_a_restart_does_not_make_a_later_pause_fatal(p
     job.restart(3, job.began_s + 10, 4)
     job.network.run(job.began_s + 30, lambda: job.membership.generation)
     job.stall(paused, job.network.now + 2.5, 12)
+    assert not job.errors()
+
+
+def test_a_connection_that_starves_in_a_spared_step_has_its_turn(monkeypatch):
+    job, real = LongCall(4), Step.deaf_peers
+    job.at(0, slow_down, 3, 0.09)
+
+    def starving(step, for_s):
+        starved_s = job.network.now - job.began_s - 14
+        is_starved = starved_s > for_s and step is job.clients[1].member.step
+        return {3: starved_s} if is_starved else real(step, for_s)
+
+    monkeypatch.setattr(Step, "deaf_peers", starving)
+    assert not job.errors() and job.network.now > job.began_s + 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="news of its second step is slow")
+def test_a_call_of_two_steps_behind_a_crawling_port_fails_in_time():
+    for seed, slowed, factor, at_s in (9, 2, 0.018, 3), (3, 2, 0.02, 3), (1, 0, 0.012, 3.1):
+        job = LongCall(3, seed, steps=2, queue_kib=256)
+        job.at(at_s, slow_down, slowed, factor)
+        assert all(after_s < at_s + 30 for after_s, _ in job.errors())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like slow links")
+def test_a_step_whose_agents_are_short_of_processor_time_is_left_to_finish():
+    job = LongCall(1)
+    free_s = dict.fromkeys(job.hosts, 0.0)
+
+    def push_slowly(host, push, handle, data):
+        free_s[host] = max(free_s[host], job.network.now) + 0.25
+        host.after(
+            free_s[host] - job.network.now, lambda: handle in host.ends and push(handle, data)
+        )
+
+    for host in job.hosts:
+        host.pump.push = partial(push_slowly, host, host.pump.push)
     assert not job.errors()
 
 

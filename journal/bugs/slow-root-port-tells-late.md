@@ -1,0 +1,18 @@
+# Behind a long queue, the verdict came late
+
+Found in the simulator, and then on real agents by a tester, a model that had written none of the code. With the root's port at 12 to 25 KB/s, the other ranks
+had their error after 33 to 38 s. 0.3.0 has it too.
+
+**Cause.** The verdict, and the heartbeats that date a trouble, waited up to 19 s behind the step's frames.
+
+**Fix.** Both ends of a way see its queue in their own heartbeats. A round trip of over 5 s, on a way whose rate cannot explain it, is a trouble that each
+end times by itself (`Lookout.jam`). Behind a shorter queue the root decides up to 2 s sooner.
+
+**Failed try.** Deciding up to 7 s sooner did not get the verdict through in time. It also [failed steps whose port had healed](healed-queue-fails-step-early.md).
+
+**Costs.** A step behind such a queue fails, even if it might have finished.
+
+**Open.** Of 300 simulated calls behind ports at 10 to 80 KB/s, 47 failed late, and now about 15 do. Nearly all of those have two steps, and most are under 2 s late.
+`test_a_call_of_two_steps_behind_a_crawling_port_fails_in_time` is expected to fail.
+
+**Test.** `test_hosts_that_no_verdict_can_reach_in_time_keep_the_deadline_themselves` in `tests/simulation/test_healing.py`.
