@@ -11,7 +11,7 @@ of a moving step stands in the next generation until every host gets its data as
 whose arrival timeout is over finds out who is late before it ends the group. On real agents both errors now come in time.
 
 **Wrong guesses.** The simulator passed while real agents still failed. There the controllers replanned for the slow link, and the new planned time
-lifted the limit; so the call keeps its first. Real progress also comes in lumps, so a rerun must be set to end within two thirds of its limit.
+lifted the limit; so the call keeps its first. Real progress also comes in lumps, and its mean hides a slow host for long, so a rerun's slowest host must be set to end within two thirds of the limit.
 
 **Costs.** An agent that is stopped within 4 s of a resumption takes up to 8 s longer to go. A call that is slowed but would keep to its limit waits until the restarts stop, as a long one does.
 

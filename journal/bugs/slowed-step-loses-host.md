@@ -4,7 +4,7 @@ Found by a tester, a model that had written none of the code. A step of 2 s slow
 
 **Cause.** A short silence counted only at the step's limit, which was 40 s.
 
-**Fix.** From 28.5 to 33 s into a step that is set to end within 8 s of its limit, a silence of 4 s fails it, or up to 7 s on a slow way.
+**Fix.** From 27.5 to 32 s into a step that is set to end within 8 s of its limit, a silence of 4 s fails it, or up to 7 s on a slow way.
 
 **No rule keeps both promises.** Take a slowed step that will end inside its limit, and a host that falls silent over 15 s into it. At 30 s, one that
 will wake and one that is gone have sent the same. So either a harmless pause fails the step, or the loss is reported over 30 s after the slowing.

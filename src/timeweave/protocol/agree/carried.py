@@ -20,12 +20,9 @@ from msgspec.structs import replace
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.clocks import Clocks
 from timeweave.protocol.agree.round import Round
+from timeweave.protocol.agree.trickle import is_slow
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.trouble import Trouble
-
-
-def is_slow(moved_s: float, planned_s: float) -> bool:
-    return moved_s > 2 * planned_s + timing.HEARTBEAT_S
 
 
 class Carried:
@@ -122,7 +119,7 @@ class Carried:
         if trouble:
             since_s = max(since_s, trial_s - limits.ROOT_GIVES_UP_S)
         if since_s == inf:
-            self._forget(step, now)
+            self._forget(step)
         self.slow_since_s = min(since_s if since_s < inf else self._slow_s, onset_s)
         if since_s == inf or not (trouble or self._troubled):
             return None
@@ -132,13 +129,14 @@ class Carried:
         limit_s = max(trial_s - since_s, limits.TRICKLE_S)
         return Trouble(since_s, limit_s, trouble.reason, trouble.blamed)
 
-    def _forget(self, step: Round, now: float) -> None:
+    def _forget(self, step: Round) -> None:
         """The date fails this step no more. The next restart needs it unless the step is fast."""
         self._troubled, self._moves_by_s, self.first_planned_s = False, -inf, inf
         if not step.trickle or step.trickle.fast_s > step.stage_s + limits.UNPROVEN_STEP_S:
             self._slow_s = inf
-        if step.trickle and self._slow_s == inf and now > step.stage_s + limits.PAUSE_S:
-            self.planned_s = step.planned_s
+        if step.trickle and self._slow_s == inf:
+            is_guess = step.real_planned_s is None and any(c.uneven for c in step.calls.values())
+            self.planned_s = 0.0 if is_guess else step.planned_s
 
     def _holds(self, step: Round, now: float, onset_s: float) -> bool:
         """Whether the date does. Hosts on healthy links hide a slow one until they are done."""

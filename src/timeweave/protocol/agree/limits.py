@@ -19,6 +19,7 @@ CLIENT_GIVES_UP_S = 29.25  # without its agent's
 LAST_LOOK_S, LAST_LOOKS_END_S = 28.5, 33.0  # into a slowed call, when a short silence fails it
 LAST_SILENCE_S, LONGEST_LAST_SILENCE_S = 4.0, 7.0  # that silence, on a fast way and on a slow one
 LAST_SLOWNESS_S = 16.0  # or another trouble that has lasted longer than a harmless pause
+LAST_SLACK_S = 1.0  # sooner, if its links have slowed it, which they may have before it moved
 LAST_ROOM_S = 8.0  # a step with more to spare inside its limit is left to outlast that silence
 SLOWED_RATIO = 4  # to its planned time, from which a call counts as slowed
 UNPROVEN_S = 0.5  # after a resumption: a silence that began by then may have begun before it

@@ -7,11 +7,10 @@ from math import inf
 
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.callers import Callers
-from timeweave.protocol.agree.carried import is_slow
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import Absence, Verdict
 from timeweave.protocol.agree.reasons import late_ranks, name_slow_links
-from timeweave.protocol.agree.trickle import is_out_of_time
+from timeweave.protocol.agree.trickle import is_out_of_time, is_slow
 from timeweave.protocol.agree.uplink import Uplink
 from timeweave.protocol.calls import abridge
 from timeweave.protocol.exchange.exchange import Exchange

@@ -109,11 +109,14 @@ class Round:
     @property
     def last_look_s(self) -> float:
         """When the step's 30 s are nearly over, if it has no time to spare for a pause then."""
-        planned_s, trickle = self.planned_s, self.trickle
-        slowed = trickle and limits.SLOWED_RATIO * planned_s < limits.LAST_LOOK_S
-        is_short = step_limit_s(planned_s) < limits.LAST_LOOKS_END_S
-        is_tight = is_short or (trickle and slowed and trickle.is_tight)
-        return self.stage_s + limits.LAST_LOOK_S if self.stage is Stage.MOVING and is_tight else inf
+        if self.stage is not Stage.MOVING:
+            return inf
+        last_look_s, planned_s = self.stage_s + limits.LAST_LOOK_S, self.planned_s
+        if step_limit_s(planned_s) < limits.LAST_LOOKS_END_S:
+            return last_look_s
+        slowed = limits.SLOWED_RATIO * planned_s < limits.LAST_LOOK_S
+        is_tight = slowed and self.trickle and self.trickle.is_tight
+        return last_look_s - limits.LAST_SLACK_S if is_tight else inf
 
     @property
     def crawled_s(self) -> float:
@@ -145,6 +148,8 @@ class Round:
         planned_s = self.planned_s
         trickle.share = limits.RERUN_SHARE if self.first_planned_s < inf else 1.0
         trickle.note((now, left), heard_s, telling_s > limits.QUEUED_S, planned_s, spared)
+        if self.first_planned_s < inf and not spared:
+            trickle.note_slowest(min(call.progress for call in self.calls.values()), planned_s)
         if trickle.moved_s(since_s := trickle.since_s) < timing.WARN_S:
             return None
         due_s = max(since_s + limits.TRICKLE_S - telling_s, now)

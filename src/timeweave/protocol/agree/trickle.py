@@ -30,6 +30,10 @@ def step_limit_s(planned_s: float) -> float:
     return max(limits.STEP_LIMIT_S, limits.STEP_LIMIT_RATIO * planned_s)
 
 
+def is_slow(moved_s: float, planned_s: float) -> bool:
+    return moved_s > 2 * planned_s + timing.HEARTBEAT_S
+
+
 def is_out_of_time(now: float, last_look_s: float, peer: Peer, arrived_s: float) -> bool:
     """A slowed step that is set to finish has no trouble, but its 30 s are running too. So as they
     end, a short silence is enough. `arrived_s` is when anything last came from that peer.
@@ -85,8 +89,7 @@ class Trickle:
             and left < self._left_at(now - STEADY_S)
         ):
             self.crawled_s = now
-        limit_s = max(MARGIN * limits.STEP_LIMIT_S, step_limit_s(planned_s))
-        limit_s *= SPARED_RATIO if self._is_spared else self.share
+        limit_s = self._limit_s(planned_s)
         rates = [(sample[0], self._moved(sample, latest)) for sample in samples]
 
         def passes(for_s: float, share: float, total_s: float) -> bool:
@@ -99,6 +102,16 @@ class Trickle:
             steady = (rate for _, rate in rates if rate[0] > STEADY_S)
             self.is_tight = any(passes(*rate, tight_s) for rate in steady)
         samples.append(latest)
+
+    def note_slowest(self, progress: float, planned_s: float) -> None:
+        """A rerun has no time to wait until the mean shows what its slowest host does at once."""
+        moved_s = self.moved_s(self._began_s)
+        if is_slow(moved_s, planned_s) and progress * self._limit_s(planned_s) < moved_s:
+            self.since_s = self._began_s
+
+    def _limit_s(self, planned_s: float) -> float:
+        limit_s = max(MARGIN * limits.STEP_LIMIT_S, step_limit_s(planned_s))
+        return limit_s * (SPARED_RATIO if self._is_spared else self.share)
 
     def _left_at(self, when_s: float) -> float:
         earlier = (left for at_s, left in reversed(self._samples) if at_s <= when_s)

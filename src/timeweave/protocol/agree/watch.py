@@ -75,26 +75,30 @@ class Watch:
 
     def _assess(self, now: float) -> Trouble | None:
         root, slow_links = self._root, self._own.slow_links()
-        carried = self._context.carried
-        step, quiet_s, telling_s = root.round, root.roll.quiet_s(now), root.roll.telling_s
-        step.first_planned_s, spared = carried.first_planned_s, carried.spares(now)
-        trickling = step.trickling(now, now - quiet_s, telling_s, slow_links, spared)
-        self._loss, deafness = root.roll.loss(now, bool(slow_links)), root.roll.deafness()
-        if deafness and deafness.since_s < step.crawled_s:
-            deafness = replace(deafness, since_s=step.crawled_s)
-            deafness = deafness if now > step.crawled_s + timing.WARN_S else None
-        older = carried.slowness(step, now, trickling, deafness)
-        self._slowness = worst(
-            [deafness, trickling, older, self._own.lookout.jam(now, root.roll.jammed)]
-        )
+        self._loss, self._slowness = root.roll.loss(now, bool(slow_links)), root.roll.deafness()
+        if root.is_awaited:  # a host may have thousands of idle groups
+            self._slowness = self._assess_step(now, slow_links, self._slowness)
         self._trouble, self._assessed_s = worst([self._loss, self._slowness]), now
         if self._loss:
             self._lost_s = now
-            if quiet_s > limits.LONGEST_LAST_SILENCE_S and telling_s < limits.QUEUED_S:
-                self._paused_s = now
         if self._trouble:
             self._told_s = min(self._told_s, self._trouble.since_s)
         return self._trouble
+
+    def _assess_step(
+        self, now: float, slow_links: list[str], deafness: Trouble | None
+    ) -> Trouble | None:
+        step, roll, carried = self._root.round, self._root.roll, self._context.carried
+        quiet_s, telling_s = roll.quiet_s(now), roll.telling_s
+        if quiet_s > limits.LONGEST_LAST_SILENCE_S and telling_s < limits.QUEUED_S:
+            self._paused_s = now
+        step.first_planned_s = carried.first_planned_s
+        trickling = step.trickling(now, now - quiet_s, telling_s, slow_links, carried.spares(now))
+        if deafness and deafness.since_s < step.crawled_s:  # its connection may only starve
+            is_stuck = now > step.crawled_s + timing.WARN_S
+            deafness = replace(deafness, since_s=step.crawled_s) if is_stuck else None
+        older = carried.slowness(step, now, trickling, deafness)
+        return worst([deafness, trickling, older, self._own.lookout.jam(now, roll.jammed)])
 
     def _overdue(self, now: float) -> Trouble | None:
         """Pauses that follow each other hold a step up for longer than any of them lasts."""
