@@ -141,7 +141,7 @@ def test_a_power_loss_at_any_point_of_the_migration_leaves_a_whole_store(old, tm
 
 @pytest.mark.parametrize("has_peers", [False, True])
 @pytest.mark.parametrize("later_commits", [1, 30])
-def test_a_backup_that_is_copied_over_a_crashed_controllers_folder_is_what_opens(
+def test_a_backup_that_is_copied_over_a_crashed_controllers_folder_never_takes_its_log(
     path, tmp_path_factory, has_peers, later_commits
 ):
     backup = shutil.copytree(path.parent, tmp_path_factory.mktemp("backup"), dirs_exist_ok=True)
@@ -151,5 +151,11 @@ def test_a_backup_that_is_copied_over_a_crashed_controllers_folder_is_what_opens
             asyncio.run(store.commit({f"jobs/{number}": None, f"later/{number}": bytes(3000)}))
         shutil.copytree(path.parent, crashed, dirs_exist_ok=True)
     shutil.copytree(backup, crashed, dirs_exist_ok=True)
-    with contextlib.closing(SqliteStore(crashed / path.name, has_peers)) as store:
+    if has_peers:
+        with contextlib.closing(SqliteStore(crashed / path.name, has_peers)) as store:
+            assert store.describe().damaged and not values(store)
+    else:
+        with pytest.raises(DamagedStore, match="empty the folder"):
+            SqliteStore(crashed / path.name)
+    with contextlib.closing(SqliteStore(backup / path.name, has_peers)) as store:
         assert values(store) == VALUES

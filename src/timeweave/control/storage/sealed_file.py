@@ -179,9 +179,32 @@ class HighWater:
             finally:
                 os.close(descriptor)
 
-    def clear(self) -> None:
+    def remove(self) -> None:
         with contextlib.suppress(OSError):
-            self._path.write_bytes(b"")
+            self._path.unlink()
+
+
+class ClosedMark:
+    """Stands beside a file that was closed in order, and so has no log.
+
+    If a backup is copied over what a crash left, SQLite would apply the crash's log to it.
+    """
+
+    def __init__(self, store: Path) -> None:
+        self._path, self._log = (store.with_name(f"{store.name}-{it}") for it in ("closed", "wal"))
+
+    def put(self) -> None:
+        with contextlib.suppress(OSError):
+            if not self._log.exists():
+                self._path.touch()
+
+    def take(self) -> None:
+        """Before the file is opened. Its first write syncs the folder."""
+        if self._path.exists() and self._log.exists() and self._log.stat().st_size:
+            raise DamagedStore(
+                f"{self._log} is another store's log: empty the folder before you copy a store in"
+            )
+        self._path.unlink(missing_ok=True)
 
 
 def _name_of(error: Exception) -> str:

@@ -22,6 +22,7 @@ from timeweave.control.storage import aside
 from timeweave.control.storage.disk import Watchdog
 from timeweave.control.storage.lineage import LINEAGE_KEY, Copy, Lineage, Position
 from timeweave.control.storage.sealed_file import (
+    ClosedMark,
     Contents,
     DamagedStore,
     Head,
@@ -49,11 +50,14 @@ class SqliteStore(Store):
         self._file, self._on_disk = SealedFile(path), path != ":memory:"
         self._data = self._file.path.parent
         self._high_water = HighWater(self._file.path)
+        self._closed = ClosedMark(self._file.path)
         self._alone = self._on_disk and not has_peers  # to peers, an earlier state is an old disk
         self._lock = threading.Lock()  # over the contents, which are changed only by the thread
         self._contents = Contents()
         self._damaged = self._unwritten = False  # the file is still to be set aside; to be filled
         try:
+            if self._on_disk:
+                self._closed.take()
             self._contents = self._file.read()
             if self._alone and self.latest < self._high_water.read():
                 raise DamagedStore(f"the controller's store {path} has lost its latest commits")
@@ -75,19 +79,14 @@ class SqliteStore(Store):
         self._thread = ThreadPoolExecutor(1, "store")
 
     def close(self) -> None:
-        """What a controller leaves when it stops in order is a backup, so it is checked.
-
-        That has empty files in place of those that a crash leaves. If it is copied over such a
-        folder, the crash's log is then not applied to it.
-        """
+        """What a controller leaves when it stops in order is a backup, so it is checked."""
         self._thread.shutdown()
         with contextlib.suppress(OSError, DamagedStore):
             self._check()
         self._file.close()
         if self._on_disk:
-            self._high_water.clear()
-            with contextlib.suppress(OSError):
-                Path(f"{self._file.path}-wal").touch()
+            self._high_water.remove()
+            self._closed.put()
 
     async def get(self, key: str) -> Entry | None:
         with self._lock:
