@@ -9,4 +9,4 @@ Found by the model that made [the fix](fault-during-restart.md) of which it was 
 **No rule keeps both promises** for the host whose agent was away. Nothing could test its links meanwhile, so a cut at the start and a pause at the very end look alike.
 Its silence still counts from the restart's beginning, as does the root's on that host. That fails a pause only if restart and pause last over 25 s together.
 
-**Tests.** `test_a_pause_that_begins_late_in_a_restart_costs_no_error` and the two after it, in `tests/simulation/test_one_deadline.py`.
+**Tests.** `test_a_pause_that_begins_late_in_a_restart_costs_no_error` and the three after it, in `tests/simulation/test_one_deadline.py`. The last is expected to fail.

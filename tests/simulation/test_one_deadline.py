@@ -321,6 +321,16 @@ def test_that_says_nothing_of_the_host_whose_agent_was_away(restarted):
     assert last_failure_s(job) < 30
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cut at the start")
+def test_a_pause_of_the_restarted_host_as_a_long_restart_ends_costs_no_error():
+    job = TimedJob()
+    job.restart(3, FAULT_S, 20)
+    job.contact_s = FAULT_S + 18
+    job.network.run(100, lambda: job.membership.generation)
+    job.stall(3, job.network.now, 14.5)
+    assert not job.run(FAULT_S + 80)
+
+
 def test_a_rolling_restart_does_not_put_off_the_arrival_timeout():
     job = TimedJob(arrival_timeout_s=10)
     job.network.at(FAULT_S, partial(setattr, job.clients[4], "is_late", True))
