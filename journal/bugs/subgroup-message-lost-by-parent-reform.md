@@ -14,7 +14,8 @@ one end may reform the subgroup and the other only a parent, a subgroup's route 
 **A bug that it caused.** At first every closed subgroup did so. A tester found that a program which takes only the first of several answers then
 grew without bound, and was later handed them as its parent's. So each message names its subgroup. Keeping them only if there had been a failure
 by the close lost messages again, where the error had come in a sibling. Now a subgroup that closes in order keeps them until the program goes on. Handing those over only after a failure lost them a third time, since
-a rank that was a bystander cannot tell that there was one.
+a rank that was a bystander cannot tell that there was one. And handing them over in every reform gave a program that replays `unreceived` in the
+parent a wrong message. So they have a field of their own, `unreceived_in_subgroups`, and `unreceived` means what it did in 0.3.0.
 
 **Cost.** A write to the store for each of a subgroup's routes in doubt. A message that nobody received stays in memory until a parent reforms.
 

@@ -69,6 +69,7 @@ class Reformed:
     newcomers: tuple[int, ...]  # the launch ids of those that may lack the others' state
     result: Any = field(default=None, compare=False, repr=False)  # of such a dispatch or combine
     unreceived: tuple[Unreceived, ...] = field(default=(), repr=False)  # messages that count
+    unreceived_in_subgroups: tuple[Unreceived, ...] = field(default=(), repr=False)  # closed ones
 
 
 def _one_verdict(
@@ -520,8 +521,7 @@ class Group:
                 raise CollectiveError("no memory to complete a call that counts") from error
             self._pairs.settle(answer.messages)
         unreceived = self._pairs.unreceived(answer.messages)
-        for orphan in self._orphans:
-            unreceived += orphan.settle_by(answer.subgroup_steps)
+        theirs = tuple(m for each in self._orphans for m in each.settle_by(answer.subgroup_steps))
         counted, result = self._counted(), self._result(settled_step)
         self._forget_failures()
         self._enter(agent, answer, old.seat.arrival_timeout_s)
@@ -531,7 +531,7 @@ class Group:
         self._admission, seat = None, self._channel.seat
         step, rejoined = seat.first.committed_step, seat.is_newcomer
         settled = self.members, self.generation, step, counted, rejoined, answer.newcomers
-        return Reformed(*settled, result, unreceived)
+        return Reformed(*settled, result, unreceived, theirs)
 
     def _counted(self) -> bool:
         ledger = self._channel.ledger

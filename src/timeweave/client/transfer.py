@@ -31,7 +31,7 @@ class _Message(NamedTuple):
 class Unreceived(_Message):
     """A message whose send counts, and which no receive took before the group failed."""
 
-    subgroup: Group | None = None  # the closed one that it was sent in, if not the reforming group
+    subgroup: Group | None = None  # the closed one that it was sent in, if a parent hands it over
 
 
 class Transfer(Notifier):

@@ -135,9 +135,11 @@ def test_a_parents_reform_hands_over_what_is_left_in_a_closed_subgroup(then):
                     group.barrier()
         if then != "nothing":
             group.subgroup(range(2))
-        messages = group.reform().unreceived
+        outcome = group.reform()
+        messages = outcome.unreceived_in_subgroups
+        assert not outcome.unreceived  # or they would be taken for the parent's
         assert all(each.subgroup is inner for each in messages)
-        return messages, group.reform().unreceived
+        return messages, group.reform().unreceived_in_subgroups
 
     with staged(2) as stage:
         found = stage.results(stage.launch(work, range(2)))
@@ -168,7 +170,7 @@ def test_a_failure_that_was_met_in_a_sibling_or_not_at_all_loses_no_message(goes
         else:
             stage.sleep(19)
         mail.close()
-        return len(group.reform().unreceived)
+        return len(group.reform().unreceived_in_subgroups)
 
     with staged(4) as stage:
         programs = stage.launch(work, range(4))
@@ -188,7 +190,9 @@ def test_a_subgroups_message_in_doubt_has_one_verdict(told, order, monkeypatch):
             outcomes.append(part.reform())
         part.close()
         outcomes.append(group.reform())
-        return [bool(each.unreceived) if group.rank else each.counted for each in outcomes]
+        if not group.rank:
+            return [each.counted for each in outcomes]
+        return [bool(each.unreceived + each.unreceived_in_subgroups) for each in outcomes]
 
     def hear(client, step, real=clients.Connection.decided):
         if client._node.site.host in told:
