@@ -8,4 +8,4 @@ Found by a tester, a model that had written none of the code. Both were regressi
 
 **Cost.** 0.3.0's drain of the only cable between two nodes, by its index, now also covers cables that are added there.
 
-**Test.** `test_an_earlier_releases_drain_of_a_pair_ends_with_its_undo_after_a_new_cable` and the next, in `tests/control/test_operator.py`.
+**Test.** `test_an_earlier_releases_drain_of_a_pair_ends_with_its_undo_after_a_new_cable` and the next two, in `tests/control/test_operator.py`.

@@ -289,6 +289,15 @@ def test_an_earlier_releases_drain_of_a_pair_ends_with_its_undo_after_a_new_cabl
     assert not stored.settings.drained_links
 
 
+def test_an_earlier_releases_drain_of_one_cable_spares_its_twin_when_that_returns():
+    stored, listed = Stored(), (("l0", "l1", 0), ("l1", "l0", 0))
+    stored.topology, stored.settings = bundle(*"AB"), ClusterSettings(drained_links=listed)
+    for names in ("A", "AB"):
+        stored.apply(bundle(*names))
+    shut = drains.closed(named_links(stored.topology), stored.settings)
+    assert shut[8::2].tolist() == [True, False]
+
+
 def test_a_topology_is_refused_if_an_opened_cable_is_in_doubt(service):
     apply(service, bundle(*"ABC", addressed=False))
     drain(service, "l0:l1")

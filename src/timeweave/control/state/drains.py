@@ -69,7 +69,7 @@ def carried_over(old: Topology, new: Topology, settings: ClusterSettings) -> dic
     whole = {k for k in settings.drained_links if switches & {*k[:2]} or k[:2] in pairs}
     listed = followed(set(settings.drained_links) - whole)
     of_pairs = (k for k in named_links(new) if k[:2] in pairs) if pairs else ()
-    cables: list[NamedLink] = []
+    cables = list(map(_cable, listed))  # or they would pass for a pair's once they are its last
     for pair, of_pair in groupby(sorted(settings.drained_cables), lambda cable: cable[:2]):
         try:
             cables += followed(list(of_pair))
@@ -80,8 +80,8 @@ def carried_over(old: Topology, new: Topology, settings: ClusterSettings) -> dic
             cables += followed(set(own))  # all that it might be, which are closed anyway
     return {
         "opened_cables": followed(settings.opened_cables),
-        "drained_cables": tuple(cables),
-        "drained_links": _with((*listed, *whole, *of_pairs), _links_at(new, switches)),
+        "drained_cables": _with((), cables),
+        "drained_links": _with((*whole, *of_pairs), _links_at(new, switches)),
     }
 
 
