@@ -11,8 +11,10 @@ own, beside two clients that submitted. The faults were 149 kills of all the lea
 **What the reading found.** A worker that is frozen, and not dead. Each idle one held a task for 15 s, and one that froze while it cut slices held every agent for 300 s.
 Nothing shows that this was the cause.
 
-**Fix.** A worker that has been stopped for 2 s while its controller runs is ended, and another takes its task.
+**Fix.** A worker that has been stopped, with no processor time, for 10 s while its controller runs is ended, and another takes its task.
+
+**Failed try.** Two seconds of looking stopped. That also ended a worker that was only throttled, which an earlier bug's script showed.
 
 **Cost.** A debugger that holds a worker for longer ends it.
 
-**Test.** The last two in `tests/control/test_pool.py`.
+**Test.** The last three in `tests/control/test_pool.py`.

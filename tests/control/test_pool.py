@@ -1,6 +1,7 @@
 """The pool, on a nursery whose workers answer every task with their own and their parent's id."""
 
 import asyncio
+import itertools
 import os
 import signal
 import sys
@@ -90,3 +91,20 @@ def test_a_task_whose_worker_freezes_goes_to_another(monkeypatch, tmp_path):
 
     asyncio.run(run())
     assert not tmp_path.exists()
+
+
+def test_a_worker_that_is_throttled_is_not_taken_for_frozen(monkeypatch):
+    ticks = itertools.count()
+    monkeypatch.setattr(pool_module, "FROZEN_S", 0.3)
+    monkeypatch.setattr(pool_module, "_ticks_if_stopped", lambda _: next(ticks) // 2)
+
+    async def scenario(ask, workers, nursery):
+        for pid in workers:
+            os.kill(pid, signal.SIGSTOP)
+        asked = asyncio.ensure_future(ask())
+        await asyncio.sleep(1.5)
+        for pid in workers:
+            os.kill(pid, signal.SIGCONT)
+        assert (await asked)[0] in workers
+
+    after_a_warm_start(scenario)

@@ -30,7 +30,7 @@ log = logging.getLogger(__name__)
 WORKER_COMMAND = (sys.executable, "-P", "-m", "timeweave.control.workers.worker")
 WATCH_EVERY_S = 0.1
 TAKE_UP_LIMIT_S = 15.0  # a fork takes milliseconds, so a nursery that needs this long is stuck
-FROZEN_S = 2.0  # for which a worker may be stopped, while its controller is not
+FROZEN_S = 10.0  # for which a worker may be stopped and get no processor time
 PREPARE_LIMIT_S = 30.0
 LOOK_EVERY_TASKS = 16  # at the memory of a worker whose tasks are all too short to be watched
 DEATHS_ALLOWED = 2  # of workers that had taken the task up
@@ -76,10 +76,12 @@ class _Worker:
         known, self.pid = self.pid, 0
         exchange = asyncio.create_task(self._exchange(request))
         waited_s = worked_s = frozen_s = 0.0
+        ticks: int | None = None
         try:
             # Counting looks, not the clock, spares a solve whose whole machine was paused.
             while not (await asyncio.wait([exchange], timeout=WATCH_EVERY_S))[0]:
-                frozen_s = (frozen_s + WATCH_EVERY_S) * _is_stopped(self.pid or known)
+                before, ticks = ticks, _ticks_if_stopped(self.pid or known)
+                frozen_s = (frozen_s + WATCH_EVERY_S) * (ticks is not None and ticks == before)
                 if frozen_s > FROZEN_S:
                     raise _WorkerDied if self.pid else _NotTakenUp
                 if not self.pid:
@@ -122,11 +124,13 @@ class _Worker:
         return tasks.NUMBER.unpack(await self.reader.readexactly(tasks.NUMBER.size))[0]
 
 
-def _is_stopped(pid: int) -> bool:
+def _ticks_if_stopped(pid: int) -> int | None:
+    """Its processor time. One that is throttled is nearly always stopped too, but gains some."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] in "Tt"
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except OSError:
-        return False
+        return None
+    return int(fields[11]) + int(fields[12]) if fields[0] in "Tt" else None
 
 
 class Pool:
