@@ -12,6 +12,6 @@ Timeweave's `wait()` blocked until Gloo's call had ended, which could deadlock. 
 **Cost.** There, up to 128 finished calls keep their tensors while any functional or Gloo call is registered.
 
 **What remains.** Beyond those, the storages are cleared all the same, since Gloo never takes out its messages. And the count is too high just after the
-program's own `wait_tensor`. Either can still wait for a Gloo call on the same storage.
+program's own `wait_tensor`. Either can still wait for a Gloo call on the same storage: `test_nor_is_it_after_many_calls_on_that_storage` is expected to fail.
 
 **Test.** `test_a_wait_is_not_for_gloos_call_on_the_same_storage` in `tests/torch_backend/test_functional_results.py`.

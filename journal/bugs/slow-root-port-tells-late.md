@@ -16,6 +16,6 @@ their limit. The code before failed there too, but later.
 **Open.** Of 300 simulated calls behind ports at 10 to 80 KB/s, 47 failed late before and 15 with this fix, most of them of two steps. With stalls and restarts as well,
 about 1 in 6 stories of a port at 1% is still late, mostly by under 2 s; story 9180 of `tests.simulation.timed` is by 23 s.
 That one was in time before: its port hides a host as a pause would, so the rerun is spared, and then starves. On real agents the same tester saw one error after 36 s, and a root's port at 1.3% or 2.5% tell the others after 33 to 35 s.
-`test_a_call_of_two_steps_behind_a_crawling_port_fails_in_time` is expected to fail.
+`test_a_call_of_two_steps_behind_a_crawling_port_fails_in_time` and `test_nor_does_one_whose_rerun_starves_behind_a_crawling_port` are expected to fail.
 
 **Test.** `test_hosts_that_no_verdict_can_reach_in_time_keep_the_deadline_themselves` in `tests/simulation/test_healing.py`.

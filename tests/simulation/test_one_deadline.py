@@ -38,6 +38,11 @@ def test_no_story_of_stalls_and_restarts_breaks_the_thirty_seconds(seed):
     run_timed(seed)
 
 
+@pytest.mark.xfail(strict=True, reason="its port hides a host as a pause would, so it is spared")
+def test_nor_does_one_whose_rerun_starves_behind_a_crawling_port():
+    run_timed(9180)
+
+
 @pytest.mark.parametrize(("for_s", "awake_s"), [(12, 0.7), (3.5, 0.8), (1, 1), (0.9, 0.02)])
 @pytest.mark.parametrize("stalled", [0, 1])
 def test_an_agent_that_keeps_stalling_does_not_put_off_the_error(stalled, for_s, awake_s):
