@@ -1,0 +1,10 @@
+# An orderly restart that overlaps a reform fails the next message
+
+**Open.** A tester, which was a model that had written none of the code, found it. 0.3.0 has it too, and no fix has been tried.
+
+**How it shows.** Four ranks alternate messages and a voluntary `reform()`, and one agent restarts in order. Its rank raises `the agent of
+host h0 has restarted since the group formed`.
+
+**Cause.** A guess: the reform is decided with the old agent, and the next one's refusal is not turned into a resumption.
+
+**Test.** None. Twelve seeds of the client's simulator did not show it.
