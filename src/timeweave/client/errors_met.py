@@ -10,6 +10,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Iterable
 from enum import IntEnum
+from math import inf
 from typing import NamedTuple, NoReturn, Protocol
 
 from timeweave.errors import OutcomeUnknown
@@ -102,6 +103,12 @@ class ErrorsMet:
             for asker in self._lineage if self._is_over else self._lineage[:-1]:
                 self.elsewhere.setdefault((asker, self._name), entry)
             self._drop(list(self.elsewhere)[:-MAX_ELSEWHERE])
+
+    def trace_refusal(self, book: Book, number: float) -> None:
+        """This call's error has now raised itself, after it had refused a call on its buffer."""
+        key = Way.CALL_RAISED, threading.get_ident()
+        if (first := self._met.get(key)) and first.book is book and first.number == inf:
+            self._met[key] = first._replace(number=number)
 
     def note_start(self) -> None:
         """A call has started in this group, so the program has dealt with what raised in it."""

@@ -1,0 +1,13 @@
+# A started call counted, but the reform said no, since a later call on its buffer had been refused
+
+A tester, which was a model that had written none of the code, found it. 0.3.0 was right.
+
+**How it showed.** The second of two started calls read the first's output, and was refused with the first's error. The first then raised
+`OutcomeUnknown`, and counted. `counted` was false.
+
+**Cause.** The refusal was the first error that the program met, and a call that never began does not count.
+
+**Fix.** Once the failed call's own `wait()` has raised, `counted` is about that call. Until then it stays about the refused one, or a
+program that knows only of that would apply its poisoned output.
+
+**Test.** `tests/client/test_refused_start.py`.

@@ -1,0 +1,31 @@
+"""Which call `counted` is about, when a failed call has refused a later one on its buffer."""
+
+import threading
+
+import pytest
+
+from tests.client.test_channel import agent, buffers, reform, state  # noqa: F401
+from timeweave import CollectiveError, OutcomeUnknown
+from timeweave.agent import ipc
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize("is_awaited", [True, False])
+def test_it_is_about_the_failed_call_once_that_has_raised_too(agent, state, is_awaited):
+    out, data = buffers()
+    first = agent.group.start.all_to_all(out, data)
+    agent.hold()
+    let_end = first.let_end
+
+    def fail_meanwhile():
+        threading.Thread(target=agent.send, args=[ipc.Failed("host b is dead", False)]).start()
+        let_end()
+
+    first.let_end = fail_meanwhile
+    with pytest.raises(CollectiveError, match="earlier call on the same buffer"):
+        agent.group.start.all_to_all(buffers()[0], out)
+    if is_awaited:
+        with pytest.raises(OutcomeUnknown):
+            first.wait()
+    assert reform(agent, state, 0)[0].counted is is_awaited
