@@ -10,4 +10,7 @@ A tester, which was a model that had written none of the code, found it. 0.3.0 w
 **Fix.** Once the failed call's own `wait()` has raised, `counted` is about that call. Until then it stays about the refused one, or a
 program that knows only of that would apply its poisoned output.
 
+**First try.** It did so only for the call that had caused the refusal. The tester then showed the same behind a group that was already broken, and
+behind a second call, so now any call whose `wait()` raises takes the place of one that never began.
+
 **Test.** `tests/client/test_refused_start.py`.

@@ -1,4 +1,4 @@
-"""Which call `counted` is about, when a failed call has refused a later one on its buffer."""
+"""Which call `counted` is about, when a later call could not start behind a failed one."""
 
 import threading
 
@@ -29,3 +29,15 @@ def test_it_is_about_the_failed_call_once_that_has_raised_too(agent, state, is_a
         with pytest.raises(OutcomeUnknown):
             first.wait()
     assert reform(agent, state, 0)[0].counted is is_awaited
+
+
+def test_so_it_is_when_a_later_start_has_raised_since_the_group_was_broken(agent, state):
+    first = agent.group.start.all_to_all(*buffers())
+    agent.hold()
+    agent.send(ipc.Failed("host b is dead", False))
+    assert first.join(10)
+    with pytest.raises(CollectiveError):
+        agent.group.start.all_to_all(*buffers())
+    with pytest.raises(OutcomeUnknown):
+        first.wait()
+    assert reform(agent, state, 0)[0].counted is True

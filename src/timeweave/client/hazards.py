@@ -44,7 +44,6 @@ class Hazards:
             ):
                 pending.let_end()
                 if isinstance(pending.outcome, CollectiveError):
-                    pending.has_blocked = True
                     if owner is CLOSED:
                         self.calls.pop(call, None)
                     raise CollectiveError(

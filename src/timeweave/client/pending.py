@@ -106,8 +106,6 @@ class Notifier:
 class Pending(Notifier):
     """A call in flight. Until it is done, leave its buffers alone."""
 
-    has_blocked = False  # for the group's own use: its failure has refused a later call
-
     def __init__(self, channel: Channel) -> None:
         self._channel, self._starter = channel, threading.get_ident()
         self.outcome, self.callbacks = None, []  # in place of a call, on every call's path
@@ -143,8 +141,7 @@ class Pending(Notifier):
             assert isinstance(outcome, CollectiveError)
             if threading.get_ident() == self._starter and not _is_calling_back():
                 self.has_raised = True
-                if self.has_blocked:
-                    self._channel.ledger.met.trace_refusal(self._channel.ledger, self.step)
+                self._channel.ledger.met.trace_refusal(self._channel.ledger, self.step)
             raise outcome
         except BaseException as error:
             super()._on_exception(error)
