@@ -7,4 +7,5 @@ host h0 has restarted since the group formed`.
 
 **Cause.** A guess: the reform is decided with the old agent, and the next one's refusal is not turned into a resumption.
 
-**Test.** None. Twelve seeds of the client's simulator did not show it.
+**Test.** `test_restarts_among_reforms_fail_no_message` in `tests/client/test_restarts.py` is expected to fail, and did in two runs of six. Twelve seeds of the
+client's simulator did not show it, nor did a restart while a rank waits in the reform.

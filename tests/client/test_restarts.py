@@ -4,6 +4,7 @@ import os
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ import pytest
 from benchmarks.rolling import roll
 from tests.client.ranks import Job, everywhere, run_checked, star, succeed
 from tests.client.test_failures import all_fail, start_rank
+from tests.waiting import eventually
 from timeweave import CollectiveError, InputError
 from timeweave.client import resuming
 from timeweave.control.storage.replicated.etcd_process import find_etcd
@@ -209,3 +211,32 @@ def test_a_host_that_is_cut_off_while_the_root_restarts_does_not_call_it_dead(tm
         shaped.fault(Fault("restart-agent", host="h0"))
         for call in calls:
             call.wait()
+
+
+@pytest.mark.xfail(raises=CollectiveError, reason="the next agent refuses the new group, at times")
+def test_restarts_among_reforms_fail_no_message(bed):
+    def restart():
+        for host in ("h0", "h1", "h2", "h0"):
+            time.sleep(1)
+            os.kill(pid := bed.describe().pids[host], signal.SIGTERM)
+            eventually(lambda host=host, pid=pid: bed.describe().pids.get(host) != pid, 30)
+            bed.fault(Fault("restart-agent", host=host))
+
+    def gather(group):
+        goes_on = np.ones(1)
+        while goes_on[0]:
+            if group.rank:
+                group.send(np.ones(1), 0)
+                group.recv(goes_on, 0)
+            else:
+                for out in np.zeros((2, 1)):
+                    group.recv(out, None)
+                    assert out.all()
+                goes_on[0] = not restarts.done()
+                for to in (1, 2):
+                    group.send(goes_on, to)
+            group.reform()
+
+    with Job(bed, [1, 1, 1]).groups() as groups, ThreadPoolExecutor() as threads:
+        restarts = threads.submit(restart)
+        succeed(gather, groups)

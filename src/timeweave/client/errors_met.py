@@ -105,7 +105,7 @@ class ErrorsMet:
             self._drop(list(self.elsewhere)[:-MAX_ELSEWHERE])
 
     def trace_refusal(self, book: Book, number: float) -> None:
-        """This call's error has now raised itself, and stands in for a later one that never began."""
+        """This call has now raised too, and stands in for a later one that never began."""
         key = Way.CALL_RAISED, threading.get_ident()
         if (first := self._met.get(key)) and first.book is book and first.number == inf:
             self._met[key] = first._replace(number=number)
