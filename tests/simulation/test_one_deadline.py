@@ -162,6 +162,15 @@ def test_they_may_last_27_seconds_in_all(first, second, offset_s, for_s, then_s)
     assert not job.run(FAULT_S + 60)
 
 
+@pytest.mark.xfail(strict=True, reason="a root that is cut off counts that as the member's silence")
+def test_two_short_cuts_that_overlap_cost_only_time_too():
+    job = TimedJob()
+    for index, from_s in (0, FAULT_S), (2, FAULT_S + 11):
+        job.network.at(from_s, partial(cut_off, job, index))
+        job.network.at(from_s + 12, partial(slow_down, job, index, 1))
+    assert not [client.failure for client in job.run(FAULT_S + 60)]
+
+
 @pytest.mark.xfail(strict=True, reason="until they end, they look like two hosts that are gone")
 def test_two_pauses_of_nearly_fifteen_seconds_each():
     job = TimedJob()
