@@ -315,3 +315,27 @@ A step that had crawled for 19 s and then lost a member failed 40 s after it slo
 The window for that first opened 3 s before the limit, and failed a step that would have ended at 28.5 s; it now opens at 1.5 s. A loss in the last 7 s still
 has its own clock, and was reported up to 49 s after the slowing. Only a hard end for every step at its limit would close that, and would fail steps that
 are slow but finish. Two pauses of 10 to 14.5 s in one step failed it in 8 cases of 100, so the manual now counts them as one.
+
+## On f5a62e1
+
+A model that had written none of the code ran each seed once, on saturated cores. Two more runs used a recorder of its own, one with the manual's
+admission loop and one with subgroups.
+
+| Seed | Options of `python -m tests.promises run` |
+|---|---|
+| 89301 | `--hosts 8 --faults 90 --restarts --messages --siblings --controllers 5 --slowdown 1000` |
+| 89302 | `--hosts 8 --faults 48 --edges --messages --slowdown 500` |
+| 89304 | `--hosts 32 --faults 70 --skip 16 --ecmp --messages` |
+| 89305 | `--hosts 8 --faults 36 --directed --messages --controllers 5 --slowdown 1000` |
+| 89306 | `--hosts 16 --faults 70 --gateways --experts --torch` |
+| 89308 | `--hosts 8 --faults 50 --torch --launches --burst 60 --slowdown 1000` |
+
+In all there were 594 faults, 10,016 collectives, 29,694 messages and 1,949 publishes. No answer was wrong, nothing was lost, and the slowest error took 28.7 s.
+Four lesser promises broke:
+
+- 89302: [overlapping cuts failed a step](bugs/cut-root-overlaps-cut-member.md).
+- 89304: an error said that a healthy rank had left, and did not name the killed host. Earlier runs had four like it. A message's route may lose the reason.
+- 89305: an error named a root that was paused for 10 s, and not the host that was frozen for 28 s.
+- In the admission loop, going on after two kills and a controller's fault took 10.3 s.
+
+No run had over 32 hosts, a torus, a job inside one host or PyTorch's subgroups.
