@@ -133,6 +133,7 @@ class History:
             if not isinstance(event, record.RankEvent)
             or event.at < self.stopped_at.get(event.group, inf)
         ]
+        self._by_kind: dict[type, list[Any]] = {}
         outages = {e.number: Outage(e.fault, e.victims, e.at) for e in self.all(record.Injected)}
         for undone in self.all(record.Undone):
             outages[undone.number].end = undone.at
@@ -147,7 +148,9 @@ class History:
             self._add_process(own)
 
     def all(self, kind: type[E]) -> list[E]:
-        return [event for event in self.events if isinstance(event, kind)]
+        if kind not in self._by_kind:
+            self._by_kind[kind] = [event for event in self.events if isinstance(event, kind)]
+        return self._by_kind[kind]
 
     def following(self, generation: Generation) -> Generation | None:
         return self.generations.get((generation.group, generation.number + 1))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import defaultdict, deque
 from collections.abc import Iterator
+from math import inf
 from statistics import fmean
 
 from xxhash import xxh3_64_intdigest
@@ -345,11 +346,13 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
 
     A group borrows only what it has run for a call of another size or, after the wait for a
     schedule, a newer version that was planned for such a call, or its direct schedule. Only a
-    short call runs on that without a label. A call with counts may have outgrown its own.
+    short call runs on that without a label. A call with counts may have outgrown its own, and has
+    once it is long and far larger: its ranks' larger buffers hold at most twice what they send.
     """
     labelled = {v: it for each in history.all(record.Labelled) for v, it in each.fallbacks.items()}
     planned = {each.version: each.size for each in history.all(record.Fetched) if each.size}
     short = {each.version: each.short_bytes for each in history.all(record.Fetched) if each.size}
+    longest_short = max(short.values(), default=0) or inf
     for generation in history.generations.values():
         sizes: dict[str, set[tuple[str, int]]] = defaultdict(set)
         borrowed: set[tuple[str, ...]] = set()
@@ -372,6 +375,10 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
                 if own[0] == "varying" and versions[0] in planned:
                     mean = fmean(each.called.size for each in step.calls.values())
                     lent = lent or mean > OUTGROWN * planned[versions[0]]
+                    if not says and mean > max(
+                        SIZE_SLACK * planned[versions[0]], 2 * longest_short
+                    ):
+                        yield f"{call}: ran {mean:.0f} B a rank on {versions[0]}, as no fallback"
                 borrowed |= {versions} if says and lent else set()
                 if None not in labels and says != any(labels) and not (says and lent):
                     yield f"{versions} are labelled {labels}, and a receipt says {says}"

@@ -195,6 +195,14 @@ def outgrown(size):
     )
 
 
+def unlabelled(size, short_bytes):
+    """The same, with no label, and each rank has that much."""
+    return together(
+        add(record.Fetched("w", "verified", 64, short_bytes=short_bytes, at=9)),
+        *(change(f"swap call {r}", size=size) for r in ALL),
+    )
+
+
 # That version has not run yet, but was planned for the size of the first call.
 NEWER = together(
     BORROWED,
@@ -254,6 +262,7 @@ DOCTORED = [
     ("messages_exact", messages(5, unsent=[5])),
     ("fallbacks_labelled", NEWER),
     ("fallbacks_labelled", outgrown(96)),
+    ("fallbacks_labelled", unlabelled(129, short_bytes=64)),
     ("fallbacks_labelled", on_direct(short_bytes=8, took_s=0.9)),
     ("fallbacks_labelled", on_direct(short_bytes=7, took_s=1.1)),
     ("fallbacks_labelled", on_direct(short_bytes=8, took_s=1.1, submitted="other")),
@@ -360,6 +369,8 @@ DOCTORED = [
         together(NEWER, delay(5, 5)),
         on_direct(short_bytes=8, took_s=1.1),
         outgrown(99),
+        unlabelled(128, short_bytes=8),
+        unlabelled(129, short_bytes=65),
         relaunched(29, 30),
         messages(5, 6),
         together(SIX_NOT_RECEIVED, change("shrink 1", unreceived=[6])),
