@@ -10,7 +10,10 @@ import pytest
 from benchmarks.service import link_bytes
 from tests.control.test_operator import HOSTS, SIZE, apply, bundle, drain, fabric, pinned, settled
 from timeweave.model.recabling import GONE, InDoubt, Recabling, trace
+from timeweave.model.schedule_file import encode_schedule
 from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.model.workload import Workload
+from timeweave.plan.api import plan_fallback
 from timeweave.protocol.cutter import DEAD_BYTES_PER_S
 from timeweave.remote.connection import Refused
 
@@ -259,3 +262,63 @@ def test_a_solve_that_spans_a_new_topology_stores_no_old_names(service):
     for stored in service.call("GET", "/v1/schedules"):
         links = service.schedule(stored["version"]).workload.topology.links
         assert [it.tail_address for it in links] == [it.tail_address for it in bundle(*"BA").links]
+
+
+def with_a_version_in_doubt(service):
+    """It avoids B, whose place C has taken."""
+    apply(service, bundle(*"AB"))
+    avoided = [("l0", "l1", 1), ("l1", "l0", 1)]
+    version = service.submit("train", size=SIZE, avoid_links=avoided).version
+    service.submit("train", size=SIZE)
+    apply(service, bundle(*"AC"))
+    return version, avoided
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_rollback_is_refused_while_a_cable_that_its_version_avoids_is_in_doubt(service):
+    version, _ = with_a_version_in_doubt(service)
+    apply(service, bundle(*"ACB"))
+    assert "avoids" in service.command("schedule", "rollback", version, fails=True)
+    apply(service, bundle(*"AB"))
+    assert service.command("schedule", "rollback", version)["pinned"]
+    apply(service, bundle(*"BAC"))
+    drain(service, "5")
+    assert list(map(bool, carried(service))) == [False, False, True]
+
+
+def test_a_job_that_avoids_that_place_now_is_followed_as_usual(service):
+    _, avoided = with_a_version_in_doubt(service)
+    service.submit("train", size=SIZE, avoid_links=avoided)
+    apply(service, bundle(*"CA"))
+    assert list(map(bool, carried(service))) == [False, True]
+
+
+@pytest.mark.parametrize(
+    "listed", [pytest.param(True, marks=pytest.mark.xfail(strict=True)), False]
+)
+def test_a_job_keeps_the_entries_that_its_published_file_obeys(service, listed):
+    def with_cables(count):
+        return replace(fabric(), links=(*fabric().links, *[Link("l0", "l1", 100)] * count))
+
+    apply(service, topology := with_cables(1))
+    service.submit("train", size=SIZE, hosts=HOSTS, avoid_links=[("l0", "l1", -1)])
+    hosts, first = tuple(map(topology.index.get, HOSTS)), len(topology.rate) - 2
+    workload = Workload(
+        topology, "all-to-all", hosts, (1,) * 4, SIZE, avoid_links=(first,) * listed
+    )
+    service.call("POST", "/v1/schedules?job=train", encode_schedule(plan_fallback(workload)[0]))
+    apply(service, with_cables(2))
+    for spine in ("s0", "s1"):
+        drain(service, spine)
+    job = settled(service)
+    assert not job.pinned and link_bytes(service.schedule(job.version))[first::2].any() != listed
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_pairs_drain_is_listed_when_only_its_opened_cable_is_left(service):
+    apply(service, bundle(*"AB"))
+    drain(service, "l0:l1")
+    drain(service, "4", undo=True)
+    apply(service, bundle("A"))
+    assert service.status().drained_links == ["l0:l1"]
+    assert not drain(service, "l0:l1", undo=True)["links"]
