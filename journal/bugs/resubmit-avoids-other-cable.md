@@ -11,7 +11,7 @@ The tester also suspected, rightly, that a carried pin marked a new cable of suc
 
 A solve that spanned a new topology stored the old names, and now stores nothing.
 
-**Limit.** A schedule's file lists links, so a job that is given one by `publish` avoids only those.
+A job that was given a file by `publish` [forgot such entries](publish-forgets-avoided-pair.md).
 
 **Cost.** A controller of 0.3.0 refuses such an entry from a newer command.
 

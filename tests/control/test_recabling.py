@@ -274,7 +274,6 @@ def with_a_version_in_doubt(service):
     return version, avoided
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_rollback_is_refused_while_a_cable_that_its_version_avoids_is_in_doubt(service):
     version, _ = with_a_version_in_doubt(service)
     apply(service, bundle(*"ACB"))
@@ -293,9 +292,7 @@ def test_a_job_that_avoids_that_place_now_is_followed_as_usual(service):
     assert list(map(bool, carried(service))) == [False, True]
 
 
-@pytest.mark.parametrize(
-    "listed", [pytest.param(True, marks=pytest.mark.xfail(strict=True)), False]
-)
+@pytest.mark.parametrize("listed", [True, False])
 def test_a_job_keeps_the_entries_that_its_published_file_obeys(service, listed):
     def with_cables(count):
         return replace(fabric(), links=(*fabric().links, *[Link("l0", "l1", 100)] * count))
@@ -314,7 +311,6 @@ def test_a_job_keeps_the_entries_that_its_published_file_obeys(service, listed):
     assert not job.pinned and link_bytes(service.schedule(job.version))[first::2].any() != listed
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_pairs_drain_is_listed_when_only_its_opened_cable_is_left(service):
     apply(service, bundle(*"AB"))
     drain(service, "l0:l1")

@@ -108,8 +108,9 @@ class Leader:
     def _replace(self, topology: Topology, file: str, base: str | None) -> admin.Applied:
         applied = self.check(topology, base)  # a job may have come while the file was stored
         recabling = Recabling(self.cluster.topology, topology)
+        old_file = self.cluster.file if self.cluster.text else file
         self.cluster.replace_topology(topology, file, base)
-        follow_cables(self.catalog, recabling)
+        follow_cables(self.catalog, recabling, old_file, file)
         self.planning.pins.review()
         self.planning.poke()
         self.planning.refresh()

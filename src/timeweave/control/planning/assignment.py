@@ -319,7 +319,7 @@ class Assignments:
         now = self.conditions(need)
         need.observe(now, requested=bool(record and record.wanted == demand))
         plans = sorted(self._plans_of.get(demand, {}).values(), key=lambda plan: plan.published_at)
-        plans = [plan for plan in plans if plan.version not in catalog.blobs.lost]
+        plans = [it for it in plans if it.version not in catalog.blobs.lost and not it.named_on]
         need.choose(now, plans, record.pin if record and not need.requested else None)
         self._queue.file(need)
         if need.plan and need.requested and need.answered:

@@ -26,6 +26,7 @@ from timeweave.errors import TimeweaveError
 from timeweave.model.documents import naming, require, unknown
 from timeweave.model.hostlist import compress
 from timeweave.model.names import find_hosts
+from timeweave.model.recabling import is_named
 from timeweave.model.workload_checks import check_workload
 from timeweave.remote.admin import DEFAULT_JOB, JobInfo, JobRequest, PlanInfo
 from timeweave.remote.connection import Refused
@@ -128,6 +129,8 @@ class Jobs:
             name = name or self._job_on(plan.demand, [old.job for old in known])
             plan = replace(plan, job=name)
             plan = next((old for old in known if old.job == name), (known or [plan])[0])
+            _require_followed(plan)
+            plan = replace(plan, demand=self._with_entries_of(name, plan.demand))
             return change.once(subject_of(name), lambda: self._pin(name, plan, False))
 
     async def roll_back(self, name: str, old: Plan, change: Change, as_previous: bool) -> JobInfo:
@@ -137,6 +140,7 @@ class Jobs:
         if self._has_carried(name, old.version):
             return self._keep_pin(name, change, as_previous)
         old = next((it for it in self._assignments.plans_with(old.version) if it.job == name), old)
+        _require_followed(old)
         task = await carrying(catalog, self._cluster, old, old.topology, old.basis)
         matrix = await catalog.blobs.get(old.demand.matrix) if old.demand.matrix else b""
         carried = await self._in_worker(task, tasks.Carried)
@@ -159,6 +163,17 @@ class Jobs:
             demand, stamp = checked.demand, self._catalog.stamp()
             plan = Plan(version, demand, None, checked.facts, "", len(schedule), stamp)
             yield replace(plan, verified_on=topology)
+
+    def _with_entries_of(self, name: str, listed: Demand) -> Demand:
+        """A file lists present links, but a job's `avoid_links` also cover those that may come."""
+        links_of, own = self._cluster.links_named, self._groups.demands_of(name)
+        avoided = {link for it in listed.avoid_links for link in links_of(it)}
+        kept = {it for demand in own[-1:] for it in demand.avoid_links}
+        kept = {it for it in kept if avoided.issuperset(links_of(it))}
+        if kept.issubset(listed.avoid_links):
+            return listed
+        kept.update(it for it in listed.avoid_links if not is_named(it, kept))
+        return replace(listed, avoid_links=tuple(sorted(kept)))
 
     def _holder_of(self, plan: Plan) -> str:
         """Jobs with the same workload are given one version, which names only the first."""
@@ -355,6 +370,15 @@ class Jobs:
 
     def _needs(self, name: str) -> list[Need]:
         return list(self._assignments.active[name].needs.values())
+
+
+def _require_followed(plan: Plan) -> None:
+    if plan.named_on:
+        raise Refused(
+            f"version {plan.version} avoids a cable that a later topology left in doubt; "
+            "submit its workload again",
+            409,
+        )
 
 
 def _plan_info(need: Need) -> PlanInfo:

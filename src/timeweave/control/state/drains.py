@@ -38,9 +38,12 @@ def closed(links: Sequence[NamedLink], settings: ClusterSettings) -> np.ndarray:
 
 
 def absent(topology: Topology, settings: ClusterSettings) -> list[str]:
-    """The drained cables that this topology lacks."""
+    """The drained cables that this topology lacks, and the pairs whose cables are all opened."""
     cables = set(map(_cable, named_links(topology))) if _any_cable(settings) else set()
-    return sorted({f"{one}->{other}" for one, other, _ in _any_cable(settings) - cables})
+    away = {f"{one}->{other}" for one, other, _ in _any_cable(settings) - cables}
+    opened = cables.intersection(settings.opened_cables)
+    idle = {cable[:2] for cable in opened} - {cable[:2] for cable in cables - opened}
+    return sorted(away.union(map(":".join, idle)))
 
 
 def changed_settings(topology: Topology, settings: ClusterSettings, drain: Drain) -> dict[str, Any]:

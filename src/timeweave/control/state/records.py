@@ -154,6 +154,8 @@ class Plan(msgspec.Struct, frozen=True, dict=True):
     rough: bool = False  # planned in haste, and slower methods have yet to try to beat it
     acknowledged: bool = False  # a person or script was told its version, so it is kept for longer
     verified_on: str = ""  # with no basis: the topology's file, unless an earlier release wrote it
+    # The file whose names its `avoid_links` have kept, if the next topology left them in doubt.
+    named_on: str = ""
 
     @property
     def topology(self) -> str:

@@ -2,27 +2,33 @@
 
 from __future__ import annotations
 
-from contextlib import suppress
-
 from msgspec.structs import replace
 
 from timeweave.control.state.catalog import Catalog
-from timeweave.control.state.records import Demand
+from timeweave.control.state.records import Demand, Plan
 from timeweave.model.recabling import InDoubt, Recabling
 
 
-def follow_cables(catalog: Catalog, recabling: Recabling) -> None:
+def follow_cables(catalog: Catalog, recabling: Recabling, old_file: str, new_file: str) -> None:
+    """No job's are in doubt, or the topology would have been refused. An unused plan's may be."""
+
     def followed(demand: Demand) -> Demand:
-        with suppress(InDoubt):  # no job has it, or the topology would have been refused
-            links = recabling.follow_all(demand.avoid_links)
-            if set(links) != set(demand.avoid_links):
-                return replace(demand, avoid_links=links)
-        return demand
+        links = recabling.follow_all(demand.avoid_links)
+        return (
+            demand if set(links) == set(demand.avoid_links) else replace(demand, avoid_links=links)
+        )
+
+    def followed_plan(plan: Plan) -> Plan:
+        if plan.named_on:
+            return replace(plan, named_on="") if plan.named_on == new_file else plan
+        try:
+            demand = followed(plan.demand)
+        except InDoubt:
+            return replace(plan, named_on=old_file)
+        return plan if demand is plan.demand else replace(plan, demand=demand)
 
     renamed = {
-        key: replace(plan, demand=demand)
-        for key, plan in catalog.plans.items()
-        if (demand := followed(plan.demand)) is not plan.demand
+        key: now for key, plan in catalog.plans.items() if (now := followed_plan(plan)) is not plan
     }
     for key in renamed:
         del catalog.plans[key]
