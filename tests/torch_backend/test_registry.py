@@ -10,6 +10,7 @@ from tests.torch_backend import test_queued
 from tests.torch_backend.test_in_flight import agent, direct, filled, group, other_agent  # noqa: F401
 from tests.torch_backend.test_queued import functional, other, sent_by  # noqa: F401
 from tests.waiting import eventually
+from timeweave import CollectiveError
 from timeweave.agent import ipc
 
 torch = pytest.importorskip("torch")
@@ -148,3 +149,30 @@ def test_a_result_that_nobody_waits_for_is_freed_by_the_next_call(agent, group, 
     direct(group, filled(0), filled(1))
     agent.commit()
     eventually(lambda: gc.collect() >= 0 and kept[0]() is None, timeout_s=10)
+
+
+@pytest.mark.xfail(strict=True, reason="a finished call is taken out by waiting for its storage")
+@pytest.mark.parametrize("is_passed_on", [False, True])
+def test_another_backends_call_is_left_to_the_program(agent, group, in_flight, is_passed_on):
+    """The backend neither waits for it nor takes it out, whoever put its own call there."""
+    waits, before = [], registered()
+    foreign = torch._C._distributed_c10d.PythonCallbackWork(lambda _: not waits.append(1))
+    if is_passed_on:
+        tensor = (result := functional(group, filled(1))).elem
+        works = [direct(group, filled(0), result)]
+    else:
+        tensor = filled(0)
+        works = [direct(group, tensor, filled(1)) for _ in range(2)]
+    torch._C._distributed_c10d._register_work(tensor, foreign)
+    agent.commit()
+    agent.commit()
+    assert works[-1].wait() and not waits and registered() == before + 1
+    wait_tensor(tensor)
+    assert waits == [1] and registered() == before
+
+
+def test_an_error_in_flight_keeps_its_type(agent, group, in_flight):
+    direct(group, tensor := filled(0), filled(1))
+    agent.send(ipc.Failed("host b is dead"))
+    with pytest.raises(CollectiveError, match="host b is dead"):
+        wait_tensor(tensor)
