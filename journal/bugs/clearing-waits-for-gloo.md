@@ -3,15 +3,21 @@
 Found by a tester, a model that had written none of the code. Inside `allow_inflight_collective_as_graph_input_ctx`, two halves of a buffer were all-reduced, one on Gloo.
 Timeweave's `wait()` blocked until Gloo's call had ended, which could deadlock. 0.3.0 was right, as it registered nothing.
 
-**Cause.** Python can take a finished call out of PyTorch's registry only by `wait_tensor`, which waits for every call on that storage.
+**Cause.** The backend took a finished call out of PyTorch's registry by `wait_tensor`, which waits for every call on that storage. It did the same
+for a functional result that had only been passed on.
 
-**Fix.** In a process with another backend for CPU tensors, such a storage is cleared only once the registry holds no more calls than the backend has put there.
+**Fix.** It takes out just its own entry, by `Work.synchronize()`, as Gloo does. That finds only a work that PyTorch's C++ has registered as it is, so the
+backend has a `PythonCallbackWork` returned from a call that does nothing else (`client/torch/registry.py`).
 
-**A failed try.** `Work.synchronize()` takes out just its own call, but PyTorch registers a wrapper of a Python work, so it finds nothing.
+**Failed tries.** `_register_work` registers a wrapper, which `synchronize()` does not find. The first fix put off the `wait_tensor` while the registry held more
+calls than the backend's own. Gloo never takes out its messages, so that needed a limit, and the hang came back after 128 calls.
 
-**Cost.** There, up to 128 finished calls keep their tensors while any functional or Gloo call is registered.
+**Not built.** A work that is written in Python could be registered in the same way. But the registry would not keep its Python half alive, and a
+wait for what is left would never end.
 
-**What remains.** Beyond those, the storages are cleared all the same, since Gloo never takes out its messages. And the count is too high just after the
-program's own `wait_tensor`. Either can still wait for a Gloo call on the same storage: `test_nor_is_it_after_many_calls_on_that_storage` is expected to fail.
+**Cost.** One more dispatch for each call in that context, and for each that is passed a functional result in flight. If a thread ends before its call does, a small
+entry without tensors stays until that storage is waited for, and PyTorch counts it in its warning at the exit. PyTorch calls `synchronize()` deprecated, and
+the backend uses up that one warning.
 
-**Test.** `test_a_wait_is_not_for_gloos_call_on_the_same_storage` in `tests/torch_backend/test_functional_results.py`.
+**Tests.** `test_a_wait_is_not_for_gloos_call_on_the_same_storage` and `test_nor_is_it_after_many_calls_on_that_storage` in
+`tests/torch_backend/test_functional_results.py`, and `test_another_backends_call_is_left_to_the_program` in `test_registry.py` there.

@@ -66,7 +66,6 @@ def test_a_wait_is_not_for_gloos_call_on_the_same_storage(bed, tmp_path):
     run_program(bed, tmp_path, IN_FLIGHT.replace("time.sleep(3 * rank)", "") + BESIDE_GLOO)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only so many calls are kept")
 def test_nor_is_it_after_many_calls_on_that_storage(bed, tmp_path):
     more = "    for _ in range(130):\n        dist.broadcast(first, 0, async_op=True).wait()\n"
     program = BESIDE_GLOO.replace("    work.wait()\n", "    work.wait()\n" + more)

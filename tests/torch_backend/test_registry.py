@@ -151,7 +151,6 @@ def test_a_result_that_nobody_waits_for_is_freed_by_the_next_call(agent, group, 
     eventually(lambda: gc.collect() >= 0 and kept[0]() is None, timeout_s=10)
 
 
-@pytest.mark.xfail(strict=True, reason="a finished call is taken out by waiting for its storage")
 @pytest.mark.parametrize("is_passed_on", [False, True])
 def test_another_backends_call_is_left_to_the_program(agent, group, in_flight, is_passed_on):
     """The backend neither waits for it nor takes it out, whoever put its own call there."""
@@ -176,3 +175,25 @@ def test_an_error_in_flight_keeps_its_type(agent, group, in_flight):
     agent.send(ipc.Failed("host b is dead"))
     with pytest.raises(CollectiveError, match="host b is dead"):
         wait_tensor(tensor)
+
+
+@pytest.mark.parametrize("setting", ["mode", "no dispatch", "inference", "meta"])
+def test_a_call_is_registered_whatever_the_program_has_set(agent, group, in_flight, setting):
+    from torch.utils._python_dispatch import TorchDispatchMode
+
+    class Seeing(TorchDispatchMode):
+        def __torch_dispatch__(self, operator, types, args=(), kwargs=None):
+            seen.append(operator.namespace)
+            return operator(*args, **(kwargs or {}))
+
+    settings = {
+        "mode": Seeing,
+        "no dispatch": torch._C._DisableTorchDispatch,
+        "inference": torch.inference_mode,
+        "meta": lambda: torch.device("meta"),
+    }
+    seen, tensor, data = [], filled(0), filled(1)
+    with settings[setting]():
+        direct(group, tensor, data)
+    threading.Timer(0.1, agent.commit).start()
+    assert wait_tensor(tensor).tolist() == [7] * 8 and "c10d" not in seen

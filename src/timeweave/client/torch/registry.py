@@ -1,69 +1,98 @@
 """PyTorch's registry of the calls on each storage, which `wait_tensor` empties and waits for.
 
 It has every functional collective, and any call in `allow_inflight_collective_as_graph_input_ctx`.
-Python can look at it, or take a call out, only through `wait_tensor`. So when the backend does:
 
-1. Its own calls are not waited for. Those that have not succeeded are put back, for the program.
-2. It is on the program's thread, which would take a storage for ready while its calls are out.
-3. Another backend's calls would be waited for. So a storage that the program may have given to one
-   is cleared only once the registry has no more calls than were put there from here.
+1. The backend puts in a *stand-in* for a call, and takes out just that once the call has succeeded.
+   Each thread has a registry of its own, so the same thread does this, at its next call or wait.
+2. Only `wait_tensor` says what is there. The backend uses it only on an unawaited functional
+   result, and on the program's thread, as Gloo does. Its own calls are then not waited for: those
+   that have not succeeded are put back, for the program.
 """
 
 from __future__ import annotations
 
-import os
+import contextlib
 import threading
-from collections.abc import Iterable
+import warnings
+from collections import deque
+from collections.abc import Iterable, Iterator
+from datetime import timedelta
+from functools import cache, partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import torch
 from torch import Tensor
+from torch._C import DispatchKey
 from torch._C import _distributed_c10d as native
-from torch.distributed.distributed_c10d import _world
-
-from timeweave.client.torch import NAME
+from torch.utils._python_dispatch import _pop_mode_temporarily
 
 if TYPE_CHECKING:
     from timeweave.client.torch.work import Work
 
-MAX_KEPT_CALLS = 128  # finished ones, by rule 3. Gloo leaves its messages there for good
-
 
 class _Entry(NamedTuple):
-    tensor: Tensor
-    thread: threading.Thread
-    open: set[Work]
-    size: int  # how many were put there
-    may_be_shared: bool
+    stand_in: native.Work
+    held: list[Work]  # emptied once it has succeeded, as the stand-in may outlive its thread
+    finished: deque[native.Work]  # its thread's
 
 
 class _Thread(threading.local):
     look: tuple[int, list[Work]] | None = None  # at this storage, with the calls found so far
 
+    def __init__(self) -> None:
+        self.finished: deque[native.Work] = deque()  # stand-ins to take out
+
+
+class _Carrier(Tensor):  # type: ignore[misc]
+    """A call on it does nothing but return its `stand_in`, which PyTorch then registers.
+
+    `_register_work` would register a wrapper, which nothing can take out by itself.
+    """
+
+    __torch_function__ = torch._C._disabled_torch_function_impl
+
+    @classmethod
+    def on(cls, tensor: Tensor, stand_in: native.Work) -> _Carrier:
+        plain = torch.empty(0, dtype=torch.uint8, device="cpu")
+        plain.set_(tensor.untyped_storage(), 0, (0,))
+        carrier = Tensor._make_subclass(cls, plain)
+        carrier.stand_in = stand_in
+        return carrier
+
+    @classmethod
+    def __torch_dispatch__(cls, operator: Any, types: Any, args: Any, kwargs: Any = None) -> Any:
+        return args[0][0].stand_in.boxed()
+
 
 _thread = _Thread()
-_to_clear: dict[int, _Entry] = {}  # by storage. The program may never wait for them
-_due: set[int] = set()  # the storages among them on which a last call has ended
-os.register_at_fork(after_in_child=_to_clear.clear)
+_entries: dict[Work, list[_Entry]] = {}  # of open calls
+_no_group = native.ProcessGroup(native.HashStore(), 0, 1)
 
 
 def register(work: Work, tensors: Iterable[Tensor]) -> None:
     """As PyTorch does for a backend that is written in C++."""
     if native._allow_inflight_collective_as_graph_input():
-        for tensor in _stored(tensors):
-            native._register_work(tensor, work)
-            _clear_after(tensor, [work], adds=True)
+        _put(work, _stored(tensors))
 
 
 def makers(result: Any) -> list[Work]:
     """A functional result's calls that have yet to succeed. It waits for another backend's."""
-    works = _look(result.elem)
+    tensor, outer, found = result.elem, _thread.look, list["Work"]()
+    try:
+        _thread.look = torch._C._storage_id(tensor), found
+        with torch._C._DisableTorchDispatch():
+            torch.ops._c10d_functional.wait_tensor(tensor)
+    finally:
+        _thread.look = outer
+        works = [work for work in dict.fromkeys(found) if not work.has_ended or work.error]
+        for work in works:
+            _put(work, [tensor])
     result.completed = not works
     return works
 
 
 def is_only_looked_at(work: Work) -> bool:
-    """Whether `work.wait()` is being called by rule 1."""
+    """Whether `work.wait()` is being called by rule 2."""
     if not (look := _thread.look):
         return False
     storage, found = look
@@ -74,70 +103,75 @@ def is_only_looked_at(work: Work) -> bool:
 
 
 def note_end(work: Work) -> None:
-    for storage in work.registered_on:
-        if entry := _to_clear.get(storage):
-            entry.open.discard(work)
-            if not entry.open:
-                _due.add(storage)
+    """A failed call stays, so that `wait_tensor` raises."""
+    for entry in _entries.pop(work, ()):
+        _release(work, entry)
 
 
 def clear_finished() -> None:
-    """The registry would keep them, and their tensors, for good."""
-    if not _due:
+    if finished := _thread.finished:
+        with _registering(), contextlib.suppress(IndexError):  # a handler may empty it too
+            while True:
+                finished.popleft().synchronize()
+
+
+def _put(work: Work, tensors: list[Tensor]) -> None:
+    if not tensors:
         return
-    has_strangers = _has_strangers()
-    for storage in _due.copy():
-        entry = _to_clear.get(storage)
-        if entry and entry.thread is not threading.current_thread() and entry.thread.is_alive():
-            continue
-        if entry and entry.may_be_shared and has_strangers:
-            continue
-        _due.discard(storage)
-        if entry and not entry.open:
-            _to_clear.pop(storage, None)
-            _look(entry.tensor)
+    held = [work]
+    entry = _Entry(native.PythonCallbackWork(partial(_wait, held)), held, _thread.finished)
+    with _registering(), _only_subclasses():
+        _spend_warning()
+        carriers = [_Carrier.on(tensor, entry.stand_in) for tensor in tensors]
+        _no_group.recv_anysource(carriers, 0)
+    _entries.setdefault(work, []).append(entry)
+    if work.has_ended:
+        note_end(work)
+        _release(work, entry)
 
 
-def _has_strangers() -> bool:
-    """Rule 3. Each thread has a registry of its own."""
-    others = (group for group in list(_world.pg_map) if group.name() != NAME)
-    if not any(torch.device("cpu") in group._device_types for group in others):
-        return False
-    thread = threading.current_thread()
-    entries = [entry for entry in _to_clear.copy().values() if entry.thread is thread]
-    if sum(entry.size for entry in entries if not entry.open) > MAX_KEPT_CALLS:
-        return False
-    return bool(native._get_work_registry_size() > sum(entry.size for entry in entries))
+def _wait(held: list[Work], timeout: timedelta) -> bool:
+    return all(work.wait(timeout) for work in held.copy())
 
 
-def _look(tensor: Tensor) -> list[Work]:
-    outer, found = _thread.look, list["Work"]()
+def _release(work: Work, entry: _Entry) -> None:
+    if entry.held and not work.error:
+        entry.held.clear()
+        entry.finished.append(entry.stand_in)
+
+
+@contextlib.contextmanager
+def _registering() -> Iterator[None]:
+    """Only then does PyTorch put a call in, or take it out."""
+    before = native._allow_inflight_collective_as_graph_input()
     try:
-        _thread.look = torch._C._storage_id(tensor), found
-        with torch._C._DisableTorchDispatch():
-            torch.ops._c10d_functional.wait_tensor(tensor)
+        native._set_allow_inflight_collective_as_graph_input(True)
+        yield
     finally:
-        _thread.look = outer
-        works = [work for work in dict.fromkeys(found) if not work.has_ended or work.error]
-        for work in works:
-            native._register_work(tensor, work)
-    _clear_after(tensor, [work for work in works if not work.error], adds=False)
-    return works
+        native._set_allow_inflight_collective_as_graph_input(before)
 
 
-def _clear_after(tensor: Tensor, works: list[Work], adds: bool) -> None:
-    """They have been added to the storage's calls, or else put back in place of them all."""
-    if works:
-        storage = torch._C._storage_id(tensor)
-        entry = _to_clear.get(storage)
-        known, size = (entry.open, entry.size * adds) if entry else (set(), 0)
-        known.update(works)
-        thread, is_shared = threading.current_thread(), adds or bool(entry and entry.may_be_shared)
-        _to_clear[storage] = _Entry(tensor.data, thread, known, size + len(works), is_shared)
-        for work in works:
-            work.registered_on |= {storage}
-            if work.has_ended:
-                note_end(work)
+@contextlib.contextmanager
+def _only_subclasses() -> Iterator[None]:
+    """The program's modes do not see a carrier's call, and its guards do not hide the carrier."""
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(torch._C.DisableTorchFunction())
+        for _ in range(torch._C._len_torch_dispatch_stack()):
+            stack.enter_context(_pop_mode_temporarily())
+        stack.enter_context(torch._C._SetExcludeDispatchKeyGuard(DispatchKey.Python, False))
+        yield
+
+
+@cache
+def _spend_warning() -> None:
+    """`synchronize` warns once that it is deprecated. Python can catch that inside `apply_`."""
+
+    def warn(value: float) -> float:
+        native.Work().synchronize()
+        return value
+
+    with warnings.catch_warnings(action="ignore"):
+        torch.zeros(1, device="cpu").apply_(warn)
 
 
 def _stored(tensors: Iterable[Tensor]) -> list[Tensor]:

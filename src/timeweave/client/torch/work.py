@@ -47,7 +47,6 @@ class Work(dist.Work):  # type: ignore[misc]
     # need not: one rank's exit leaves the others their messages.
     doom: Callable[[], object] | None = None
     places: Sequence[int] | None = None  # a message's ranks to look out for while it is queued
-    registered_on: frozenset[int] = frozenset()  # the storages that the registry is to clear
     _begun: Bell | None = None  # only if it waits in a backlog
     _cause: Runner | None = None  # of an earlier call, with which it failed
 
