@@ -12,8 +12,9 @@ from timeweave.errors import CollectiveError, InputError, OutcomeUnknown, Timewe
 
 if TYPE_CHECKING:
     from timeweave.client.experts.reference import reference_combine
-    from timeweave.client.group import Group, Reformed, connect
+    from timeweave.client.group import Group, connect
     from timeweave.client.pending import Pending, Receipt
+    from timeweave.client.reformed import Reformed
     from timeweave.model.schedule_file import load_schedule
     from timeweave.protocol.sums import reference_reduce_scatter
 
@@ -34,7 +35,7 @@ __all__ = [
 
 _MODULES = {
     "Group": "client.group",
-    "Reformed": "client.group",
+    "Reformed": "client.reformed",
     "connect": "client.group",
     "Pending": "client.pending",
     "Receipt": "client.pending",

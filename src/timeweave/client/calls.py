@@ -118,6 +118,8 @@ class Calls:
                 channel.ledger.met.note_start()
             if self._standing.newcomers:
                 self._note_standing(kind, pending.step, options)
+            if self._standing.unread and kind is not Compiler.barrier:
+                self._standing.note_data(may_share=kind is Compiler.broadcast)
             return pending
         except BaseException as error:
             channel.ledger.note_raised(step := channel.ledger.step_since(before))

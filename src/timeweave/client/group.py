@@ -5,11 +5,12 @@ from __future__ import annotations
 import functools
 import hashlib
 import itertools
+import logging
 import os
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from math import inf
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
@@ -38,7 +39,8 @@ from timeweave.client.memory import allocate
 from timeweave.client.newcomer import Newcomer, Standing
 from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
-from timeweave.client.transfer import Transfer, Unreceived
+from timeweave.client.reformed import READ_LATE, Reformed, Unread
+from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError
 from timeweave.model.membership import Departure, Member, Membership
 from timeweave.remote.credentials import group_prefix
@@ -54,22 +56,9 @@ from timeweave.remote.rendezvous import (
 P = ParamSpec("P")
 T = TypeVar("T")
 
+log = logging.getLogger(__name__)
+
 _open_groups: set[Group] = set()
-
-
-@dataclass(frozen=True)
-class Reformed:
-    """What `reform()` settled. All agree on the members, the generation, step and newcomers."""
-
-    members: tuple[int, ...]  # the launch id of each rank
-    generation: int
-    committed_step: int  # the last step that counts; compare it with a receipt's `step`
-    counted: bool  # the first call that raised here counts after all, or none raised
-    rejoined: bool  # this process is one of the newcomers
-    newcomers: tuple[int, ...]  # the launch ids of those that may lack the others' state
-    result: Any = field(default=None, compare=False, repr=False)  # of such a dispatch or combine
-    unreceived: tuple[Unreceived, ...] = field(default=(), repr=False)  # messages that count
-    unreceived_in_subgroups: tuple[Unreceived, ...] = field(default=(), repr=False)  # closed ones
 
 
 def _one_verdict(
@@ -173,6 +162,7 @@ class Group:
         kin = None if family_of(request.group) else parent
         self._elsewhere: Elsewhere = kin._elsewhere if kin else {}
         self._newcomers: dict[str, Newcomer] = kin._newcomers if kin else {}
+        self._unread: dict[str, Unread] = kin._unread if kin else {}
         self._descendants: Descendants = kin._descendants if kin else Descendants()
         self._pid, self._asker = os.getpid(), 0  # the second is the thread that reforms
         self._admission: Admission | None = None  # these two until a reform has returned
@@ -188,6 +178,7 @@ class Group:
         seat.arrival_timeout_s = timeout_s
         self._joiner.enter(agent)
         self._subgroup_counts: Counter[str] = Counter()
+        self._has_read_late = False
         self.generation = seat.first.generation - answer.resumptions
         self.members, self.ranks, self.newcomers = seat.members, seat.ranks, answer.newcomers
         self.hosts = tuple(member.host for member in seat.first.members for _ in member.ranks)
@@ -200,7 +191,7 @@ class Group:
         self._newcomers.pop(names[-1], None)
         if seat.is_newcomer and self.can_reform:
             self._newcomers[names[-1]] = Newcomer(len(answer.newcomers) < self.size)
-        standing = Standing(names, self.generation, self._newcomers)
+        standing = Standing(names, self.generation, self._newcomers, self._unread)
         if hasattr(self, "start"):
             self.start.follow(self._channel, standing)
             self.awaited.follow(self._channel, standing)
@@ -489,6 +480,7 @@ class Group:
             unused=old.seat.offspring.usable(),
             subgroups=self._descendants.reports(self._request.group),
             questions=questions + pairs.questions(),
+            shares_again=self._has_read_late,
             **self._claim_to_state(has_state),
             **options,
         )
@@ -523,6 +515,7 @@ class Group:
         unreceived = self._pairs.unreceived(answer.messages)
         theirs = tuple(m for each in self._orphans for m in each.settle_by(answer.subgroup_steps))
         counted, result = self._counted(), self._result(settled_step)
+        has_raised = bool(old.ledger.met.in_question(self._asker))
         self._forget_failures()
         self._enter(agent, answer, old.seat.arrival_timeout_s)
         old.ledger.met.close()
@@ -531,7 +524,23 @@ class Group:
         self._admission, seat = None, self._channel.seat
         step, rejoined = seat.first.committed_step, seat.is_newcomer
         settled = self.members, self.generation, step, counted, rejoined, answer.newcomers
-        return Reformed(*settled, result, unreceived, theirs)
+        outcome = Reformed(*settled, result, unreceived, theirs)
+        if has_raised and counted is True:
+            unread = self._unread[self._request.group] = Unread()
+            outcome.watch(functools.partial(self._note_read, unread))
+        return outcome
+
+    def _note_read(self, unread: Unread) -> None:
+        """If it is too late, no step follows until the newcomers have been sent the state again.
+
+        Where all are newcomers, that would roll them back to a checkpoint.
+        """
+        if self._unread.get(self._request.group) is unread:
+            self._unread.pop(self._request.group, None)
+            if unread.follows_sharing and 0 < len(self.newcomers) < self.size:
+                log.warning("%s %s", self._channel.seat.who, READ_LATE)
+                self._has_read_late = True
+                self.abort(READ_LATE)
 
     def _counted(self) -> bool:
         ledger = self._channel.ledger
@@ -591,6 +600,7 @@ class Group:
             self._hazards.forget(CLOSED)
         self._channel.ledger.met.close()
         self._newcomers.pop(self._request.group, None)
+        self._unread.pop(self._request.group, None)
         self._joiner.close()
 
     def __enter__(self) -> Group:

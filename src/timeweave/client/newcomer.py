@@ -18,6 +18,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from timeweave.client.errors_met import Book, Entry
+from timeweave.client.reformed import Unread
 
 LEAST_KEPT = 16  # entries, before a look for those that no longer matter
 
@@ -96,8 +97,10 @@ class Standing:
         lineage: tuple[str, ...] = ("",),
         generation: int = 0,
         newcomers: dict[str, Newcomer] | None = None,
+        unread: dict[str, Unread] | None = None,
     ) -> None:
-        """`newcomers` is shared by a launch's groups. It has those in which this process is one."""
+        """A launch's groups share the last two. `newcomers` has those in which this is one."""
+        self.unread = {} if unread is None else unread
         self.newcomers = {} if newcomers is None else newcomers
         self._lineage, self._place = lineage, (lineage[-1], generation)
 
@@ -105,3 +108,9 @@ class Standing:
         for group in self._lineage:
             if newcomer := self.newcomers.get(group):
                 newcomer.note(self._place, Entry(book, number), gives, gets, is_message)
+
+    def note_data(self, may_share: bool) -> None:
+        """A call that moves data has begun."""
+        for group in self._lineage:
+            if unread := self.unread.get(group):
+                unread.follows_sharing = may_share

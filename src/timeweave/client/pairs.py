@@ -123,6 +123,8 @@ class Pairs:
             self.met.note_start()
         if self._standing.newcomers:
             self._standing.note(self, transfer.number, not incoming, incoming, is_message=True)
+        if self._standing.unread:
+            self._standing.note_data(may_share=True)
         return transfer
 
     def abort(self, reason: str) -> None:

@@ -101,6 +101,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     lacks_state: bool = False  # it is a newcomer, and stays one whatever counts
     state_step: int = -1  # or it stays one unless this step counts
     state_messages: tuple[Message, ...] = ()  # and these
+    shares_again: bool = False  # every newcomer stays one, whatever it says itself
     messages: tuple[Message, ...] = ()  # the last that it saw commit, on each route in question
     doubts: tuple[Message, ...] = ()  # that it holds, but could not return from
     launch: str = ""  # as in the membership that it was last in

@@ -59,7 +59,6 @@ def run(stage, raisers, go_on):
     return stage.results(programs)
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("raisers", [(0,), (1,), (0, 1)], ids=str)
 @pytest.mark.parametrize("share", [broadcast, send, in_a_subgroup])
 @pytest.mark.parametrize("has_state", [None, True])

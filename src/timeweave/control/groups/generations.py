@@ -320,9 +320,11 @@ def _next(
         return Record(membership, tickets, launch_size=first.launch_size)
     stayed = [join for join in arrivals if record.has_member(join)]
     counted, owed = settle_messages(record.owed if settled else (), arrivals, _ranks(stayed))
+    staying_new = set(record.newcomers if any(join.shares_again for join in stayed) else ())
     with_state = (
         join
         for join in stayed
+        if staying_new.isdisjoint(join.ranks)
         if not join.lacks_state and join.state_step <= step
         if all(each in counted for each in join.state_messages)
     )
