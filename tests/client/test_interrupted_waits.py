@@ -6,8 +6,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from tests.client.test_channel import agent, buffers, state  # noqa: F401
+from tests.client.test_channel import agent, buffers, reform, state  # noqa: F401
 from tests.client.test_entry import interrupt, signals  # noqa: F401
+from timeweave import CollectiveError
 from timeweave.client import memory
 
 # ruff: noqa: F811
@@ -49,3 +50,21 @@ def test_a_watchdogs_timeout_is_not_lost_as_an_array_is_allocated(monkeypatch):
     monkeypatch.setattr(memory, "Segment", Mock(side_effect=TimeoutError))
     with pytest.raises(TimeoutError):
         memory.allocate(1 << 20)
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("then", ["done", "wait", "wait in a broken group"])
+def test_an_interrupted_wait_of_a_call_that_returned_hides_no_later_failure(
+    agent, state, signals, then
+):
+    first = agent.group.start.all_to_all(*buffers())
+    agent.commit()
+    assert first.join(10)
+    if "broken" in then:
+        agent.group.abort()
+    interrupt(signals, first.wait)
+    assert first.done() if then == "done" else first.wait()
+    agent.group.abort()
+    with pytest.raises(CollectiveError):
+        agent.group.barrier()
+    assert reform(agent, state, 0)[0].counted is False

@@ -1,0 +1,120 @@
+"""Which call `counted` is about, when a call that counts has raised beside another."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+from tests.client.simulation.programs import staged
+from timeweave import CollectiveError, OutcomeUnknown
+from timeweave.agent import clients
+
+pytestmark = pytest.mark.xfail(strict=True)
+
+
+def run(work, monkeypatch):
+    """The first step after 1 s commits, but only rank 0 hears that. Returns rank 1's result."""
+
+    def hear_alone(client, step, real=clients.Connection.decided):
+        if client._node.site.host == "h0":
+            real(client, step)
+        stage.cluster.world.after(0.5, client._member._end, "a link is dead", ())
+        return False
+
+    def program(group):
+        part = group.subgroup(range(2))
+        stage.sleep(2)
+        return work(group, part, stage.sleep)
+
+    with staged(2) as stage:
+        programs = stage.launch(program, range(2))
+        stage.kernel.run(1)
+        monkeypatch.setattr(clients.Connection, "decided", hear_alone)
+        return stage.results(programs)[1]
+
+
+def verdict(outcome):
+    with contextlib.suppress(OutcomeUnknown):
+        return bool(outcome.counted)
+    return "unknown"
+
+
+def error_of(call, *arguments):
+    with pytest.raises(CollectiveError) as raised:
+        call(*arguments)
+    return raised.value
+
+
+def test_a_blocking_call_never_gives_way_to_a_background_call(monkeypatch):
+    def work(group, _, sleep):
+        background = group.start.barrier()
+        sleep(2)
+        error_of(group.all_reduce, np.zeros(1), np.ones(1))
+        with contextlib.suppress(CollectiveError):
+            background.wait()
+        return verdict(group.reform())
+
+    assert run(work, monkeypatch) is False
+
+
+@pytest.mark.parametrize("refused_in", ["subgroup", "parent"])
+def test_a_refused_start_does_not_hide_a_subgroups_call(refused_in, monkeypatch):
+    def work(group, part, sleep):
+        first = part.start.all_reduce(total := np.zeros(1), np.ones(1))
+        sleep(2)
+        if group.rank:
+            error_of((group if refused_in == "parent" else part).start.all_reduce, total, total)
+            error = error_of(first.wait)
+        part.close()
+        outcome = group.reform()
+        return group.rank and (verdict(outcome), error.counted)
+
+    assert run(work, monkeypatch) == ("unknown", True)
+
+
+def test_a_refused_send_does_not_hide_a_receive(monkeypatch):
+    def work(group, _, sleep):
+        first = group.irecv(np.zeros(1), 0) if group.rank else group.isend(np.ones(1), 1)
+        sleep(2)
+        if group.rank:
+            error_of(group.isend, np.ones(1), 0)
+            error_of(first.wait)
+        return verdict(group.reform()), first.counted
+
+    assert run(work, monkeypatch) == ("unknown", True)
+
+
+@pytest.mark.parametrize("met", ["raised", "polled", "reused"])
+def test_a_closed_subgroups_call_is_settled_though_the_parents_has_raised(met, monkeypatch):
+    def work(group, part, sleep):
+        first = part.start.all_reduce(total := np.ones(1), total)
+        sleep(2)
+        error = first.error if met == "polled" or not group.rank else error_of(first.wait)
+        if met == "reused":
+            total[0] = 7
+        group.abort()
+        error_of(group.barrier)
+        part.close()
+        return verdict(group.reform()), getattr(error, "counted", None), total[0]
+
+    assert run(work, monkeypatch) == (False, True, 7 if met == "reused" else 2)
+
+
+def test_a_message_is_kept_though_a_parent_makes_a_call_before_it_reforms():
+    def work(group):
+        mail, other = group.subgroup(range(2)), group.subgroup(range(2))
+        for tag in 1, 2:
+            if group.rank:
+                mail.send(np.zeros(1), 0, tag)
+            elif tag == 2:
+                mail.recv(np.zeros(1), 1, tag)
+        group.barrier()
+        other.abort()
+        error_of(other.barrier)
+        mail.close()
+        group.subgroup(range(2)).barrier()
+        group.barrier()
+        return len(group.reform().unreceived_in_subgroups)
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2))) == [1, 0]
