@@ -12,8 +12,7 @@ held.
 **Test.** `a_rank_is_left_out_with_a_step_that_counts` in `tests/client/simulation/test_elastic.py`, which also catches the bug
 when it is planted again. `tests/docs/test_elastic_loop.py` runs the loop as printed on real agents.
 
-**Why the other order stays wrong.** Suppose that a step counts, the keeper raised in it, and a restarted rank is admitted. The
+**Why no value of `counted` mends the other order.** Suppose that a step counts, the keeper raised in it, and a restarted rank is admitted. The
 keeper sends a state without that step and then applies it. The new process never had the sum, so no value of `counted` can give
 it that step. Saying false to readmitted ranks would have passed this one case, and broken the promise that a step from which any
-rank returned counts. So the tester's script still fails. A copy with the same faults and the manual's order passes, and the tests
-above take its place. The fault of 0.3.0 here was in its manual.
+rank returned counts. So [the state is shared a second time](sharing-out-of-order.md), and the tester's script passes.

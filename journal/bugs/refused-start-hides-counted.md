@@ -14,3 +14,5 @@ program that knows only of that would apply its poisoned output.
 behind a second call, so now any call whose `wait()` raises takes the place of one that never began.
 
 **Test.** `tests/client/test_refused_start.py`.
+
+**Since then.** That fix [gave another program a wrong answer](blocking-call-gives-way-nan-applied.md), and `counted` is now unknown here.

@@ -52,7 +52,6 @@ def test_a_watchdogs_timeout_is_not_lost_as_an_array_is_allocated(monkeypatch):
         memory.allocate(1 << 20)
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("then", ["done", "wait", "wait in a broken group"])
 def test_an_interrupted_wait_of_a_call_that_returned_hides_no_later_failure(
     agent, state, signals, then

@@ -11,8 +11,17 @@ from timeweave.agent import ipc
 # ruff: noqa: F811
 
 
+def expect_both_verdicts(agent, state, first):
+    with pytest.raises(OutcomeUnknown) as raised:
+        first.wait()
+    outcome = reform(agent, state, 0)[0]
+    with pytest.raises(OutcomeUnknown, match="a start was refused"):
+        bool(outcome.counted)
+    assert raised.value.counted is True
+
+
 @pytest.mark.parametrize("is_awaited", [True, False])
-def test_it_is_about_the_failed_call_once_that_has_raised_too(agent, state, is_awaited):
+def test_it_is_neither_true_nor_false_once_the_failed_call_has_raised_too(agent, state, is_awaited):
     out, data = buffers()
     first = agent.group.start.all_to_all(out, data)
     agent.hold()
@@ -26,9 +35,9 @@ def test_it_is_about_the_failed_call_once_that_has_raised_too(agent, state, is_a
     with pytest.raises(CollectiveError, match="earlier call on the same buffer"):
         agent.group.start.all_to_all(buffers()[0], out)
     if is_awaited:
-        with pytest.raises(OutcomeUnknown):
-            first.wait()
-    assert reform(agent, state, 0)[0].counted is is_awaited
+        expect_both_verdicts(agent, state, first)
+    else:
+        assert reform(agent, state, 0)[0].counted is False
 
 
 def test_so_it_is_when_a_later_start_has_raised_since_the_group_was_broken(agent, state):
@@ -38,6 +47,4 @@ def test_so_it_is_when_a_later_start_has_raised_since_the_group_was_broken(agent
     assert first.join(10)
     with pytest.raises(CollectiveError):
         agent.group.start.all_to_all(*buffers())
-    with pytest.raises(OutcomeUnknown):
-        first.wait()
-    assert reform(agent, state, 0)[0].counted is True
+    expect_both_verdicts(agent, state, first)

@@ -38,7 +38,7 @@ def _noted(method: F) -> F:
             return method(self, *arguments, **keywords)
         except BaseException as error:
             channel = self._channel
-            channel.ledger.note_raised(channel.ledger.step_since(_before))
+            channel.ledger.note_raised(channel.ledger.step_since(_before), not self._awaited)
             if not channel.failure:
                 channel.abort(f"was interrupted by {type(error).__name__}")
             raise
@@ -122,7 +122,7 @@ class Calls:
                 self._standing.note_data(may_share=kind is Compiler.broadcast)
             return pending
         except BaseException as error:
-            channel.ledger.note_raised(step := channel.ledger.step_since(before))
+            channel.ledger.note_raised(step := channel.ledger.step_since(before), not self._awaited)
             self._note_standing(kind, step, options)
             self.refuse(kind.__name__, error, outs if step == inf else [], datas or views_of(data))
 

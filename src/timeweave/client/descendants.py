@@ -6,7 +6,7 @@ of its latest subgroups, closed ones too. No I/O.
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
 from xxhash import xxh3_64_intdigest
@@ -46,25 +46,24 @@ class Descendants:
     """One for all of a launch's groups."""
 
     def __init__(self) -> None:
-        self._known: dict[Descendant, None] = {}  # oldest first
+        self._known: dict[Descendant, set[str]] = {}  # oldest first, with the parents that asked
         self._tidy_at = 2 * MAX_ENDED
         self._closed: dict[Pairs, str] = {}  # with the names of their groups
-        self._in_order: dict[Pairs, int] = {}  # those that had not failed: parents' calls then
+        self._in_order: set[Pairs] = set()  # those that had not failed
 
     def bequeath(self, group: str, pairs: Pairs, has_failed: bool) -> None:
         """A closed subgroup cannot reform, so a parent must settle and hand over its messages.
 
         One that has not failed may be closed on the way to a reform. But if the program makes
-        another subgroup, or calls in a parent, it has done with those messages.
+        another subgroup, it has done with those messages.
         """
         if pairs.has_unreceived or pairs.doubts():
             self._closed[pairs] = group
             if not (has_failed or pairs.doubts()):
-                self._in_order[pairs] = pairs.parents_calls
+                self._in_order.add(pairs)
             self.forget([e for e in self._closed.copy() if not e.has_unreceived][:-MAX_ENDED])
 
     def closed_below(self, group: str) -> list[Pairs]:
-        self.forget([e for e, calls in self._in_order.copy().items() if e.parents_calls > calls])
         return [each for each, name in self._closed.copy().items() if name.startswith(f"{group}/")]
 
     def note_subgroup(self) -> None:
@@ -73,10 +72,10 @@ class Descendants:
     def forget(self, settled: Iterable[Pairs]) -> None:
         for each in settled:
             self._closed.pop(each, None)
-            self._in_order.pop(each, None)
+            self._in_order.discard(each)
 
     def add(self, descendant: Descendant) -> None:
-        self._known[descendant] = None
+        self._known[descendant] = set()
         if len(self._known) > self._tidy_at:
             ended = [each for each in self._known.copy() if each.ledger.has_ended]
             for each in ended[:-MAX_ENDED]:
@@ -87,9 +86,14 @@ class Descendants:
         known = self._known.copy()
         return (each for each in known if each.first.group.startswith(f"{group}/"))
 
-    def _doubted(self, group: str, in_doubt: Iterable[Book]) -> list[Descendant]:
-        books = set(in_doubt)
-        return [each for each in self._below(group) if each.ledger in books]
+    def doubted(self, group: str, in_question: Collection[Book]) -> list[Descendant]:
+        """Those that `counted` is about, and any other with an OutcomeUnknown, but only once."""
+        return [
+            each
+            for each in self._below(group)
+            if each.ledger in in_question
+            or (each.ledger.has_doubts and group not in self._known.get(each, ()))
+        ][-MAX_REPORTED:]
 
     def reports(self, group: str) -> tuple[SubgroupProgress, ...]:
         """Those that have ended, as after a fault, are the last to be left out."""
@@ -100,10 +104,16 @@ class Descendants:
         ]
         return tuple(sorted(reports, key=lambda each: each.ended)[-MAX_REPORTED:])
 
-    def questions(self, group: str, in_doubt: Iterable[Book]) -> tuple[Question, ...]:
-        return tuple(each.question() for each in self._doubted(group, in_doubt)[-MAX_REPORTED:])
-
-    def settle(self, group: str, steps: Mapping[int, int], in_doubt: Iterable[Book]) -> None:
-        for each in self._doubted(group, in_doubt):
+    def settle(
+        self,
+        group: str,
+        steps: Mapping[int, int],
+        doubted: Iterable[Descendant],
+        in_question: Collection[Book],
+    ) -> None:
+        for each in doubted:
+            self._known.get(each, set()).add(group)
             if each.key in steps:
+                if each.ledger not in in_question:
+                    each.ledger.spare_reused_buffers()
                 each.ledger.settle(steps[each.key])

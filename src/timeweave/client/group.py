@@ -56,6 +56,8 @@ from timeweave.remote.rendezvous import (
 P = ParamSpec("P")
 T = TypeVar("T")
 
+AFTER_REFUSAL = "a start was refused, and then an earlier call raised: ask that one's error"
+
 log = logging.getLogger(__name__)
 
 _open_groups: set[Group] = set()
@@ -79,7 +81,8 @@ def _one_verdict(
         except BaseException as error:
             steps_before, messages_before = _before
             if call.__name__.endswith(("send", "recv")):
-                group._pairs.note_raised(messages_before, call.__name__.endswith("recv"))
+                incoming, is_start = call.__name__.endswith("recv"), call.__name__.startswith("i")
+                group._pairs.note_raised(messages_before, incoming, is_start)
             else:
                 ledger = group._channel.ledger
                 ledger.note_raised(ledger.step_since(steps_before))
@@ -168,6 +171,7 @@ class Group:
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
         self._orphans: list[Pairs] = []  # the messages of closed subgroups that it asks about
+        self._doubted: list[Descendant] = []  # and the subgroups' steps
         self._closed = False
         self._enter(*admission, request.patience_s, parent._channel if parent else None)
 
@@ -466,7 +470,8 @@ class Group:
         blames = (
             each.book.unreachable for each in reversed(old.ledger.met.in_question(self._asker))
         )
-        questions = self._descendants.questions(self._request.group, self._books_in_doubt())
+        self._doubted = self._descendants.doubted(self._request.group, self._books_in_doubt())
+        questions = tuple(each.question() for each in self._doubted)
         self._orphans = self._descendants.closed_below(self._request.group)
         theirs = (each for orphan in self._orphans for each in orphan.questions())
         questions += tuple(msgspec.structs.replace(each, message=None) for each in theirs)
@@ -507,8 +512,8 @@ class Group:
         if (settled_step := answer.settled_step) is not None:
             try:
                 old.ledger.settle(settled_step)
-                steps, doubted = answer.subgroup_steps, self._books_in_doubt()
-                self._descendants.settle(self._request.group, steps, doubted)
+                steps, meant = answer.subgroup_steps, self._books_in_doubt()
+                self._descendants.settle(self._request.group, steps, self._doubted, meant)
             except MemoryError as error:
                 raise CollectiveError("no memory to complete a call that counts") from error
             self._pairs.settle(answer.messages)
@@ -520,7 +525,7 @@ class Group:
         self._enter(agent, answer, old.seat.arrival_timeout_s)
         old.ledger.met.close()
         self._descendants.forget(self._orphans)
-        self._orphans = []
+        self._orphans, self._doubted = [], []
         self._admission, seat = None, self._channel.seat
         step, rejoined = seat.first.committed_step, seat.is_newcomer
         settled = self.members, self.generation, step, counted, rejoined, answer.newcomers
@@ -548,6 +553,8 @@ class Group:
         verdicts = {each.verdict for each in entries}
         if verdicts <= {True} or verdicts == {False}:
             return False not in verdicts
+        if any(each.is_refusal for each in entries):
+            return cast(bool, Unknown(AFTER_REFUSAL))
         if entries[0].book in (ledger, self._pairs):
             return cast(bool, Unknown("the controllers no longer know how its generation ended"))
         return cast(bool, Unknown("it is a subgroup's, whose own reform() settles it"))
@@ -589,6 +596,7 @@ class Group:
         was_open, self._closed = not self._closed, True
         _open_groups.discard(self)
         has_failed = self._pairs.is_stopping or self._channel.is_near_a_failure
+        has_failed |= bool(self._elsewhere)  # as in a sibling
         self._pairs.close()
         if was_open and self.can_reform and "/" in self._request.group:
             self._descendants.bequeath(self._request.group, self._pairs, has_failed)

@@ -21,9 +21,10 @@ from math import inf
 from typing import Any
 
 from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from timeweave.agent import ipc
-from timeweave.client.arguments import poison
+from timeweave.client.arguments import has_gaps, poison
 from timeweave.client.errors_met import ErrorsMet, Way
 from timeweave.client.memory import take_back
 from timeweave.client.operations import Operation
@@ -41,6 +42,14 @@ class OpenCall:
         self.sent = 0  # of its steps
         self.held: list[ipc.Held] = []
         self.delivered = False
+        self.left_as: list[int] | None = None  # its `digests` when it raised, if not delivered
+
+    def digests(self) -> list[int] | None:
+        """Of the buffers, but for those whose gaps are not the call's."""
+        outs = (out for out in self.operation.outs if not has_gaps(out.dtype))
+        with contextlib.suppress(MemoryError):
+            return [xxh3_64_intdigest(out.ravel().view("u1").data) for out in outs]
+        return None
 
     def deliver(self) -> None:
         if not self.delivered:
@@ -95,8 +104,8 @@ class Ledger:
         """Of a call that began when `whole_step` was this. Infinite if it has not started."""
         return self.whole_step if self.whole_step > whole_step_before else inf
 
-    def note_raised(self, step: float) -> None:
-        self.met.note(Way.CALL_RAISED, self, step)
+    def note_raised(self, step: float, is_start: bool = False) -> None:
+        self.met.note(Way.CALL_RAISED, self, step, is_start and step == inf)
 
     def verdict(self, step: float) -> bool | None:
         """Whether the call that ends with this step counts, or None while that is not known."""
@@ -160,11 +169,22 @@ class Ledger:
             if call.operation.own_blocks:
                 call.operation.own_blocks.cancel()
             poison(call.operation.outs, call.operation.datas)
+        for call in self.unknown:
+            call.left_as = None if call.delivered else call.digests()
 
     def errors(self, calls: list[OpenCall], reason: str) -> Iterator[CollectiveError]:
         unsettled = f"{reason}; the result is here, and reform() will say whether it counts"
         for call in calls:
             yield OutcomeUnknown(unsettled) if call in self.unknown else CollectiveError(reason)
+
+    @property
+    def has_doubts(self) -> bool:
+        return bool(self.unknown) and not self._settled
+
+    def spare_reused_buffers(self) -> None:
+        """A program that has gone on must not find an old result in a buffer that it now uses."""
+        for call in self.unknown:
+            call.delivered |= call.left_as is not None and call.digests() != call.left_as
 
     def settle(self, settled_step: int) -> None:
         """Complete the calls that count."""

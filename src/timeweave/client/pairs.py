@@ -148,10 +148,10 @@ class Pairs:
         """For a route's own group, whose end its agent need not remember."""
         self.failure = "a route has no messages of its own"
 
-    def note_raised(self, numbered_before: int, incoming: bool) -> None:
+    def note_raised(self, numbered_before: int, incoming: bool, is_start: bool) -> None:
         """A call has raised, which began when `numbered` was this."""
         number = self.numbered if self.numbered > numbered_before else math.inf
-        self.note_raised_at(number)
+        self.met.note(Way.MESSAGE_RAISED, self, number, is_start and number == math.inf)
         self._standing.note(self, number, not incoming, incoming, is_message=True)
 
     def note_raised_at(self, number: float) -> None:
@@ -211,11 +211,6 @@ class Pairs:
         for each in messages:
             each.subgroup = self.group
         return messages
-
-    @property
-    def parents_calls(self) -> int:
-        """A number that rises with each collective in a group above this one."""
-        return sum(each.ledger.numbered for each in self._channel._ancestors())
 
     @property
     def is_stopping(self) -> bool:

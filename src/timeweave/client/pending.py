@@ -53,6 +53,8 @@ def _is_calling_back() -> bool:
 class Notifier:
     """An outcome that is set once, and the callbacks that wait for it."""
 
+    _was_interrupted = False  # in a wait
+
     def __init__(self) -> None:
         # These two are for the group's own use.
         self.outcome: Receipt | CollectiveError | None = None
@@ -93,6 +95,7 @@ class Notifier:
 
         Under a profiler, `tries_from_entry` works only for those.
         """
+        self._was_interrupted = True
         self._abort_for(error)
 
     def _abort_for(self, error: BaseException) -> None:
@@ -137,18 +140,19 @@ class Pending(Notifier):
             if self.outcome is None:
                 self._channel.wait_for(self, None)
             if type(outcome := self.outcome) is Receipt:
+                if self._was_interrupted:
+                    self._channel.ledger.met.retract(self._channel.ledger, self.step)
                 return outcome
             assert isinstance(outcome, CollectiveError)
             if threading.get_ident() == self._starter and not _is_calling_back():
                 self.has_raised = True
-                self._channel.ledger.met.trace_refusal(self._channel.ledger, self.step)
             raise outcome
         except BaseException as error:
             super()._on_exception(error)
             if _is_calling_back():
                 self._note_look()
             else:
-                self._channel.ledger.note_raised(self.step)
+                self._note_raised()
             raise
 
     @tries_from_entry
@@ -159,8 +163,13 @@ class Pending(Notifier):
             return self.done()
         except BaseException as error:
             super()._on_exception(error)
-            self._channel.ledger.note_raised(self.step)
+            self._note_raised()
             raise
+
+    def _note_raised(self) -> None:
+        """In a group that stays whole, it would answer for whatever fails next."""
+        if self._channel.is_ending:
+            self._channel.ledger.note_raised(self.step)
 
     def _abort_for(self, error: BaseException) -> None:
         """The call must not go on with buffers that the program now takes for its own."""

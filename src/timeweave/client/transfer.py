@@ -76,6 +76,8 @@ class Transfer(Notifier):
             super()._on_exception(interruption)
             raise
         if isinstance(self.outcome, Receipt):
+            if self._was_interrupted:
+                self._pairs.met.retract(self._pairs, self.number)
             return self.outcome
         assert self.outcome
         if self._way_of_looking is not Way.IN_CALLBACK:

@@ -9,8 +9,6 @@ from tests.client.simulation.programs import staged
 from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import clients
 
-pytestmark = pytest.mark.xfail(strict=True)
-
 
 def run(work, monkeypatch):
     """The first step after 1 s commits, but only rank 0 hears that. Returns rank 1's result."""
@@ -118,3 +116,16 @@ def test_a_message_is_kept_though_a_parent_makes_a_call_before_it_reforms():
 
     with staged(2) as stage:
         assert stage.results(stage.launch(work, range(2))) == [1, 0]
+
+
+def test_an_error_that_a_subgroups_reform_has_settled_does_not_answer_for_its_next(monkeypatch):
+    def work(group, part, sleep):
+        with contextlib.suppress(CollectiveError):
+            part.barrier()
+        first = verdict(part.reform())
+        part.abort()
+        error_of(part.barrier)
+        part.close()
+        return first, verdict(group.reform())
+
+    assert run(work, monkeypatch) == (True, False)

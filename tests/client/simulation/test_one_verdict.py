@@ -148,8 +148,6 @@ def test_a_parents_reform_hands_over_what_is_left_in_a_closed_subgroup(then):
 
 @pytest.mark.parametrize("goes_on", [False, True])
 def test_a_failure_that_was_met_in_a_sibling_or_not_at_all_loses_no_message(goes_on):
-    """Unless the program has gone on in the parent since it closed that subgroup."""
-
     def work(group):
         mail, pair = group.subgroup(range(3)), group.subgroup([0, 3])
         if group.rank == 1:
@@ -174,7 +172,7 @@ def test_a_failure_that_was_met_in_a_sibling_or_not_at_all_loses_no_message(goes
 
     with staged(4) as stage:
         programs = stage.launch(work, range(4))
-        assert stage.results(programs[:3]) == [1 - goes_on, 0, 1 - goes_on]
+        assert stage.results(programs[:3]) == [1, 0, 1]
 
 
 @pytest.mark.parametrize("told", [(), ("h0",), ("h1",), ("h0", "h1")])

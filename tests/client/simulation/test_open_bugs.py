@@ -6,7 +6,7 @@ from math import inf
 import numpy as np
 import pytest
 
-from tests.client.simulation import test_elastic
+from tests.client.simulation import test_sharing
 from tests.client.simulation.programs import Program, staged
 from tests.simulation.job import Violation, require
 from timeweave import CollectiveError
@@ -17,9 +17,16 @@ def still_open(reason: str):
 
 
 @still_open("the client cannot see what a program applies")
-def test_a_program_may_share_its_state_before_it_applies_a_call(monkeypatch):
-    test_elastic.the_state_is_shared_first(monkeypatch)
-    test_elastic.a_rank_is_left_out_with_a_step_that_counts()
+def test_a_program_may_read_counted_first_and_apply_the_call_after_it_shares():
+    def go_on(group, state, total, outcome):
+        counted = outcome and outcome.counted
+        group.broadcast(state)
+        if counted:
+            state += total[0], 1
+        return tuple(state)
+
+    with staged(test_sharing.SIZE) as stage:
+        require(len(set(test_sharing.run(stage, (1,), go_on))) == 1, "the ranks' states differ")
 
 
 @still_open("those calls look like steps that follow the sharing")
