@@ -295,3 +295,14 @@ def test_a_forked_child_takes_no_seat(agent, take_seat, monkeypatch):
         patch.setattr(os, "getpid", lambda: -1)
         take_seat(agent.group)
     assert agent.group.failure is None
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("seen", [2, 3])
+def test_a_rank_that_enters_a_new_launch_is_told_the_verdict_that_it_is_owed(seen):
+    doubt = Message(0, 0, 6, 3)
+    others = [join(host, 0, messages=(doubt._replace(number=seen),)) for host in range(3)]
+    record = formed(launched(), others, quiet_s=LONG_S)
+    own = (doubt._replace(number=5 - seen),)
+    left_out = join(3, 0, admit=True, doubts=(doubt,), messages=own)
+    assert formed(record, [*map(join, range(3)), left_out]).counted == (doubt,) * (seen == 3)
