@@ -297,7 +297,6 @@ def test_a_forked_child_takes_no_seat(agent, take_seat, monkeypatch):
     assert agent.group.failure is None
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("seen", [2, 3])
 def test_a_rank_that_enters_a_new_launch_is_told_the_verdict_that_it_is_owed(seen):
     doubt = Message(0, 0, 6, 3)

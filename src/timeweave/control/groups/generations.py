@@ -319,7 +319,7 @@ def _next(
     if record is None:
         return Record(membership, tickets, launch_size=first.launch_size)
     stayed = [join for join in arrivals if record.has_member(join)]
-    counted, owed = settle_messages(record.owed if settled else (), arrivals, _ranks(stayed))
+    counted, owed = settle_messages(record.owed, arrivals, _ranks(stayed))
     staying_new = set(record.newcomers if any(join.shares_again for join in stayed) else ())
     with_state = (
         join
