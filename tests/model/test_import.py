@@ -188,3 +188,31 @@ def test_a_terminal_is_asked_for_each_tier(tmp_path):
 def test_bad_files_are_refused(run, text, message):
     links, error = run(text, "--host-gbps", "1", "--uplink-gbps", "1")
     assert links is None and message in error
+
+
+def port_list(*cables):
+    """As `ibnetdiscover -p` prints it. Hosts are named gpu."""
+    guids, lines = {}, []
+    for port, ends in enumerate(cables, 1):
+        kinds = ["CA" if name.startswith("gpu") else "SW" for name in ends]
+        numbers = [guids.setdefault(name, len(guids) + 1) for name in ends]
+        one, other = (f"{k} {n} {port} 0x{n:016x}" for k, n in zip(kinds, numbers, strict=True))
+        lines.append(f"{one} 4x HDR - {other} ( '{ends[0]}' - '{ends[1]}' )")
+    return "\n".join(lines)
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize(("speed", "flag"), [("HDR", "leaf=200"), ("???", "200")])
+def test_an_uplinks_rate_is_the_total_of_its_cables(run, speed, flag):
+    text = port_list(("gpu1", "leaf"), *[("leaf", "spine")] * 4).replace("HDR", speed)
+    links, _ = run(text, "--host-gbps", "gpu1=100", "--uplink-gbps", flag)
+    assert links == ["gpu1 leaf 100", *["leaf spine 50"] * 4]
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_switchs_parents_are_those_further_from_the_hosts(run):
+    ports = ("gpu1", "leaf"), ("gpu2", "leaf")
+    links, _ = run(port_list(*ports, ("leaf", "agg"), ("agg", "top")), "--uplink-gbps", "agg=100")
+    assert {"leaf agg 200", "agg top 100"} <= {*links}
+    links, _ = run(port_list(*ports, ("leaf", "core"), ("gpu3", "core")), "--uplink-gbps", "leaf=9")
+    assert "leaf core 9" in links
