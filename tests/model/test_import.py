@@ -201,7 +201,6 @@ def port_list(*cables):
     return "\n".join(lines)
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(("speed", "flag"), [("HDR", "leaf=200"), ("???", "200")])
 def test_an_uplinks_rate_is_the_total_of_its_cables(run, speed, flag):
     text = port_list(("gpu1", "leaf"), *[("leaf", "spine")] * 4).replace("HDR", speed)
@@ -209,7 +208,6 @@ def test_an_uplinks_rate_is_the_total_of_its_cables(run, speed, flag):
     assert links == ["gpu1 leaf 100", *["leaf spine 50"] * 4]
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_switchs_parents_are_those_further_from_the_hosts(run):
     ports = ("gpu1", "leaf"), ("gpu2", "leaf")
     links, _ = run(port_list(*ports, ("leaf", "agg"), ("agg", "top")), "--uplink-gbps", "agg=100")

@@ -81,8 +81,8 @@ def read_ibnetdiscover(text: str, keep_unnamed: bool = False) -> Survey:
         if one in names and names[one] == names.get(other):
             survey.notes.append(f"left out a cable from {names[one]} to itself")
         elif one in names and other in names:
-            ends = sorted((one, other), key=lambda g: (g in switches, natural_order(names[g])))
-            survey.cables.append(Cable(names[ends[0]], names[ends[1]], gbps))
+            survey.cables.append(Cable(names[one], names[other], gbps))
+    survey.turn_upwards()
     return survey
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
@@ -60,11 +61,13 @@ class Survey:
             if not names:
                 claims.append((0, position, [n for n, c in enumerate(cables) if c.gbps is None]))
         winner = {n: position for _, position, numbers in sorted(claims) for n in numbers}
+        parts = self._parts(cables)
         for number, position in winner.items():
-            cables[number].gbps = rates[position][1]
+            cables[number].gbps = rates[position][1] / parts[number]
         for position, (names, gbps) in enumerate(rates):
-            taken = (cables[n].gbps == gbps for _, p, ns in claims if p == position for n in ns)
-            agrees = not names and cables and all(cable.gbps == gbps for cable in cables)
+            has = [cable.gbps == gbps / part for cable, part in zip(cables, parts, strict=True)]
+            taken = (has[n] for _, p, ns in claims if p == position for n in ns)
+            agrees = not names and cables and all(has)
             cause = "each has another from the file or a flag" if cables else "there is none"
             rate = f"{brief(names)}{'=' * bool(names)}{gbps:g}"
             require(agrees or any(taken), f"no {what} would get the rate {rate}: {cause}")
@@ -72,9 +75,9 @@ class Survey:
     def answer(self, kind: Kind, gbps: float, switches: Sequence[str]) -> None:
         """Settle one of the `questions`."""
         chosen = {(kind, switch) for switch in switches}
-        for cable in self.cables:
+        for cable, part in zip(self.cables, self._parts(self.cables), strict=True):
             if cable.gbps is None and self._owner(cable) in chosen:
-                cable.gbps = gbps
+                cable.gbps = gbps / part
 
     def questions(self) -> list[tuple[Kind, list[str]]]:
         """The groups of switches whose host links or uplinks still lack a rate."""
@@ -84,6 +87,33 @@ class Survey:
                 kind, switch = self._owner(cable)
                 groups.setdefault((kind, cable.tier), set()).add(switch)
         return [(key[0], sorted(groups[key], key=natural_order)) for key in sorted(groups)]
+
+    def _parts(self, cables: Sequence[Cable]) -> list[int]:
+        """Among how many cables each one's rate is divided: an uplink's is their total."""
+        parallel = Counter((cable.lower, cable.upper) for cable in cables)
+        return [1 if it.lower in self.hosts else parallel[it.lower, it.upper] for it in cables]
+
+    def turn_upwards(self) -> None:
+        """Make the lower end of each cable the one nearer to the hosts, or that has more."""
+        neighbours: dict[str, set[str]] = defaultdict(set)
+        for cable in self.cables:
+            neighbours[cable.lower].add(cable.upper)
+            neighbours[cable.upper].add(cable.lower)
+        hops: dict[str, int] = {}
+        tier, height = self.hosts, 0
+        while tier:
+            hops.update(dict.fromkeys(tier, height))
+            tier, height = (
+                {it for name in tier for it in neighbours[name] if it not in hops},
+                height + 1,
+            )
+        served = {name: len(neighbours[name] & self.hosts) for name in self.switches}
+
+        def level(name: str) -> tuple[int, int, str]:
+            return hops.get(name, height), -served.get(name, 0), natural_order(name)
+
+        for cable in self.cables:
+            cable.lower, cable.upper = sorted((cable.lower, cable.upper), key=level)
 
     def _owner(self, cable: Cable) -> tuple[Kind, str]:
         return ("host", cable.upper) if cable.lower in self.hosts else ("uplink", cable.lower)
