@@ -76,6 +76,20 @@ def test_workers_that_are_frozen_while_idle_hold_no_task_up(monkeypatch):
     after_a_warm_start(scenario)
 
 
+@pytest.mark.xfail(strict=True)
+def test_nor_is_any_of_them_waited_for(monkeypatch):
+    async def scenario(ask, workers, nursery):
+        monkeypatch.setattr(pool_module, "TAKE_UP_LIMIT_S", 600.0)
+        monkeypatch.setattr(pool_module, "FROZEN_S", 600.0)
+        for pid in workers:
+            os.kill(pid, signal.SIGSTOP)
+        while None in map(pool_module._ticks_if_stopped, workers):
+            await asyncio.sleep(0.01)
+        assert (await asyncio.wait_for(ask(), 10))[0] not in workers
+
+    after_a_warm_start(scenario)
+
+
 def test_a_task_whose_worker_freezes_goes_to_another(monkeypatch, tmp_path):
     mark, stop = repr(str(tmp_path)), f"os.kill(os.getpid(), {signal.SIGSTOP:d})"
     once = f"os.path.exists({mark}) and (os.rmdir({mark}), {stop})"

@@ -118,6 +118,18 @@ def test_an_earlier_release_may_write_to_a_sealed_file(path):
         assert values(store) == VALUES | {"old": b"\1"}
 
 
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("has_peers", [False, True])
+def test_and_may_crash_there_with_the_mark_of_an_orderly_stop(path, tmp_path_factory, has_peers):
+    crashed = tmp_path_factory.mktemp("crashed ?#%")
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+        database.execute("UPDATE clock SET revision = 2")
+        database.execute("REPLACE INTO entries VALUES ('old', x'01', 2)")
+        shutil.copytree(path.parent, crashed, dirs_exist_ok=True)
+    with contextlib.closing(SqliteStore(crashed / path.name, has_peers)) as store:
+        assert values(store) == VALUES | {"old": b"\1"}
+
+
 @pytest.mark.parametrize("old", OLD_STORES, ids=lambda path: path.parts[-4])
 def test_a_power_loss_at_any_point_of_the_migration_leaves_a_whole_store(old, tmp_path):
     path, crashed = Path(shutil.copy(old, tmp_path)), tmp_path / "crashed.sqlite"
@@ -155,7 +167,8 @@ def test_a_backup_that_is_copied_over_a_crashed_controllers_folder_never_takes_i
         with contextlib.closing(SqliteStore(crashed / path.name, has_peers)) as store:
             assert store.describe().damaged and not values(store)
     else:
-        with pytest.raises(DamagedStore, match="empty the folder"):
-            SqliteStore(crashed / path.name)
+        for _ in range(2):
+            with pytest.raises(DamagedStore, match="empty the folder"):
+                SqliteStore(crashed / path.name)
     with contextlib.closing(SqliteStore(backup / path.name, has_peers)) as store:
         assert values(store) == VALUES
