@@ -118,7 +118,6 @@ def test_an_earlier_release_may_write_to_a_sealed_file(path):
         assert values(store) == VALUES | {"old": b"\1"}
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("has_peers", [False, True])
 def test_and_may_crash_there_with_the_mark_of_an_orderly_stop(path, tmp_path_factory, has_peers):
     crashed = tmp_path_factory.mktemp("crashed ?#%")

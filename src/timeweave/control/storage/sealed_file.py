@@ -188,9 +188,11 @@ class ClosedMark:
     """Stands beside a file that was closed in order, and so has no log.
 
     If a backup is copied over what a crash left, SQLite would apply the crash's log to it.
+    Releases up to 0.3 never take the mark away, so a log of theirs is the file's own.
     """
 
     def __init__(self, store: Path) -> None:
+        self._store = store
         self._path, self._log = (store.with_name(f"{store.name}-{it}") for it in ("closed", "wal"))
 
     def put(self) -> None:
@@ -200,11 +202,23 @@ class ClosedMark:
 
     def take(self) -> None:
         """Before the file is opened. Its first write syncs the folder."""
-        if self._path.exists() and self._log.exists() and self._log.stat().st_size:
+        has_log = self._path.exists() and self._log.exists() and self._log.stat().st_size
+        if has_log and not _is_unsealed(self._store):
             raise DamagedStore(
                 f"{self._log} is another store's log: empty the folder before you copy a store in"
             )
         self._path.unlink(missing_ok=True)
+
+
+def _is_unsealed(store: Path) -> bool:
+    """Whether an earlier release wrote last. A reader leaves the log as it is."""
+    with (
+        contextlib.suppress(sqlite3.Error, ValueError),
+        contextlib.closing(sqlite3.connect(f"{store.absolute().as_uri()}?mode=ro", uri=True)) as it,
+    ):
+        has_seal = _layout(it) is _LAYOUTS[-1]
+        return not has_seal or it.execute("SELECT checksum FROM seal").fetchall() == [(_UNSEALED,)]
+    return False
 
 
 def _name_of(error: Exception) -> str:
