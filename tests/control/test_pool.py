@@ -76,7 +76,6 @@ def test_workers_that_are_frozen_while_idle_hold_no_task_up(monkeypatch):
     after_a_warm_start(scenario)
 
 
-@pytest.mark.xfail(strict=True)
 def test_nor_is_any_of_them_waited_for(monkeypatch):
     async def scenario(ask, workers, nursery):
         monkeypatch.setattr(pool_module, "TAKE_UP_LIMIT_S", 600.0)
@@ -108,11 +107,11 @@ def test_a_task_whose_worker_freezes_goes_to_another(monkeypatch, tmp_path):
 
 
 def test_a_worker_that_is_throttled_is_not_taken_for_frozen(monkeypatch):
-    ticks = itertools.count()
     monkeypatch.setattr(pool_module, "FROZEN_S", 0.3)
-    monkeypatch.setattr(pool_module, "_ticks_if_stopped", lambda _: next(ticks) // 2)
 
     async def scenario(ask, workers, nursery):
+        ticks = itertools.chain([None], (n // 2 for n in itertools.count()))  # awake when chosen
+        monkeypatch.setattr(pool_module, "_ticks_if_stopped", lambda _: next(ticks))
         for pid in workers:
             os.kill(pid, signal.SIGSTOP)
         asked = asyncio.ensure_future(ask())

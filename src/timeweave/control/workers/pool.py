@@ -180,6 +180,8 @@ class Pool:
         await stop(self._keeper)
 
     async def _try(self, request: bytes, limit_s: float, reusable: bool) -> tasks.Reply:
+        while self._idle and _ticks_if_stopped(self._idle[-1].pid) is not None:
+            self._idle.pop().end()  # a fork costs less than finding out whether it will wake
         new = not (reusable and self._idle)
         worker = await self._fork() if new else self._idle.pop()
         try:
