@@ -19,7 +19,7 @@ from timeweave.plan.alltoall.grid import Packer
 from timeweave.plan.alltoall.packing import ADVICE, Packing, repeated, subdivided
 from timeweave.plan.alltoall.paths import choose_paths
 from timeweave.plan.alltoall.timing import Sends, time_epochs
-from timeweave.plan.alltoall.traffic import Traffic
+from timeweave.plan.alltoall.traffic import BUFFER_USE, Traffic
 from timeweave.plan.build import deliveries
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import cost_s, may_repeat, repeat
@@ -28,6 +28,7 @@ CLOSE_ENOUGH, UNEVEN = 3e-3, 1e-2  # gaps
 VISITS_PER_GAP = 2e10  # x the gap squared: the work after which no other number of epochs is tried
 FINE_GRAIN, FEW_SENDS = 6, 100_000  # finer chunks pack better, where there are few enough
 MOST_EPOCHS = 2048  # in one round; relays that need more get the same round again and again
+MOST_CRAMPED_EPOCHS = 2**14  # a chunk that finds a relay full searches them all
 ROUND_SENDS, ROUND_DEPTHS = (
     200_000,
     40,
@@ -163,6 +164,10 @@ def _expand(traffic: Traffic, epochs: int | None, options: Options, grain: int =
         share = -(-traffic.paths.size // rounds)
         part = Traffic(traffic.workload, traffic.paths._replace(size=share))
     epochs, visits = epochs or part.usual_epochs, 0.0
+    cramped = InputError(f"the relays' buffers are too small for only {epochs} epochs")
+    most_use = BUFFER_USE if epochs > MOST_CRAMPED_EPOCHS else 1
+    if options.epochs is not None and part.buffer_use(epochs) > most_use:
+        raise cramped
     while True:
         packer = Packer(part, epochs, options, grain)
         packing = packer.pack()
@@ -170,7 +175,7 @@ def _expand(traffic: Traffic, epochs: int | None, options: Options, grain: int =
         if packing is not None:
             break
         if options.epochs is not None:
-            raise InputError(f"the relays' buffers are too small for only {epochs} epochs")
+            raise cramped
         epochs = ceil(epochs * 1.5)
     if options.chunks is not None:
         packing = subdivided(packing, traffic.paths.pair, options.chunks)

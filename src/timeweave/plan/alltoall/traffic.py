@@ -97,14 +97,21 @@ class Traffic:
         pipe = int(min(EPOCHS_PER_RELAY * (self.depth.max() - 1), useful))
         return self._roundest(self._to_fit_buffers(max(self.fewest_epochs, pipe)))
 
-    def _to_fit_buffers(self, epochs: int) -> int:
-        """A relay holds a chunk for at least `lag + 1` epochs."""
+    @cached_property
+    def _refills(self) -> float:
+        """How many times over the bytes that pass the busiest relay would fill it."""
         buffer = np.maximum(self.workload.topology.relay_buffer, 1)
         sizes = np.repeat(self.paths.size, self.depth - 1)
         passing = np.bincount(self.legs.route_target[self._relay_routes], sizes, len(buffer))
-        refills = (passing / buffer).max()
-        for _ in range(2 if refills > 1 else 0):
-            epochs = max(epochs, ceil(refills * (self.lag(epochs) + 1) / BUFFER_USE))
+        return float((passing / buffer).max())
+
+    def buffer_use(self, epochs: int) -> float:
+        """The busiest relay's mean fill, as it holds a chunk for at least `lag + 1` epochs."""
+        return self._refills * (self.lag(epochs) + 1) / epochs
+
+    def _to_fit_buffers(self, epochs: int) -> int:
+        for _ in range(2 if self._refills > 1 else 0):
+            epochs = max(epochs, ceil(self._refills * (self.lag(epochs) + 1) / BUFFER_USE))
         return epochs
 
     def _roundest(self, least: int) -> int:

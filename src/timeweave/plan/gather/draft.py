@@ -16,6 +16,8 @@ from timeweave.plan.build import GOLDEN, drop_unused_routes, split_evenly
 from timeweave.plan.gather.network import Network
 from timeweave.plan.ragged import pack_rows
 
+MANY_CHUNKS = 2**15  # only a small buffer or the caller forces more, and they get less search
+
 
 @dataclass(frozen=True, eq=False)
 class Chunks:

@@ -10,11 +10,13 @@ import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.kernel import inner, kernel
-from timeweave.plan.gather.draft import Chunks, Draft, Routes
+from timeweave.plan.gather.draft import MANY_CHUNKS, Chunks, Draft, Routes
 from timeweave.plan.gather.fabric import Fabric, expand, trace
 from timeweave.plan.gather.network import Network
+from timeweave.plan.ragged import group_by
 
 CHOICES = 8  # distant routes compared for each port that a send could arrive on
+CHUNKS_A_TREE = 8  # for each MANY_CHUNKS that there are
 EPOCH, UP, CLASS, DOWN = range(4)
 
 
@@ -145,16 +147,59 @@ def _delays(network: Network, chunks: Chunks, trees: np.ndarray, epochs: int) ->
     """
     depth = int(trees[:, :, EPOCH].max()) + 1
     delays = np.arange(len(trees)) * max(epochs - depth + 1, 1) // len(trees)
-    held, delay = np.zeros((depth, network.host_count), np.int64), 0  # by epoch from `delay`
-    for chunk, tree in enumerate(trees):
-        senders = np.unique(network.tail[tree[tree[:, EPOCH] >= 0, UP]])
-        relays = senders[senders != chunks.origin[chunk]]
-        layers, size = tree[relays, EPOCH] + np.array([[0], [1]]), chunks.size[chunk]
-        while delay < delays[chunk] or (held[layers, relays] + size > network.room[relays]).any():
-            held, delay = np.vstack([held[1:], 0 * held[:1]]), delay + 1
-        held[layers, relays] += size
-        delays[chunk] = delay
+    _put_off(trees, network.tail, network.room, chunks.origin, chunks.size, depth, delays)
     return delays
+
+
+@kernel
+def _put_off(
+    trees: np.ndarray,
+    tail: np.ndarray,
+    room: np.ndarray,
+    origin: np.ndarray,
+    size: np.ndarray,
+    depth: int,
+    delays: np.ndarray,
+) -> None:
+    """Raise each of the delays to no less than the one before, and until its relays have room."""
+    held, delay = np.zeros((depth, len(room)), np.int64), 0  # by epoch, in a ring
+    for chunk, tree in enumerate(trees):
+        sends = np.zeros(len(room), np.bool_)
+        for host in range(len(room)):
+            if tree[host, EPOCH] >= 0:
+                sends[tail[tree[host, UP]]] = True
+        sends[origin[chunk]] = False
+        relays = np.nonzero(sends)[0]
+        while True:
+            fits = delay >= delays[chunk]
+            for relay in relays:
+                for layer in range(tree[relay, EPOCH], tree[relay, EPOCH] + 2):
+                    fits &= held[(delay + layer) % depth, relay] + size[chunk] <= room[relay]
+            if fits:
+                break
+            held[delay % depth] = 0
+            delay += 1
+        for relay in relays:
+            for layer in range(tree[relay, EPOCH], tree[relay, EPOCH] + 2):
+                held[(delay + layer) % depth, relay] += size[chunk]
+        delays[chunk] = delay
+
+
+def _grow_trees(network: Network, fabric: Fabric, chunks: Chunks, envoys: bool) -> np.ndarray:
+    """By chunk. Where those are many, each tree serves a run of its origin's."""
+    count = len(chunks.size)
+    run = max(CHUNKS_A_TREE * (count // MANY_CHUNKS), 1)
+    first, order = group_by(chunks.origin, network.host_count)
+    place = np.arange(count) - first[chunks.origin[order]]
+    starts = np.flatnonzero(place % run == 0)
+    sizes = np.maximum.reduceat(chunks.size[order], starts)
+    busy_s, led_s = np.zeros(len(network.rate)), np.zeros(network.host_count) if envoys else None
+    trees = np.empty((count, network.host_count, 4), np.int32)
+    runs = np.split(order, starts[1:])
+    for at in np.argsort(order[starts]):
+        origin = int(chunks.origin[runs[at][0]])
+        trees[runs[at]] = _grow_tree(network, fabric, origin, int(sizes[at]), busy_s, led_s)
+    return trees
 
 
 def plan_layers(
@@ -162,10 +207,7 @@ def plan_layers(
 ) -> Draft:
     """Trees of fewest hops or, with `envoys`, trees that first go to one host at each switch."""
     _seed()
-    busy_s, led_s = np.zeros(len(network.rate)), np.zeros(network.host_count) if envoys else None
-    trees = np.empty((len(chunks.size), network.host_count, 4), np.int32)
-    for tree, origin, size in zip(trees, chunks.origin, chunks.size, strict=True):
-        tree[:] = _grow_tree(network, fabric, int(origin), int(size), busy_s, led_s)
+    trees = _grow_trees(network, fabric, chunks, envoys)
     # More epochs than a shard has chunks would leave most hosts idle in each.
     rounds = len(trees) // len(network.workload.hosts) if envoys else 0
     delays = _delays(network, chunks, trees, min(epochs or rounds + 1, rounds + 1))

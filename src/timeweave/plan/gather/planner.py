@@ -29,7 +29,7 @@ from timeweave.plan.gather.network import Network
 from timeweave.plan.gather.relays import WORTHWHILE, with_few_outsiders, with_room
 from timeweave.plan.gather.sizes import USUAL_SENDS, Sizes, finest_bytes
 from timeweave.plan.gather.thrift import narrowed
-from timeweave.plan.gather.timing import Flooder
+from timeweave.plan.gather.timing import Flooder, Work
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import cost_s, may_repeat, repeat
 from timeweave.plan.periodic.weights import reweighted
@@ -102,7 +102,7 @@ class _Search:
     def __init__(
         self, workload: Workload, options: Options, network: Network | None = None
     ) -> None:
-        self.options, self.members = options, len(workload.hosts)
+        self.options, self.members, self.work = options, len(workload.hosts), Work()
         self.network = network or Network.of(workload)
         finest = finest_bytes(self.network, options.chunks)
         self.roomy = with_room(self.network, finest, options.chunks is None)
@@ -165,6 +165,8 @@ class _Search:
             best = self.better(best, draft)
             if best is not None and self.settled(best):
                 return best
+            if self.work.spent:
+                break
         try:
             rival = self.layered()
         except InputError:
@@ -204,7 +206,7 @@ class _Search:
             if lanes.seconds < np.inf:
                 if network.message_cost_ps:  # real agents, where every full link grows a queue
                     lanes = lanes.trimmed()
-                yield Flooder(lanes, designer.watched(lanes))
+                yield Flooder(lanes, designer.watched(lanes), self.work)
             elif self.options.expired():
                 return
 
@@ -213,7 +215,7 @@ class _Search:
         sizes, options = self.sizes, self.options
         size = sizes.for_about(UNSEARCHED_CHUNKS) if options.expired() else sizes.coarsest
         best, stalled = self.windowed(flooder, sizes.cut(size), NEVER), False
-        while best and size > sizes.finest and not (options.chunks or options.expired()):
+        while best and size > sizes.finest and not (options.chunks or flooder.is_done(options)):
             done = np.log(sizes.coarsest / size) / (np.log(sizes.coarsest / sizes.finest) + 1)
             options.progress("trees", float(done))
             loss = (best.finish_ps / flooder.fluid_ps - 1) / (self.goal - 1)
@@ -235,7 +237,7 @@ class _Search:
         """
         best, first = flooder.continuous(chunks, self.window, by_ps), self.window
         for factor in (2, 0.5) if self.sizes.room < self.sizes.total else ():
-            while not self.options.expired() and (window := int(self.window * factor)):
+            while not flooder.is_done(self.options) and (window := int(self.window * factor)):
                 if best is not None and best.finish_ps <= flooder.fluid_ps * self.goal:
                     return best
                 draft = flooder.continuous(chunks, window, best.finish_ps - 1 if best else by_ps)
@@ -256,7 +258,7 @@ class _Search:
             self.options.progress("trees", 0.5)
             draft = flooder.on_grid(sizes.cut(size), window, epochs, gaps, self.options)
             best = self.better(best, draft)
-            if best is not None and self.settled(best):
+            if self.work.spent or (best is not None and self.settled(best)):
                 break
         return best
 
@@ -271,7 +273,7 @@ class _Search:
             count = max(UNSEARCHED_CHUNKS, min((epochs or 5) - 1, 8) * self.members)
             trials.append((sizes.for_about(count), True))
         drafts, errors = [], []
-        for size, envoys in trials:
+        for size, envoys in dict.fromkeys(trials):
             self.options.progress("shallow trees", 0.5 * envoys)
             try:
                 drafts.append(plan_layers(network, self.fabric, sizes.cut(size), epochs, envoys))

@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 
 from timeweave.model.topology import PS_PER_S
-from timeweave.plan.gather.draft import Chunks, Draft
+from timeweave.plan.gather.draft import MANY_CHUNKS, Chunks, Draft
 from timeweave.plan.gather.flood import NEVER, Overlay, Rules, flood
 from timeweave.plan.gather.lanes import HostCuts, Lanes
 from timeweave.plan.options import Options
@@ -19,10 +19,23 @@ STRETCHES = ((1.003, 1.006, 1.012, 1.03), (1.08, 1.2, 1.5, 2.5), (5, 20, 400, 1e
 FINE_ENOUGH = 1.0065  # stop once a length that fits is this close to one that does not
 MOST_REFINEMENTS = 3
 MOST_SENDS_AT_ONCE = 2**24 + 2**20  # over all the floods that run together, to bound memory
+MOST_WORK = 2**23  # hosts times chunks, over all of one search's floods of many chunks
+
+
+class Work:
+    """What a search has spent on floods of many chunks, each of which takes seconds."""
+
+    def __init__(self) -> None:
+        self.floods: list[int] = []  # threads append to it
+
+    @property
+    def spent(self) -> bool:
+        return sum(self.floods) >= MOST_WORK
 
 
 class Flooder:
-    def __init__(self, lanes: Lanes, watched: HostCuts) -> None:
+    def __init__(self, lanes: Lanes, watched: HostCuts, work: Work) -> None:
+        self.work = work
         self.routes, self.network = lanes.routes, lanes.routes.network
         self.fluid_ps = lanes.seconds * PS_PER_S
         self.watched = watched
@@ -41,6 +54,9 @@ class Flooder:
             network.relays,
             np.where(network.relays & (network.room < network.shard.sum()), network.room, -1),
         )
+
+    def is_done(self, options: Options) -> bool:
+        return self.work.spent or options.expired()
 
     def continuous(self, chunks: Chunks, window_bytes: int, by_ps: int = NEVER) -> Draft | None:
         """None if it would not end by that time."""
@@ -66,7 +82,7 @@ class Flooder:
             for turn in range(len(STRETCHES) + MOST_REFINEMENTS):
                 if best is None and turn < len(STRETCHES):
                     stretches = list(STRETCHES[turn])
-                elif best is None or fits <= too_short * FINE_ENOUGH or options.expired():
+                elif best is None or fits <= too_short * FINE_ENOUGH or self.is_done(options):
                     break
                 else:
                     stretches = np.geomspace(too_short, fits, len(STRETCHES[0]) + 2)[1:-1].tolist()
@@ -92,6 +108,10 @@ class Flooder:
 
     def _flood(self, overlay: Overlay, chunks: Chunks, rules: Rules) -> Draft | None:
         count = len(chunks.size)
+        if count > MANY_CHUNKS:  # an idle lane looks through the whole window
+            self.work.floods.append(count * self.network.host_count)
+            window_bytes = min(rules.window_bytes, MANY_CHUNKS * int(chunks.size.max()))
+            rules = rules._replace(window_bytes=window_bytes)
         new_to = np.zeros((len(self.watched.sources), count // 64 * 64 + 64), bool)
         new_to[:, :count] = self.watched.sources[:, chunks.origin]
         bits = np.packbits(new_to, axis=1, bitorder="little").view("<i8")
