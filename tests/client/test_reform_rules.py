@@ -155,7 +155,7 @@ def test_a_launch_of_one_process_has_the_name_that_it_was_given(
 
 def test_the_plainest_error_is_the_one_that_counted_is_about():
     met, book = ErrorsMet(("g",)), SimpleNamespace()
-    for way in reversed([each for each in Way if each is not Way.RAISED_ELSEWHERE]):
+    for way in reversed(Way):
         met.note(way, book, way.value)
         met.note(way, book, -1)
         assert [each.number for each in met.in_question(0)] == [way.value]

@@ -114,8 +114,8 @@ class Calls:
             key = tuple(map(_describe, options))
             operation = channel.programs.apply(kind, outs, datas, options, key, self.label)
             pending = channel.submit(operation, self._awaited)
-            if channel.ledger.met.elsewhere:
-                channel.ledger.met.note_start()
+            if channel.ledger.met.errors:
+                channel.ledger.met.note_progress()
             if self._standing.newcomers:
                 self._note_standing(kind, pending.step, options)
             if self._standing.unread and kind is not Compiler.barrier:

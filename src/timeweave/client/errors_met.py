@@ -1,20 +1,25 @@
 """Which call the `counted` of a reform is about: the one whose error the program met. No I/O.
 
 A failure ends every open call, also some that the program has not looked at. So each error that
-reaches the program is noted with the way in which it did, and the first of the plainest way wins.
-What has raised on the thread that reforms comes before what has on any other.
+reaches the program is noted, for the next reform of its group and of each parent. There is one
+rule, for collectives and messages, in a group and below it:
 
-A start that is refused raises ahead of its turn: had the fault come later, the program might have
-waited for that call first, or for another. So what raises after it is in question too.
+1. Only the plainest errors are looked at: those that raised on the thread that reforms, else on any
+   thread, else those that were polled, else those seen in a callback. Of these, the group's own.
+2. Each group's first is meant, and a collective that raised comes before a message.
+3. A start that is refused raises ahead of its turn: had the fault come later, the program might
+   have waited for another call first. So each group's first collective and first message may be
+   meant too, if they raised after it.
+4. If the verdicts of all that may be meant differ, the answer is unknown.
 """
 
 from __future__ import annotations
 
 import itertools
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable
 from enum import IntEnum
-from typing import Any, NamedTuple, NoReturn, Protocol
+from typing import NamedTuple, NoReturn, Protocol
 
 from timeweave.errors import OutcomeUnknown
 
@@ -26,9 +31,8 @@ _order = itertools.count()
 class Way(IntEnum):
     CALL_RAISED = 0
     MESSAGE_RAISED = 1
-    RAISED_ELSEWHERE = 2  # in a subgroup, or by a call from before the last reform
-    POLLED = 3  # with `error`, `done()` or `join()`
-    IN_CALLBACK = 4
+    POLLED = 2  # with `error`, `done()` or `join()`
+    IN_CALLBACK = 3
 
 
 class Book(Protocol):
@@ -47,7 +51,6 @@ class Book(Protocol):
 class Entry(NamedTuple):
     book: Book
     number: float  # infinite for one that never began
-    thread: int = 0  # that met its error
     order: int = 0  # in which errors were met
     is_refusal: bool = False  # of a call that would have returned a handle
 
@@ -74,18 +77,35 @@ class Unknown:
         return "Unknown"
 
 
-# By the group whose reform it is for, that which raised, and whether it is a refusal.
-Elsewhere = dict[tuple[str, str, bool], Entry]
+class _Meeting(NamedTuple):
+    """Of errors that are alike in all of this, only the first can matter."""
+
+    asker: str  # the group whose reform it is for
+    source: ErrorsMet
+    way: Way
+    thread: int
+    is_refusal: bool
+
+    @property
+    def has_raised(self) -> bool:
+        return self.way < Way.POLLED
+
+    @property
+    def is_own(self) -> bool:
+        """Not a subgroup's, nor from before the last reform."""
+        return self.source.name == self.asker and not self.source.is_over
+
+
+Errors = dict[_Meeting, Entry]  # oldest first
 
 
 class ErrorsMet:
     """In one generation of a group."""
 
-    def __init__(self, lineage: tuple[str, ...] = ("",), elsewhere: Elsewhere | None = None):
-        """`elsewhere` is shared by a launch's groups."""
-        self.elsewhere = {} if elsewhere is None else elsewhere
-        self._lineage, self._name, self._is_over = lineage, lineage[-1], False
-        self._met: dict[tuple[Way, int, bool], Entry] = {}  # by thread, and if a refusal
+    def __init__(self, lineage: tuple[str, ...] = ("",), errors: Errors | None = None):
+        """`errors` is shared by a launch's groups."""
+        self.errors = {} if errors is None else errors
+        self._lineage, self.name, self.is_over = lineage, lineage[-1], False
         self._raised: set[tuple[int, float]] = set()
 
     @property
@@ -98,53 +118,62 @@ class ErrorsMet:
     @property
     def has_seen(self) -> bool:
         """Whether the program's own course has met an error, and not just a callback."""
-        return any(key[0] < Way.IN_CALLBACK for key in self._met.copy()) or bool(self.elsewhere)
+        return any(
+            each.way < Way.IN_CALLBACK
+            if each.is_own and each.source is self
+            else each.has_raised and not each.is_own
+            for each in self.errors.copy()
+        )
 
     def note(self, way: Way, book: Book, number: float, is_refusal: bool = False) -> None:
-        entry = Entry(book, number, threading.get_ident(), next(_order), is_refusal)
-        if not self._is_over:
-            self._met.setdefault((way, entry.thread, is_refusal), entry)
-        if way < Way.RAISED_ELSEWHERE:
-            if not (self._raised or self._is_over):
-                self.note_start()  # what raised before its last reform has been dealt with
+        entry, thread = Entry(book, number, next(_order), is_refusal), threading.get_ident()
+        if has_raised := way < Way.POLLED:
             self._raised.add((id(book), number))
-            for asker in self._lineage if self._is_over else self._lineage[:-1]:
-                if (asker, self._name, False) not in self.elsewhere:
-                    self.elsewhere.setdefault((asker, self._name, is_refusal), entry)
-            self._drop(list(self.elsewhere)[:-MAX_ELSEWHERE])
+        if not self.is_over:
+            self.note_progress()
+        for asker in self._lineage if has_raised or not self.is_over else self._lineage[:-1]:
+            self.errors.setdefault(_Meeting(asker, self, way, thread, is_refusal), entry)
+        if len(self.errors) > MAX_ELSEWHERE:
+            others = (each for each in self.errors.copy() if not each.is_own)
+            for each in sorted(others, key=lambda each: each.has_raised)[:-MAX_ELSEWHERE]:
+                self.errors.pop(each, None)
+
+    def note_progress(self) -> None:
+        """A call has started or failed here, so the program has done with earlier generations."""
+        self._drop(lambda each, _: each.source.name == self.name and each.source.is_over)
 
     def retract(self, book: Book, number: float) -> None:
         """A wait for it was interrupted, and another has now returned."""
         self._raised.discard((id(book), number))
-        tables: tuple[dict[Any, Entry], ...] = self._met, self.elsewhere
-        for table in tables:
-            for key, each in table.copy().items():
-                if each.book is book and each.number == number:
-                    table.pop(key, None)
-
-    def note_start(self) -> None:
-        """A call has started in this group, so the program has dealt with what raised in it."""
-        self._drop(itertools.product(self._lineage, [self._name], [False, True]))
+        self._drop(lambda _, entry: entry.book is book and entry.number == number)
 
     def in_question(self, thread: int) -> list[Entry]:
-        """Several if any may be meant: the first of each subgroup, or what follows a refusal."""
-        way = Way.RAISED_ELSEWHERE
-        met = [(key[0], each) for key, each in self._met.copy().items()]
-        met += [(way, each) for key, each in self.elsewhere.copy().items() if key[0] == self._name]
-        met = [each for each in met if each[0] <= way and each[1].thread == thread] or met
-        plainest = min((each[0] for each in met), default=way)
-        entries = [entry for each, entry in met if each == plainest]
-        if plainest == way or not entries:
-            return entries
-        first, raised = entries[0], (entry for each, entry in met if each <= way)
-        later = (e for e in raised if e.thread == first.thread and e.order > first.order)
-        return [first, *later] if first.is_refusal else [first]
+        """Rules 1 to 3."""
+
+        def plainness(each: _Meeting) -> tuple[int, bool]:
+            raised = -1 if each.thread == thread else 0
+            return raised if each.has_raised else each.way, not each.is_own
+
+        met = {each: entry for each, entry in self.errors.copy().items() if each.asker == self.name}
+        plainest = min(map(plainness, met), default=None)
+        firsts: dict[ErrorsMet, _Meeting] = {}
+        for each in sorted(met, key=lambda each: each.way):
+            if plainness(each) == plainest:
+                firsts.setdefault(each.source, each)
+        refusals = [each for each in firsts.values() if each.is_refusal]
+        return [met[each] for each in firsts.values()] + [
+            entry
+            for each, entry in met.items()
+            if each.has_raised
+            if any(each.thread == it.thread and entry.order > met[it].order for it in refusals)
+        ]
 
     def close(self) -> None:
-        self._is_over = True
-        self._met.clear()
-        self._drop(key for key in list(self.elsewhere) if key[0] == self._name)
+        """The next generation may have begun."""
+        self.is_over = True
+        self._drop(lambda each, _: each.asker == self.name and not each.is_own)
 
-    def _drop(self, keys: Iterable[tuple[str, str, bool]]) -> None:
-        for key in keys:
-            self.elsewhere.pop(key, None)
+    def _drop(self, is_done: Callable[[_Meeting, Entry], bool]) -> None:
+        for each, entry in self.errors.copy().items():
+            if is_done(each, entry):
+                self.errors.pop(each, None)

@@ -29,7 +29,7 @@ from timeweave.client.channel import FORKED, Channel
 from timeweave.client.descendants import Descendant, Descendants
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.environment import Identity, identify
-from timeweave.client.errors_met import Book, Elsewhere, ErrorsMet, Unknown
+from timeweave.client.errors_met import Book, Errors, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.hazards import CLOSED, Hazards, own_calls
@@ -163,7 +163,7 @@ class Group:
         self._subgroups: list[Group] = []
         # A route's calls are not the program's, which sees only their messages.
         kin = None if family_of(request.group) else parent
-        self._elsewhere: Elsewhere = kin._elsewhere if kin else {}
+        self._errors: Errors = kin._errors if kin else {}
         self._newcomers: dict[str, Newcomer] = kin._newcomers if kin else {}
         self._unread: dict[str, Unread] = kin._unread if kin else {}
         self._descendants: Descendants = kin._descendants if kin else Descendants()
@@ -189,7 +189,7 @@ class Group:
         self.size, self.rank = len(self.members), self.ranks[0]
         self._channel: Channel = Channel(agent, seat, self._hazards, parent)
         names = tuple(lineage(self._request.group))
-        self._channel.ledger.met = ErrorsMet(names, self._elsewhere)
+        self._channel.ledger.met = ErrorsMet(names, self._errors)
         if names[1:] and self.can_reform:
             self._descendants.add(Descendant(seat.first, len(self.ranks), self._channel.ledger))
         self._newcomers.pop(names[-1], None)
@@ -596,7 +596,7 @@ class Group:
         was_open, self._closed = not self._closed, True
         _open_groups.discard(self)
         has_failed = self._pairs.is_stopping or self._channel.is_near_a_failure
-        has_failed |= bool(self._elsewhere)  # as in a sibling
+        has_failed |= bool(self._errors)  # as in a sibling
         self._pairs.close()
         if was_open and self.can_reform and "/" in self._request.group:
             self._descendants.bequeath(self._request.group, self._pairs, has_failed)

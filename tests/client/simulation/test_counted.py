@@ -5,6 +5,7 @@ import contextlib
 import numpy as np
 import pytest
 
+from tests.client.simulation import counted
 from tests.client.simulation.programs import staged
 from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import clients
@@ -41,6 +42,16 @@ def error_of(call, *arguments):
     with pytest.raises(CollectiveError) as raised:
         call(*arguments)
     return raised.value
+
+
+@pytest.mark.parametrize("first", range(4))
+def test_orders_of_errors_are_answered_by_the_manuals_rule(first):
+    for seed in range(first * 10, len(counted.CASES) + 500, 109):
+        counted.run_story(seed)
+
+
+def test_a_failure_that_was_polled_in_a_subgroup_is_not_said_to_count():
+    counted.run_case((counted.Event("subgroup", "next sum", "polled"),), "closed")
 
 
 def test_a_blocking_call_never_gives_way_to_a_background_call(monkeypatch):

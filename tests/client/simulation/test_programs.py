@@ -640,7 +640,7 @@ def judged_before_the_settlement(monkeypatch):
 
 def errors_elsewhere_are_ignored(monkeypatch):
     def in_question(self, thread, real=errors_met.ErrorsMet.in_question):
-        self.elsewhere.clear()
+        self._drop(lambda each, _: not each.is_own)
         return real(self, thread)
 
     monkeypatch.setattr(errors_met.ErrorsMet, "in_question", in_question)
