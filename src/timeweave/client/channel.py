@@ -14,6 +14,7 @@ from __future__ import annotations
 
 import contextlib
 import math
+import os
 import threading
 import time
 from collections.abc import Callable
@@ -122,6 +123,7 @@ class Channel:
         self._reader = 0  # the caller's thread that holds it
         self._nudges: SimpleQueue[None] = SimpleQueue()
         self._bell = Bell()  # for a call's end, a wish and the last phase
+        self._pid = os.getpid()
         self._thread = threading.Thread(target=self._run, name="timeweave", daemon=True)
         with contextlib.suppress(OSError):  # the thread finds out what happened
             agent.attach(seat.attachment())
@@ -132,7 +134,11 @@ class Channel:
     def check(self) -> None:
         if reason := self.failure or self._wishes.reason:
             raise CollectiveError(f"{reason} (the group is broken until reform())")
-        if not self._thread.is_alive():
+        self.check_process()
+
+    def check_process(self) -> None:
+        """A forked child has no thread that could end a call."""
+        if self._pid != os.getpid():
             raise CollectiveError(FORKED)
 
     @property
@@ -228,6 +234,7 @@ class Channel:
 
     def wait_for(self, pending: Pending, timeout_s: float | None) -> None:
         """Ctrl-C, or whatever else a signal's handler raises, aborts the group."""
+        self.check_process()
         if self._is_reading:
             raise TimeweaveError("a callback cannot wait for a later call of the same group")
         try:

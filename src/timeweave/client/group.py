@@ -25,7 +25,7 @@ from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.arguments import Arrays, dtype_name, read_rank
 from timeweave.client.bell import Shielded
 from timeweave.client.calls import Calls
-from timeweave.client.channel import FORKED, Channel
+from timeweave.client.channel import Channel
 from timeweave.client.descendants import Descendant, Descendants
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.environment import Identity, identify
@@ -167,12 +167,12 @@ class Group:
         self._newcomers: dict[str, Newcomer] = kin._newcomers if kin else {}
         self._unread: dict[str, Unread] = kin._unread if kin else {}
         self._descendants: Descendants = kin._descendants if kin else Descendants()
-        self._pid, self._asker = os.getpid(), 0  # the second is the thread that reforms
+        self._asker = 0  # the thread that reforms
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
         self._orphans: list[Pairs] = []  # the messages of closed subgroups that it asks about
         self._doubted: list[Descendant] = []  # and the subgroups' steps
-        self._closed = False
+        self._closed = self._has_bequeathed = False  # they differ if `close` is interrupted
         self._enter(*admission, request.patience_s, parent._channel if parent else None)
 
     def _enter(
@@ -348,7 +348,7 @@ class Group:
     def _subgroup(
         self, ranks: Iterable[int], name: str, arrival_timeout_s: float | None
     ) -> Group | None:
-        self._check_process()
+        self._channel.check_process()
         timeout_s = self.arrival_timeout_s if arrival_timeout_s is None else arrival_timeout_s
         chosen = {self.members[read_rank("a subgroup's rank", rank, self.size)] for rank in ranks}
         if chosen.isdisjoint(self._identity.ranks):
@@ -376,10 +376,6 @@ class Group:
         self._channel.ledger.note_raised(inf)
         self._channel.abort(f"could not make a subgroup: {str(error) or type(error).__name__}")
         self._pairs.interrupt(error)
-
-    def _check_process(self) -> None:
-        if os.getpid() != self._pid:
-            raise CollectiveError(FORKED)
 
     def _open_route(self, source: int, target: int, timeout_s: float) -> Group:
         name = f"{route_family(self._channel.seat.first, self.generation)}.{source}-{target}"
@@ -413,7 +409,8 @@ class Group:
         answer = Answer(Membership(identity.job, group, 0, members, launch=launch))
         subgroup = Group(identity, request, (agent, answer), parent=self)
         offspring.add(key, subgroup._channel)
-        self._subgroups = [each for each in self._subgroups if not each._closed] + [subgroup]
+        self._subgroups = [each for each in self._subgroups if not each._has_bequeathed]
+        self._subgroups.append(subgroup)
         return subgroup
 
     def reform(
@@ -439,7 +436,7 @@ class Group:
         A newcomer stays one until it has the others' state. `has_state` says whether it has, in
         place of the rule in docs/client.md.
         """
-        self._check_process()
+        self._channel.check_process()
         if self._closed:
             raise CollectiveError("the group is closed")
         if not self.can_reform:
@@ -467,6 +464,7 @@ class Group:
         departure = old.departure if old.failure else Departure.EXITED  # of its own accord
         pairs.close()
         old.close()
+        self._complete_closes()
         blames = (
             each.book.unreachable for each in reversed(old.ledger.met.in_question(self._asker))
         )
@@ -490,6 +488,12 @@ class Group:
             **options,
         )
         return self._joiner.join(request)
+
+    def _complete_closes(self) -> None:
+        for subgroup in self._subgroups:
+            if subgroup._closed and not subgroup._has_bequeathed:
+                subgroup.close()
+            subgroup._complete_closes()
 
     def _books_in_doubt(self) -> list[Book]:
         entries = self._channel.ledger.met.in_question(self._asker)
@@ -593,13 +597,14 @@ class Group:
 
     def close(self) -> None:
         """Wait for calls in flight, then leave this group and its subgroups."""
-        was_open, self._closed = not self._closed, True
+        self._closed = True
         _open_groups.discard(self)
         has_failed = self._pairs.is_stopping or self._channel.is_near_a_failure
         has_failed |= bool(self._errors)  # as in a sibling
         self._pairs.close()
-        if was_open and self.can_reform and "/" in self._request.group:
+        if not self._has_bequeathed and self.can_reform and "/" in self._request.group:
             self._descendants.bequeath(self._request.group, self._pairs, has_failed)
+        self._has_bequeathed = True
         for subgroup in self._subgroups:
             subgroup.close()
         self._channel.close()

@@ -310,6 +310,7 @@ class Pairs:
 
     def check(self, transfer: Transfer, waited_since_s: float | None = None) -> None:
         """Break the group if an open transfer has no hope left."""
+        self._channel.check_process()
         now, timeout_s, reason = time.monotonic(), self.group.arrival_timeout_s, ""
         for heard_s, fault_s, gone in self._exits if transfer.peer is None else ():
             since_s = fault_s if transfer.started_s < heard_s else transfer.started_s

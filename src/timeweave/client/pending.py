@@ -119,6 +119,8 @@ class Pending(Notifier):
     def done(self) -> bool:
         if isinstance(outcome := self.outcome, CollectiveError):
             self._note_look()
+        elif outcome is None:
+            self._channel.check_process()
         return outcome is not None
 
     def _note_look(self) -> None:

@@ -140,3 +140,29 @@ def test_an_error_that_a_subgroups_reform_has_settled_does_not_answer_for_its_ne
         return first, verdict(group.reform())
 
     assert run(work, monkeypatch) == (True, False)
+
+
+@pytest.mark.parametrize("closes_again", [True, False])
+def test_a_close_that_is_interrupted_loses_no_message(closes_again, monkeypatch):
+    def interrupted():
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    def work(group):
+        mail = group.subgroup(range(2))
+        for tag in 1, 2:
+            if group.rank:
+                mail.send(np.zeros(1), 0, tag)
+            elif tag == 2:
+                mail.recv(np.zeros(1), 1, tag)
+        group.barrier()
+        if not group.rank:
+            monkeypatch.setattr(mail._pairs, "_drain", interrupted)
+            with pytest.raises(KeyboardInterrupt):
+                mail.close()
+        if closes_again:
+            mail.close()
+        return len(group.reform().unreceived_in_subgroups)
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2))) == [1, 0]
