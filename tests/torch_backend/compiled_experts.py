@@ -375,6 +375,80 @@ def forward_mode_is_refused(group):
         layer(forward_ad.make_dual(torch.ones(3, WIDTH), torch.ones(3, WIDTH)))
 
 
+def in_halves(group, dispatching=None, combining=None, trained=True, skips=False):
+    """All tokens go to rank 0. Either half of the layer may be wrapped, as in a checkpoint."""
+
+    def first(x):
+        ids = torch.zeros(3, 1, dtype=torch.int64)
+        return experts.dispatch(x * x, ids, torch.ones(3, 1), num_experts=2, group=group)
+
+    def second(rows, route):
+        return experts.combine(rows if skips and group.rank() else rows * gain, route)
+
+    gain = torch.full((2,), 2.0, requires_grad=trained)
+    x = torch.ones(3, 2, requires_grad=trained)
+    rows, _, _, route = dispatching(first, x) if dispatching else first(x)
+    y = combining(second, rows, route) if combining else second(rows, route)
+    assert (y == 2).all()
+    return (y * torch.ones(2, requires_grad=True)).sum(), x, gain
+
+
+def check_halves(group, **options):
+    loss, x, gain = in_halves(group, **options)
+    loss.backward()
+    assert not x.requires_grad or (x.grad == 4).all()
+    assert not gain.requires_grad or group.rank() or (gain.grad == 6).all()
+
+
+@case
+def checkpoint_of_either_half(group):
+    check_halves(group, dispatching=recomputed, skips=True)
+    check_halves(group, combining=recomputed, skips=True)
+
+
+@case
+def one_rank_checkpoints_its_dispatch(group):
+    check_halves(group, dispatching=recomputed if group.rank() else None)
+
+
+@case
+def one_rank_checkpoints_its_combine(group):
+    check_halves(group, combining=recomputed if group.rank() else None)
+
+
+@case
+def one_rank_compiles_its_checkpoint(group):
+    whole = compiled(lambda *given: recomputed(*given))
+    check_halves(group, combining=whole if group.rank() else recomputed)
+
+
+@case
+def one_rank_compiles_a_frozen_combine_in_a_checkpoint(group):
+    def combining(function, *given):
+        return recomputed(compiled(function) if group.rank() else function, *given)
+
+    check_halves(group, combining=combining, trained=False)
+
+
+@case
+def whole_graphs_of_which_one_trains(group):
+    def layer(gain):
+        x, ids = torch.ones(3, 2), torch.zeros(3, 1, dtype=torch.int64)
+        rows, _, _, route = experts.dispatch(x, ids, x[:, :1], num_experts=2, group=group)
+        return experts.combine(rows * gain, route)
+
+    gain = torch.ones(2, requires_grad=group.rank() == 0)
+    (compiled(layer)(gain) * torch.ones(2, requires_grad=True)).sum().backward()
+    assert group.rank() or (gain.grad == 6).all()
+
+
+@case
+def chosen_gradients_with_an_idle_rank(group):
+    loss, _, gain = in_halves(group, skips=True)
+    (gradient,) = torch.autograd.grad(loss, gain, allow_unused=True)
+    assert group.rank() or (gradient == 6).all()
+
+
 if __name__ == "__main__":
     torch.set_num_threads(1)
     dist.init_process_group("timeweave")
@@ -385,7 +459,9 @@ if __name__ == "__main__":
             CASES[name](own_group)
             dist.barrier(own_group)
             print(f"right: {name}\n", end="", flush=True)
-        except (Exception, pytest.fail.Exception):
+        except (Exception, pytest.fail.Exception) as error:
+            if "calls do not match" in str(error):
+                print(f"mismatch: {name}\n", end="", flush=True)
             print(f"wrong: {name}\n{traceback.format_exc()}", file=sys.stderr, flush=True)
             own_group.abort()
     dist.barrier()

@@ -35,6 +35,15 @@ CASES = [
     "rank_whose_empty_inputs_need_no_gradient",
     "compiled_autograd",
     "forward_mode_is_refused",
+    "checkpoint_of_either_half",
+]
+DIFFERING = [
+    "one_rank_checkpoints_its_dispatch",
+    "one_rank_checkpoints_its_combine",
+    "one_rank_compiles_its_checkpoint",
+    "one_rank_compiles_a_frozen_combine_in_a_checkpoint",
+    "whole_graphs_of_which_one_trains",
+    "chosen_gradients_with_an_idle_rank",
 ]
 needs_inductor = pytest.mark.skipif(not shutil.which("g++"), reason="it needs a C++ compiler")
 
@@ -59,6 +68,17 @@ def said(launch):
 @pytest.mark.parametrize("case", CASES)
 def test_compiled_experts_give_the_plain_result(said, case):
     assert said.count(f"right: {case}\n") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their calls do not match")
+@pytest.mark.parametrize("case", DIFFERING)
+def test_ranks_may_differ_going_backward(said, case):
+    assert said.count(f"right: {case}\n") == 2
+
+
+@pytest.mark.parametrize("case", DIFFERING)
+def test_ranks_that_differ_going_backward_get_no_wrong_result(said, case):
+    assert said.count(f"mismatch: {case}\n") == 2 or said.count(f"right: {case}\n") == 2
 
 
 @needs_inductor
