@@ -488,3 +488,16 @@ def test_the_last_cable_with_no_addresses_is_known_when_it_returns_in_another_pl
     for old, new in ((25, 50), (25,)), ((25,), (50, 25)):
         cables = list(Recabling(pair(*old), pair(*new)).follow_all(cables))
     assert [cable[2] for cable in cables] == [0]
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_job_that_waits_for_a_silent_relay_is_replanned_for_a_new_topology(service):
+    def line(max_gbps):
+        links = (Link(*ends, 100, max_gbps=max_gbps) for ends in ("ar", "rb"))
+        return Topology((Host("a"), Host("b"), Host("r", 0)), tuple(links))
+
+    apply(service, line(None))
+    before = service.submit("train", size=SIZE).plans[0].finish_s
+    apply(service, line(10))
+    assert service.submit("train", size=SIZE).plans[0].finish_s > 9 * before
+    assert service.settle()["train"].plans[0].current
