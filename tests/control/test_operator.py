@@ -490,7 +490,6 @@ def test_the_last_cable_with_no_addresses_is_known_when_it_returns_in_another_pl
     assert [cable[2] for cable in cables] == [0]
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_job_that_waits_for_a_silent_relay_is_replanned_for_a_new_topology(service):
     def line(max_gbps):
         links = (Link(*ends, 100, max_gbps=max_gbps) for ends in ("ar", "rb"))

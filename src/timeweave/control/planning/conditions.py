@@ -96,6 +96,10 @@ class Conditions:
             return True
         return not self.factors[facts.used].all() or bool(self._drained_relay(plan))
 
+    def still_runs(self, plan: Plan) -> bool:
+        """Whether it was verified on this topology, and uses nothing that is closed."""
+        return plan.topology == self.file and not self.breaks(plan)
+
     def broken_link(self, plan: Plan) -> str:
         """Why a plan for this wiring is broken."""
         if host := self._drained_relay(plan):

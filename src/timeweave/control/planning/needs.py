@@ -110,7 +110,7 @@ class Need:
         self.pinned = pinned is not None
         if pinned:
             self.plan, self.standing = pinned, Standing.CURRENT
-        elif now.reach.cut_off and self.plan and not (self.fresh or now.breaks(self.plan)):
+        elif now.reach.cut_off and self.plan and not self.fresh and now.still_runs(self.plan):
             self.standing = Standing.CURRENT
         else:
             self._take_best(now, plans)
