@@ -8,9 +8,10 @@ import pytest
 
 from benchmarks import clusters
 from benchmarks.simulated import Scene, simulate
+from timeweave.control.groups.coordinators import Coordinators
 from timeweave.model.groups_file import GroupsEntry, mix_of
 from timeweave.model.topology import Host, Link, Switch, Topology
-from timeweave.protocol.send.ceilings import among
+from timeweave.protocol.send.ceilings import Debts
 
 HOSTS = tuple(Host(f"h{number}") for number in range(4))
 PORTS = tuple(Link(it.name, "s", 100, max_gbps=10 if it.name == "h3" else None) for it in HOSTS)
@@ -60,6 +61,42 @@ def test_so_do_the_short_steps_of_many_groups():
     assert 0.7 < rate / (STAR.ceiling[6] / SLOWDOWN) < 1.15
 
 
-def test_idle_groups_leave_a_lone_step_its_hosts_part():
-    assert among({0: 0.001}, crowd=200, hosts=16, open_here=1) == {0: 0.016}
-    assert among({0: 0.001}, crowd=200, hosts=16, open_here=50) == {0: 0.2}
+def share_of_ceiling(calls):
+    ends_s, carried = [], []
+
+    def note(step, simulation):
+        ends_s.append(simulation.network.now)
+        carried.append(simulation.network.wires["bytes"][6:8].copy())
+
+    assert simulate(Scene(calls, 6, slowdown=SLOWDOWN, gap_s=0, call_spread_s=0), note).ok
+    rate = np.sum(carried[2:], axis=0).max() / (ends_s[-1] - ends_s[1])
+    return rate / (STAR.ceiling[6] / SLOWDOWN)
+
+
+def groups(count, size):
+    crowded = replace(STAR, hosts=tuple(Host(it.name, ranks=count) for it in HOSTS))
+    job = clusters.whole_cluster(crowded, "all-to-all", 4 * count << 10)
+    return mix_of(job, [GroupsEntry("all-to-all", stride=count, size=size)], Path())
+
+
+@pytest.mark.parametrize(("count", "size"), [(3, 192 << 10), (24, 32 << 10)])
+def test_busy_groups_on_the_same_hosts_fill_a_ceiling_and_keep_to_it(count, size):
+    assert 0.8 < share_of_ceiling(groups(count, size)) < 1.15
+
+
+def test_steps_that_are_mostly_headers_and_votes_keep_to_it():
+    assert 0.8 < share_of_ceiling(clusters.whole_cluster(STAR, "all-to-all", 1 << 10)) < 1.15
+
+
+def test_idle_groups_cost_a_step_no_more_than_the_wait_for_advice(monkeypatch):
+    monkeypatch.setattr(Coordinators, "crowd", lambda *_: 200)
+    assert 0.8 < share_of_ceiling(clusters.whole_cluster(STAR, "all-to-all", 192 << 10)) < 1.15
+
+
+def test_idle_groups_leave_a_step_its_hosts_part_without_advice():
+    debts = Debts(hosts=16)
+    assert debts.part(0.001, crowd=200, sending={0}, now=0) == 0.016
+    assert debts.part(0.001, crowd=200, sending=set(range(50)), now=0) == 0.2
+    debts.charge(1, began_s=0, time_s=0.016, advised_s=np.inf)
+    assert debts.part(0.001, crowd=200, sending={0}, now=0.01) == 0.032
+    assert debts.part(0.001, crowd=200, sending={0}, now=0.02) == 0.016

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from timeweave.protocol import tuning
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.exchange.compiled import Compiled
-from timeweave.protocol.send.ceilings import among
 from timeweave.protocol.send.flow import Flow
 from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.send.sending import Sending
@@ -50,14 +49,16 @@ class Step:
             flags |= _LAZY if number % tuning.SAMPLED_STEPS else 0
         least = 1 / max(tuning.LONGEST_PACE_S, tuning.LONGEST_PACE_RATIO * self.planned_s)
         lead, speed = 1.0 if compiled.brief else lead, max(speed, least)
-        if ceilings := compiled.ceilings:
-            crowd, hosts = flow.party.steering.crowd, len(self.topology.hosts)
-            ceilings = among(ceilings, crowd, hosts, sender.open_count + 1)
-            self._began_s = sender.now()
-            opening = compiled.share, lead, speed, self._began_s
-            lead, speed = sender.debts.opening(ceilings, *opening)
+        self._capped_s, self._group, paced = 0.0, call.roster.id, not compiled.brief
+        if compiled.capped_s:
+            debts, now = sender.debts, sender.now()
+            crowd, groups = flow.party.steering.crowd, sender.open_groups | {self._group}
+            self._began_s, self._capped_s = now, debts.part(compiled.capped_s, crowd, groups, now)
+            span_s = self._capped_s / compiled.share
+            lead, speed = debts.opening(self._group, span_s, lead, speed, now)
             least = min(least, speed)
-        self._ceilings, pace = ceilings, (lead, speed, compiled.unconfirmed)
+            paced |= crowd > 1 and span_s > tuning.MIN_ROUND_S
+        pace = lead, speed, compiled.unconfirmed
         self._run = Run(
             compiled.program,
             sender.paths.net,
@@ -69,14 +70,14 @@ class Step:
             self._became_whole,
             sender.repair_soon,
         )
-        self._sending = Sending(
-            self._run, flow, compiled.dealer, number, pace, least, compiled.brief
-        )
+        self._sending = Sending(self._run, flow, compiled.dealer, number, pace, least, not paced)
+        if compiled.brief:  # it waits for no go-ahead
+            self._sending.confirm()
         self.whole = self._sending.whole = self._run.born_whole  # if so, `on_whole` is not called
         self._stay_awake = sender.paths.net.pump.stay_awake if compiled.short else None
         if self._stay_awake and (flags & _SHORT or self.whole):
             self._stay_awake(True)
-        sender.add(self._sending, self.planned_s)
+        sender.add(self._sending, max(self.planned_s, self._capped_s))
 
     @property
     def resends(self) -> int:
@@ -118,9 +119,9 @@ class Step:
     def close(self, committed: bool) -> None:
         """Returns once the ranks' buffers are no longer touched."""
         if self._sender.remove(self._sending):
-            if self._ceilings and committed:
-                span_s = self._sender.now() + self._sending.left_s - self._began_s
-                self._sender.debts.charge(self._ceilings, self._began_s, span_s)
+            if self._capped_s and committed:
+                advised_s = self._sender.now() + self._sending.advised_left_s
+                self._sender.debts.charge(self._group, self._began_s, self._capped_s, advised_s)
             log, lengths = self._run.stop(retire=committed), self._program.send_lengths
             paths, now_s = self._sender.paths.paths, self._sender.now()
             self.sent = Sent(self.sent_bytes, self.topology, paths, now_s, log, lengths)

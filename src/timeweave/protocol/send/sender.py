@@ -36,7 +36,7 @@ class Sender:
     ) -> None:
         self._world, self.now, self.paths, self._post = world, world.now, paths, post
         self.line = Line(paths.fabric, paths.me)
-        self.debts = Debts()
+        self.debts = Debts(paths.fabric.table.host_count)
         self._repair = Repair(paths)
         self._rehash = None if paths.fabric.knows_routes else Rehash(world, paths, self._revive)
         self._choices: dict[str, Choices] = {}
@@ -59,8 +59,8 @@ class Sender:
         return not self._open
 
     @property
-    def open_count(self) -> int:
-        return len(self._open)
+    def open_groups(self) -> set[int]:
+        return {sending.flow.party.roster.id for sending in self._open}
 
     def choices(self, part: Slice) -> Choices:
         version = part.summary.version

@@ -28,7 +28,7 @@ class Sending:
         _, self._speed, self._limit = pace
         self._least_speed = least_speed
         self._held = 0.0  # how far advice has put the timetable back, in all
-        self.whole, self._reports = False, True
+        self.whole, self._reports, self._advised = False, True, False
         self.confirmed = brief
         self.refused_s: dict[int, float] = {}  # when each peer last had no room for a frame
 
@@ -40,15 +40,15 @@ class Sending:
 
     def take_over(self, earlier: Sending) -> None:
         """It is the next instalment of that step, so it keeps that time, and reports for both."""
-        earlier._reports, self._speed = False, earlier._speed
+        earlier._reports, self._speed, self._advised = False, earlier._speed, earlier._advised
         self._limit = min(self._limit, earlier._limit)
         shift = earlier.run.progress().position_s - self.run.progress().position_s
         self.run.pace(self._speed, self._limit, shift)
 
     @property
-    def left_s(self) -> float:
-        """Until its timetable ends. The last frames leave before that."""
-        return max(1 - self.run.progress().position_s, 0) / self._speed
+    def advised_left_s(self) -> float:
+        """Until its timetable ends, if advice has set that. The last frames leave before."""
+        return max(1 - self.run.progress().position_s, 0) / self._speed if self._advised else inf
 
     def reroute(self, slow: Mapping[int, float]) -> None:
         if (route := self.dealer.route(slow, self.flow.haste)) is not self.run.route:
@@ -58,7 +58,7 @@ class Sending:
         """Keep the group's time, so that the hosts' frames reach each link in turn, as planned."""
         if self.brief or pace.step != self.step or not pace.speed > 0:
             return
-        self._speed = max(pace.speed, self._least_speed)
+        self._speed, self._advised = max(pace.speed, self._least_speed), True
         shift = pace.position + pace.speed * age_s - self.run.progress().position_s
         # No advice may hold a step for longer than its slowest pace would take.
         self._held += max(-shift, 0)
