@@ -391,16 +391,19 @@ int pump_unanswered(Pump *pump, Run *run, double age_s, Unanswered *frames, int 
             send_miss(pump, task, DAMAGED);
             connection = NULL;
         }
-        double heard_s = run->net->floors[path_of(task)->host].heard_s;
+        /* A resend that waits for a window is held up by its next path, and not by its last. */
+        int number = task->stage == BLOCKED ? task->own : task->path;
+        const Path *path = run->net->paths[number];
+        double heard_s = run->net->floors[path->host].heard_s;
         frames[count++] = (Unanswered){
             .row = (int32_t)(task - run->tasks),
-            .path = task->path,
+            .path = number,
             .attempts = task->attempts,
             .lost = task->stage == MISSED ? task->lost : 0,
             .age_s = connection || task->stage == MISSED ? (float)waited_s : 0,
             .unheard_s = (float)(now_s - fmax(task->first_s, heard_s)),
             .lane_idle_s = connection ? (float)(now_s - connection->heard_s) : 0,
-            .path_idle_s = (float)(now_s - path_of(task)->heard_s),
+            .path_idle_s = (float)(now_s - path->heard_s),
         };
         prod(pump, task, now_s);
     }
