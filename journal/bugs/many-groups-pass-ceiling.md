@@ -9,8 +9,7 @@ Found by reading. In the simulator, 24 groups sent twice the ceiling.
 **Cost.** Idle groups count too, so on a link with `max_gbps` they slow short steps further than before. To keep that from failing a step, those beyond eight
 stretch it to no more than 10 s. Only groups that need longer than that together can still pass the ceiling.
 
-**Idle groups.** A tester, a model that had written none of the code, found that 200 of them stretched every short step on four slowed hosts to 10 s. A step now
-takes no less than its host's part, divided among the steps that are open there. On a large cluster that gains little.
+**Idle groups.** That cost was [a bug of its own](idle-groups-stretch-capped-steps.md).
 
 **Wrong guess.** A limit of 2 s, which the test's slowed links reached.
 

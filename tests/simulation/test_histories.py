@@ -27,6 +27,7 @@ ONCE_BROKEN = [558, 953, 1028, 1554, 2408, 2490, 3935, 4500, 5144, 12423, 37419]
 ONCE_BROKEN += [43136, 85654, 91014, 110399, 109458, 115842, 186366, 200233, 200249, 204377]
 ONCE_BROKEN += [446, 91026, 99625, 130939, 91021, 91065, 420000772, 1300, 2409, 22900, 23900]
 ONCE_BROKEN += [9851, 26539, 173811, 186308, 91085, 99643, 91066, 335941, 600399]
+ONCE_BROKEN += [134611, 91989, 75264]
 
 
 @pytest.mark.parametrize("workload", range(WORKLOADS))
@@ -42,10 +43,15 @@ def test_a_history_that_once_broke_a_promise(seed):
     assert run_history(seed) != OUTLASTED
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="links that are slow, or keep breaking")
-@pytest.mark.parametrize(("seed", "gateways"), [(504081, False), (2078, True)])
-def test_a_history_whose_harmless_fault_still_fails_a_step(seed, gateways):
-    run_history(seed, gateways=gateways)
+@pytest.mark.parametrize("seed", [2007, 2041, 2078])
+def test_a_history_with_gateways_that_once_broke_a_promise(seed):
+    assert run_history(seed, gateways=True) != OUTLASTED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="links that keep losing frames")
+@pytest.mark.parametrize("seed", [504081, 331991])
+def test_a_history_whose_harmless_fault_still_fails_a_step(seed):
+    assert run_history(seed) != OUTLASTED
 
 
 def before(patch, owner, name, meddle):

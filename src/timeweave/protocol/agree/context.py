@@ -44,7 +44,7 @@ class Context:
         self.formed_s = self.now()
         self.earliest_s = self.formed_s - limits.INHERITED_S  # from which a silence may count
         self.carried = Carried(self.formed_s)
-        self.survivors = roster.hosts if roster.membership.generation else ()
+        self.survivors = roster.hosts
         self.witnesses = witness_count(roster)
         # How long an answer may take, beyond two round trips, before its question is repeated.
         self.patience_s = limits.PATIENCE_S + limits.HOST_COST_S * len(roster.hosts)

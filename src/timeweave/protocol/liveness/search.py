@@ -104,7 +104,7 @@ class WaySearch:
         self._trip, self._spare, self._tries, self._strikes = trip, None, 0, Counter()
 
     def _suspects(self, trip: Trip, survivors: Collection[str]) -> list[int]:
-        """Relays that are not among a reform's `survivors` may all have been lost together."""
+        """Relays that are not among a group's `survivors` may all have been lost together."""
         fabric, table = self._site.fabric, self._site.fabric.table
         ends = {fabric.topology.index.get(host) for host in (self._site.host, self._host)}
         heads = {table.head[link] for link in trip.links}

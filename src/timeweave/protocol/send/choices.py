@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
-from functools import partial
+from collections.abc import Iterable, Mapping
+from functools import cached_property, partial
 from itertools import chain
 from math import inf
 from typing import NamedTuple
@@ -88,6 +88,10 @@ class Choices:
             self.headroom = tuning.HEADROOM * bool(shallow and crowded)
         self._spares: tuple[frozenset[int], np.ndarray] | None = None
 
+    @cached_property
+    def outsiders(self) -> frozenset[int]:
+        return frozenset(range(self.fabric.table.host_count)).difference(self.nodes)
+
     def numbers(self, choices: np.ndarray) -> np.ndarray:
         """The pump's number of each. A path is made known to it only when it is first taken."""
         known = self._numbers
@@ -129,8 +133,15 @@ class Choices:
             self._add(peer, self.fabric.quicker(path, tuning.SILENT_S, find))
         return next(iter(self._of_peer[peer].values()))
 
-    def find(self, peer: int, salt: int, penalties: Penalties) -> Path | None:
-        ends, no_relay = (self.paths.me, self.nodes[peer]), self.part.summary.no_relay
+    def find_within(self, peer: int, salt: int, penalties: Penalties) -> Path | None:
+        """A path on which only the group's own hosts relay."""
+        path = self.find(peer, salt, penalties, self.outsiders.union(self.paths.silent_hosts))
+        return None if not path or penalty(path, self.forbidden) else path
+
+    def find(
+        self, peer: int, salt: int, penalties: Penalties, barred: Iterable[int] = ()
+    ) -> Path | None:
+        ends, no_relay = (self.paths.me, self.nodes[peer]), {*self.part.summary.no_relay, *barred}
         ports = self.fabric.table.links_in
         silent = (ports[host] for host in self.paths.silent_hosts if host != ends[1])
         doubted = {k: SILENT_RELAY + penalties.get(k, 0) for k in chain.from_iterable(silent)}

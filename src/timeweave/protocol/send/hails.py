@@ -52,9 +52,13 @@ class Hails:
         frames: np.ndarray,
         slow: Mapping[int, float],
         penalties: Callable[[], Penalties],
+        within: Callable[[int, int, Penalties], Path | None],
         now: float,
     ) -> None:
-        """Copy the smallest of these unanswered frames to each peer whose turn it is."""
+        """Copy the smallest of these unanswered frames to each peer whose turn it is.
+
+        `within` may have a path by the group's own hosts, which gets every other turn.
+        """
         if not len(frames := frames[frames["unheard_s"] > SILENCE_S]):
             return
         paths, dealer, nodes = self._paths, sending.dealer, sending.dealer.choices.nodes
@@ -72,8 +76,10 @@ class Hails:
                 hailed.tries.clear()
             since_s = max(since_s, now - CLEARED_S)
             hailed.count, row = hailed.count + 1, int(frame["row"])
-            find = partial(dealer.choices.find, int(peers[place]), hailed.count)
-            found = find(penalties()), find(self._exploring(hailed.tries, since_s))
+            aim, doubts = (int(peers[place]), hailed.count), penalties()
+            find = partial(dealer.choices.find, *aim)
+            likeliest = (hailed.count % 2 and within(*aim, doubts)) or find(doubts)
+            found = likeliest, find(self._exploring(hailed.tries, since_s))
             both = {path or paths.paths[frame["path"]]: None for path in found}
             rate = min(paths.fabric.rate[k] * (slow.get(k) or 1) for path in both for k in path)
             turn_s = len(both) * float(dealer.sizes[row]) / rate / SHARE

@@ -20,11 +20,13 @@ from typing import NamedTuple
 import numpy as np
 
 from timeweave.protocol import tuning
-from timeweave.protocol.fabric import penalty
+from timeweave.protocol.fabric import Penalties, penalty
 from timeweave.protocol.send.bypasses import SILENCE_S
+from timeweave.protocol.send.choices import Choices
 from timeweave.protocol.send.hails import Hails
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
+from timeweave.protocol.slices import Path
 from timeweave.pump.tables import Loss
 
 MOST_PATIENCE_S = 4.0  # leaves time for a few tries before a peer counts as deaf
@@ -35,6 +37,7 @@ FORGET_S = 10.0  # a link that no frame has tried for this long gets another cha
 PARDON_S = 120.0  # though resends still prefer other links for this long
 SUSPECT_S = 0.5  # since the first, too: many paths strike at once when a host stalls
 CONVINCING = 3  # strikes, after which frames that have yet to leave avoid a link too
+MANY_RELAYS = 3  # outside the group and struck, after which its own hosts are tried first
 CUT_ROUND_TRIPS = 8  # a path that has worked within so many is not left for breaking
 KNOWN_BAD = 4.0  # the penalty of a link that the coordinator calls dead; a struck one's is up to 1
 
@@ -133,7 +136,8 @@ class Repair:
                 self._after_delay(sending, number, flying, doomed, slow, now)
             if waiting := [frame for frame in some if not frame.lost and not frame.age_s]:
                 self._move_waiting(sending, number, waiting, slow, now)
-        self._hails.look(sending, frames, slow, partial(self._penalties, slow, now), now)
+        within = partial(self._within, sending.dealer.choices)
+        self._hails.look(sending, frames, slow, partial(self._penalties, slow, now), within, now)
         frames["age_s"] -= np.array([self._paths.round_trips_s[number] for number in numbers])
         return frames[(lost == 0) & (frames["age_s"] > 0)]
 
@@ -301,9 +305,12 @@ class Repair:
         own = penalty(path, penalties)
         if not own:
             return number
-        find = partial(
-            sending.dealer.choices.find, int(sending.dealer.peers[frame.row]), self._salt
-        )
+        choices, peer = sending.dealer.choices, int(sending.dealer.peers[frame.row])
+        if not choices.outsiders.isdisjoint(self._fabric.describe(path).relays):
+            within = self._within(choices, peer, self._salt, penalties)
+            if within and all(self._strikes[k] < CONVINCING and slow.get(k) != 0 for k in within):
+                return self._paths.bypasses.instead(self._paths.number(within))
+        find = partial(choices.find, peer, self._salt)
         other = find(penalties) or path
         if self._fabric.describe(other).round_trip_s > tuning.SILENT_S:
             left_s = max(LAST_TRY_S - frame.unheard_s, tuning.SILENT_S)
@@ -312,6 +319,11 @@ class Repair:
         price = penalty(other, penalties)
         better = other != path and (price < own or (or_equal and price == own))
         return self._paths.bypasses.instead(self._paths.number(other)) if better else number
+
+    def _within(self, choices: Choices, peer: int, salt: int, penalties: Penalties) -> Path | None:
+        """Hosts outside the group may all have been lost together. Its own live, or it fails."""
+        struck = choices.outsiders.intersection(self._fabric.table.head[k] for k in self._strikes)
+        return choices.find_within(peer, salt, penalties) if len(struck) >= MANY_RELAYS else None
 
     def _penalties(self, slow: Slow, now: float) -> dict[int, float]:
         """A cable fails both ways, and its way back carries the acknowledgements.
