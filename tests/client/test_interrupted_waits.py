@@ -2,14 +2,12 @@
 
 import contextlib
 import cProfile
-from unittest.mock import Mock
 
 import pytest
 
 from tests.client.test_channel import agent, buffers, reform, state  # noqa: F401
 from tests.client.test_entry import interrupt, signals  # noqa: F401
 from timeweave import CollectiveError
-from timeweave.client import memory
 
 # ruff: noqa: F811
 
@@ -27,29 +25,10 @@ def test_a_wait_that_is_interrupted_as_it_begins_breaks_the_group(
     assert pending.error and "KeyboardInterrupt" in agent.group.failure
 
 
-@pytest.mark.parametrize("place", ["agent.send_packet", "programs.apply"])
-def test_a_watchdogs_timeout_is_not_taken_for_the_systems_error(agent, place, monkeypatch):
-    def watchdog(*_):
-        raise TimeoutError
-
-    owner, name = place.split(".")
-    monkeypatch.setattr(getattr(agent.group._channel, owner), name, watchdog)
-    with pytest.raises(TimeoutError):
-        agent.group.all_to_all(*buffers())
-    assert "TimeoutError" in agent.group.failure
-
-
 def test_an_interrupt_as_a_subgroup_begins_breaks_the_group_under_a_profiler(agent, signals):
     with cProfile.Profile():
         interrupt(signals, agent.group.subgroup, [0, 1])
     assert "KeyboardInterrupt" in agent.group.failure
-
-
-@pytest.mark.xfail(strict=True, reason="it is taken for a lack of shared memory")
-def test_a_watchdogs_timeout_is_not_lost_as_an_array_is_allocated(monkeypatch):
-    monkeypatch.setattr(memory, "Segment", Mock(side_effect=TimeoutError))
-    with pytest.raises(TimeoutError):
-        memory.allocate(1 << 20)
 
 
 @pytest.mark.parametrize("then", ["done", "wait", "wait in a broken group"])

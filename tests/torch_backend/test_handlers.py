@@ -6,6 +6,7 @@ import threading
 
 import pytest
 
+from tests.client.test_watchdogs import Bark, bark  # noqa: F401
 from tests.torch_backend import test_queued
 from tests.torch_backend.test_in_flight import agent, direct, filled, group, other_agent  # noqa: F401
 from tests.torch_backend.test_queued import other  # noqa: F401
@@ -77,3 +78,20 @@ def test_another_groups_threads_need_no_lock_that_a_call_holds(
         agent.commit()
         work.wait()
     assert not stuck and len(lines) > 300
+
+
+@pytest.mark.xfail(strict=True, reason="it is taken for a mistake in the call")
+@pytest.mark.parametrize("place", ["all_to_all_single", "wait"])
+def test_a_watchdogs_error_keeps_its_type(agent, group, bark, place, monkeypatch):
+    from timeweave.client.pending import Pending
+    from timeweave.client.torch.collectives import Collectives
+
+    with monkeypatch.context() as patch, pytest.raises(Bark):
+        patch.setattr(Pending if place == "wait" else Collectives, place, bark)
+        work = direct(group, out := filled(0), filled(1))
+        agent.commit()
+        work.wait()
+    if place == "wait":
+        assert work.wait() and out.tolist() == [7] * 8
+    else:
+        assert "interrupted by Bark" in group.timeweave.failure

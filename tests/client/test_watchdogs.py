@@ -1,0 +1,86 @@
+"""A signal's handler may raise `TimeoutError`, which is an `OSError` but not the system's."""
+
+import signal
+import socket
+
+import pytest
+
+from tests.client.test_channel import agent, buffers, state  # noqa: F401
+from timeweave.client import agent_socket, memory
+from timeweave.client.agent_socket import AgentSocket
+from timeweave.errors import Unavailable
+from timeweave.remote.connection import Controllers
+from timeweave.remote.rendezvous import Join
+from timeweave.remote.statedir import StateDir
+
+# ruff: noqa: F811
+LOST = pytest.mark.xfail(strict=True, reason="it is taken for the system's")
+
+
+class Bark(TimeoutError):
+    pass
+
+
+def with_names(number, frame):
+    raise Bark
+
+
+def without_names(*_):
+    raise Bark
+
+
+@pytest.fixture
+def bark():
+    """A function in which the handler runs."""
+    before = signal.signal(signal.SIGUSR1, without_names)
+    yield lambda *_, **__: signal.raise_signal(signal.SIGUSR1)
+    signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize("place", ["agent.send_packet", "programs.apply"])
+def test_a_watchdogs_timeout_is_not_taken_for_the_systems_error(agent, place, bark, monkeypatch):
+    owner, name = place.split(".")
+    monkeypatch.setattr(getattr(agent.group._channel, owner), name, bark)
+    with pytest.raises(Bark):
+        agent.group.all_to_all(*buffers())
+    assert "Bark" in agent.group.failure
+
+
+@LOST
+@pytest.mark.parametrize("handler", [with_names, without_names])
+def test_a_watchdogs_timeout_is_not_lost_as_an_array_is_allocated(bark, handler, monkeypatch):
+    signal.signal(signal.SIGUSR1, handler)
+    monkeypatch.setattr(memory, "Segment", bark)
+    with pytest.raises(Bark):
+        memory.allocate(1 << 20)
+
+
+@LOST
+@pytest.mark.parametrize("place", [(agent_socket, "own_pulse"), (AgentSocket, "_connect")])
+def test_nor_as_a_subgroup_is_made(agent, bark, place, monkeypatch):
+    monkeypatch.setattr(*place, bark)
+    monkeypatch.setattr(agent_socket, "RETRY_S", 0)
+    with pytest.raises(Bark):
+        agent.group.subgroup([0, 1])
+    assert "Bark" in agent.group.failure
+
+
+@LOST
+def test_nor_as_a_reform_greets_the_agent(agent, bark, monkeypatch):
+    joiner = agent.group._joiner
+    monkeypatch.setattr(joiner, "_find_agent", lambda *_: agent.client)
+    monkeypatch.setattr(agent.client, "greet", bark)
+    with pytest.raises(Bark):
+        joiner.join(Join("job", "g", "", "a", 1, (0,), 2, patience_s=0))
+
+
+@pytest.mark.parametrize("barks", [False, pytest.param(True, marks=LOST)])
+def test_nor_while_a_controller_is_silent(tmp_path, bark, barks, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        controllers = Controllers(
+            StateDir.create(tmp_path, [f"127.0.0.1:{silent.getsockname()[1]}"])
+        )
+        if barks:
+            monkeypatch.setattr(socket.SocketIO, "readinto", bark)
+        with pytest.raises(Bark if barks else Unavailable):
+            controllers.call("GET", "/", timeout_s=1 if barks else 0.1)
