@@ -12,7 +12,7 @@ import pytest
 ROOT = Path(__file__).parents[1]
 SOURCE = ROOT / "src/timeweave"
 SOLVERS = {"numba", "scipy", "highspy", "torch"}
-BASE = ["cached", "errors", "logs", "machine", "kernel"]
+BASE = ["cached", "errors", "logs", "machine", "kernel", "signals"]
 # The order is the one in the manual's table of packages.
 LAYERS = [
     *BASE,

@@ -2,11 +2,17 @@
 
 A tester, which was a model that had written none of the code, found it. 0.3.0 has it too.
 
-**Cause.** It is an `OSError`, so the client took it for the system's, and blamed shared memory or the agent.
+**Cause.** It is an `OSError`, so the client took it for the system's. It blamed shared memory, the agent or a controller, or tried again. The PyTorch backend took
+any handler's `Exception` for a mistake in the call.
 
-**Fix.** Starting a call and sending it let a `TimeoutError` through. The system raises none there.
+**Fix.** `signals.py` knows a handler's error by its traceback: one of its frames was passed the frame before it. Where the client handles an `OSError`, and where
+the backend handles any error, such a one is raised again, as Ctrl-C would be.
 
-**What is left.** One that lands while an array is allocated, a subgroup is made or a reform is under way can still be taken for the system's.
-`test_a_watchdogs_timeout_is_not_lost_as_an_array_is_allocated` is expected to fail.
+**A failed try.** Letting every `TimeoutError` through does only where the system raises none. Sockets with timeouts do.
 
-**Test.** `test_a_watchdogs_timeout_is_not_taken_for_the_systems_error` in `tests/client/test_interrupted_waits.py`.
+**Limits.** Python itself ignores what is raised while any finalizer runs. A handler that deletes its `frame` argument is not recognized. Its `TimeoutError` still gets through as a call starts or is sent.
+
+**Cost.** None unless there is an error.
+
+**Tests.** `tests/client/test_watchdogs.py`, and `test_a_watchdogs_error_keeps_its_type` in `tests/torch_backend/test_handlers.py`. The first test of the allocation
+raised from a mock, and now uses a real signal.

@@ -14,7 +14,6 @@ from timeweave.remote.rendezvous import Join
 from timeweave.remote.statedir import StateDir
 
 # ruff: noqa: F811
-LOST = pytest.mark.xfail(strict=True, reason="it is taken for the system's")
 
 
 class Bark(TimeoutError):
@@ -46,7 +45,6 @@ def test_a_watchdogs_timeout_is_not_taken_for_the_systems_error(agent, place, ba
     assert "Bark" in agent.group.failure
 
 
-@LOST
 @pytest.mark.parametrize("handler", [with_names, without_names])
 def test_a_watchdogs_timeout_is_not_lost_as_an_array_is_allocated(bark, handler, monkeypatch):
     signal.signal(signal.SIGUSR1, handler)
@@ -55,17 +53,14 @@ def test_a_watchdogs_timeout_is_not_lost_as_an_array_is_allocated(bark, handler,
         memory.allocate(1 << 20)
 
 
-@LOST
 @pytest.mark.parametrize("place", [(agent_socket, "own_pulse"), (AgentSocket, "_connect")])
 def test_nor_as_a_subgroup_is_made(agent, bark, place, monkeypatch):
     monkeypatch.setattr(*place, bark)
-    monkeypatch.setattr(agent_socket, "RETRY_S", 0)
     with pytest.raises(Bark):
         agent.group.subgroup([0, 1])
     assert "Bark" in agent.group.failure
 
 
-@LOST
 def test_nor_as_a_reform_greets_the_agent(agent, bark, monkeypatch):
     joiner = agent.group._joiner
     monkeypatch.setattr(joiner, "_find_agent", lambda *_: agent.client)
@@ -74,7 +69,7 @@ def test_nor_as_a_reform_greets_the_agent(agent, bark, monkeypatch):
         joiner.join(Join("job", "g", "", "a", 1, (0,), 2, patience_s=0))
 
 
-@pytest.mark.parametrize("barks", [False, pytest.param(True, marks=LOST)])
+@pytest.mark.parametrize("barks", [False, True])
 def test_nor_while_a_controller_is_silent(tmp_path, bark, barks, monkeypatch):
     with socket.create_server(("127.0.0.1", 0)) as silent:
         controllers = Controllers(

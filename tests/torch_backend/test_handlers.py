@@ -80,7 +80,6 @@ def test_another_groups_threads_need_no_lock_that_a_call_holds(
     assert not stuck and len(lines) > 300
 
 
-@pytest.mark.xfail(strict=True, reason="it is taken for a mistake in the call")
 @pytest.mark.parametrize("place", ["all_to_all_single", "wait"])
 def test_a_watchdogs_error_keeps_its_type(agent, group, bark, place, monkeypatch):
     from timeweave.client.pending import Pending

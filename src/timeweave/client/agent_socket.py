@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import os
 import select
 import socket
@@ -21,6 +20,7 @@ from timeweave.client.memory import MemoryFile, Region
 from timeweave.errors import CollectiveError
 from timeweave.remote.rendezvous import Join
 from timeweave.remote.statedir import AGENT_SOCKETS, StateDir
+from timeweave.signals import ignoring_system_errors, is_handlers, raise_if_handlers
 
 SILENCE_S = 20  # an agent that says nothing for this long, with a call open, is frozen
 RETRY_S = 0.05
@@ -71,6 +71,7 @@ class AgentSocket:
                 self._pulse = own_pulse(), own_beacon()
                 self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
             except OSError as error:
+                raise_if_handlers(error)
                 raise CollectiveError(
                     f"no socket for the agent of host {host}: {error.strerror}"
                 ) from error
@@ -80,13 +81,11 @@ class AgentSocket:
                     self.incarnation = welcome.incarnation
                     return
                 stopping = True
-            except TimeoutError:
-                silent = True
-            except (OSError, EOFError):
-                pass
-            except BaseException:
-                self.close()
-                raise
+            except BaseException as error:
+                if not isinstance(error, OSError | EOFError) or is_handlers(error):
+                    self.close()
+                    raise
+                silent = silent or isinstance(error, TimeoutError)
             self.close()
             self.inbox.clear()
             if time.monotonic() > deadline:
@@ -176,7 +175,8 @@ class AgentSocket:
         try:
             flags = socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT
             return bool(self._socket.send(msgspec.msgpack.encode(message), flags))
-        except OSError:
+        except OSError as error:
+            raise_if_handlers(error)
             return False
 
     def fetch(self, timeout_s: float, spin: bool = False) -> bool:
@@ -236,7 +236,7 @@ class AgentSocket:
 
     def hang_up(self) -> None:
         """From now on the agent's sends fail; those that it has made can still be received."""
-        with contextlib.suppress(OSError):
+        with ignoring_system_errors():
             self._socket.shutdown(socket.SHUT_RDWR)
 
     def close(self) -> None:

@@ -26,6 +26,7 @@ from timeweave.errors import (
 from timeweave.model.membership import Departure, Membership
 from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.rendezvous import PATH, POLL_S, Answer, Join, name_ranks, shorten
+from timeweave.signals import raise_if_handlers
 
 DECISION_S = 10.0  # a member's time for the grace and a failover, beyond its wait for others
 GREETING_S = 1.0
@@ -99,12 +100,14 @@ class Joiner:
                     if welcome is None and request.generation >= 0:
                         self._away_until_s = time.monotonic() + AWAY_S
                         self._ask_for_time(request)
-                except TimeoutError:  # it may be paused, and the rank admitted meanwhile
+                except TimeoutError as error:  # it may be paused, and the rank admitted meanwhile
+                    raise_if_handlers(error)
                     welcome = None
                     if request.generation >= 0:
                         self._silent_s = time.monotonic() - timeout_s
                         self._ask_for_time(replace(request, stranded=True))
-                except (OSError, EOFError):
+                except (OSError, EOFError) as error:
+                    raise_if_handlers(error)
                     welcome = None
                     agent.hang_up()
                 request = replace(request, running=bool(welcome and welcome.running))

@@ -24,6 +24,7 @@ from timeweave.agent import ipc
 from timeweave.agent.mapping import Mapping, sealed_file
 from timeweave.client.arguments import has_gaps
 from timeweave.client.spares import Spares
+from timeweave.signals import ignoring_system_errors
 
 MAX_SPARE_SEGMENTS = 32
 MAX_SHARED_ARRAYS = 512  # and a quarter of the process's descriptors
@@ -89,7 +90,7 @@ class Segment(Mapping):
 
     def share_again(self) -> None:
         """Nobody may write to it meanwhile."""
-        with _index_if_free() as is_free, self.lock, contextlib.suppress(OSError):
+        with _index_if_free() as is_free, self.lock, ignoring_system_errors():
             if is_free and not self.file and _may_share(self.length):
                 self.file = self._move_to_new_file()
 
@@ -159,7 +160,7 @@ def _may_share(length: int) -> bool:
 def allocate(length: int) -> np.ndarray:
     """Zeroed bytes, which `locate` will find unless too many are shared already."""
     global _index
-    with _index_if_free() as is_free, contextlib.suppress(OSError):
+    with _index_if_free() as is_free, ignoring_system_errors():
         if is_free and _may_share(length):
             segment = Segment(length)
             living = sorted([*_living(), segment], key=lambda each: each.address)

@@ -28,6 +28,7 @@ from timeweave.errors import TimeweaveError, Unavailable
 from timeweave.remote.changes import STALE, TICKET_PATH, Lane, is_change
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER, UNSTATED, mismatch
 from timeweave.remote.statedir import StateDir
+from timeweave.signals import ignoring_system_errors, raise_if_handlers
 
 HEARTBEAT_S = 0.5
 SILENCE_S = 2.0
@@ -169,12 +170,14 @@ class Controllers:
                 response, data = self._try(index, request, silence_s, deadline)
             except ssl.SSLCertVerificationError as error:
                 problems[index] = f"not this cluster's certificate ({error.verify_message})"
-            except TimeoutError:
+            except TimeoutError as error:
+                raise_if_handlers(error)
                 problems.setdefault(index, "no answer")
                 if index in shunned_until_s:  # twice now: it may be slow rather than frozen
                     silence_s = min(2 * silence_s, MAX_SILENCE_S)
                 shunned_until_s[index] = time.monotonic() + SILENCE_S
             except (OSError, http.client.HTTPException) as error:
+                raise_if_handlers(error)
                 problems[index] = getattr(error, "strerror", None) or str(error)
             else:
                 protocol = int(response.getheader(PROTOCOL_HEADER, UNSTATED))
@@ -309,7 +312,7 @@ class Controllers:
 def _abandon(connection: http.client.HTTPConnection) -> None:
     """After an ordinary close, the kernel would go on trying to deliver the request."""
     if connection.sock:
-        with contextlib.suppress(OSError):
+        with ignoring_system_errors():
             connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     connection.close()
 

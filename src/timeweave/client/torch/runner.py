@@ -28,6 +28,7 @@ from timeweave.client.torch.timeouts import Timeouts
 from timeweave.client.torch.work import Work
 from timeweave.errors import CollectiveError, InputError
 from timeweave.remote.rendezvous import name_ranks, renumber
+from timeweave.signals import is_handlers, raise_if_handlers
 
 UNSET = timedelta(milliseconds=-1)
 EARLIER_CALL = "an earlier call on the same tensor"  # an error has global ranks from here on
@@ -193,6 +194,7 @@ class Runner:
             self.refuse_arguments(error)
 
     def refuse_arguments(self, error: Exception) -> NoReturn:
+        raise_if_handlers(error)
         if not entering.may_enter(self):
             self.refuse_entry()
         self.tell_others(error)
@@ -309,7 +311,7 @@ class Runner:
 
     def _refuse(self, work: Work, error: BaseException) -> NoReturn:
         try:
-            if isinstance(error, Exception):
+            if isinstance(error, Exception) and not is_handlers(error):
                 raise work.refuse(error) from error
             work.refuse(InputError(f"it was interrupted by {type(error).__name__}"))
             raise error

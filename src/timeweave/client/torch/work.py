@@ -24,6 +24,7 @@ from timeweave.client.torch.operands import Operands
 from timeweave.client.torch.recorder import Entry
 from timeweave.client.torch.usher import POLL_S, Wake
 from timeweave.errors import CollectiveError, OutcomeUnknown
+from timeweave.signals import raise_if_handlers
 
 if TYPE_CHECKING:
     from timeweave.client.torch.runner import Runner
@@ -239,6 +240,7 @@ class Work(dist.Work):  # type: ignore[misc]
                     if part.deliver:
                         part.deliver()
             except Exception as error:
+                raise_if_handlers(error)
                 failure, self.error = error, self.runner.explain(error)
             self._end()
         if failure:  # this waits for the group's thread, which may want the lock

@@ -10,6 +10,7 @@ import numpy as np
 
 from timeweave.agent.mapping import Mapping
 from timeweave.client.memory import MemoryFile
+from timeweave.signals import ignoring_system_errors, raise_if_handlers
 
 SLOT_BYTES = 64 << 20  # untouched pages are free; a larger input goes through the agent
 KEPT_BYTES = 1 << 20  # of an idle slot
@@ -66,7 +67,8 @@ def offer(size: int) -> tuple[MemoryFile | None, list[int]]:
     """A new file, and the numbers by which other processes `find` it for as long as it lives."""
     try:
         file = MemoryFile(_length(size))
-    except OSError:
+    except OSError as error:
+        raise_if_handlers(error)
         return None, [0, 0, 0, 0]
     status = os.fstat(file.descriptor)
     return file, [os.getpid(), file.descriptor, status.st_dev, status.st_ino]
@@ -75,7 +77,7 @@ def offer(size: int) -> tuple[MemoryFile | None, list[int]]:
 def find(numbers: list[int], size: int, rank: int) -> Commons | None:
     """None if this process cannot reach it, as from another container."""
     pid, descriptor, *identity = numbers
-    with contextlib.suppress(OSError, MemoryError), contextlib.ExitStack() as stack:
+    with ignoring_system_errors(MemoryError), contextlib.ExitStack() as stack:
         # In another container the numbers are another file's, which is not to be opened.
         path = os.open(f"/proc/{pid}/fd/{descriptor}", os.O_PATH)
         stack.callback(os.close, path)
