@@ -115,6 +115,20 @@ def test_solves_that_fill_every_lane_do_not_keep_a_fallback_out():
     assert started(queue, 1.1) == [("c", Effort.FALLBACK)]
 
 
+@pytest.mark.xfail(strict=True)
+def test_nor_does_another_jobs_slow_fallback_keep_out_a_running_groups():
+    queue = queue_of(2, need("slow", Priority.BLOCKED))
+    assert started(queue, 0) + started(queue, 1.1) == [
+        ("slow", Effort.HASTY),
+        ("slow", Effort.FALLBACK),
+    ]
+    others = [need(job, Priority.BLOCKED, since_s=1) for job in "abc"]
+    assert started(queue, 3, *others) == []
+    assert started(queue, 6) == [("a", Effort.FALLBACK)]
+    assert started(queue, 11) == [("b", Effort.FALLBACK)]
+    assert started(queue, 50) == []  # or slow ones would take all memory
+
+
 @pytest.mark.parametrize("priority", [Priority.SECOND_LOOK, Priority.SUBMIT])
 def test_a_thorough_solve_gives_way_to_somebody_who_waits(priority):
     queue = queue_of(2, need("a", priority))
