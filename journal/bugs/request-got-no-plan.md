@@ -18,3 +18,7 @@ Nothing shows that this was the cause.
 **Cost.** A debugger that holds a worker for longer ends it.
 
 **Test.** The last three in `tests/control/test_pool.py`.
+
+**A third search.** It found no lost wake-up, and [one more way to wait too long](slow-fallback-blocks-others.md), which is closed. For 300 s five roots
+reported and polled as agents do, and three clients submitted, on a controller with two workers. Among 1,069 topologies, drains, link reports,
+collections, removals and kills of workers, all 9,885 calls got their plans within 5.4 s. All 3,078 submits were answered within 3 s, or told that a later request had overtaken them.

@@ -115,7 +115,6 @@ def test_solves_that_fill_every_lane_do_not_keep_a_fallback_out():
     assert started(queue, 1.1) == [("c", Effort.FALLBACK)]
 
 
-@pytest.mark.xfail(strict=True)
 def test_nor_does_another_jobs_slow_fallback_keep_out_a_running_groups():
     queue = queue_of(2, need("slow", Priority.BLOCKED))
     assert started(queue, 0) + started(queue, 1.1) == [

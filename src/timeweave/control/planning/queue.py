@@ -43,6 +43,7 @@ class Solving:
     priority: Priority
     effort: Effort
     problem: int  # the need's, at the start
+    began_s: float
     working: bool = True  # it holds a lane
 
     @property
@@ -122,7 +123,7 @@ class Queue:
 
     def _next(self, priority: Priority, now_s: float, settled: bool) -> Solving | None:
         """The next solve in this class. Jobs take turns, however many schedules each asks for."""
-        has_lane, for_fallback = self._has_lane(priority), self._has_lane(priority, fallback=True)
+        has_lane, for_fallback = self._has_lane(priority), self._has_fallback_lane(priority, now_s)
         if not self._waiting[priority] or not (has_lane or for_fallback):
             self._starved |= priority in URGENT and self._count(priority) > self._lanes
             return None
@@ -138,7 +139,7 @@ class Queue:
                 waited_s = now_s - need.since_s
                 if need.desperate and _out_of_patience(need, waited_s, backlog_s, same):
                     if for_fallback:
-                        return Solving(need, priority, Effort.FALLBACK, need.problem)
+                        return Solving(need, priority, Effort.FALLBACK, need.problem, now_s)
                     self._starved = True
                     return None
                 if priority is Priority.REPAIR and now_s < need.repaired_s + _repair_gap_s(need):
@@ -146,7 +147,7 @@ class Queue:
                 if resting or _covered(need, same) or not (settled or _pressing(need, waited_s)):
                     continue
                 if has_lane:
-                    return Solving(need, priority, self._effort(need), need.problem)
+                    return Solving(need, priority, self._effort(need), need.problem, now_s)
                 self._starved |= priority <= Priority.SUBMIT
                 return None
         return None
@@ -167,12 +168,20 @@ class Queue:
             return Effort.THOROUGH
         return Effort.THOROUGH if need.priority is Priority.SECOND_LOOK else Effort.HASTY
 
-    def _has_lane(self, priority: Priority, fallback: bool = False) -> bool:
+    def _has_fallback_lane(self, priority: Priority, now_s: float) -> bool:
+        """Slow solves may fill every lane, and must not keep out their own fallbacks.
+
+        Nor must a few fallbacks that are slow themselves keep out that of a group with no schedule.
+        """
+        working = self._working()
+        rivals = [s for s in working if s.fallback and s.priority <= priority]
+        if priority is Priority.BLOCKED and len(rivals) <= self._lanes:
+            rivals = [s for s in rivals if now_s - s.began_s < BLOCKED_PATIENCE_S[1]]
+        return not rivals or len(working) < self._lanes
+
+    def _has_lane(self, priority: Priority) -> bool:
         """One lane is kept for running groups in trouble, and for fallbacks."""
         working = self._working()
-        if fallback:  # slow solves may fill every lane, and must not keep out their own fallbacks
-            spare = not any(s.fallback and s.priority <= priority for s in working)
-            return spare or len(working) < self._lanes
         if len(working) >= self._lanes:
             return False
         slow = [s.priority for s in working if not s.fallback and s.priority > Priority.REPAIR]
