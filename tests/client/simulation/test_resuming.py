@@ -210,3 +210,21 @@ def test_a_rank_that_closes_a_new_subgroup_during_a_restart_is_not_waited_for():
         stage.cluster.restart_agent("h2", away_s=4)
         (error,) = stage.results(programs[:1], within_s=4)
         assert "rank 1 on host h1 has left" in str(error)
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_first_message_outlasts_a_restart_though_another_rank_leaves_as_that_ends():
+    def work(group):
+        group.barrier()
+        stage.sleep(start_s + (leaves_s if group.rank == 1 else 0.5) - stage.kernel.now())
+        if group.rank == 1:
+            return group.close()
+        group.recv(np.zeros(1), 0) if group.rank else group.send(np.zeros(1), 2)
+
+    for leaves_s in np.arange(0.9, 1.4, 0.04).tolist():
+        with staged(3) as stage:
+            start_s = stage.kernel.now() + 3
+            programs = stage.launch(work, range(3))
+            stage.kernel.run(3)
+            stage.cluster.restart_agent("h0", away_s=1)
+            assert stage.results(programs) == [None] * 3, leaves_s
