@@ -1,11 +1,16 @@
-# An orderly restart that overlaps a reform fails the next message
+# An orderly restart that overlapped a reform failed the next message
 
-**Open.** A tester, which was a model that had written none of the code, found it. 0.3.0 has it too, and no fix has been tried.
+A tester, which was a model that had written none of the code, found it. 0.3.0 has it too.
 
-**How it shows.** Four ranks alternate messages and a voluntary `reform()`, and one agent restarts in order. Its rank raises `the agent of
+**How it showed.** Ranks alternated messages and a voluntary `reform()`, and one agent restarted in order. In about one run of four, its rank raised `the agent of
 host h0 has restarted since the group formed`.
 
-**Cause.** A guess: the reform is decided with the old agent, and the next one's refusal is not turned into a resumption.
+**Cause.** A new route resumes if its parent is resuming, or cannot since a rank has left. It looked at the second, waited 0.1 s, and looked at the first. A parent that
+heard of the departure meanwhile was neither.
 
-**Test.** `test_restarts_among_reforms_fail_no_message` in `tests/client/test_restarts.py` is expected to fail, and did in two runs of six. Twelve seeds of the
-client's simulator did not show it, nor did a restart while a rank waits in the reform.
+**Wrong guess.** That the reform had been decided with the old agent. A log of each such decision showed the cause.
+
+**Fix.** Both are looked at after the wait, in the order in which they follow each other.
+
+**Test.** `test_a_first_message_outlasts_a_restart_though_its_group_cannot_resume` in `tests/client/simulation/test_resuming.py`.
+`test_restarts_among_reforms_fail_no_message` then passed 24 times of 24.

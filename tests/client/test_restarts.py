@@ -213,7 +213,6 @@ def test_a_host_that_is_cut_off_while_the_root_restarts_does_not_call_it_dead(tm
             call.wait()
 
 
-@pytest.mark.xfail(raises=CollectiveError, reason="the next agent refuses the new group, at times")
 def test_restarts_among_reforms_fail_no_message(bed):
     def restart():
         for host in ("h0", "h1", "h2", "h0"):

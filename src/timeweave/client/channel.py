@@ -528,13 +528,14 @@ class Channel:
         if not self.is_new_subgroup:
             return False
         ancestors = self._ancestors()
-        # A parent that a rank has left resumes no more, so it knows nothing of restarts since.
-        if any(each.departure for each in ancestors) and self._has_lost_an_agent(verdict):
-            return True
         for ancestor in ancestors:
             ancestor._nudges.put(None)
         self._pause(PARENT_READ_S)
-        return any(each.phase is RESUMING for each in ancestors) or self._is_outdated()
+        if any(each.phase is RESUMING for each in ancestors):  # first, as it leads to the others
+            return True
+        # A parent that a rank has left resumes no more, so it knows nothing of restarts since.
+        has_departure = any(each.departure for each in ancestors)
+        return self._is_outdated() or (has_departure and self._has_lost_an_agent(verdict))
 
     def _has_lost_an_agent(self, verdict: ipc.Failed) -> bool:
         agents = (member.incarnation for member in self.seat.membership.members)

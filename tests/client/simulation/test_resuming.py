@@ -10,7 +10,7 @@ from tests.client.simulation.programs import staged
 from tests.simulation.job import require
 from timeweave import CollectiveError
 from timeweave.agent import clients
-from timeweave.client import turns
+from timeweave.client import channel, turns
 
 
 @pytest.mark.parametrize("host", ["h0", "h1", "h2", "h3"])
@@ -212,19 +212,21 @@ def test_a_rank_that_closes_a_new_subgroup_during_a_restart_is_not_waited_for():
         assert "rank 1 on host h1 has left" in str(error)
 
 
-@pytest.mark.xfail(strict=True)
-def test_a_first_message_outlasts_a_restart_though_another_rank_leaves_as_that_ends():
+def test_a_first_message_outlasts_a_restart_though_its_group_cannot_resume(monkeypatch):
+    """The group hears that a rank has left just after the next agent has refused the route."""
+
     def work(group):
         group.barrier()
-        stage.sleep(start_s + (leaves_s if group.rank == 1 else 0.5) - stage.kernel.now())
+        stage.sleep(start_s + (0.5 if group.rank == 1 else 0.001) - stage.kernel.now())
         if group.rank == 1:
             return group.close()
         group.recv(np.zeros(1), 0) if group.rank else group.send(np.zeros(1), 2)
 
-    for leaves_s in np.arange(0.9, 1.4, 0.04).tolist():
-        with staged(3) as stage:
-            start_s = stage.kernel.now() + 3
-            programs = stage.launch(work, range(3))
-            stage.kernel.run(3)
-            stage.cluster.restart_agent("h0", away_s=1)
-            assert stage.results(programs) == [None] * 3, leaves_s
+    monkeypatch.setattr(channel, "PARENT_READ_S", 4)
+    with staged(3) as stage:
+        start_s = stage.kernel.now() + 3
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(3)
+        stage.cluster.restart_agent("h0", away_s=1)
+        stage.cluster.world.after(0.4, stage.cluster.pause_leader, 2)
+        assert stage.results(programs) == [None] * 3
