@@ -1,6 +1,8 @@
-# A listener's unused route keeps a healed fault's deadline
+# A listener's unused route kept a healed fault's deadline
 
-**Open.** Found by a tester, a model that had written none of the code. A cut of 6.5 s during a restart failed the group 19 s after it had healed.
-No fix has been tried.
+Found by a tester, a model that had written none of the code. A cut of 6.5 s and a restart failed the group 19 s after the cut had healed.
 
-**Cause,** by reading. It is that of [the route that resumes for ever](idle-route-resumes-for-ever.md), whose test shows the other symptom.
+**Cause, fix and test.** Those of [the route that resumed for ever](idle-route-resumes-for-ever.md).
+
+**A wrong test.** The first one failed for another reason: the simulator's agents never repeat what a cut has dropped. Now nothing is sent during the cut, and without the fix it fails
+with the tester's error.

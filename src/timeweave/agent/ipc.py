@@ -19,7 +19,7 @@ from timeweave.remote import release
 from timeweave.remote.rendezvous import Join
 
 PROTOCOL = release.PROTOCOL
-MAX_MESSAGE_BYTES = 1 << 17
+MAX_MESSAGE_BYTES = 200 << 10  # Linux's default buffer takes 208 KiB
 MAX_ANSWER_BYTES = 1 << 16
 MAX_REASON_LENGTH = 4000
 MAX_TIMEOUT_S = 1e12

@@ -113,6 +113,7 @@ class Channel:
         self.fault_s = math.inf  # from FAILING on: when the trouble that led to it began
         self.failed_calls = 0
         self.on_failure: Callable[[], object] | None = None  # it must not block
+        self.on_resumed: Callable[[], object] | None = None  # nor must this
         self._attempt: Resumption | None = None  # while it is RESUMING
         self._kin: _Kin = parent._kin if parent else _Kin()
         self._all_called = -1  # the last step of which the agent has said so
@@ -607,6 +608,8 @@ class Channel:
                 self._hang_up(reason)
             self._send_ready_steps()
         self._return_up_to(self.ledger.committed)
+        if on_resumed := self.on_resumed:
+            on_resumed()
 
     def _read_last_facts(self) -> None:
         """The agent counted on this process for each of these that it sent, read or not."""

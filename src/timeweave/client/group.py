@@ -49,7 +49,6 @@ from timeweave.remote.rendezvous import (
     Join,
     family_of,
     lineage,
-    route_family,
     subgroup_stem,
 )
 
@@ -377,8 +376,7 @@ class Group:
         self._channel.abort(f"could not make a subgroup: {str(error) or type(error).__name__}")
         self._pairs.interrupt(error)
 
-    def _open_route(self, source: int, target: int, timeout_s: float) -> Group:
-        name = f"{route_family(self._channel.seat.first, self.generation)}.{source}-{target}"
+    def _open_route(self, name: str, source: int, target: int, timeout_s: float) -> Group:
         ends = {self.members[source], self.members[target]}
         route = self._open_subgroup(name, ends, timeout_s, self._pairs.coming_failure)
         route._pairs.disuse()

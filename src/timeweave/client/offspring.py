@@ -9,7 +9,7 @@ A reform is told the same, so that nobody waits in a subgroup for a rank that wi
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import TYPE_CHECKING
 
 from xxhash import xxh3_64_intdigest
@@ -19,6 +19,10 @@ from timeweave.remote.rendezvous import MAX_UNUSED, Awaited, family_of, name_ran
 
 if TYPE_CHECKING:
     from timeweave.client.channel import Channel
+
+
+def _key(name: str) -> int:
+    return xxh3_64_intdigest(name.encode()) >> 2
 
 
 class Offspring:
@@ -32,7 +36,7 @@ class Offspring:
         """Returns its key."""
         if len(self._unused) >= self._tidy_at:
             self._tidy()
-        key = xxh3_64_intdigest(name.encode()) >> 2
+        key = _key(name)
         if not self._too_many:
             self._unused[key] = None
         return key
@@ -41,6 +45,13 @@ class Offspring:
         """The parent's generation, whose agents the subgroup begins with."""
         base = self._base  # first, since `advance` sets it last
         return self._begun.get(key, base)
+
+    def is_stranded(self, name: str, hosts: Collection[str]) -> bool:
+        """Whether some rank has begun it with an agent of these hosts that has since restarted."""
+        if not (old := self._begun.get(_key(name))):
+            return False
+        agents = zip(old.members, self._base.members, strict=True)
+        return any(then != now for then, now in agents if now.host in hosts)
 
     def add(self, key: int, channel: Channel) -> None:
         if key in self._unused:

@@ -13,6 +13,8 @@ message aside and takes the next. Routes share nothing, so no order of calls can
    program meets the error of one. Any other failure ends them all.
 4. A process whose messages have ended says why on its routes, and tells its agent, which answers
    for the routes that it has not made.
+5. A route that one end has made cannot outlast an agent's restart without the other, which may
+   never use it. So once the group has resumed, that end makes it too.
 
 No signal's handler may interrupt the bookkeeping, so a caller leaves it to a thread of the group.
 """
@@ -77,6 +79,7 @@ class Pairs:
         self._set_aside: list[tuple[int, int, np.ndarray, Receipt]] = []  # in order of arrival
         self._exits: list[_Exit] = []  # that a receive from any rank has met
         self.failure: str | None = None
+        self._met_failure = ""  # which is about to be that
         self.unreachable: tuple[str, ...] = ()  # the hosts that it is blamed on
         self.numbered = self._posted = 0  # of the transfers
         self.numbers = itertools.count(1)
@@ -89,13 +92,19 @@ class Pairs:
         self._family = route_family(channel.seat.first, group.generation)
         self._has_parent = launch_name(channel.seat.first.group) != channel.seat.first.group
         self._members, self._generation = group.members, group.generation
+        self._rank, self._hosts = group.rank, group.hosts
         self._errands: SimpleQueue[Callable[[], object] | None] = SimpleQueue()
         self._working = threading.Lock()  # held for good by the thread that runs them
         self._pid, self._closed, self._bell = os.getpid(), False, Bell()
-        channel.on_failure = self._follow_group
+        self._has_company = False  # by rule 5, though it may have no transfer
+        channel.on_failure, channel.on_resumed = self._follow_group, self._follow_resumption
 
     def name(self, rank: int) -> str:
         return f"rank {rank} on host {self.group.hosts[rank]}"
+
+    def route_name(self, peer: int, incoming: bool) -> str:
+        source, target = (peer, self._rank) if incoming else (self._rank, peer)
+        return f"{self._family}.{source}-{target}"
 
     def start(self, array: Any, peer: Any, tag: Any, incoming: bool) -> Transfer:
         group = self.group
@@ -112,7 +121,7 @@ class Pairs:
             call = "recv" if incoming else "send"
             group.abort(f"could not call {call}: {error}")
             raise RefusedCall(f"{call} on rank {group.rank}: {error}") from None
-        if reason := self.failure or self._group_failure:
+        if reason := self.failure or self._group_failure or self._met_failure:
             poison(arrays if incoming else [], [])
             self._follow_group()
             raise CollectiveError(f"{reason} (the group is broken until reform())")
@@ -141,7 +150,7 @@ class Pairs:
         self._follow_group()
         self._end_all("the group is closed", FAREWELL)
         self._drain()
-        self._closed, self._channel.on_failure = True, None
+        self._closed, self._channel.on_failure, self._channel.on_resumed = True, None, None
         self._errands.put(None)
 
     def disuse(self) -> None:
@@ -161,6 +170,7 @@ class Pairs:
         """The program has seen that it failed, which it may have done alone until now."""
         if failure := transfer.unmet:
             self._hand_over(lambda: self._fail(failure))
+            self._met_failure = failure.reason
             transfer.unmet = None
 
     def verdict(self, number: float) -> bool | None:
@@ -251,6 +261,23 @@ class Pairs:
         if reason := self._group_failure:
             self._end_all(reason, Failure(reason, self._channel.unreachable))
 
+    def _follow_resumption(self) -> None:
+        """Rule 5."""
+        seat, hosts = self._channel.seat, self._hosts
+        if self.failure or len(seat.ranks) > 1:
+            return
+        for key in itertools.product(range(len(hosts)), (False, True)):
+            ends = hosts[self._rank], hosts[key[0]]
+            if key not in self._routes and seat.offspring.is_stranded(self.route_name(*key), ends):
+                self._has_company = True
+                self._hand_over(partial(self._accompany, key))
+
+    def _accompany(self, key: tuple[int, bool]) -> None:
+        """Nothing needs it yet, so an error is left to the transfer that does."""
+        if key not in self._routes and not self._was_ended:
+            with contextlib.suppress(CollectiveError):
+                self._routes[key] = Route(self, *key)
+
     def _end_all(self, reason: str, told: Failure) -> None:
         self._was_ended = True
         if self._has_work:
@@ -277,7 +304,11 @@ class Pairs:
 
     @property
     def _has_work(self) -> bool:
-        return self.numbered > 0 and not self._closed and self._pid == os.getpid()
+        return (
+            (self.numbered > 0 or self._has_company)
+            and not self._closed
+            and self._pid == os.getpid()
+        )
 
     def _hand_over(self, action: Callable[[], object], even_if_failed: bool = False) -> None:
         if self._has_work:

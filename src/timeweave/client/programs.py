@@ -254,7 +254,12 @@ class Compiler:
         label = self._given_label or self._label
         leads, self._leads = self._leads or self.program.preliminary, False
         call = ipc.Call(collective, arguments.dtype_name(self._dtype), op, buffers, label, leads)
-        self.program.steps.append(Step(msgspec.msgpack.encode(call), then))
+        if len(packet := msgspec.msgpack.encode(call)) > ipc.MAX_MESSAGE_BYTES:
+            most = len(buffers) * ipc.MAX_MESSAGE_BYTES // len(packet)
+            raise InputError(
+                f"a process can hold about {most} ranks for this call, not {len(buffers)}"
+            )
+        self.program.steps.append(Step(packet, then))
         self.program.moved_bytes += max(region.length for region in datas + outs)
         for region in datas + outs:
             if region.length >= HUGE_PAGE_BYTES:

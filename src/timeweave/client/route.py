@@ -103,7 +103,8 @@ class Route:
         self._forecast, self._frames = Forecast(), Frames()
         self._receipts: list[Receipt] = []
         ends = (peer, pairs.group.rank) if incoming else (pairs.group.rank, peer)
-        self.group, self.ends = pairs.group._open_route(*ends, NEVER_S), sorted(ends)
+        self.group = pairs.group._open_route(pairs.route_name(peer, incoming), *ends, NEVER_S)
+        self.ends = sorted(ends)
         self.group.start.label = "send"
 
     @property

@@ -166,3 +166,24 @@ def test_a_close_that_is_interrupted_loses_no_message(closes_again, monkeypatch)
 
     with staged(2) as stage:
         assert stage.results(stage.launch(work, range(2))) == [1, 0]
+
+
+def test_a_send_just_after_a_failed_receive_is_refused_and_hides_nothing():
+    def work(group):
+        part = group.subgroup(range(3))
+        if group.rank == 2:
+            part.send(np.zeros(1), 1)
+            stage.sleep(1)
+            part.close()
+        elif group.rank == 1:
+            part.recv(np.zeros(1), 2)
+            receive = part.irecv(np.zeros(1), 2)
+        stage.sleep(3)
+        if group.rank == 1:
+            error_of(receive.wait)
+            error_of(part.isend, np.zeros(1), 0)
+        part.close()
+        return group.reform().counted
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3))) == [True, False, True]

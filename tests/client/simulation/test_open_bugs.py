@@ -1,7 +1,6 @@
 """Stories that still go wrong."""
 
 import contextlib
-from math import inf
 
 import numpy as np
 import pytest
@@ -81,27 +80,3 @@ def test_a_rank_that_closed_in_order_is_not_taken_for_dead_by_a_later_leader():
         stage.cluster.kill_leader()
         stage.cluster.restart_agent("h2", away_s=1)
         require(stage.results(programs[:2]) == [True] * 2, "the receive failed")
-
-
-@still_open("its sender has never made that route, so it never resumes")
-@pytest.mark.parametrize("fault", ["no controller", "a healed cut"])
-def test_a_listeners_unused_route_does_not_fail_the_group_after_a_restart(fault):
-    def work(group):
-        for _ in range(80):
-            if group.rank == 2:
-                group.recv(np.zeros(1))
-            elif group.rank == 1:
-                group.send(np.zeros(1), 2)
-            stage.sleep(1)
-
-    with staged(3) as stage:
-        programs, cluster = stage.launch(work, range(3)), stage.cluster
-        stage.kernel.run(3)
-        if fault == "a healed cut":
-            cluster.agents["h2"].cut_s = stage.kernel.now()
-            cluster.world.after(6.5, setattr, cluster.agents["h2"], "cut_s", inf)
-            stage.kernel.run(6.4)
-        else:
-            cluster.world.after(30, cluster.pause_leader, 30)
-        cluster.restart_agent("h0", away_s=1)
-        require(stage.results(programs) == [None] * 3, "a message failed")

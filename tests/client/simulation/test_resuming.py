@@ -230,3 +230,48 @@ def test_a_first_message_outlasts_a_restart_though_its_group_cannot_resume(monke
         stage.cluster.restart_agent("h0", away_s=1)
         stage.cluster.world.after(0.4, stage.cluster.pause_leader, 2)
         assert stage.results(programs) == [None] * 3
+
+
+@pytest.mark.parametrize("fault", ["no controller", "a healed cut"])
+def test_a_listeners_unused_route_does_not_fail_the_group_after_a_restart(fault):
+    def work(group):
+        if fault == "a healed cut" and group.rank == 1:
+            stage.sleep(10)  # the model of the agents repeats nothing that a cut has dropped
+        for _ in range(80):
+            if group.rank == 2:
+                group.recv(np.zeros(1))
+            elif group.rank == 1:
+                group.send(np.zeros(1), 2)
+            stage.sleep(1)
+
+    with staged(3) as stage:
+        programs, cluster = stage.launch(work, range(3)), stage.cluster
+        stage.kernel.run(3)
+        if fault == "a healed cut":
+            cluster.agents["h2"].cut_s = stage.kernel.now()
+            stage.kernel.run(6.5)
+            cluster.agents["h2"].cut_s = inf
+        else:
+            cluster.world.after(30, cluster.pause_leader, 30)
+        cluster.restart_agent("h0", away_s=1)
+        assert stage.results(programs) == [None] * 3
+
+
+@pytest.mark.parametrize("restarted", [["h0"], ["h1"], ["h2", "h0", "h1"]], ids=str)
+@pytest.mark.parametrize("early", ["send", "receive"])
+def test_a_route_that_one_end_has_made_needs_no_controller_long_after_a_restart(restarted, early):
+    def work(group):
+        stage.sleep(0 if group.rank == (early == "receive") else 100)
+        out = np.zeros(1)
+        if group.rank < 2:
+            group.recv(out, 0) if group.rank else group.send(np.ones(1), 1)
+        return out[0]
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3), timeout_s=600)
+        for host in restarted:
+            stage.kernel.run(10)
+            stage.cluster.restart_agent(host, away_s=1)
+        stage.kernel.run(15)
+        stage.cluster.term.die()
+        assert stage.results(programs) == [0, 1, 0]
