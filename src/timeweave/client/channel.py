@@ -39,6 +39,7 @@ from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
 from timeweave.remote.rendezvous import sendable
+from timeweave.signals import ignoring_system_errors
 
 TICK_S = 0.5  # how often the group's thread looks at an idle connection
 ABORT_ANSWER_S = 0.2
@@ -126,7 +127,7 @@ class Channel:
         self._bell = Bell()  # for a call's end, a wish and the last phase
         self._pid = os.getpid()
         self._thread = threading.Thread(target=self._run, name="timeweave", daemon=True)
-        with contextlib.suppress(OSError):  # the thread finds out what happened
+        with ignoring_system_errors():  # the thread finds out what happened
             agent.attach(seat.attachment())
             if self._is_outdated():
                 agent.send(ipc.Abort("its hosts' agents have restarted", resumable=True))
@@ -228,7 +229,7 @@ class Channel:
         return pending
 
     def set_arrival_timeout(self, timeout_s: float) -> None:
-        with self._lock, contextlib.suppress(OSError):
+        with self._lock, ignoring_system_errors():
             self.seat.arrival_timeout_s = timeout_s
             if self.phase is RUNNING:
                 self.agent.send(ipc.SetTimeout(timeout_s))
