@@ -4,7 +4,7 @@ A tester, which was a model that had written none of the code, found it. 0.3.0 w
 
 **Cause.** A wait that was interrupted after its call had ended left the group whole, but was noted as the first error. `counted` was then true for any later one.
 
-**Fix.** Nothing is noted in a group that stays whole. And if a second wait returns, the note of the first is taken back.
+**Fix.** The note goes once the program has seen the call succeed, or has started another. [At first](interrupted-wait-now-forgotten.md) none was made.
 
 **Wrong guess.** Breaking the group would not have been enough: the program waits again, goes on, and meets the error in its next call.
 

@@ -46,3 +46,17 @@ def test_an_interrupted_wait_of_a_call_that_returned_hides_no_later_failure(
     with pytest.raises(CollectiveError):
         agent.group.barrier()
     assert reform(agent, state, 0)[0].counted is False
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_such_a_wait_is_the_first_error_until_another_call_starts(agent, state, signals, goes_on):
+    first = agent.group.start.all_to_all(*buffers())
+    agent.commit()
+    assert first.join(10)
+    second = None if goes_on else agent.group.start.barrier()
+    interrupt(signals, first.wait)
+    second = second or agent.group.start.barrier()
+    agent.group.abort()
+    with pytest.raises(CollectiveError):
+        second.wait()
+    assert reform(agent, state, 0)[0].counted is not goes_on

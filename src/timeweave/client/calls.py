@@ -115,7 +115,7 @@ class Calls:
             operation = channel.programs.apply(kind, outs, datas, options, key, self.label)
             pending = channel.submit(operation, self._awaited)
             if channel.ledger.met.errors:
-                channel.ledger.met.note_progress()
+                channel.ledger.met.note_start()
             if self._standing.newcomers:
                 self._note_standing(kind, pending.step, options)
             if self._standing.unread and kind is not Compiler.barrier:

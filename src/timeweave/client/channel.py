@@ -144,10 +144,6 @@ class Channel:
             raise CollectiveError(FORKED)
 
     @property
-    def is_ending(self) -> bool:
-        return bool(self.failure or self._wishes.reason)
-
-    @property
     def failure_of_messages(self) -> str | None:
         """A rank's exit breaks the group, but is no fault here until a call runs into it."""
         if self._wishes.hurry:

@@ -5,7 +5,8 @@ reaches the program is noted, for the next reform of its group and of each paren
 rule, for collectives and messages, in a group and below it:
 
 1. Only the plainest errors are looked at: those that raised on the thread that reforms, else on any
-   thread, else those that were polled, else those seen in a callback. Of these, the group's own.
+   thread, else those that were polled, else old ones, else those seen in a callback. Of these, the
+   group's own. A subgroup's is old once that has reformed, or the group has started a call.
 2. Each group's first is meant, and a collective that raised comes before a message.
 3. A start that is refused raises ahead of its turn: had the fault come later, the program might
    have waited for another call first. So each group's first collective and first message may be
@@ -107,6 +108,7 @@ class ErrorsMet:
         self.errors = {} if errors is None else errors
         self._lineage, self.name, self.is_over = lineage, lineage[-1], False
         self._raised: set[tuple[int, float]] = set()
+        self._started = self._reformed = -1  # when it last did, in the order of the errors
 
     @property
     def has_raised(self) -> bool:
@@ -130,7 +132,7 @@ class ErrorsMet:
         if has_raised := way < Way.POLLED:
             self._raised.add((id(book), number))
         if not self.is_over:
-            self.note_progress()
+            self._forget_earlier_generations()
         for asker in self._lineage if has_raised or not self.is_over else self._lineage[:-1]:
             self.errors.setdefault(_Meeting(asker, self, way, thread, is_refusal), entry)
         if len(self.errors) > MAX_ELSEWHERE:
@@ -138,21 +140,31 @@ class ErrorsMet:
             for each in sorted(others, key=lambda each: each.has_raised)[:-MAX_ELSEWHERE]:
                 self.errors.pop(each, None)
 
-    def note_progress(self) -> None:
-        """A call has started or failed here, so the program has done with earlier generations."""
+    def note_start(self) -> None:
+        """The program has gone on, also from an interrupted wait that has broken nothing."""
+        self._started, here = next(_order), (self, threading.get_ident())
+        self._forget_earlier_generations()
+        self._drop(
+            lambda each, it: (each.source, each.thread) == here and it.book.has_returned(it.number)
+        )
+
+    def _forget_earlier_generations(self) -> None:
         self._drop(lambda each, _: each.source.name == self.name and each.source.is_over)
 
     def retract(self, book: Book, number: float) -> None:
-        """A wait for it was interrupted, and another has now returned."""
+        """A wait for it was interrupted, and the program has now seen that it succeeded."""
         self._raised.discard((id(book), number))
         self._drop(lambda _, entry: entry.book is book and entry.number == number)
 
     def in_question(self, thread: int) -> list[Entry]:
         """Rules 1 to 3."""
 
-        def plainness(each: _Meeting) -> tuple[int, bool]:
-            raised = -1 if each.thread == thread else 0
-            return raised if each.has_raised else each.way, not each.is_own
+        def plainness(each: _Meeting) -> tuple[bool, ...]:
+            gone_on = max(self._started, each.source._reformed)
+            is_old = not each.is_own and met[each].order < gone_on
+            is_here = each.has_raised and each.thread == thread
+            unseen = each.way is Way.IN_CALLBACK
+            return unseen, is_old, not each.has_raised, not is_here, not each.is_own
 
         met = {each: entry for each, entry in self.errors.copy().items() if each.asker == self.name}
         plainest = min(map(plainness, met), default=None)
@@ -168,9 +180,9 @@ class ErrorsMet:
             if any(each.thread == it.thread and entry.order > met[it].order for it in refusals)
         ]
 
-    def close(self) -> None:
+    def close(self, by_reform: bool = False) -> None:
         """The next generation may have begun."""
-        self.is_over = True
+        self.is_over, self._reformed = True, next(_order) if by_reform else self._reformed
         self._drop(lambda each, _: each.asker == self.name and not each.is_own)
 
     def _drop(self, is_done: Callable[[_Meeting, Entry], bool]) -> None:

@@ -525,7 +525,7 @@ class Group:
         has_raised = bool(old.ledger.met.in_question(self._asker))
         self._forget_failures()
         self._enter(agent, answer, old.seat.arrival_timeout_s)
-        old.ledger.met.close()
+        old.ledger.met.close(by_reform=True)
         self._descendants.forget(self._orphans)
         self._orphans, self._doubted = [], []
         self._admission, seat = None, self._channel.seat

@@ -129,7 +129,7 @@ class Pairs:
         self.numbered = max(self.numbered, transfer.number)
         self._hand_over(lambda: self._post(transfer), even_if_failed=True)
         if self.met.errors:
-            self.met.note_progress()
+            self.met.note_start()
         if self._standing.newcomers:
             self._standing.note(self, transfer.number, not incoming, incoming, is_message=True)
         if self._standing.unread:

@@ -121,7 +121,12 @@ class Pending(Notifier):
             self._note_look()
         elif outcome is None:
             self._channel.check_process()
+        elif self._was_interrupted:
+            self._note_success()
         return outcome is not None
+
+    def _note_success(self) -> None:
+        self._channel.ledger.met.retract(self._channel.ledger, self.step)
 
     def _note_look(self) -> None:
         ledger = self._channel.ledger
@@ -143,7 +148,7 @@ class Pending(Notifier):
                 self._channel.wait_for(self, None)
             if type(outcome := self.outcome) is Receipt:
                 if self._was_interrupted:
-                    self._channel.ledger.met.retract(self._channel.ledger, self.step)
+                    self._note_success()
                 return outcome
             assert isinstance(outcome, CollectiveError)
             if threading.get_ident() == self._starter and not _is_calling_back():
@@ -154,7 +159,7 @@ class Pending(Notifier):
             if _is_calling_back():
                 self._note_look()
             else:
-                self._note_raised()
+                self._note_raised(error)
             raise
 
     @tries_from_entry
@@ -165,12 +170,12 @@ class Pending(Notifier):
             return self.done()
         except BaseException as error:
             super()._on_exception(error)
-            self._note_raised()
+            self._note_raised(error)
             raise
 
-    def _note_raised(self) -> None:
-        """In a group that stays whole, it would answer for whatever fails next."""
-        if self._channel.is_ending:
+    def _note_raised(self, error: BaseException) -> None:
+        """Unless it is only that this thread may not wait, and the call goes on."""
+        if self.outcome is not None or not isinstance(error, TimeweaveError):
             self._channel.ledger.note_raised(self.step)
 
     def _abort_for(self, error: BaseException) -> None:

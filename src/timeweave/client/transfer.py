@@ -60,6 +60,8 @@ class Transfer(Notifier):
             self._pairs.met.note(way := self._way_of_looking, self._pairs, self.number)
             if way is not Way.IN_CALLBACK:
                 self._pairs.meet(self)
+        elif outcome and self._was_interrupted:
+            self._pairs.met.retract(self._pairs, self.number)
         return outcome
 
     @property
@@ -76,8 +78,6 @@ class Transfer(Notifier):
             super()._on_exception(interruption)
             raise
         if isinstance(self.outcome, Receipt):
-            if self._was_interrupted:
-                self._pairs.met.retract(self._pairs, self.number)
             return self.outcome
         assert self.outcome
         if self._way_of_looking is not Way.IN_CALLBACK:

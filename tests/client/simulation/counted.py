@@ -52,13 +52,15 @@ CASES = list(product(ORDERS, ENDS))
 
 def expected(order: tuple[Event, ...], end: str) -> bool | None:
     """None for unknown."""
-    met = [each for each in order if each.way == "raises"] or list(order)
-    waits = (each for each in reversed(met) if not each.is_refused_start)
+    fresh = [each for each in order if each.group == "own" or end != "reformed"] or list(order)
+    met = [each for each in fresh if each.way == "raises"] or fresh
+    raised = [each for each in order if each.way == "raises"]
+    waits = (each for each in reversed(raised) if not each.is_refused_start)
     firsts, meant = {(each.group, each.is_message): each for each in waits}, []
     for group in ["own"] if any(each.group == "own" for each in met) else GROUPS:
         if its := [each for each in met if each.group == group]:
             first = min(its, key=lambda each: each.way == "raises" and each.is_message)
-            later = (each for each in firsts.values() if met.index(each) > met.index(first))
+            later = (each for each in firsts.values() if order.index(each) > order.index(first))
             meant += [first, *later] if first.is_refused_start else [first]
     verdicts = {
         None if each.call == "receive" and each.group != "own" and end == "open" else each.counts

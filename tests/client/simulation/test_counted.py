@@ -187,3 +187,19 @@ def test_a_send_just_after_a_failed_receive_is_refused_and_hides_nothing():
 
     with staged(3) as stage:
         assert stage.results(stage.launch(work, range(3))) == [True, False, True]
+
+
+def test_an_old_error_in_a_subgroup_does_not_answer_for_a_failure_that_is_polled(monkeypatch):
+    def work(group, part, sleep):
+        with contextlib.suppress(CollectiveError):
+            part.barrier()
+        part.close()
+        if group.rank:
+            pending = group.start.barrier()
+            group.abort()
+            assert pending.error
+        else:
+            sleep(5)
+        return verdict(group.reform())
+
+    assert run(work, monkeypatch) is False
