@@ -173,3 +173,27 @@ def test_one_end_of_a_route_does_not_wait_alone_for_a_resumption(doubt):
         stage.cluster.agents["h1"].die()
         stage.cluster.start_agent("h1")
         assert stage.results(programs[:1], within_s=6) == [None]
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("call", ["collective", "message", "first message"])
+@pytest.mark.parametrize("leaves", ["close", "reform"])
+def test_a_rank_that_leaves_for_an_error_in_another_group_passes_on_its_cause(call, leaves):
+    def work(group):
+        healthy, doomed = group.subgroup([0, 1]), group.subgroup([1, 2])
+        if healthy and call == "message":
+            healthy.recv(np.zeros(1), 1) if group.rank == 0 else healthy.send(np.zeros(1), 0)
+        if group.rank == 0:
+            healthy.barrier() if call == "collective" else healthy.recv(np.zeros(1), 1)
+        if group.rank == 1:
+            with pytest.raises(CollectiveError):
+                doomed.barrier()
+            getattr(healthy, leaves)()
+        stage.sleep(1000)
+
+    with staged(3) as stage:
+        programs = stage.launch(work, range(3), timeout_s=600)
+        stage.kernel.run(2)
+        stage.kill(2, programs[2])
+        (error,) = stage.results(programs[:1], within_s=30)
+        assert "host h2" in str(error)
