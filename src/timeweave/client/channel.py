@@ -38,7 +38,7 @@ from timeweave.client.turns import Turns
 from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
-from timeweave.remote.rendezvous import sendable
+from timeweave.remote.rendezvous import sendable, shorten
 from timeweave.signals import ignoring_system_errors
 
 TICK_S = 0.5  # how often the group's thread looks at an idle connection
@@ -290,6 +290,10 @@ class Channel:
         self._wishes.closed = True
         if not self._wishes.reason:
             self._wishes.departure = Departure.EXITED
+            if not self.failure and (why := self.ledger.met.why_leaving):
+                self.agent.offer(
+                    ipc.Abort(shorten(f"it has left{why}"), False, (), Departure.EXITED)
+                )
         self._bell.ring()
         self._hang_up(f"{self.seat.who} has left the group")
         self._wait_for_end()
@@ -629,7 +633,7 @@ class Channel:
             self.unreachable = self.ledger.unreachable = verdict.unreachable if verdict else ()
             if verdict and not self._wishes.reason:
                 self.departure = verdict.departure
-            self.failure = reason = self._wishes.reason or reason
+            self.failure = self.ledger.met.failure = reason = self._wishes.reason or reason
             self._enter(FAILING)
             self.ledger.open.clear()
             self.ledger.unsent.clear()

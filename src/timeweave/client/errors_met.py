@@ -108,6 +108,7 @@ class ErrorsMet:
         self.errors = {} if errors is None else errors
         self._lineage, self.name, self.is_over = lineage, lineage[-1], False
         self._raised: set[tuple[int, float]] = set()
+        self.failure = ""  # why the generation has ended
         self._started = self._reformed = -1  # when it last did, in the order of the errors
 
     @property
@@ -126,6 +127,13 @@ class ErrorsMet:
             else each.has_raised and not each.is_own
             for each in self.errors.copy()
         )
+
+    @property
+    def why_leaving(self) -> str:
+        """Words to add, or those who lose this rank would hear only of a healthy one."""
+        sources = (each.source for each in reversed(self.errors.copy()))
+        cause = next((it.failure for it in sources if it.failure and it._reformed < 0), "")
+        return cause and f", after this error: {cause}"
 
     def note(self, way: Way, book: Book, number: float, is_refusal: bool = False) -> None:
         entry, thread = Entry(book, number, next(_order), is_refusal), threading.get_ident()

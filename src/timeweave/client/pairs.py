@@ -58,7 +58,7 @@ if TYPE_CHECKING:
 DEPARTURE_GRACE_S = 25.0  # for a receive from any rank, once one of them has exited
 LEAST_TIMEOUT_S = 2 * CHECK_S  # an agent says no sooner that the other end has called
 SWEEP_S = 5.0  # between looks for memory that the routes no longer need
-FAREWELL = Failure("it has no more messages", departure=Departure.FINISHED)
+FAREWELL = "it has no more messages"
 
 
 class _Exit(NamedTuple):
@@ -148,7 +148,8 @@ class Pairs:
     def close(self) -> None:
         """Transfers that are still open fail, since nobody may ever answer them."""
         self._follow_group()
-        self._end_all("the group is closed", FAREWELL)
+        farewell = shorten(FAREWELL + self.met.why_leaving)
+        self._end_all("the group is closed", Failure(farewell, departure=Departure.FINISHED))
         self._drain()
         self._closed, self._channel.on_failure, self._channel.on_resumed = True, None, None
         self._errands.put(None)

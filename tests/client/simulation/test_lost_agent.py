@@ -175,7 +175,6 @@ def test_one_end_of_a_route_does_not_wait_alone_for_a_resumption(doubt):
         assert stage.results(programs[:1], within_s=6) == [None]
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("call", ["collective", "message", "first message"])
 @pytest.mark.parametrize("leaves", ["close", "reform"])
 def test_a_rank_that_leaves_for_an_error_in_another_group_passes_on_its_cause(call, leaves):
