@@ -22,6 +22,7 @@ from tests.simulation.job import Violation, require
 from timeweave.agent import clients, door, presence
 from timeweave.client import (
     agent_socket,
+    bell,
     channel,
     group,
     joining,
@@ -326,9 +327,28 @@ def a_receive_is_interrupted():
     interrupts_at_every_point("recv", "message")
 
 
+def interrupts_as_a_reform_returns():
+    """A reform's points vary in number, so a sweep meets its last ones only by chance."""
+
+    def result(self, real=bell.Shielded.result):
+        outcome = real(self)
+        if OWNER.get() is job.ranks[1] and outcome not in seen:
+            seen.append(outcome)
+            raise KeyboardInterrupt
+        return outcome
+
+    with running("admit", hosts=2, size=2) as job, pytest.MonkeyPatch.context() as patch:
+        seen, job.may_fail = [], True
+        patch.setattr(bell.Shielded, "result", result)
+        job.make_steps(4)
+        assert seen
+        return job.log
+
+
 def a_reform_is_interrupted():
-    log = interrupts_at_every_point("reform", "admit")
-    require(all(len(event) == 3 for event in log if event[1] == 0), "the other rank saw an error")
+    for run in interrupts_as_a_reform_returns, lambda: interrupts_at_every_point("reform", "admit"):
+        is_unseen = all(len(event) == 3 for event in run() if event[1] == 0)
+        require(is_unseen, "the other rank saw an error")
 
 
 def an_agent_dies_under_a_message():
