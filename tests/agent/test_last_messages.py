@@ -6,12 +6,11 @@ from unittest.mock import Mock
 
 import msgspec
 import pytest
+import uvloop
 
 from timeweave.agent import ipc
 from timeweave.agent.clients import EXITED, Connection
 from timeweave.model.membership import Departure
-
-MISREAD = pytest.mark.xfail(strict=True, reason="the connection is closed unread")
 
 
 def first_reason(before):
@@ -29,19 +28,20 @@ def first_reason(before):
         call = member.leave.call_args_list[0]
         return call.args[1], call.kwargs.get("departure")
 
-    return asyncio.run(run())
+    return uvloop.run(run())
 
 
-@MISREAD
-def test_a_rank_that_was_killed_has_left():
+@pytest.mark.parametrize("is_answered", ["before it closes", "afterwards"])
+def test_a_rank_that_was_killed_has_left(is_answered):
     def before(client, connection):
+        if is_answered == "afterwards":
+            client.close()
+        connection.held(0, "v", False)
         client.close()
-        assert not connection.held(0, "v", False)
 
     assert first_reason(before) == (EXITED, Departure.EXITED)
 
 
-@MISREAD
 @pytest.mark.parametrize("is_answered", ["before it closes", "afterwards"])
 def test_an_abort_is_heard(is_answered):
     def before(client, connection):

@@ -193,11 +193,14 @@ class Connection:
     def _send(self, message: ipc.ToClient) -> bool:
         try:
             self._socket.send(_encode(message))
-        except OSError:
+        except OSError as error:
             # A client that missed a message must not take a later one for it.
             with contextlib.suppress(OSError):
                 self._socket.shutdown(socket.SHUT_WR)
-            self._loop.call_soon(self._close, "has stopped reading from its agent")
+            if isinstance(error, ConnectionError):
+                self._loop.call_soon(self._read_to_the_end)
+            else:
+                self._loop.call_soon(self._close, "has stopped reading from its agent")
             return False
         return True
 
@@ -253,10 +256,23 @@ class Connection:
             self._busy_timer.cancel()
         self._node.detach(self)
 
+    def _read_to_the_end(self) -> None:
+        """The client has gone, and its last messages may say why.
+
+        uvloop stops polling a socket at its first error. An errand that is under way polls anew.
+        """
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RD)  # so that there is an end
+        while self._socket.fileno() >= 0 and not (self._errand and not self._errand.done()):
+            self._read()
+
     def _read(self) -> None:
         try:
             length, attached, _, _ = self._socket.recvmsg_into((_inbox,), _TWO_DESCRIPTORS)
         except BlockingIOError:
+            return
+        except ConnectionResetError:  # Linux reports this once, ahead of packets that are queued
+            self._loop.call_soon(self._read_to_the_end)
             return
         except OSError:
             length, attached = 0, []
