@@ -7,9 +7,12 @@ to the controllers, which knew only of an exit.
 
 **Fix.** Agents pass that word on to the leader. A process with several ranks now gives it for all of them, and not just its first.
 
-**What is left.** The leader keeps it in memory, so a later leader takes such a rank for dead. So does a receiver whose first try finds that host switched off and silent.
-`test_a_rank_that_closed_in_order_is_not_taken_for_dead_by_a_later_leader` in `tests/client/simulation/test_open_bugs.py` is expected to fail.
+**A later leader** did not know. Now each agent also repeats that word in its heartbeats, for its last 16 launches, and leaves it to the next agent.
+Storing it would have cost a write for every rank that closes or reforms.
 
-**Cost.** A request from each agent when a rank closes or reforms its launch.
+**What is left.** A later leader does not know of a subgroup's ranks, nor of a host whose agent has crashed or is switched off.
 
-**Test.** `test_a_rank_that_closed_in_order_is_not_taken_for_dead_after_a_restart` in `tests/client/simulation/test_lost_agent.py`.
+**Cost.** A request from each agent when a rank closes or reforms its launch, and about 1 KB in each heartbeat.
+
+**Test.** `test_a_rank_that_closed_in_order_is_not_taken_for_dead_after_a_restart`, `..._by_a_later_leader` and `test_nor_is_a_process_that_closed_with_several_ranks`
+in `tests/client/simulation/test_lost_agent.py`.

@@ -20,6 +20,7 @@ import msgspec
 from cachetools import TTLCache
 
 from timeweave.agent.beacon import Beacon, Watch
+from timeweave.agent.farewells import Farewells
 from timeweave.agent.sounding import Soundings
 from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
@@ -94,6 +95,7 @@ class Reporter:
         self._exits: list[_Bequest] = []  # yet to be reported
         self._finished: deque[tuple[str, int]] = deque(maxlen=MAX_FINISHED)  # likewise
         self._has_farewell = False  # of a launch's own messages, among those
+        self._farewells = Farewells(folder.with_name(f"{folder.name}-left"))
         self._unused: TTLCache[Holding, None] = TTLCache(UNUSED_GROUPS, UNUSED_S, time.monotonic)
         self._started_s = self._reported_s = -inf
         self._sending = False
@@ -117,6 +119,7 @@ class Reporter:
         """Without the list, a busy rank that misses the next agent's start is taken for lost."""
         bequests = [_Bequest(heir.name, heir.membership, heir.ranks) for heir in self._heirs]
         bequests += self._exits
+        self._farewells.bequeath()
         for each in self._clients:
             if each.beacon and each.membership and not each.departed:
                 with contextlib.suppress(OSError):
@@ -156,6 +159,7 @@ class Reporter:
         self._finished.extend((family, rank) for rank in ranks)
         if family.count("/") == 1:
             self._has_farewell = True
+            self._farewells.note(family, ranks)
             self.wake()
 
     def note_unused(self, its: Membership, ranks: tuple[int, ...]) -> None:
@@ -169,7 +173,7 @@ class Reporter:
         back = {each.beacon.name for each in self._clients if each.beacon}
         heirs = self._heirs if time.monotonic() < self._started_s + HEIR_HOLDS_S else ()
         holders: list[Holder | Heir] = [*self._clients, *(h for h in heirs if h.name not in back)]
-        places = [] if group else list(self._unused)
+        places = [] if group else [*self._unused, *self._farewells.holdings()]
         for each in holders:
             its = each.membership
             if its and not each.joining and group in ("", its.group) and not family_of(its.group):

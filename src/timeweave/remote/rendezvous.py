@@ -183,7 +183,7 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     generation: int
     ranks: tuple[int, ...]
     alive: bool = True  # else it is frozen, which has yet to end that generation
-    closed: bool = False  # it has left a subgroup that never made a step
+    closed: bool = False  # it has left a subgroup that never made a step, or a family of routes
 
 
 class Abandoned(NamedTuple):

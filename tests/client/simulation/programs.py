@@ -12,15 +12,15 @@ from tests.simulation.job import require
 class Program(Freezable):
     """`work(group)` runs once it has connected. What that returns or raises is its `result`."""
 
-    def __init__(self, cluster: Cluster, work, rank: int, size: int, host: int, timeout_s: float):
+    def __init__(self, cluster: Cluster, work, rank, size: int, host: int, timeout_s: float):
         super().__init__(cluster.kernel)
         self.ended, self.result = False, None
         where = {"state_dir": cluster.state.path, "host": f"h{host}", "launch": "launch"}
-        where["job"] = "default"
+        where["job"], ranks = "default", rank if isinstance(rank, tuple) else [rank]
 
         def main() -> None:
             try:
-                self.result = work(timeweave.connect(timeout_s, ranks=[rank], size=size, **where))
+                self.result = work(timeweave.connect(timeout_s, ranks=ranks, size=size, **where))
             except timeweave.TimeweaveError as error:
                 self.result = error
             self.ended = True

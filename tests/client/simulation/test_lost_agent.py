@@ -196,3 +196,33 @@ def test_a_rank_that_leaves_for_an_error_in_another_group_passes_on_its_cause(ca
         stage.kill(2, programs[2])
         (error,) = stage.results(programs[:1], within_s=30)
         assert "host h2" in str(error)
+
+
+@pytest.mark.parametrize("faults", ["leader h2", "h2 leader", "h0 leader", "h2 leader h2"])
+def test_a_rank_that_closed_in_order_is_not_taken_for_dead_by_a_later_leader(faults):
+    def work(group):
+        group.barrier()
+        if group.rank == 2:
+            return group.close()
+        stage.sleep(60 if group.rank else 20)
+        return bool(group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1)))
+
+    with staged(3) as stage:
+        programs, cluster = stage.launch(work, range(3), timeout_s=600), stage.cluster
+        for fault in faults.split():
+            stage.kernel.run(3)
+            cluster.kill_leader() if fault == "leader" else cluster.restart_agent(fault, away_s=1)
+        assert stage.results(programs[:2]) == [True] * 2
+
+
+def test_nor_is_a_process_that_closed_with_several_ranks():
+    def work(group):
+        stage.sleep(60 if group.rank else 10)
+        return bool(group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1)))
+
+    with staged(3) as stage:
+        programs = [Program(stage.cluster, work, rank, 4, rank, 600) for rank in range(2)]
+        Program(stage.cluster, lambda group: group.close(), (2, 3), 4, 2, 600)
+        stage.kernel.run(3)
+        stage.cluster.restart_agent("h2", away_s=1)
+        assert stage.results(programs) == [True] * 2

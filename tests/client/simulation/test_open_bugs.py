@@ -63,20 +63,3 @@ def test_the_first_rank_of_a_second_launch_is_not_taken_for_a_replacement():
         stage.kill(2, first[2])
         Program(stage.cluster, lambda _: None, 2, 3, 5, 60)
         require(stage.results(first[:2]) == [(0, 1)] * 2, "it was admitted")
-
-
-@still_open("only the leader that heard it knows that the rank closed in order")
-def test_a_rank_that_closed_in_order_is_not_taken_for_dead_by_a_later_leader():
-    def work(group):
-        group.barrier()
-        if group.rank == 2:
-            return group.close()
-        stage.sleep(60 if group.rank else 10)
-        return bool(group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1)))
-
-    with staged(3) as stage:
-        programs = stage.launch(work, range(3), timeout_s=600)
-        stage.kernel.run(3)
-        stage.cluster.kill_leader()
-        stage.cluster.restart_agent("h2", away_s=1)
-        require(stage.results(programs[:2]) == [True] * 2, "the receive failed")

@@ -11,7 +11,7 @@ import asyncio
 import dataclasses
 import logging
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 from math import inf
@@ -51,6 +51,7 @@ from timeweave.remote.rendezvous import (
     Presence,
     PresenceAnswer,
     Seated,
+    family_of,
     launch_name,
     lineage,
     name_ranks,
@@ -451,7 +452,7 @@ class Rendezvous:
         exited = min(meeting.waiting.missing.intersection(exits), default=None)
         if failed:
             meeting.end_resuming(_failure(failed[0]), failed[0].departure)
-        elif finished := self.deaths.finished(group, meeting.waiting.missing):
+        elif finished := self._finished(group, meeting.waiting):
             reason = f"{name_ranks(finished)} has left: it has no more messages"
             meeting.end_resuming(reason, Departure.FINISHED)
         elif exited is not None:
@@ -496,6 +497,13 @@ class Rendezvous:
         if await self._write(group, meeting, outcome):
             details = {"group": formed.group, "generation": formed.generation}
             log.info("group formed", extra=details | {"hosts": len(formed.members)})
+
+    def _finished(self, group: str, waiting: Wait) -> Collection[int]:
+        """Those whom a route lacks, and who have said that they have no more messages."""
+        family = family_of(group)
+        listed = (self._sightings.holdings(host, family) or () for host in waiting.hosts if family)
+        ranks = waiting.missing.intersection(r for each in chain(*listed) for r in each.ranks)
+        return ranks.union(self.deaths.finished(group, waiting.missing))
 
     async def _exits(self, group: str, record: Record | None) -> dict[int, str]:
         """The host of each rank whose process has ended, or been replaced since it was made.
