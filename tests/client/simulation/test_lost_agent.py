@@ -226,3 +226,48 @@ def test_nor_is_a_process_that_closed_with_several_ranks():
         stage.kernel.run(3)
         stage.cluster.restart_agent("h2", away_s=1)
         assert stage.results(programs) == [True] * 2
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("then", ["a restart", "a reform"])
+def test_a_replaced_process_that_lives_on_is_only_late_in_its_old_subgroup(then):
+    def work(group):
+        part = group.subgroup(range(3))
+        part.barrier()
+        if part.rank < 2:
+            stage.sleep(5)
+            group.arrival_timeout_s = 5
+            group.reform()
+            stage.sleep(3)
+            assert group.reform(admit=True).newcomers == (2,)
+        stage.sleep(due_s + 10 * (part.rank == 2) - stage.kernel.now())
+        part.barrier() if then == "a restart" else part.reform()
+        return part.members
+
+    with staged(4) as stage:
+        due_s = stage.kernel.now() + 50
+        programs = stage.launch(work, range(3))
+        stage.kernel.run(3)
+        Program(stage.cluster, lambda _: stage.sleep(1000), 2, 3, 3, 600)
+        stage.kernel.run(40)
+        if then == "a restart":
+            stage.cluster.restart_agent("h0", away_s=1)
+        assert stage.results(programs) == [(0, 1, 2)] * 3
+
+
+@pytest.mark.parametrize("dead_s", [1, 7])
+def test_a_rank_that_died_in_a_reform_lets_no_fewer_than_min_size_make_a_step(dead_s):
+    def work(group):
+        stage.sleep([5, 5, 5.5 + dead_s, 1000][min(group.rank, 3)])
+        with pytest.raises(CollectiveError, match=r"host h1 is dead|did not come"):
+            group.reform(min_size=3)
+            group.barrier()
+
+    with staged(8) as stage:
+        programs = stage.launch(work, range(8), timeout_s=20)
+        stage.kernel.run(2)
+        for host in range(3, 8):
+            stage.kill(host, programs[host])
+        stage.kernel.run(3.5)
+        stage.kill(1, programs[1])
+        assert stage.results([programs[0], programs[2]]) == [None] * 2
