@@ -228,7 +228,6 @@ def test_nor_is_a_process_that_closed_with_several_ranks():
         assert stage.results(programs) == [True] * 2
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("then", ["a restart", "a reform"])
 def test_a_replaced_process_that_lives_on_is_only_late_in_its_old_subgroup(then):
     def work(group):

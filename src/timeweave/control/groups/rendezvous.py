@@ -522,8 +522,16 @@ class Rendezvous:
         exits = self.deaths.exits(group, whole.entered, whole.membership)
         if whole.replaced and (made_in := parent_generation(record.membership)) is not None:
             places = ((rank, m.host) for m in record.membership.members for rank in m.ranks)
-            exits |= {rank: host for rank, host in places if whole.replaced.get(rank, 0) > made_in}
+            exits |= {
+                rank: host
+                for rank, host in places
+                if whole.replaced.get(rank, 0) > made_in and not self._lives_in(group, host, rank)
+            }
         return exits
+
+    def _lives_in(self, group: str, host: str, rank: int) -> bool:
+        holdings = self._sightings.holdings(host, group) or ()
+        return any(rank in each.ranks and each.alive and not each.closed for each in holdings)
 
     def _cut_off_in_parents(self, group: str) -> list[Join]:
         """A rank whose data links are cut still looks alive from here, but its parents know."""
