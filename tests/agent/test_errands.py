@@ -3,11 +3,16 @@
 import asyncio
 from types import SimpleNamespace
 
+import msgspec
+import pytest
+
+from timeweave.agent import errands as module
 from timeweave.agent.errands import Errands
 from timeweave.errors import Unavailable
 from timeweave.model.membership import Member, Membership
 from timeweave.remote import messages
 from timeweave.remote.messages import GroupOrders, GroupReport, Heard, LinkReport, News, PlanKey
+from timeweave.remote.telemetry import HeartbeatAnswer
 
 KEYS = [PlanKey("all-gather", 64)]
 
@@ -95,4 +100,25 @@ def test_a_link_report_that_comes_as_the_last_one_ends_is_sent():
         await until(lambda: len(sent) == 2)
         assert sent == [{0: 0.1}, {2: 0.5}]
 
+    asyncio.run(run())
+
+
+@pytest.mark.xfail(strict=True)
+def test_another_topology_is_fetched_though_a_restore_has_used_its_revision_again(monkeypatch):
+    async def run():
+        errands, refreshed = errands_calling(None), asyncio.Event()
+
+        async def beat(_):
+            return msgspec.convert(
+                {"traces": [], "cluster_revision": 1, "file": "new"}, HeartbeatAnswer
+            )
+
+        async def refresh():
+            refreshed.set()
+
+        errands._send_heartbeat, errands._refresh = beat, refresh
+        errands._keep_running("heartbeat", errands._beat)
+        await asyncio.wait_for(refreshed.wait(), 3)
+
+    monkeypatch.setattr(module, "HEARTBEAT_EVERY_S", 0.01)
     asyncio.run(run())

@@ -15,6 +15,7 @@ from click.testing import CliRunner
 from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService
 from tests.control.conftest import ScriptedService
+from tests.control.test_operator import HOSTS, apply, fabric, settled
 from tests.waiting import eventually
 from timeweave.cli import main
 from timeweave.control.seed import Seed
@@ -194,3 +195,22 @@ def test_a_job_keeps_its_damaged_version_until_it_has_another(tmp_path):
         script.unlink()
     with service.running():
         eventually(lambda: service.schedule(service.settle()["train"].version), **WHILE_PLANNING)
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_pins_damaged_file_is_carried_over_again_or_else_named(tmp_path):
+    service = ScriptedService(tmp_path, fabric())
+    with service.running():
+        version = service.submit("train", size=SIZE, hosts=HOSTS).version
+        service.command("schedule", "rollback", version)
+        apply(service, fabric(racks=3))
+        carried = settled(service).version
+        for damaged in (carried, version):
+            rot(tmp_path / "data/blobs" / damaged)
+            with pytest.raises((Unavailable, Refused)):
+                service.call("GET", f"/v1/schedules/{damaged}", timeout_s=0.2)
+            eventually(
+                lambda: service.schedule(carried), timeout_s=20, despite=(Unavailable, Refused)
+            )
+            assert damaged == version or eventually(lambda: settled(service).pinned)
+        assert "damaged" in eventually(lambda: service.status().jobs[0].pin_aside)

@@ -4,6 +4,9 @@ import numpy as np
 import pytest
 
 from tests.control.test_operator import HOSTS, SIZE, apply, cables, fabric, settled
+from tests.waiting import eventually
+from timeweave.cli.jobs import jobs_table
+from timeweave.control.planning import versions
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.workers.moving import link_numbers, moved
 from timeweave.control.workers.rerouting import on_offered_routes
@@ -11,6 +14,7 @@ from timeweave.errors import InvalidSchedule
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
+from timeweave.remote.messages import PlanKey
 from timeweave.verify import verify
 
 RACKS, COUNT = 16, 32
@@ -107,3 +111,30 @@ def test_a_removed_jobs_version_does_not_reshape_another_on_its_hosts(service):
     service.command("job", "remove", "probe")
     assert service.command("schedule", "rollback", version)["name"] == "probe"
     assert kept in service.settle()["train"].history[-1:]
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_rollback_is_refused_if_the_previous_version_has_been_collected(service):
+    good = service.submit("train", size=SIZE).version
+    service.submit("train", size=2 * SIZE)
+    previous = service.submit("train", size=3 * SIZE).version
+    service.submit("train", size=4 * SIZE)
+    service.command("schedule", "collect", previous)
+    assert "collected" in service.command("schedule", "rollback", "train", fails=True)
+    assert service.command("schedule", "rollback", "train", good)["pinned"]
+
+
+@pytest.mark.xfail(strict=True)
+def test_which_only_an_operator_does(service, monkeypatch):
+    monkeypatch.setattr(versions, "KEPT_ACKNOWLEDGED", (0, 0))
+    made = [service.submit("train", size=count * SIZE).version for count in (1, 2, 3)]
+    eventually(lambda: made[0] not in str(service.call("GET", "/v1/schedules")), timeout_s=60)
+    assert service.command("schedule", "rollback", "train")["version"] == made[1]
+
+
+@pytest.mark.xfail(strict=True)
+def test_only_the_pinned_one_of_a_jobs_schedules_is_listed_as_pinned(service):
+    service.command("schedule", "rollback", service.submit("train", size=SIZE).version)
+    service.root("train", service.hosts[:2], PlanKey("all-gather", SIZE)).next_version()
+    rows = jobs_table(service.status().jobs).splitlines()[1:]
+    assert sorted("pinned" in row for row in rows) == [False, True]
