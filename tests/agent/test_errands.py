@@ -4,7 +4,6 @@ import asyncio
 from types import SimpleNamespace
 
 import msgspec
-import pytest
 
 from timeweave.agent import errands as module
 from timeweave.agent.errands import Errands
@@ -103,7 +102,6 @@ def test_a_link_report_that_comes_as_the_last_one_ends_is_sent():
     asyncio.run(run())
 
 
-@pytest.mark.xfail(strict=True)
 def test_another_topology_is_fetched_though_a_restore_has_used_its_revision_again(monkeypatch):
     async def run():
         errands, refreshed = errands_calling(None), asyncio.Event()

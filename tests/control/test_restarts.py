@@ -197,7 +197,6 @@ def test_a_job_keeps_its_damaged_version_until_it_has_another(tmp_path):
         eventually(lambda: service.schedule(service.settle()["train"].version), **WHILE_PLANNING)
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_pins_damaged_file_is_carried_over_again_or_else_named(tmp_path):
     service = ScriptedService(tmp_path, fabric())
     with service.running():
@@ -205,12 +204,16 @@ def test_a_pins_damaged_file_is_carried_over_again_or_else_named(tmp_path):
         service.command("schedule", "rollback", version)
         apply(service, fabric(racks=3))
         carried = settled(service).version
-        for damaged in (carried, version):
-            rot(tmp_path / "data/blobs" / damaged)
-            with pytest.raises((Unavailable, Refused)):
-                service.call("GET", f"/v1/schedules/{damaged}", timeout_s=0.2)
-            eventually(
-                lambda: service.schedule(carried), timeout_s=20, despite=(Unavailable, Refused)
-            )
-            assert damaged == version or eventually(lambda: settled(service).pinned)
-        assert "damaged" in eventually(lambda: service.status().jobs[0].pin_aside)
+
+        def damage(version):
+            rot(tmp_path / "data/blobs" / version)
+            with pytest.raises(Unavailable):
+                service.call("GET", f"/v1/schedules/{version}", timeout_s=0.2)
+
+        damage(carried)
+        eventually(lambda: service.schedule(carried), **WHILE_PLANNING)
+        eventually(lambda: settled(service).pinned)
+        damage(version)
+        assert service.command("job", "show", "train")["pinned"]
+        damage(carried)
+        eventually(lambda: "damaged" in service.status().jobs[0].pin_aside)

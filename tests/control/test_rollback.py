@@ -6,6 +6,7 @@ import pytest
 from tests.control.test_operator import HOSTS, SIZE, apply, cables, fabric, settled
 from tests.waiting import eventually
 from timeweave.cli.jobs import jobs_table
+from timeweave.control import leader
 from timeweave.control.planning import versions
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.workers.moving import link_numbers, moved
@@ -113,7 +114,6 @@ def test_a_removed_jobs_version_does_not_reshape_another_on_its_hosts(service):
     assert kept in service.settle()["train"].history[-1:]
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_rollback_is_refused_if_the_previous_version_has_been_collected(service):
     good = service.submit("train", size=SIZE).version
     service.submit("train", size=2 * SIZE)
@@ -124,15 +124,14 @@ def test_a_rollback_is_refused_if_the_previous_version_has_been_collected(servic
     assert service.command("schedule", "rollback", "train", good)["pinned"]
 
 
-@pytest.mark.xfail(strict=True)
-def test_which_only_an_operator_does(service, monkeypatch):
+def test_the_leader_never_collects_that_by_itself(service, monkeypatch):
     monkeypatch.setattr(versions, "KEPT_ACKNOWLEDGED", (0, 0))
+    monkeypatch.setattr(leader, "TRIM_EVERY_S", 1.0)
     made = [service.submit("train", size=count * SIZE).version for count in (1, 2, 3)]
     eventually(lambda: made[0] not in str(service.call("GET", "/v1/schedules")), timeout_s=60)
     assert service.command("schedule", "rollback", "train")["version"] == made[1]
 
 
-@pytest.mark.xfail(strict=True)
 def test_only_the_pinned_one_of_a_jobs_schedules_is_listed_as_pinned(service):
     service.command("schedule", "rollback", service.submit("train", size=SIZE).version)
     service.root("train", service.hosts[:2], PlanKey("all-gather", SIZE)).next_version()

@@ -250,14 +250,15 @@ class Errands:
     async def _refresh(self) -> None:
         self.node.fabric_loaded(await self._load_fabric(), newest=True)
 
-    async def _catch_up(self, revision: int, peers: Collection[str] = ()) -> None:
+    async def _catch_up(self, revision: int, peers: Collection[str] = (), file: str = "") -> None:
         """Make sure of the present topology, and that these hosts can be addressed."""
 
         def is_stale() -> bool:
             assert self._cluster
             flat = peers and not self._cluster.address_base
             unknown = flat and set(peers).difference(agent.host for agent in self._cluster.agents)
-            return bool(unknown) or revision != self._cluster.revision
+            other = revision != self._cluster.revision or file not in ("", self._cluster.file)
+            return bool(unknown) or other
 
         await self._refresh_if(is_stale)
 
@@ -288,7 +289,7 @@ class Errands:
             await asyncio.sleep(HEARTBEAT_EVERY_S)
             try:
                 answer = await self._send_heartbeat(revoked)
-                await self._catch_up(answer.cluster_revision)
+                await self._catch_up(answer.cluster_revision, file=answer.file)
             except TimeweaveError as error:
                 await self._pause(error)
             else:

@@ -47,6 +47,7 @@ class Cluster(msgspec.Struct):
     address_base: str | None = None  # None on a flat network, where routes have no addresses
     mtu: int = 9000
     agents: list[Registration] = []
+    file: str = ""  # the topology's hash, as a restore uses revisions again
 
 
 class PlanKey(msgspec.Struct, frozen=True):

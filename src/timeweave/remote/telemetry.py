@@ -146,6 +146,7 @@ class HeartbeatAnswer(msgspec.Struct):
     survey: bool = False  # one is under way, and has orders to poll for
     cluster_revision: int = 0
     revoked: tuple[str, dict[str, int]] | None = None  # a new tag, and its revocations
+    file: str = ""  # as the cluster's
 
 
 class HostStep(msgspec.Struct):

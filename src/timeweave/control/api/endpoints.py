@@ -128,6 +128,7 @@ async def hear_agent(leader: Leader, request: web.Request) -> object:
     traces = leader.telemetry.hear(heartbeat)
     settings = leader.cluster.settings
     answer = telemetry.HeartbeatAnswer(traces, leader.surveys.running, settings.revision)
+    answer.file = leader.cluster.file
     if (revocations := leader.revocations).names and heartbeat.revoked != revocations.tag:
         answer.revoked = revocations.tag, revocations.names
         await leader.catalog.settle()

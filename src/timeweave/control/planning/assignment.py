@@ -148,9 +148,6 @@ class Assignments:
         self.update()
         return list(self._needs_of.get(demand, ()))
 
-    def knows(self, version: str) -> bool:
-        return version in self._keys_of
-
     def plans_with(self, version: str) -> list[Plan]:
         self.update()
         return [self._catalog.plans[key] for key in self._keys_of.get(version, ())]

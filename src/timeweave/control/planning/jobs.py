@@ -213,21 +213,28 @@ class Jobs:
     def _info(self, name: str) -> JobInfo:
         active, job = self._assignments.active[name], self._catalog.jobs.get(name, Job())
         plan, needs = self._catalog.plans.get(job.plan), self._needs(name)
+        pin = self._catalog.plans[job.pin.plan].version if job.pin else ""
+        pinned, aside = (
+            any(it.pinned for it in needs),
+            max((it.pin_aside for it in needs), default=""),
+        )
+        if not pinned and pin in self._catalog.blobs.lost:
+            aside = "its file is damaged, and no controller has another"
         return JobInfo(
             name,
             plan.version if plan else "",
             plan.facts.fallback if plan else False,
             submitted=name in self._catalog.jobs,
             pending=job.wanted is not None,
-            pinned=any(need.pinned for need in needs),
+            pinned=pinned,
             weight=job.weight,
             share=self._assignments.division.least_share(name),
             groups=len(active.groups),
             history=list(job.history),
             plans=list(map(_plan_info, needs)),
             silent_hosts=self._assignments.silent_hosts(name),
-            pin=self._catalog.plans[job.pin.plan].version if job.pin else "",
-            pin_aside=max((need.pin_aside for need in needs), default=""),
+            pin=pin,
+            pin_aside=aside,
             previous=self._previous(job),
         )
 
@@ -351,12 +358,10 @@ class Jobs:
         return self.info(name)
 
     def _previous(self, job: Job) -> str:
-        """An earlier release noted none, and it may have been collected."""
+        """It may have been collected."""
         if job.wanted and (had := self._catalog.plans.get(job.plan)) and had.demand != job.wanted:
             return had.version  # the last submit has yet to be answered
-        if self._assignments.knows(job.previous):
-            return job.previous
-        return "".join(job.history[-2:-1])
+        return job.before
 
     async def _in_worker(self, task: tasks.Task, into: type[T]) -> T:
         if self._checks >= MAX_CHECKS:

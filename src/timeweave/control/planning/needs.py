@@ -148,7 +148,7 @@ class Need:
     def _pinned(self, now: Conditions, plans: Mapping[str, Plan], pin: Pin | None) -> Plan | None:
         """The plan that a pin puts in force now, if any. Otherwise it notes why none."""
         self.pin_aside = ""
-        if pin is None or pin.plan not in plans:
+        if pin is None or plans.keys().isdisjoint(pin.plans):
             return None
         if (fit := pin.on(now.file)) is None:  # it stays as it is, until a worker has checked it
             held = self.plan if self.pinned else None

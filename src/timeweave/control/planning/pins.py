@@ -53,12 +53,21 @@ class Pins:
         while True:
             self._due.clear()
             for name in list(self._catalog.jobs):
+                self._forget_lost_fit(name)
                 if pin := self._unsettled(name):
                     await self._carry(name, pin)
                     self._on_change()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(RETRY_S):
                     await self._due.wait()
+
+    def _forget_lost_fit(self, name: str) -> None:
+        """A carried file that no disk has any more can be made again."""
+        catalog, job = self._catalog, self._catalog.jobs.get(name)
+        if not (job and (pin := job.pin) and pin.fit) or pin.fit.plan in ("", pin.plan):
+            return
+        if catalog.plans[pin.fit.plan].version in catalog.blobs.lost:
+            catalog.jobs[name] = replace(job, pin=replace(pin, fit=None))
 
     def _unsettled(self, name: str) -> Pin | None:
         if not (job := self._catalog.jobs.get(name)) or not job.pin:

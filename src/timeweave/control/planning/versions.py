@@ -32,6 +32,8 @@ class Versions:
 
     def find(self, version: str) -> Plan:
         plans = self._planning.assignments.plans_with(version)
+        if not plans and version in self._previous():
+            raise Refused(f"version {version} has been collected; name another", 404)
         if not plans:
             raise Refused(str(unknown("version", version, self._by_version())), 404)
         return max(plans, key=lambda plan: plan.published_at)
@@ -47,12 +49,13 @@ class Versions:
 
     async def trim(self) -> None:
         in_use, doomed = self._in_use(), []
+        previous = self._previous()
         told = {plan.version for plan in self._catalog.plans.values() if plan.acknowledged}
         for acknowledged, (count, room_bytes) in ((True, KEPT_ACKNOWLEDGED), (False, KEPT_REPLANS)):
             for version, plan in reversed(self._by_version().items()):
                 if version not in in_use and (version in told) == acknowledged:
                     count, room_bytes = count - 1, room_bytes - plan.size_bytes
-                    if min(count, room_bytes) < 0:
+                    if min(count, room_bytes) < 0 and version not in previous:
                         doomed.append(version)
         self._delete(doomed)
         await self._catalog.sweep()
@@ -64,9 +67,12 @@ class Versions:
         if doomed:
             for name, job in catalog.jobs.items():
                 history = tuple(version for version in job.history if version not in doomed)
-                catalog.jobs[name] = replace(job, history=history)
+                catalog.jobs[name] = replace(job, history=history, previous=job.before)
             log.info("collected", extra={"versions": versions})
         return versions
+
+    def _previous(self) -> set[str]:
+        return {job.before for job in self._catalog.jobs.values()} - {""}
 
     def _by_version(self) -> dict[str, Plan]:
         plans = sorted(self._catalog.plans.values(), key=lambda plan: plan.published_at)

@@ -128,6 +128,7 @@ class ClusterState:
             wiring.address_base,
             settings.mtu,
             list(self._catalog.agents.values()),
+            wiring.file,
         )
 
     def register(self, agent: Registration) -> bool:

@@ -213,6 +213,11 @@ class Job(msgspec.Struct, frozen=True):
         Request, ...
     ] = ()  # latest last; `wanted` returns to these if it is turned down
 
+    @property
+    def before(self) -> str:
+        """`previous`, which earlier releases did not note."""
+        return self.previous or "".join(self.history[-2:-1])
+
     def turned_down(self) -> Job | None:
         """As it was before its latest request. None if there was no such job."""
         earlier = tuple(request for request in self.accepted if request.demand != self.wanted)
