@@ -1,13 +1,18 @@
 """The queue's rules, on a fake clock."""
 
 import itertools
+from dataclasses import replace
 
+import numpy as np
 import pytest
 
-from timeweave.control.planning.conditions import Standing
+from timeweave.control.planning.conditions import Conditions, Standing
 from timeweave.control.planning.needs import Need, Priority, worth_a_switch
 from timeweave.control.planning.queue import PATIENCE_S, Effort, Queue
-from timeweave.control.state.records import Demand, Facts, Plan
+from timeweave.control.planning.reach import Reach
+from timeweave.control.state.cluster import Hope
+from timeweave.control.state.records import Demand, Facts, Plan, pack_by_link
+from timeweave.model.topology import Host, Link, Topology
 
 SIZES = itertools.count(1)
 LONG_AGO = -100.0
@@ -183,3 +188,20 @@ def test_a_second_look_must_gain_more_if_it_needs_very_many_new_connections(
 
     held = Plan("v", need("a", hosts=1000).demand, None, facts(1.0, held_routes), "a", 0, 0.0)
     assert worth_a_switch(held, facts(finish_s, routes)) == switches
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_solve_answers_a_submit_only_with_a_plan_for_the_present_topology():
+    topology = Topology((Host("a"), Host("b")), (Link("a", "b", 1),))
+    old = Conditions("old", topology, Reach(np.arange(2), Hope.NONE), np.ones(2), np.ones(2))
+    links = pack_by_link(np.ones(2))
+    facts = Facts(topology.wiring, links, "method", False, 1, 1, 1, packed_load=links)
+    asked, new = need("a"), replace(old, file="new")
+    asked.plan = held = Plan("v", asked.demand, old.basis(), facts, "a", 0, 0.0)
+    asked.observe(new, requested=True)
+    assert asked.upholds(new, facts, old.basis())  # a second look that began on the old one
+    asked.choose(new, [held], None)
+    assert not asked.answered and asked.priority is Priority.SUBMIT
+    asked.note(found := Plan("w", asked.demand, new.basis(), facts, "a", 0, 1.0), new.basis())
+    asked.choose(new, [held, found], None)
+    assert asked.answered and asked.plan is found
