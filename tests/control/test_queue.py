@@ -190,7 +190,6 @@ def test_a_second_look_must_gain_more_if_it_needs_very_many_new_connections(
     assert worth_a_switch(held, facts(finish_s, routes)) == switches
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_solve_answers_a_submit_only_with_a_plan_for_the_present_topology():
     topology = Topology((Host("a"), Host("b")), (Link("a", "b", 1),))
     old = Conditions("old", topology, Reach(np.arange(2), Hope.NONE), np.ones(2), np.ones(2))

@@ -44,6 +44,7 @@ class Need:
     groups: set[str] = field(default_factory=set)  # the live ones that use it
     plan: Plan | None = None
     standing: Standing = Standing.BROKEN
+    valid: bool = False  # its plan was verified on the present topology, and is not broken
     links: np.ndarray = field(default_factory=lambda: NO_LINKS)  # that it claims or its plan uses
     problem: int = 0  # as `Conditions.problem`
     contended: bool = False
@@ -71,8 +72,7 @@ class Need:
         Jobs that arrive in a burst keep changing each other's shares, so a fresh solve is enough.
         """
         return self.plan is not None and (
-            self.standing is Standing.CURRENT
-            or (self.solved and self.standing is not Standing.BROKEN)
+            self.standing is Standing.CURRENT or (self.solved and self.valid)
         )
 
     @property
@@ -114,6 +114,7 @@ class Need:
             self.standing = Standing.CURRENT
         else:
             self._take_best(now, plans)
+        self.valid = self.plan is not None and now.still_runs(self.plan)
         self.links, self.fresh = now.reach.claim, ""
         if self.plan and self.plan.facts.wiring == now.topology.wiring:
             self.links = np.union1d(self.links, self.plan.facts.used)
