@@ -2,13 +2,16 @@
 
 import contextlib
 import enum
+import gc
 import threading
+import weakref
 
 import numpy as np
 import pytest
 
 from tests.client.ranks import Job, succeed
 from tests.client.scripted import ScriptedAgent
+from tests.waiting import eventually
 from timeweave import CollectiveError
 from timeweave.agent import ipc
 from timeweave.remote.statedir import StateDir
@@ -65,6 +68,20 @@ def test_closing_a_group_does_not_hide_its_failed_call(agents, monkeypatch):
     first.group.close()
     with pytest.raises(CollectiveError, match="earlier call on the same buffer failed"):
         second.group.start.all_to_all(np.zeros(8, np.uint8), out)
+
+
+@pytest.mark.xfail(strict=True, reason="it keeps its whole operation")
+def test_such_a_call_keeps_no_scratch_memory(agents, monkeypatch):
+    first, second = agents
+    monkeypatch.setattr("timeweave.client.group._open_groups", {first.group, second.group})
+    first.group.start.all_to_all(out := np.zeros(1 << 20, np.uint8), np.ones(1 << 20, np.uint8))
+    (call,) = first.group._channel.ledger.open
+    scratch, call = weakref.ref(call.operation.program.scratch[0].segment), None
+    first.send(ipc.Failed("host b is dead"))
+    first.group.close()
+    eventually(lambda: gc.collect() >= 0 and scratch() is None, timeout_s=3)
+    with pytest.raises(CollectiveError, match="earlier call on the same buffer failed"):
+        second.group.start.all_to_all(np.zeros_like(out), out)
 
 
 def test_only_a_later_connection_may_reuse_a_failed_calls_buffer(agents, tmp_path):
