@@ -70,7 +70,6 @@ def test_closing_a_group_does_not_hide_its_failed_call(agents, monkeypatch):
         second.group.start.all_to_all(np.zeros(8, np.uint8), out)
 
 
-@pytest.mark.xfail(strict=True, reason="it keeps its whole operation")
 def test_such_a_call_keeps_no_scratch_memory(agents, monkeypatch):
     first, second = agents
     monkeypatch.setattr("timeweave.client.group._open_groups", {first.group, second.group})

@@ -15,6 +15,8 @@ import numpy as np
 
 from timeweave.client.arguments import overlap, poison
 from timeweave.client.ledger import OpenCall
+from timeweave.client.operations import Operation
+from timeweave.client.programs import Arguments, Program
 from timeweave.errors import CollectiveError
 
 MAX_SPARED = 1024  # past this, a program that calls on and on gets its outputs back unmarked
@@ -78,9 +80,17 @@ class Hazards:
                 self.calls.pop(call, None)
                 if not call.pending.has_raised:
                     self.calls[call] = CLOSED
+                    _keep_only_buffers(call)
         closed = [call for call, owner in self.calls.copy().items() if owner is CLOSED]
         for call in closed[:-MAX_CLOSED]:
             self.calls.pop(call, None)
+
+
+def _keep_only_buffers(call: OpenCall) -> None:
+    """Unless a parent's reform may yet deliver its result, from its scratch memory."""
+    if type(call.pending.outcome) is CollectiveError:
+        buffers = Arguments(call.operation.outs, call.operation.datas, [], [], False)
+        call.operation = Operation(Program(), None, buffers)
 
 
 @cache
