@@ -203,3 +203,16 @@ def test_an_old_error_in_a_subgroup_does_not_answer_for_a_failure_that_is_polled
         return verdict(group.reform())
 
     assert run(work, monkeypatch) is False
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("reforms_too", [False, True])
+def test_a_parents_reform_writes_no_result_over_a_buffer_that_has_changed(reforms_too, monkeypatch):
+    def work(group, part, sleep):
+        with contextlib.suppress(CollectiveError):
+            part.all_reduce(weights := np.ones(1), weights)
+        weights += 1000
+        told = [verdict(group.reform()), weights[0]]
+        return [*told, verdict(part.reform()), weights[0]] if reforms_too else told
+
+    assert run(work, monkeypatch) == ["unknown", 1001, *[True, 2] * reforms_too]
