@@ -4,8 +4,8 @@ A tester, which was a model that had written none of the code, found it. Four ra
 
 **Cause.** A reform asked only about the subgroup that `counted` was about.
 
-**Fix.** Each parent's next reform asks about every subgroup with such an error. The program may have gone on with the buffer since, so a result that `counted`
-is not about is delivered only if the buffer is unchanged.
+**Fix.** Each parent's next reform asks about every subgroup with such an error. The program may have gone on with the buffer since, so a result
+is delivered only if the buffer is unchanged.
 
 **Cost.** A call in place that raises `OutcomeUnknown` hashes its buffer.
 

@@ -104,16 +104,8 @@ class Descendants:
         ]
         return tuple(sorted(reports, key=lambda each: each.ended)[-MAX_REPORTED:])
 
-    def settle(
-        self,
-        group: str,
-        steps: Mapping[int, int],
-        doubted: Iterable[Descendant],
-        in_question: Collection[Book],
-    ) -> None:
+    def settle(self, group: str, steps: Mapping[int, int], doubted: Iterable[Descendant]) -> None:
         for each in doubted:
             self._known.get(each, set()).add(group)
             if each.key in steps:
-                if each.ledger not in in_question:
-                    each.ledger.spare_reused_buffers()
-                each.ledger.settle(steps[each.key])
+                each.ledger.settle(steps[each.key], by_parent=True)

@@ -56,6 +56,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 AFTER_REFUSAL = "a start was refused, and then an earlier call raised: ask that one's error"
+BUFFER_CHANGED = "it does for the others, but its buffer here has changed, and was left alone"
 
 log = logging.getLogger(__name__)
 
@@ -514,8 +515,7 @@ class Group:
         if (settled_step := answer.settled_step) is not None:
             try:
                 old.ledger.settle(settled_step)
-                steps, meant = answer.subgroup_steps, self._books_in_doubt()
-                self._descendants.settle(self._request.group, steps, self._doubted, meant)
+                self._descendants.settle(self._request.group, answer.subgroup_steps, self._doubted)
             except MemoryError as error:
                 raise CollectiveError("no memory to complete a call that counts") from error
             self._pairs.settle(answer.messages)
@@ -552,6 +552,8 @@ class Group:
     def _counted(self) -> bool:
         ledger = self._channel.ledger
         entries = ledger.met.in_question(self._asker)
+        if any(isinstance(it.book, Ledger) and it.book.lacks_result(it.number) for it in entries):
+            return cast(bool, Unknown(BUFFER_CHANGED))
         verdicts = {each.verdict for each in entries}
         if verdicts <= {True} or verdicts == {False}:
             return False not in verdicts

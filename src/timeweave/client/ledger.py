@@ -51,6 +51,10 @@ class OpenCall:
             return [xxh3_64_intdigest(out.ravel().view("u1").data) for out in outs]
         return None
 
+    @property
+    def is_reused(self) -> bool:
+        return self.left_as is not None and self.digests() != self.left_as
+
     def deliver(self) -> None:
         if not self.delivered:
             self.operation.deliver()
@@ -181,15 +185,15 @@ class Ledger:
     def has_doubts(self) -> bool:
         return bool(self.unknown) and not self._settled
 
-    def spare_reused_buffers(self) -> None:
-        """A program that has gone on must not find an old result in a buffer that it now uses."""
-        for call in self.unknown:
-            call.delivered |= call.left_as is not None and call.digests() != call.left_as
+    def lacks_result(self, step: float) -> bool:
+        """Whether that call counts, but a parent's reform has spared its buffer."""
+        left = (call.last_step for call in self.unknown if not call.delivered)
+        return bool(self.verdict(step)) and step in left
 
-    def settle(self, settled_step: int) -> None:
-        """Complete the calls that count."""
+    def settle(self, settled_step: int, by_parent: bool = False) -> None:
+        """Complete the calls that count. A parent may reform long after a buffer is used again."""
         for call in self.unknown:
-            if call.last_step <= settled_step:
+            if call.last_step <= settled_step and not (by_parent and call.is_reused):
                 call.deliver()
             if isinstance(error := call.pending.outcome, OutcomeUnknown):
                 error.counted = call.last_step <= settled_step

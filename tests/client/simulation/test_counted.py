@@ -205,7 +205,6 @@ def test_an_old_error_in_a_subgroup_does_not_answer_for_a_failure_that_is_polled
     assert run(work, monkeypatch) is False
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("reforms_too", [False, True])
 def test_a_parents_reform_writes_no_result_over_a_buffer_that_has_changed(reforms_too, monkeypatch):
     def work(group, part, sleep):
