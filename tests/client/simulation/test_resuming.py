@@ -275,3 +275,27 @@ def test_a_route_that_one_end_has_made_needs_no_controller_long_after_a_restart(
         stage.kernel.run(15)
         stage.cluster.term.die()
         assert stage.results(programs) == [0, 1, 0]
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_rank_that_was_left_out_does_not_wait_to_resume_a_subgroup_that_nobody_made():
+    def work(group):
+        stage.sleep(3)
+        if group.rank == 3:
+            group.subgroup(range(4)).barrier()
+        if group.rank == 1:
+            stage.sleep(1)
+        group.reform()
+        stage.sleep(1000)
+
+    with staged(4) as stage:
+        programs, cluster = stage.launch(work, range(4), timeout_s=600), stage.cluster
+        stage.kernel.run(2)
+        for each in programs[3], cluster.agents["h3"]:
+            each.freeze()
+            cluster.world.after(45, each.thaw)
+        stage.kernel.run(1.5)
+        cluster.agents["h1"].die()
+        cluster.start_agent("h1")
+        (error,) = stage.results(programs[3:], within_s=45 + 30)
+        assert "host h1 is dead" in str(error)
