@@ -563,6 +563,8 @@ class Channel:
             with contextlib.suppress(Empty):
                 self._nudges.get(timeout=TICK_S)
             problem = attempt.overdue(self._deadline.called_s if self.ledger.open else None, due_s)
+            if self.is_new_subgroup and any(each.seat.is_left_out for each in self._ancestors()):
+                problem = "its parent group has gone on without it"  # and may never make it
         self._kin.turns.leave(name)
         if attempt.admission and not wishes.reason:
             self._resume(attempt.admission, attempt.joiner.contact_s)

@@ -283,6 +283,7 @@ class Seat:
         self.ranks = tuple(map(self.members.index, identity.ranks))
         self.resumptions = answer.resumptions  # before `first`
         self.is_newcomer = identity.ranks[0] in answer.newcomers
+        self.is_left_out = False  # of a later generation, as far as it has heard
         self.offspring = Offspring(self.first)
         self.who = f"{name_ranks(self.ranks)} on {identity.host}"
         self.arrival_timeout_s = request.patience_s
@@ -305,6 +306,7 @@ class Seat:
         sign = self.request(failure, ticket=self._sign_ticket, ready=False, unreachable=unreachable)
         sign = replace(sign, departure=departure, awaited=self.offspring.awaited())
         is_in_time = self._joiner.ask_to_be_waited_for(sign)
+        self.is_left_out = self._joiner.answer.left_out
         self.offspring.abandon(self._joiner.answer.unmade, failure)
         return is_in_time
 

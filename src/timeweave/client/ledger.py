@@ -187,8 +187,8 @@ class Ledger:
 
     def lacks_result(self, step: float) -> bool:
         """Whether that call counts, but a parent's reform has spared its buffer."""
-        left = (call.last_step for call in self.unknown if not call.delivered)
-        return bool(self.verdict(step)) and step in left
+        left = (call for call in self.unknown if not call.delivered)
+        return bool(self.verdict(step)) and any(call.last_step == step for call in left)
 
     def settle(self, settled_step: int, by_parent: bool = False) -> None:
         """Complete the calls that count. A parent may reform long after a buffer is used again."""

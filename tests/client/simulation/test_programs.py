@@ -234,7 +234,7 @@ def a_rank_reforms_in_place_of_making_a_subgroup():
         expect(stage.results(stage.launch(work, range(3)), within_s=10), *[(0, 1, 2)] * 3)
 
 
-def a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone():
+def a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone(before=nothing):
     """It has no agent to say so through, and the others take their error for a restart."""
 
     def work(group):
@@ -242,6 +242,7 @@ def a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone():
         stage.sleep(1)
         with group.subgroup(range(3)) as part:
             if group.rank == 2:
+                before(stage.cluster)
                 stage.cluster.agents["h2"].die()
                 stage.cluster.start_agent("h2")
             fails(part.barrier)
@@ -250,6 +251,10 @@ def a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone():
     with staged(3) as stage, pytest.MonkeyPatch.context() as patch:
         patch.setattr(channel.Channel, "_is_due_to_restart", lambda self, _: self.is_new_subgroup)
         expect(stage.results(stage.launch(work, range(3)), within_s=20), *[(0, 1, 2)] * 3)
+
+
+def so_it_does_when_no_leader_has_seen_its_agent_die():
+    a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone(lambda it: it.kill_leader())
 
 
 def a_rank_is_busy_and_no_root_can_tell_it():
@@ -709,6 +714,9 @@ BUGS = {
     a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone: together(
         planting(offspring.Offspring, "usable", offspring.Offspring.unused),
         planting(deaths.Deaths, "replaced_agents", lambda *_: ()),
+    ),
+    so_it_does_when_no_leader_has_seen_its_agent_die: planting(
+        offspring.Offspring, "usable", offspring.Offspring.unused
     ),
     a_rank_is_busy_and_no_root_can_tell_it: no_holdings,
     a_routine_reform_follows_a_failure_that_nobody_met: planting(

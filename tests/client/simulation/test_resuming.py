@@ -112,11 +112,18 @@ def test_an_agent_that_is_killed_during_a_restart_does_not_hold_up_the_reform():
         assert stage.results(programs[:1], within_s=12) == [(0, 1, 3, 4)]
 
 
-def test_idle_subgroups_resume_a_few_at_a_time(monkeypatch):
-    """Each rank has made them in another order. In the end, they need no controller."""
+@pytest.mark.parametrize(
+    ("count", "at_once", "made_s", "look_s", "most"),
+    [(40, turns.AT_ONCE, 15, 3, 1 + 16 + 2 * 8), (36, 2, 25, 14, 35)],
+)
+def test_idle_subgroups_resume_a_few_at_a_time(count, at_once, made_s, look_s, most, monkeypatch):
+    """Each rank has made them in another order. In the end, they need no controller.
+
+    After 3 s the parent has had its turn, 16 that had just stepped, and two rounds of 8.
+    """
 
     def work(group):
-        names = [str(number) for number in range(36)]
+        names = [str(number) for number in range(count)]
         Random(group.rank).shuffle(names)
         parts = dict(sorted((name, group.subgroup(range(3), name)) for name in names))
         for part in parts.values():
@@ -124,15 +131,15 @@ def test_idle_subgroups_resume_a_few_at_a_time(monkeypatch):
         stage.sleep(due_s - stage.kernel.now())
         return all(part.barrier() for part in parts.values())
 
-    monkeypatch.setattr(turns, "AT_ONCE", 2)
+    monkeypatch.setattr(turns, "AT_ONCE", at_once)
     with staged(3) as stage:
-        due_s = stage.kernel.now() + 60
+        due_s = stage.kernel.now() + made_s + 35
         programs = stage.launch(work, range(3))
-        stage.kernel.run(25)
+        stage.kernel.run(made_s)
         stage.cluster.restart_agent("h1", away_s=15)
-        stage.kernel.run(14)
-        assert len(stage.cluster.term.rendezvous._meetings) < 36
-        stage.kernel.run(15)
+        stage.kernel.run(look_s)
+        assert len(stage.cluster.term.rendezvous._meetings) <= most
+        stage.kernel.run(29 - look_s)
         stage.cluster.term.die()
         assert stage.results(programs) == [True] * 3
 
@@ -277,7 +284,6 @@ def test_a_route_that_one_end_has_made_needs_no_controller_long_after_a_restart(
         assert stage.results(programs) == [0, 1, 0]
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_rank_that_was_left_out_does_not_wait_to_resume_a_subgroup_that_nobody_made():
     def work(group):
         stage.sleep(3)
