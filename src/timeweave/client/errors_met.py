@@ -23,6 +23,7 @@ from enum import IntEnum
 from typing import NamedTuple, NoReturn, Protocol
 
 from timeweave.errors import OutcomeUnknown
+from timeweave.remote.rendezvous import without_numbers
 
 MAX_ELSEWHERE = 256  # errors in subgroups that the program has left behind
 
@@ -133,7 +134,7 @@ class ErrorsMet:
         """Words to add, or those who lose this rank would hear only of a healthy one."""
         sources = (each.source for each in reversed(self.errors.copy()))
         cause = next((it.failure for it in sources if it.failure and it._reformed < 0), "")
-        return cause and f", after this error: {cause}"
+        return cause and f", after this error: {without_numbers(cause)}"
 
     def note(self, way: Way, book: Book, number: float, is_refusal: bool = False) -> None:
         entry, thread = Entry(book, number, next(_order), is_refusal), threading.get_ident()

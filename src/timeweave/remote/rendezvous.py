@@ -20,6 +20,8 @@ QUOTING = ", which said: "  # in an answer, before a rank's own error
 ROUTES = ".messages"
 MAX_UNUSED = 4096  # subgroups with no step, that a request or a resumption lists
 
+_NAMED_RANKS = re.compile(r"\branks? (\d+(?:-\d+)?(?:, \d+(?:-\d+)?)*)")
+
 
 class Message(NamedTuple):
     generation: int
@@ -261,4 +263,9 @@ def renumber(text: str, ranks: Sequence[int]) -> str:
             return match[0]
         return name_ranks(rank for run in runs for rank in ranks[run[0] : run[-1] + 1])
 
-    return re.sub(r"\branks? (\d+(?:-\d+)?(?:, \d+(?:-\d+)?)*)", replace, text)
+    return _NAMED_RANKS.sub(replace, text)
+
+
+def without_numbers(text: str) -> str:
+    """An error's text, for a group in which its ranks have other numbers, or none."""
+    return _NAMED_RANKS.sub(lambda match: "a rank" if match[1].isdigit() else "some ranks", text)

@@ -1,5 +1,6 @@
 """What a rank is told, and when, if its own agent freezes or a peer has gone."""
 
+import re
 import threading
 from math import inf
 
@@ -177,7 +178,8 @@ def test_one_end_of_a_route_does_not_wait_alone_for_a_resumption(doubt):
 
 @pytest.mark.parametrize("call", ["collective", "message", "first message"])
 @pytest.mark.parametrize("leaves", ["close", "reform"])
-def test_a_rank_that_leaves_for_an_error_in_another_group_passes_on_its_cause(call, leaves):
+@pytest.mark.parametrize("lost", ["host", "rank"])
+def test_a_rank_that_leaves_for_an_error_in_another_group_passes_on_its_cause(call, leaves, lost):
     def work(group):
         healthy, doomed = group.subgroup([0, 1]), group.subgroup([1, 2])
         if healthy and call == "message":
@@ -193,9 +195,10 @@ def test_a_rank_that_leaves_for_an_error_in_another_group_passes_on_its_cause(ca
     with staged(3) as stage:
         programs = stage.launch(work, range(3), timeout_s=600)
         stage.kernel.run(2)
-        stage.kill(2, programs[2])
+        stage.kill(2, programs[2]) if lost == "host" else programs[2].die()
         (error,) = stage.results(programs[:1], within_s=30)
         assert "host h2" in str(error)
+        assert not re.search(r"after this error.*rank \d", str(error))  # of another group
 
 
 @pytest.mark.parametrize("faults", ["leader h2", "h2 leader", "h0 leader", "h2 leader h2"])
