@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tests.client.simulation import counted
+from tests.client.simulation.kernel import OWNER
 from tests.client.simulation.programs import staged
 from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import clients
@@ -215,3 +216,51 @@ def test_a_parents_reform_writes_no_result_over_a_buffer_that_has_changed(reform
         return [*told, verdict(part.reform()), weights[0]] if reforms_too else told
 
     assert run(work, monkeypatch) == ["unknown", 1001, *[True, 2] * reforms_too]
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("met", ["settled", "tolerated", "in a callback"])
+def test_a_side_error_does_not_make_a_planned_reform_say_false(met):
+    def work(group):
+        side = group.subgroup(range(2))
+        pending = side.start.barrier() if group.rank else None
+        side.abort()
+        if pending and met == "in a callback":
+            pending.add_done_callback(lambda it: it.error)
+        elif pending:
+            error_of(pending.wait)
+        if met == "settled":
+            side.reform()
+        side.close()
+        group.barrier()
+        return verdict(group.reform())
+
+    with staged(2) as stage:
+        told = stage.results(stage.launch(work, range(2)))
+    assert told == [True, True if met == "settled" else "unknown"]
+
+
+@pytest.mark.xfail(strict=True)
+def test_nor_does_one_that_counts_answer_for_a_later_one_there(monkeypatch):
+    def work(group, part, sleep):
+        with contextlib.suppress(CollectiveError):
+            part.barrier()
+        group.irecv(np.zeros(1), 1 - group.rank)
+        error_of(part.barrier)
+        return verdict(group.reform())
+
+    assert run(work, monkeypatch) == "unknown"
+
+
+@pytest.mark.xfail(strict=True)
+def test_another_threads_calls_do_not_make_an_error_old(monkeypatch):
+    def work(group, part, sleep):
+        with contextlib.suppress(CollectiveError):
+            part.barrier()
+        OWNER.get().spawn(lambda: error_of(group.recv, np.zeros(1), 1 - group.rank))
+        sleep(1)
+        group.abort()
+        sleep(1)
+        return verdict(group.reform())
+
+    assert run(work, monkeypatch) is True
