@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -159,6 +160,25 @@ def test_the_plainest_error_is_the_one_that_counted_is_about():
         met.note(way, book, way.value)
         met.note(way, book, -1)
         assert [each.number for each in met.in_question(0)] == [way.value]
+
+
+def test_another_threads_calls_do_not_make_an_error_old():
+    parent, book = ErrorsMet(("g",)), SimpleNamespace(has_returned=lambda _: False)
+    ErrorsMet(("g", "g/part"), parent.errors).note(Way.CALL_RAISED, book, 1)
+    with ThreadPoolExecutor(1) as other:
+        other.submit(parent.note_start).result()
+        other.submit(parent.note, Way.MESSAGE_RAISED, book, 2).result()
+    assert [each.number for each in parent.in_question(threading.get_ident())] == [1]
+
+
+def test_a_settled_error_of_another_thread_is_forgotten_once_this_one_has_gone_on():
+    parent = ErrorsMet(("g",))
+    side = ErrorsMet(("g", "g/side"), parent.errors)
+    with ThreadPoolExecutor(1) as other:
+        other.submit(side.note, Way.CALL_RAISED, SimpleNamespace(), 1).result()
+    side.close(by_reform=True)
+    parent.note_start()
+    assert not parent.in_question(threading.get_ident())
 
 
 @pytest.fixture

@@ -6,12 +6,15 @@ rule, for collectives and messages, in a group and below it:
 
 1. Only the plainest errors are looked at: those that raised on the thread that reforms, else on any
    thread, else those that were polled, else old ones, else those seen in a callback. Of these, the
-   group's own. A subgroup's is old once that has reformed, or the group has started a call.
+   group's own. A subgroup's is old once that has reformed, or once the thread that met it, or the
+   one that reforms, has started a call in the group.
 2. Each group's first is meant, and a collective that raised comes before a message.
 3. A start that is refused raises ahead of its turn: had the fault come later, the program might
    have waited for another call first. So each group's first collective and first message may be
    meant too, if they raised after it.
-4. If the verdicts of all that may be meant differ, the answer is unknown.
+4. A thread that has gone on may have done with an old error. One that a reform has answered is
+   forgotten. Beside any other, that subgroup's latest may be meant, or none at all.
+5. If the verdicts of all that may be meant differ, the answer is unknown.
 """
 
 from __future__ import annotations
@@ -66,6 +69,21 @@ class Entry(NamedTuple):
         return self.book.has_returned(self.number) and not self.book.met.has_raised_for(self)
 
 
+class _NoCalls:
+    """A program that means no call expects to hear that it counts."""
+
+    unreachable: tuple[str, ...] = ()
+    met: ErrorsMet
+
+    def verdict(self, number: float) -> bool:
+        return True
+
+    has_returned = verdict
+
+
+NO_CALL = Entry(_NoCalls(), 0)
+
+
 class Unknown:
     """In place of True or False. A loop that tests it cannot take it for either."""
 
@@ -110,7 +128,9 @@ class ErrorsMet:
         self._lineage, self.name, self.is_over = lineage, lineage[-1], False
         self._raised: set[tuple[int, float]] = set()
         self.failure = ""  # why the generation has ended
-        self._started = self._reformed = -1  # when it last did, in the order of the errors
+        self._reformed = -1  # when it did, in the order of the errors
+        self._started: dict[int, int] = {}  # likewise, each thread's last call
+        self._latest: Entry | None = None
 
     @property
     def has_raised(self) -> bool:
@@ -138,6 +158,7 @@ class ErrorsMet:
 
     def note(self, way: Way, book: Book, number: float, is_refusal: bool = False) -> None:
         entry, thread = Entry(book, number, next(_order), is_refusal), threading.get_ident()
+        self._latest = entry
         if has_raised := way < Way.POLLED:
             self._raised.add((id(book), number))
         if not self.is_over:
@@ -151,11 +172,14 @@ class ErrorsMet:
 
     def note_start(self) -> None:
         """The program has gone on, also from an interrupted wait that has broken nothing."""
-        self._started, here = next(_order), (self, threading.get_ident())
+
+        def is_done(each: _Meeting, entry: Entry) -> bool:
+            has_succeeded = each.source is self and entry.book.has_returned(entry.number)
+            return each.thread == thread and (has_succeeded or entry.order < each.source._reformed)
+
+        self._started[thread := threading.get_ident()] = next(_order)
         self._forget_earlier_generations()
-        self._drop(
-            lambda each, it: (each.source, each.thread) == here and it.book.has_returned(it.number)
-        )
+        self._drop(is_done)
 
     def _forget_earlier_generations(self) -> None:
         self._drop(lambda each, _: each.source.name == self.name and each.source.is_over)
@@ -166,23 +190,29 @@ class ErrorsMet:
         self._drop(lambda _, entry: entry.book is book and entry.number == number)
 
     def in_question(self, thread: int) -> list[Entry]:
-        """Rules 1 to 3."""
+        """Rules 1 to 4."""
+
+        def has_gone_on(each: _Meeting) -> bool:
+            started = max(self._started.get(it, -1) for it in (thread, each.thread))
+            return not each.is_own and met[each].order < started
 
         def plainness(each: _Meeting) -> tuple[bool, ...]:
-            gone_on = max(self._started, each.source._reformed)
-            is_old = not each.is_own and met[each].order < gone_on
+            is_old = has_gone_on(each) or met[each].order < each.source._reformed
             is_here = each.has_raised and each.thread == thread
             unseen = each.way is Way.IN_CALLBACK
             return unseen, is_old, not each.has_raised, not is_here, not each.is_own
 
         met = {each: entry for each, entry in self.errors.copy().items() if each.asker == self.name}
+        for each in [it for it in met if has_gone_on(it) and met[it].order < it.source._reformed]:
+            del met[each]
         plainest = min(map(plainness, met), default=None)
         firsts: dict[ErrorsMet, _Meeting] = {}
         for each in sorted(met, key=lambda each: each.way):
             if plainness(each) == plainest:
                 firsts.setdefault(each.source, each)
         refusals = [each for each in firsts.values() if each.is_refusal]
-        return [met[each] for each in firsts.values()] + [
+        old = [each.source._latest or NO_CALL for each in firsts.values() if has_gone_on(each)]
+        return [*(met[each] for each in firsts.values()), *old, *[NO_CALL] * bool(old)] + [
             entry
             for each, entry in met.items()
             if each.has_raised

@@ -8,7 +8,7 @@ import itertools
 import logging
 import os
 import threading
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from math import inf
@@ -29,7 +29,7 @@ from timeweave.client.channel import Channel
 from timeweave.client.descendants import Descendant, Descendants
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.environment import Identity, identify
-from timeweave.client.errors_met import Book, Errors, ErrorsMet, Unknown
+from timeweave.client.errors_met import NO_CALL, Book, Errors, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.hazards import CLOSED, Hazards, own_calls
@@ -39,7 +39,7 @@ from timeweave.client.memory import allocate
 from timeweave.client.newcomer import Newcomer, Standing
 from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
-from timeweave.client.reformed import READ_LATE, Reformed, Unread
+from timeweave.client.reformed import MAX_UNREAD, READ_LATE, Reformed, Unread
 from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError
 from timeweave.model.membership import Departure, Member, Membership
@@ -57,6 +57,7 @@ T = TypeVar("T")
 
 AFTER_REFUSAL = "a start was refused, and then an earlier call raised: ask that one's error"
 BUFFER_CHANGED = "it does for the others, but its buffer here has changed, and was left alone"
+GONE_ON = "it was a subgroup's, and calls have been made here since: ask its own error"
 
 log = logging.getLogger(__name__)
 
@@ -165,7 +166,7 @@ class Group:
         kin = None if family_of(request.group) else parent
         self._errors: Errors = kin._errors if kin else {}
         self._newcomers: dict[str, Newcomer] = kin._newcomers if kin else {}
-        self._unread: dict[str, Unread] = kin._unread if kin else {}
+        self._unread: deque[Unread] = kin._unread if kin else deque(maxlen=MAX_UNREAD)
         self._descendants: Descendants = kin._descendants if kin else Descendants()
         self._asker = 0  # the thread that reforms
         self._admission: Admission | None = None  # these two until a reform has returned
@@ -533,7 +534,7 @@ class Group:
         settled = self.members, self.generation, step, counted, rejoined, answer.newcomers
         outcome = Reformed(*settled, result, unreceived, theirs)
         if has_raised and counted is True:
-            unread = self._unread[self._request.group] = Unread()
+            self._unread.append(unread := Unread(self._request.group))
             outcome.watch(functools.partial(self._note_read, unread))
         return outcome
 
@@ -542,12 +543,14 @@ class Group:
 
         Where all are newcomers, that would roll them back to a checkpoint.
         """
-        if self._unread.get(self._request.group) is unread:
-            self._unread.pop(self._request.group, None)
-            if unread.follows_sharing and 0 < len(self.newcomers) < self.size:
-                log.warning("%s %s", self._channel.seat.who, READ_LATE)
-                self._has_read_late = True
-                self.abort(READ_LATE)
+        try:
+            self._unread.remove(unread)
+        except ValueError:  # it has been read before
+            return
+        if unread.follows_sharing and 0 < len(self.newcomers) < self.size:
+            log.warning("%s %s", self._channel.seat.who, READ_LATE)
+            self._has_read_late = True
+            self.abort(READ_LATE)
 
     def _counted(self) -> bool:
         ledger = self._channel.ledger
@@ -559,6 +562,8 @@ class Group:
             return False not in verdicts
         if any(each.is_refusal for each in entries):
             return cast(bool, Unknown(AFTER_REFUSAL))
+        if NO_CALL in entries:
+            return cast(bool, Unknown(GONE_ON))
         if entries[0].book in (ledger, self._pairs):
             return cast(bool, Unknown("the controllers no longer know how its generation ended"))
         return cast(bool, Unknown("it is a subgroup's, whose own reform() settles it"))
@@ -613,7 +618,6 @@ class Group:
             self._hazards.forget(CLOSED)
         self._channel.ledger.met.close()
         self._newcomers.pop(self._request.group, None)
-        self._unread.pop(self._request.group, None)
         self._joiner.close()
 
     def __enter__(self) -> Group:

@@ -13,6 +13,7 @@ counts after something has been brought, and a receive whose error nobody has me
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Callable
 from itertools import chain
 from typing import NamedTuple
@@ -97,10 +98,10 @@ class Standing:
         lineage: tuple[str, ...] = ("",),
         generation: int = 0,
         newcomers: dict[str, Newcomer] | None = None,
-        unread: dict[str, Unread] | None = None,
+        unread: deque[Unread] | None = None,
     ) -> None:
         """A launch's groups share the last two. `newcomers` has those in which this is one."""
-        self.unread = {} if unread is None else unread
+        self.unread = deque() if unread is None else unread
         self.newcomers = {} if newcomers is None else newcomers
         self._lineage, self._place = lineage, (lineage[-1], generation)
 
@@ -111,6 +112,6 @@ class Standing:
 
     def note_data(self, may_share: bool) -> None:
         """A call that moves data has begun."""
-        for group in self._lineage:
-            if unread := self.unread.get(group):
+        for unread in self.unread.copy():
+            if unread.group in self._lineage:
                 unread.follows_sharing = may_share

@@ -12,16 +12,18 @@ from typing import TYPE_CHECKING, Any
 
 from timeweave.client.transfer import Unreceived
 
+MAX_UNREAD = 8  # a program need never ask
 READ_LATE = (
     "read `counted` only after the state was shared, so the state must be shared again: "
     "apply a call that counts before you share"
 )
 
 
-@dataclass
+@dataclass(eq=False)
 class Unread:
     """A call has raised and counts, and the program has yet to ask."""
 
+    group: str
     follows_sharing: bool = False  # the last data that it moved was in a broadcast or a message
 
 

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from tests.client.simulation import counted
-from tests.client.simulation.kernel import OWNER
 from tests.client.simulation.programs import staged
 from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import clients
@@ -218,7 +217,6 @@ def test_a_parents_reform_writes_no_result_over_a_buffer_that_has_changed(reform
     assert run(work, monkeypatch) == ["unknown", 1001, *[True, 2] * reforms_too]
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("met", ["settled", "tolerated", "in a callback"])
 def test_a_side_error_does_not_make_a_planned_reform_say_false(met):
     def work(group):
@@ -240,7 +238,6 @@ def test_a_side_error_does_not_make_a_planned_reform_say_false(met):
     assert told == [True, True if met == "settled" else "unknown"]
 
 
-@pytest.mark.xfail(strict=True)
 def test_nor_does_one_that_counts_answer_for_a_later_one_there(monkeypatch):
     def work(group, part, sleep):
         with contextlib.suppress(CollectiveError):
@@ -250,17 +247,3 @@ def test_nor_does_one_that_counts_answer_for_a_later_one_there(monkeypatch):
         return verdict(group.reform())
 
     assert run(work, monkeypatch) == "unknown"
-
-
-@pytest.mark.xfail(strict=True)
-def test_another_threads_calls_do_not_make_an_error_old(monkeypatch):
-    def work(group, part, sleep):
-        with contextlib.suppress(CollectiveError):
-            part.barrier()
-        OWNER.get().spawn(lambda: error_of(group.recv, np.zeros(1), 1 - group.rank))
-        sleep(1)
-        group.abort()
-        sleep(1)
-        return verdict(group.reform())
-
-    assert run(work, monkeypatch) is True

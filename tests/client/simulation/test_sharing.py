@@ -98,3 +98,18 @@ def test_a_program_that_applies_first_may_read_counted_at_any_time(first_read):
 
     with staged(SIZE) as stage:
         assert run(stage, (0, 1), go_on) == [([SIZE, 1], ())] * SIZE
+
+
+def test_a_late_read_is_noticed_though_the_sharing_has_needed_a_reform_of_its_own():
+    def go_on(group, state, total, outcome):
+        pending = group.start.broadcast(state)
+        stage.sleep(1)
+        group._channel.ledger.note_raised(pending.step)
+        assert group.reform().counted
+        broadcast(group, state, 0)
+        assert not outcome or outcome.counted
+        stage.sleep(1)
+        return "read `counted` only after" in str(group.failure)
+
+    with staged(SIZE) as stage:
+        assert run(stage, (1,), go_on) == [True] * SIZE
