@@ -186,10 +186,24 @@ def test_a_copy_passes_a_full_window_and_its_answer_counts(memory):
     transfer = Transfer(memory, 20_000, 10_000, window=10_000).receive()
     memory.linger()
     memory.tamper = lambda sender, frames: frames
-    for row in (1, 0, 0, 7):  # one that has never left, the lost one twice, and none
+    for row in (1, 0, 7):  # one that has never left, the lost one, and none
         transfer.sender.copy(row, memory.hosts[0].path(2, 1))
+    memory.hosts[0].pump.advance(memory.now_s + 0.2)
+    memory.now_s += 0.2
+    transfer.sender.copy(0, memory.hosts[0].path(2, 1))  # its connection is stuck by now
     transfer.finish()
     assert transfer.sender.progress().resends == 1
+
+
+def test_two_copies_at_once_may_share_their_first_connection(memory):
+    memory.tamper = lambda sender, frames: b""
+    transfer = Transfer(memory, 10_000, 10_000).receive()
+    memory.linger()
+    memory.tamper = lambda sender, frames: frames
+    for relays in ((2, 0, 2), (2,)):
+        transfer.sender.copy(0, memory.hosts[0].path(*relays, 1))
+    assert transfer.sender.progress().resends == 2
+    transfer.finish()
 
 
 def test_a_new_route_leaves_an_old_resend_on_its_path(memory):

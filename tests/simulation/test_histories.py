@@ -27,7 +27,7 @@ ONCE_BROKEN = [558, 953, 1028, 1554, 2408, 2490, 3935, 4500, 5144, 12423, 37419]
 ONCE_BROKEN += [43136, 85654, 91014, 110399, 109458, 115842, 186366, 200233, 200249, 204377]
 ONCE_BROKEN += [446, 91026, 99625, 130939, 91021, 91065, 420000772, 1300, 2409, 22900, 23900]
 ONCE_BROKEN += [9851, 26539, 173811, 186308, 91085, 99643, 91066, 335941, 600399]
-ONCE_BROKEN += [134611, 91989, 75264]
+ONCE_BROKEN += [134611, 91989, 75264, 331991]
 
 
 @pytest.mark.parametrize("workload", range(WORKLOADS))
@@ -48,10 +48,9 @@ def test_a_history_with_gateways_that_once_broke_a_promise(seed):
     assert run_history(seed, gateways=True) != OUTLASTED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="links that keep losing frames")
-@pytest.mark.parametrize("seed", [504081, 331991])
-def test_a_history_whose_harmless_fault_still_fails_a_step(seed):
-    assert run_history(seed) != OUTLASTED
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a very slow link that keeps breaking")
+def test_a_history_whose_harmless_fault_still_fails_a_step():
+    run_history(504081)
 
 
 def before(patch, owner, name, meddle):

@@ -8,8 +8,9 @@ costs more than any way round it, however long.
 
 from __future__ import annotations
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Collection, Sequence
+from functools import partial
 from math import inf
 from random import Random
 from typing import NamedTuple
@@ -17,6 +18,7 @@ from typing import NamedTuple
 from timeweave.protocol.fabric import Fabric, Way, both_ways, penalty
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Path
+from timeweave.protocol.untried import REMEMBERED_FAILURES, untried
 
 REMEMBERED_TRIES = 64
 PORT_TRIES = 5  # where switches hash; after these, two of three go by other addresses as well
@@ -31,6 +33,7 @@ class Trip(NamedTuple):
     relays: Sequence[int] = ()  # on the way out
     rate_bytes_per_s: float = inf
     by_address: bool = False  # other ports had not helped, so it may cross other links
+    out: Path = ()
 
 
 def avoiding(links: Collection[int]) -> dict[int, float]:
@@ -44,6 +47,7 @@ class WaySearch:
         self._bad: dict[int, float] = {}
         self._strikes: Counter[int] = Counter()  # for each link, since the last answer
         self._tries = 0  # unanswered
+        self._failed = deque[Path](maxlen=REMEMBERED_FAILURES)  # the ways out of those
         self._spare: Trip | None = None
         self._tried: dict[float, Trip] = {}  # the latest spares, by when they left
 
@@ -88,6 +92,7 @@ class WaySearch:
         """Neither way has worked."""
         for trip in (self.spare,) if self._tries else (self.trip, self.spare):
             self._strikes.update(self._suspects(trip, survivors))
+            self._failed.append(trip.out)
         self._tries, self._spare = self._tries + 1, None
 
     def avoid(self, bad: dict[int, float]) -> None:
@@ -102,6 +107,7 @@ class WaySearch:
 
     def _take(self, trip: Trip) -> None:
         self._trip, self._spare, self._tries, self._strikes = trip, None, 0, Counter()
+        self._failed.clear()
 
     def _suspects(self, trip: Trip, survivors: Collection[str]) -> list[int]:
         """Relays that are not among a group's `survivors` may all have been lost together."""
@@ -122,7 +128,9 @@ class WaySearch:
         # Beliefs can be wrong, so every other try goes by this search's own evidence alone.
         if not self._tries % 2:
             prices |= self._bad
-        if not (out := site.path(fabric, site.host, self._host, prices, salt)):
+        find = partial(site.path, fabric, site.host, self._host, salt=salt)
+        failed = self._failed if self._tries % 4 else ()  # one may have failed by chance
+        if not (out := untried(fabric, find, prices, failed, random)):
             return Trip((), None, b"", 0.0)
         detour, by_address = None, self._tries > PORT_TRIES and not fabric.knows_routes
         if by_address and self._tries % 3:
@@ -135,4 +143,4 @@ class WaySearch:
         back, there = fabric.retrace(out, prices, salt) or (), fabric.describe(out)
         ways = fabric.way(out, salt), fabric.way(back, salt)
         rate = min(fabric.rate[link] for link in out + back)
-        return Trip(out + back, *ways, there.round_trip_s, there.relays, rate, by_address)
+        return Trip(out + back, *ways, there.round_trip_s, there.relays, rate, by_address, out)

@@ -8,7 +8,7 @@ is least in doubt, and the other explores. An answer to any of them clears its l
 
 from __future__ import annotations
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -22,6 +22,7 @@ from timeweave.protocol.fabric import Penalties
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.slices import Path
+from timeweave.protocol.untried import REMEMBERED_FAILURES, untried
 from timeweave.pump.tables import SPARES
 
 SILENCE_S = 3.0  # of a peer, beyond one gap
@@ -38,6 +39,7 @@ class Hailed:
     next_s: float = -inf
     count: int = 0
     tries: Counter[int] = field(default_factory=Counter)  # for each link
+    failed: deque[Path] = field(default_factory=partial(deque, maxlen=REMEMBERED_FAILURES))
 
 
 class Hails:
@@ -74,12 +76,15 @@ class Hails:
             since_s = now - float(frame["unheard_s"])
             if hailed.next_s < since_s:  # it has answered in between
                 hailed.tries.clear()
+                hailed.failed.clear()
             since_s = max(since_s, now - CLEARED_S)
             hailed.count, row = hailed.count + 1, int(frame["row"])
             aim, doubts = (int(peers[place]), hailed.count), penalties()
             find = partial(dealer.choices.find, *aim)
             likeliest = (hailed.count % 2 and within(*aim, doubts)) or find(doubts)
-            found = likeliest, find(self._exploring(hailed.tries, since_s))
+            prices = self._exploring(hailed.tries, since_s)
+            failed = hailed.failed if hailed.count % 2 else ()  # one may have failed by chance
+            found = likeliest, untried(paths.fabric, find, prices, failed, self._random)
             both = {path or paths.paths[frame["path"]]: None for path in found}
             rate = min(paths.fabric.rate[k] * (slow.get(k) or 1) for path in both for k in path)
             turn_s = len(both) * float(dealer.sizes[row]) / rate / SHARE
@@ -88,6 +93,7 @@ class Hails:
             if frame["unheard_s"] > SILENCE_S + turn_s * len(nodes):  # else it may be in a queue
                 for path in both:
                     hailed.tries.update(self._suspects(path, since_s))
+                    hailed.failed.append(path)
                     if paths.fabric.describe(path).relays:
                         # A break loses all that waits in a connection, so these have their own.
                         sending.run.copy(row, paths.number(path, SPARES - 1, throughout=True))

@@ -297,9 +297,11 @@ class Repair:
         """A path that is less in doubt, or else this one."""
         self._salt += 1
         path, penalties = self._paths.paths[number], self._penalties(slow, now)
-        # A poor relay is better than none, once the peer has long been silent.
+        # A poor relay is better than none, once the peer has long been silent. Dead ports make none
+        # poor here: a way round two cuts has such relays, and would cost more than a dead link.
         patient = frame.unheard_s < tuning.SILENT_S
-        for host in sending.dealer.choices.poor_relays(slow) if patient else []:
+        living = {link: left for link, left in slow.items() if left}
+        for host in sending.dealer.choices.poor_relays(living) if patient else []:
             for link in self._fabric.table.links_out[host]:
                 penalties[link] = max(penalties.get(link, 0), KNOWN_BAD / 2)
         own = penalty(path, penalties)

@@ -4,6 +4,7 @@
 #include <errno.h>
 
 enum { BATCH_BYTES = 64 << 10, BATCH_FRAMES = 128 }; /* small frames that leave in one write */
+static const double COPIES_S = 0.1; /* a connection that has been stuck for longer takes no more copies */
 
 static const Path *path_of(const Task *task) { return task->run->net->paths[task->path]; }
 
@@ -436,10 +437,11 @@ void pump_copy(Pump *pump, Run *run, int row, int number) {
     Task *task = exists ? &run->tasks[row] : NULL;
     const Path *path = task && is_resend(task) ? run->net->paths[number] : NULL;
     Connection *connection = path ? connection_to(pump, path->lanes) : NULL;
-    Buffer *buffer = connection && list_empty(&connection->out) ? buffer_try(pump, lone_bytes(task, path)) : NULL;
+    if (connection && list_empty(&connection->out)) connection->moved_s = clock_s(pump);
+    bool moves = connection && clock_s(pump) < connection->moved_s + COPIES_S;
+    Buffer *buffer = moves ? buffer_try(pump, lone_bytes(task, path)) : NULL;
     if (buffer) {
         uint8_t *frame = buffer->bytes;
-        connection->moved_s = clock_s(pump);
         list_put(&connection->out, &buffer->node);
         Header header = header_for(task);
         net_address(run->net, number, &header, frame);
