@@ -197,3 +197,15 @@ def test_a_call_is_registered_whatever_the_program_has_set(agent, group, in_flig
         direct(group, tensor, data)
     threading.Timer(0.1, agent.commit).start()
     assert wait_tensor(tensor).tolist() == [7] * 8 and "c10d" not in seen
+
+
+@pytest.mark.xfail(strict=True, reason="the warning is used up only if it comes once")
+def test_no_deprecation_is_shown_even_if_pytorch_always_warns(agent, group, in_flight, capfd):
+    torch.set_warn_always(True)
+    try:
+        work = direct(group, filled(0), filled(1))
+        agent.commit()
+        assert work.wait() and torch.is_warn_always_enabled()
+    finally:
+        torch.set_warn_always(False)
+    assert "deprecated" not in capfd.readouterr().err
