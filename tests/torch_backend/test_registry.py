@@ -199,7 +199,6 @@ def test_a_call_is_registered_whatever_the_program_has_set(agent, group, in_flig
     assert wait_tensor(tensor).tolist() == [7] * 8 and "c10d" not in seen
 
 
-@pytest.mark.xfail(strict=True, reason="the warning is used up only if it comes once")
 def test_no_deprecation_is_shown_even_if_pytorch_always_warns(agent, group, in_flight, capfd):
     torch.set_warn_always(True)
     try:

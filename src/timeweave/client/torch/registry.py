@@ -110,7 +110,8 @@ def note_end(work: Work) -> None:
 
 def clear_finished() -> None:
     if finished := _thread.finished:
-        with _registering(), contextlib.suppress(IndexError):  # a handler may empty it too
+        # A signal's handler may empty it too.
+        with _registering(), _warning_once(), contextlib.suppress(IndexError):
             while True:
                 finished.popleft().synchronize()
 
@@ -162,6 +163,19 @@ def _only_subclasses() -> Iterator[None]:
         yield
 
 
+@contextlib.contextmanager
+def _warning_once() -> Iterator[None]:
+    """Whatever `set_warn_always` says."""
+    is_always = torch.is_warn_always_enabled()
+    try:
+        if is_always:
+            torch.set_warn_always(False)
+        yield
+    finally:
+        if is_always:
+            torch.set_warn_always(True)
+
+
 @cache
 def _spend_warning() -> None:
     """`synchronize` warns once that it is deprecated. Python can catch that inside `apply_`."""
@@ -170,7 +184,7 @@ def _spend_warning() -> None:
         native.Work().synchronize()
         return value
 
-    with warnings.catch_warnings(action="ignore"):
+    with _warning_once(), warnings.catch_warnings(action="ignore"):
         torch.zeros(1, device="cpu").apply_(warn)
 
 

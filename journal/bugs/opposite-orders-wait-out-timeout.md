@@ -1,0 +1,12 @@
+# Blocking calls on two groups in opposite orders fail only at the timeout
+
+Found by a developer, a model, by running the users' cases under PyTorch. Each rank waited for the other in another group. The error says so, but comes only at
+the arrival timeout, which under PyTorch is 30 minutes by default. 0.3.0 does the same. Asynchronous calls in opposite orders finish.
+
+**Cause.** A rank that is alive is only ever late, and nothing looks for a cycle.
+
+**Open.** An agent knows that a process waits in another group, but not that it cannot make the call. Another of its threads may, as with an asynchronous
+checkpoint, and the call that it waits in may be asynchronous. Failing such a cycle after 30 s would fail those programs whenever a rank is that late.
+No fix was built.
+
+**Test.** `test_calls_in_opposite_orders_fail_in_30_s_whatever_the_timeout[60]` in `tests/client/simulation/test_opposite_orders.py` is expected to fail.
