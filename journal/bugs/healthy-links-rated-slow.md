@@ -13,6 +13,9 @@ less than its pace asks, which is the coordinator's sign of a slow link. At that
 | For the estimate to fall | 1, 3, 3 | Some are still named. It was not run on slow links, as the next row showed the flaw |
 | Only for the controllers to hear of a fall to over half | 0, 0, 2 | Uplinks that really had 60% and 85% were never named: senders' reflexes keep their queues short |
 
+**Seen since.** In one such run, all 25 wrong falls came from the shortest window, of three rounds. Their late frames had mostly waited 1 to 5 ms, far longer than a full queue,
+which suggests TCP's repeats. A longer window was not tried: the step has only six rounds, so no slow link would be named in it.
+
 **To try.** The coordinator does not know which of a host's frames were held back by the tree and not by a window. Reports could say so, and `offered` leave those out.
 
 **Test.** `tests/simulated/test_healthy_links.py`, which is expected to fail.

@@ -38,6 +38,7 @@ PARDON_S = 120.0  # though resends still prefer other links for this long
 SUSPECT_S = 0.5  # since the first, too: many paths strike at once when a host stalls
 CONVINCING = 3  # strikes, after which frames that have yet to leave avoid a link too
 MANY_RELAYS = 3  # outside the group and struck, after which its own hosts are tried first
+MOST_DAMAGES = 16  # in a row, which chance does not explain
 CUT_ROUND_TRIPS = 8  # a path that has worked within so many is not left for breaking
 KNOWN_BAD = 4.0  # the penalty of a link that the coordinator calls dead; a struck one's is up to 1
 
@@ -63,6 +64,7 @@ class Record:
 
     failures: int = 0  # timeouts and breaks since a frame last crossed it
     timeouts: int = 0  # of those
+    damages: int = 0  # round trips since then, in which one was damaged
     failed_s: float = -inf  # the latest of those, or of its refusals
     stand_in: int | None = None  # the path chosen then
     budget_s: float = FIRST_BUDGET_S  # of its time, that resends may take before one is answered
@@ -72,6 +74,7 @@ class Record:
     def fail(self, now: float, lost: int) -> None:
         """`lost` is why; Loss.NONE for a timeout."""
         self.failed_s, self.spent_s = now, 0.0
+        self.damages += lost == Loss.DAMAGED
         if lost in (Loss.NONE, Loss.CUT):
             self.failures, self.timeouts = self.failures + 1, self.timeouts + (not lost)
             self.budget_s = max(self.budget_s / 2 if lost else 0, FIRST_BUDGET_S)
@@ -144,7 +147,7 @@ class Repair:
     def _record(self, frame: Frame, now: float) -> Record:
         record = self._records[frame.path]
         if now - frame.path_idle_s > record.failed_s:
-            record.failures, record.timeouts, record.stand_in = 0, 0, None
+            record.failures, record.timeouts, record.damages, record.stand_in = 0, 0, 0, None
         return record
 
     def _after_loss(
@@ -167,7 +170,8 @@ class Repair:
             often = record.failures >= CONVINCING
             left = last.path_idle_s > CUT_ROUND_TRIPS * round_trip_s
             timed_out = min(last.age_s, last.path_idle_s) > round_trip_s + tuning.SILENT_S
-            if cut and ((often and left) or timed_out):
+            if (cut and ((often and left) or timed_out)) or record.damages >= MOST_DAMAGES:
+                record.damages = 0
                 since_s = now - max(min(last.path_idle_s, last.unheard_s), last.age_s)
                 record.stand_in = self._strike(sending, number, last, since_s, slow, now)
         other = self._stand_in(record, number)
