@@ -273,3 +273,27 @@ def test_a_rank_that_died_in_a_reform_lets_no_fewer_than_min_size_make_a_step(de
         stage.kernel.run(3.5)
         stage.kill(1, programs[1])
         assert stage.results([programs[0], programs[2]]) == [None] * 2
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("paused_s", [8, 14.5])
+def test_a_routine_reform_outlasts_a_pause_of_a_host(paused_s):
+    assert reform_beside_a_frozen_host(paused_s) == (0, 1, 2, 3)
+
+
+def test_but_it_does_not_wait_for_long():
+    assert reform_beside_a_frozen_host(1000) == (0, 1, 2)
+
+
+def reform_beside_a_frozen_host(for_s):
+    def work(group):
+        stage.sleep(9)
+        return group.reform().members
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4), timeout_s=600)
+        stage.kernel.run(8.8)
+        for each in programs[3], stage.cluster.agents["h3"]:
+            each.freeze()
+            stage.cluster.world.after(for_s, each.thaw)
+        return stage.results(programs[:1], within_s=21)[0]
