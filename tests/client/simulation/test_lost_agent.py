@@ -275,7 +275,6 @@ def test_a_rank_that_died_in_a_reform_lets_no_fewer_than_min_size_make_a_step(de
         assert stage.results([programs[0], programs[2]]) == [None] * 2
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("paused_s", [8, 14.5])
 def test_a_routine_reform_outlasts_a_pause_of_a_host(paused_s):
     assert reform_beside_a_frozen_host(paused_s) == (0, 1, 2, 3)

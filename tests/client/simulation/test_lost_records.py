@@ -6,7 +6,6 @@ from tests.client.simulation.programs import staged
 from timeweave import CollectiveError
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("is_heard", [True, False], ids=["heard", "unheard"])
 def test_two_generations_with_one_number_are_never_merged(is_heard):
     """Ranks 0 and 1 go on while the others are frozen, and those wake after the restore."""

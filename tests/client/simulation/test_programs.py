@@ -404,9 +404,10 @@ def a_rank_is_slow_to_try_its_reform_again():
         expect(stage.results(stage.launch(work, range(3))), *[(0, 1, 2)] * 3)
 
 
-def an_agent_is_paused_as_a_reform_begins():
+def an_agent_is_paused_as_a_reform_begins(before=nothing):
     def work(group):
         stage.sleep(5)
+        before(group)
         return group.reform().members
 
     with staged(4) as stage:
@@ -414,6 +415,10 @@ def an_agent_is_paused_as_a_reform_begins():
         stage.cluster.world.after(4, agent.freeze)
         stage.cluster.world.after(18, agent.thaw)
         expect(stage.results(programs), *[(0, 1, 2, 3)] * 4)
+
+
+def so_it_is_after_a_failure():
+    an_agent_is_paused_as_a_reform_begins(lambda group: group.abort())
 
 
 def a_group_is_closed_while_an_agent_is_away():
@@ -723,7 +728,11 @@ BUGS = {
         group.Group, "_forget_failures", only_own_failures_are_forgotten
     ),
     a_late_ranks_call_waits_for_a_frozen_root: planting(presence.Reporter, "_tell", nothing),
-    an_agent_is_paused_as_a_reform_begins: planting(joining, "PAUSED_S", 0),
+    an_agent_is_paused_as_a_reform_begins: together(
+        planting(joining, "PAUSED_S", 0),
+        planting(attendance, "PAUSE_S", attendance.HOLDING_LIFE_S),
+    ),
+    so_it_is_after_a_failure: planting(joining, "PAUSED_S", 0),
     a_group_is_closed_while_an_agent_is_away: planting(
         presence.Reporter, "holdings", heirs_hold_the_name
     ),

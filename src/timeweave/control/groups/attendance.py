@@ -13,7 +13,7 @@ from cachetools import TTLCache
 from timeweave.control.groups.blame import cut_off, turn_round
 from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.generations import Record
-from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, Sightings
+from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, PAUSE_S, Sightings
 from timeweave.model.membership import Member
 from timeweave.remote.rendezvous import POLL_S, Join, Seated, launch_name
 
@@ -41,6 +41,22 @@ class Attendance:
 
     def note_forming(self, group: str) -> None:
         self._formed_s[group] = time.monotonic()
+
+    def contradicts(self, record: Record, joins: Sequence[Join]) -> bool:
+        """Whether some ranks are in a generation that the record lacks, as after a restore.
+
+        A reform would then form a second one with that number, or merge the two.
+        """
+        old = record.membership
+        came = {rank for join in joins if record.has_member(join) for rank in join.ranks}
+        if not (came and old.members):
+            return False
+        return bool(came.difference(*(member.ranks for member in old.members))) or any(
+            each.generation > old.generation and came.isdisjoint(each.ranks)
+            for member in old.members
+            if not came.issuperset(member.ranks)
+            for each in self._sightings.holdings(member.host, old.group) or ()
+        )
 
     def awaited(
         self,
@@ -79,7 +95,7 @@ class Attendance:
         near = came.difference(*(join.ranks for join in joins if join.host in far))
         is_small = 2 * len(came) <= old.size or 2 * len(near) < old.size
         dead = self._deaths.agents(self._sightings.host_silent_s)
-        # With no fault known, a host that this leader has yet to hear is probably alive.
+        # With no fault known, a host that is briefly silent, or not yet heard, may be alive.
         is_calm = all(join.departure for join in failed)
         is_new_term = time.monotonic() < self._term_s + HOLDING_LIFE_S
         for member in old.members:
@@ -91,7 +107,8 @@ class Attendance:
                 continue
             if self._deaths.is_restarting(member.host) and member.incarnation not in dead:
                 alive.update(member.ranks)
-            alive.update(set(self._holders(record, member)) - troubled)
+            life_s = PAUSE_S if is_calm else HOLDING_LIFE_S
+            alive.update(set(self._holders(record, member, life_s)) - troubled)
             if is_calm and is_new_term and self._sightings.holdings(member.host, old.group) is None:
                 alive.update(member.ranks)
             if is_new:
@@ -104,11 +121,13 @@ class Attendance:
         since_s = self._held_up_s[key] = self._held_up_s.get(key, now_s)
         return now_s < since_s + UNTOLD_S
 
-    def _holders(self, record: Record, member: Member) -> Iterator[int]:
+    def _holders(
+        self, record: Record, member: Member, life_s: float = HOLDING_LIFE_S
+    ) -> Iterator[int]:
         old = record.membership
         if self._deaths.has_ended(member.incarnation, for_s=0):
             return
-        for each in self._sightings.holdings(member.host, old.group) or ():
+        for each in self._sightings.holdings(member.host, old.group, life_s=life_s) or ():
             if (
                 each.alive
                 and not each.closed

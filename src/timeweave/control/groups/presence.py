@@ -15,6 +15,7 @@ from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 MAX_GROUPS = 1 << 16
 MEMORY_S = 60.0
 HOLDING_LIFE_S = 1.5 * HEARTBEAT_EVERY_S
+PAUSE_S = 20.0  # between two heartbeats, if a pause of 15 s falls there
 
 
 class Sighting(NamedTuple):
@@ -32,7 +33,7 @@ class Sightings:
         )
         self._host_s: TTLCache[str, float] = TTLCache(MAX_GROUPS, MEMORY_S, time.monotonic)
         self._holdings: TTLCache[str, tuple[float, dict[str, list[Holding]]]]  # by host, and when
-        self._holdings = TTLCache(MAX_GROUPS, HOLDING_LIFE_S, time.monotonic)
+        self._holdings = TTLCache(MAX_GROUPS, PAUSE_S, time.monotonic)
 
     def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
         by_group: dict[str, list[Holding]] = {}
@@ -40,10 +41,12 @@ class Sightings:
             by_group.setdefault(each.group, []).append(each)
         self._holdings[host] = time.monotonic(), by_group
 
-    def holdings(self, host: str, group: str, since_s: float = -inf) -> list[Holding] | None:
+    def holdings(
+        self, host: str, group: str, since_s: float = -inf, life_s: float = HOLDING_LIFE_S
+    ) -> list[Holding] | None:
         """The places in a group that this host's agent last listed. None if it has been silent."""
         at_s, holdings = self._holdings.get(host, (-inf, {}))
-        return holdings.get(group, []) if at_s > since_s else None
+        return holdings.get(group, []) if at_s > max(since_s, time.monotonic() - life_s) else None
 
     def seen_in(self, group: str) -> Collection[int]:
         return self._in_group.get(group, {}).keys()

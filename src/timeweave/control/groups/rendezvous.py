@@ -434,8 +434,9 @@ class Rendezvous:
             (first_record(each.join) for each in arrivals if each.join.first_members), None
         )
         generation = record.membership.generation if record else -1
-        own = (e.join for e in arrivals if not (record and record.has_outlived(e.join)))
-        if any(join.generation > generation for join in own):
+        own = [e.join for e in arrivals if not (record and record.has_outlived(e.join))]
+        is_behind = any(join.generation > generation for join in own)
+        if is_behind or (record and self._attendance.contradicts(record, own)):
             # Another leader has decided since the record was read, or the record was lost.
             await self._load(group, meeting)
             meeting.wait(Wait(_NO_RECORD))
