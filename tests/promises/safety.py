@@ -348,12 +348,14 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
     schedule, a newer version that was planned for such a call, or its direct schedule. Only a
     short call runs on that without a label. A call with counts may have outgrown its own, and has
     once it is long and far larger: its ranks' larger buffers hold at most twice what they send.
+    Inside one host, every call is short.
     """
     labelled = {v: it for each in history.all(record.Labelled) for v, it in each.fallbacks.items()}
     planned = {each.version: each.size for each in history.all(record.Fetched) if each.size}
     short = {each.version: each.short_bytes for each in history.all(record.Fetched) if each.size}
     longest_short = max(short.values(), default=0) or inf
     for generation in history.generations.values():
+        crosses_links = any(len(set(join.hosts)) > 1 for join in generation.joins)
         sizes: dict[str, set[tuple[str, int]]] = defaultdict(set)
         borrowed: set[tuple[str, ...]] = set()
         for _, step in sorted(generation.steps.items()):
@@ -375,9 +377,8 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
                 if own[0] == "varying" and versions[0] in planned:
                     mean = fmean(each.called.size for each in step.calls.values())
                     lent = lent or mean > OUTGROWN * planned[versions[0]]
-                    if not says and mean > max(
-                        SIZE_SLACK * planned[versions[0]], 2 * longest_short
-                    ):
+                    most = max(SIZE_SLACK * planned[versions[0]], 2 * longest_short)
+                    if crosses_links and not says and mean > most:
                         yield f"{call}: ran {mean:.0f} B a rank on {versions[0]}, as no fallback"
                 borrowed |= {versions} if says and lent else set()
                 if None not in labels and says != any(labels) and not (says and lent):
