@@ -7,15 +7,18 @@ from tests.docs.pages import PAGES, ROOT, prose
 
 
 def expected_failures(source):
-    """A mark is written out, or made by a function of the same module."""
-    functions = [node for node in ast.parse(source).body if isinstance(node, ast.FunctionDef)]
-    helpers = (each for each in functions if not each.name.startswith("test_"))
-    marks = {"mark.xfail", *(each.name for each in helpers if "mark.xfail" in ast.unparse(each))}
-    return {
-        each.name
-        for each in functions
-        if any(f"{mark}(" in ast.unparse(line) for line in each.decorator_list for mark in marks)
-    }
+    """A mark is written out, or comes from a constant or a function of the same module."""
+    marks, tests = {"xfail"}, {}
+    for node in ast.parse(source).body:
+        if isinstance(node, ast.FunctionDef) and node.name.startswith("test_"):
+            tests[node.name] = " ".join(map(ast.unparse, node.decorator_list))
+        elif isinstance(node, ast.FunctionDef | ast.Assign) and mentions(ast.unparse(node), marks):
+            marks.add(ast.unparse(node.targets[0]) if isinstance(node, ast.Assign) else node.name)
+    return {name for name, decorators in tests.items() if mentions(decorators, marks)}
+
+
+def mentions(code, names):
+    return not names.isdisjoint(re.findall(r"\w+", code))
 
 
 def test_each_known_issue_has_a_test_and_each_such_test_is_listed():
