@@ -16,3 +16,5 @@ Storing it would have cost a write for every rank that closes or reforms.
 
 **Test.** `test_a_rank_that_closed_in_order_is_not_taken_for_dead_after_a_restart`, `..._by_a_later_leader` and `test_nor_is_a_process_that_closed_with_several_ranks`
 in `tests/client/simulation/test_lost_agent.py`.
+
+`test_no_rank_that_closed_in_order_is_taken_for_dead_by_a_later_leader` in `tests/client/simulation/test_open_bugs.py` shows what is left, and is expected to fail.

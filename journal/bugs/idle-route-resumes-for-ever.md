@@ -17,3 +17,5 @@ the deadline of a trouble from before the restart.
 **What is left.** A process with several ranks makes no routes. Nor does a group that cannot resume, since a rank has left it. Such a route still needs a controller until it is used.
 
 **Test.** `test_a_listeners_unused_route_does_not_fail_the_group_after_a_restart` and the next in `tests/client/simulation/test_resuming.py`.
+
+`test_no_unused_route_needs_a_controller_long_after_a_restart` in `tests/client/simulation/test_open_bugs.py` shows what is left, and is expected to fail.

@@ -12,3 +12,5 @@ newcomers, or overwrote the newer state.
 **What is left.** If the ranks that went on are silent meanwhile, the others can still go on alone, since nothing then knows better. They are never merged in silence.
 
 **Test.** `tests/client/simulation/test_lost_records.py`.
+
+`test_ranks_that_were_left_out_do_not_go_on_alone_after_a_restore` in `tests/client/simulation/test_open_bugs.py` shows what is left, and is expected to fail.

@@ -16,6 +16,7 @@ shares once more, with nothing left to apply. No step can count in between.
 newcomers are lost before that reform, or if all are newcomers. `Join` has a field, `shares_again`.
 
 **Test.** `tests/client/simulation/test_sharing.py`. The script that first showed it passes.
+`test_a_late_read_of_counted_is_mended_though_it_is_the_last_step` is expected to fail. An error from `close()` would also end right programs that log `counted` last, so it was not built.
 
 **What cannot be fixed.** Take two programs, with the same fault:
 

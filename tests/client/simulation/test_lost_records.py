@@ -8,6 +8,10 @@ from timeweave import CollectiveError
 
 @pytest.mark.parametrize("is_heard", [True, False], ids=["heard", "unheard"])
 def test_two_generations_with_one_number_are_never_merged(is_heard):
+    assert restore_and_reform(is_heard) == [[(0, 1)]] * 2 + [[] if is_heard else [(2, 3)]] * 2
+
+
+def restore_and_reform(is_heard):
     """Ranks 0 and 1 go on while the others are frozen, and those wake after the restore."""
 
     def work(group):
@@ -34,5 +38,4 @@ def test_two_generations_with_one_number_are_never_merged(is_heard):
         for each in () if is_heard else (*hosts[0], *hosts[1]):
             each.freeze()
             cluster.world.after(60, each.thaw)
-        seen = stage.results(programs)
-        assert seen == [[(0, 1)]] * 2 + [[] if is_heard else [(2, 3)]] * 2
+        return stage.results(programs)

@@ -1,11 +1,13 @@
 """Stories that still go wrong."""
 
 import contextlib
+import gc
+import weakref
 
 import numpy as np
 import pytest
 
-from tests.client.simulation import test_sharing
+from tests.client.simulation import test_lost_records, test_sharing
 from tests.client.simulation.programs import Program, staged
 from tests.simulation.job import Violation, require
 from timeweave import CollectiveError
@@ -63,3 +65,77 @@ def test_the_first_rank_of_a_second_launch_is_not_taken_for_a_replacement():
         stage.kill(2, first[2])
         Program(stage.cluster, lambda _: None, 2, 3, 5, 60)
         require(stage.results(first[:2]) == [(0, 1)] * 2, "it was admitted")
+
+
+@still_open("no call follows that could fail, so there is only a warning")
+def test_a_late_read_of_counted_is_mended_though_it_is_the_last_step():
+    def go_on(group, state, total, outcome):
+        group.broadcast(state)
+        if outcome and outcome.counted:
+            state += total[0], 1
+        group.close()
+        return tuple(state)
+
+    with staged(test_sharing.SIZE) as stage:
+        require(len(set(test_sharing.run(stage, (1,), go_on))) == 1, "the ranks' states differ")
+
+
+@still_open("the restored record is all that anyone who answers knows")
+def test_ranks_that_were_left_out_do_not_go_on_alone_after_a_restore():
+    went_on = test_lost_records.restore_and_reform(is_heard=False)[2]
+    require(not went_on, "a second generation 1 was formed")
+
+
+@still_open("nothing makes the other end of that route, so it needs a controller until it is used")
+@pytest.mark.parametrize("why", ["several ranks", "a rank has left"])
+def test_no_unused_route_needs_a_controller_long_after_a_restart(why):
+    def work(group):
+        if group.rank == 3:
+            return group.close()
+        stage.sleep([1, 90, 1000][group.rank])
+        return bool(group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1)))
+
+    with staged(4) as stage:
+        ranks = [0, 1, (2, 3)] if why == "several ranks" else range(4)
+        programs = [Program(stage.cluster, work, it, 4, i, 600) for i, it in enumerate(ranks)]
+        stage.kernel.run(10)
+        stage.cluster.restart_agent("h2", away_s=1)
+        stage.kernel.run(15)
+        stage.cluster.pause_leader(40)
+        require(stage.results(programs[:2]) == [True] * 2, "the receive failed")
+
+
+@still_open("only an earlier leader, and an agent that is gone, knew that it closed in order")
+@pytest.mark.parametrize("why", ["a subgroup", "a crash"])
+def test_no_rank_that_closed_in_order_is_taken_for_dead_by_a_later_leader(why):
+    def work(whole):
+        group = whole.subgroup(range(3)) if why == "a subgroup" else whole
+        group.barrier()
+        if group.rank == 2:
+            return whole.close()
+        stage.sleep(60 if group.rank else 20)
+        return bool(group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1)))
+
+    with staged(3) as stage:
+        programs, cluster = stage.launch(work, range(3), timeout_s=600), stage.cluster
+        stage.kernel.run(3)
+        cluster.agents["h2"].die() if why == "a crash" else cluster.restart_agent("h2", away_s=1)
+        stage.kernel.run(3)
+        cluster.kill_leader()
+        require(stage.results(programs[:2]) == [True] * 2, "the receive failed")
+
+
+@still_open("it stays a hazard for a later call, and so keeps the array")
+def test_a_closed_subgroups_failed_call_keeps_no_array_that_the_program_has_dropped():
+    def work(group):
+        with group.subgroup([group.rank, 1]) as part:
+            array = np.ones(1)
+            part.start.all_reduce(array, array)
+            part.abort()
+        array = weakref.ref(array)
+        stage.sleep(60)
+        gc.collect()
+        return array() is None
+
+    with staged(2) as stage:
+        require(stage.results(stage.launch(work, range(2)))[0], "the array is kept")
