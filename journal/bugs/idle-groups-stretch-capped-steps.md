@@ -14,4 +14,4 @@ Each group now has its own debt. And steps of tiny blocks passed the ceiling by 
 
 **Cost.** Idle groups can still stretch a shorter step to a few rounds, about 40 ms.
 
-**Tests.** The last four in `tests/simulated/test_ceilings.py`.
+**Tests.** The last five in `tests/simulated/test_ceilings.py`.

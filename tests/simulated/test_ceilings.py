@@ -8,6 +8,7 @@ import pytest
 
 from benchmarks import clusters
 from benchmarks.simulated import Scene, simulate
+from tests.simulation.job import Violation, require
 from timeweave.control.groups.coordinators import Coordinators
 from timeweave.model.groups_file import GroupsEntry, mix_of
 from timeweave.model.topology import Host, Link, Switch, Topology
@@ -61,16 +62,16 @@ def test_so_do_the_short_steps_of_many_groups():
     assert 0.7 < rate / (STAR.ceiling[6] / SLOWDOWN) < 1.15
 
 
-def share_of_ceiling(calls):
+def share_of_ceiling(calls, slowdown=SLOWDOWN):
     ends_s, carried = [], []
 
     def note(step, simulation):
         ends_s.append(simulation.network.now)
         carried.append(simulation.network.wires["bytes"][6:8].copy())
 
-    assert simulate(Scene(calls, 6, slowdown=SLOWDOWN, gap_s=0, call_spread_s=0), note).ok
+    assert simulate(Scene(calls, 6, slowdown=slowdown, gap_s=0, call_spread_s=0), note).ok
     rate = np.sum(carried[2:], axis=0).max() / (ends_s[-1] - ends_s[1])
-    return rate / (STAR.ceiling[6] / SLOWDOWN)
+    return rate / (STAR.ceiling[6] / slowdown)
 
 
 def groups(count, size):
@@ -82,6 +83,12 @@ def groups(count, size):
 @pytest.mark.parametrize(("count", "size"), [(3, 192 << 10), (24, 32 << 10)])
 def test_busy_groups_on_the_same_hosts_fill_a_ceiling_and_keep_to_it(count, size):
     assert 0.8 < share_of_ceiling(groups(count, size)) < 1.15
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="no step is paced to over 10 s")
+def test_so_do_busy_groups_that_need_over_ten_seconds_together():
+    share = share_of_ceiling(groups(24, 96 << 10), 12000)
+    require(share < 1.15, f"they took {share:.2f} of the ceiling")
 
 
 def test_steps_that_are_mostly_headers_and_votes_keep_to_it():
