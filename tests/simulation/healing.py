@@ -63,8 +63,8 @@ class LongCall(TimedJob):
 
         self.network.at(self.began_s + after_s, partial(turn, 0))
 
-    def errors(self) -> list[tuple[float, str]]:
-        failed = self.run(self.began_s + 400)
+    def errors(self, within_s: float = 400) -> list[tuple[float, str]]:
+        failed = self.run(self.began_s + within_s)
         require(not self.running, "a rank hangs")
         return sorted((client.failed_s - self.began_s, client.failure) for client in failed)
 
@@ -72,7 +72,7 @@ class LongCall(TimedJob):
 def pause_in_a_slowed_step(job: LongCall, random: Random, planned_s: float) -> str:
     """The step keeps to its limit, even if the pause holds up all of it."""
     for_s = random.uniform(1, 14.5)
-    longest_s = min(0.7 * step_limit_s(planned_s) - for_s, 10 * planned_s, 50)
+    longest_s = min(0.7 * step_limit_s(planned_s) - for_s, 50)
     factor, at_s = planned_s / random.uniform(planned_s, longest_s), random.uniform(0, 32)
     job.at(0, slow_down, random.randrange(HOSTS), factor)
     job.pause(paused := random.randrange(HOSTS), at_s, for_s)

@@ -7,9 +7,11 @@ from functools import partial
 
 import pytest
 
+from tests.simulation.crawling import run_crawling
 from tests.simulation.healing import LongCall, crawl, run_healing
-from tests.simulation.job import Version
-from tests.simulation.test_deadlines import slow_down
+from tests.simulation.job import Job, Version
+from tests.simulation.test_deadlines import drop_large_packets, slow_down
+from tests.simulation.test_promises import finish, star, start
 from timeweave.plan.api import plan
 from timeweave.protocol.exchange.step import Step
 
@@ -60,9 +62,9 @@ def test_a_new_plan_that_allows_for_a_slow_link_does_not_lift_the_limit():
         lambda: job.clients[0].group and job.clients[0].group.root.round.own_planned_s,
     )
     job.network.run(job.network.now + 1)
-    step = job.clients[0].group.root.round
+    step, pace = (group := job.clients[0].group).root.round, group.context.carried.pace
     job.network.close()
-    assert step.planned_s < 2 < 20 < step.own_planned_s
+    assert pace.planned_s < 2 < 20 < step.own_planned_s
 
 
 @pytest.mark.parametrize("slowed", [0, 2])
@@ -114,12 +116,47 @@ def test_a_connection_that_starves_in_a_spared_step_has_its_turn(monkeypatch):
     assert not job.errors() and job.network.now > job.began_s + 40
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="news of its second step is slow")
 def test_a_call_of_two_steps_behind_a_crawling_port_fails_in_time():
     for seed, slowed, factor, at_s in (9, 2, 0.018, 3), (3, 2, 0.02, 3), (1, 0, 0.012, 3.1):
         job = LongCall(3, seed, steps=2, queue_kib=256)
         job.at(at_s, slow_down, slowed, factor)
         assert all(after_s < at_s + 30 for after_s, _ in job.errors())
+
+
+@pytest.mark.parametrize("seed", [0, 27, 28, 53, 78, 85, 216, 246])
+def test_so_does_one_behind_a_port_that_crawls_one_way_unless_it_can_finish(seed):
+    run_crawling(seed)
+
+
+def test_a_rerun_is_not_judged_by_a_host_that_is_due_little(monkeypatch):
+    """Its one small frame has its turn last."""
+    job, real = LongCall(1), Step.progress.fget
+
+    def is_quiet(step):
+        return step is job.clients[4].group.member.step
+
+    due = property(lambda step: 1000 if is_quiet(step) else 1 << 20)
+    monkeypatch.setattr(Step, "due_bytes", due, raising=False)
+    monkeypatch.setattr(Step, "progress", property(lambda step: real(step) * (not is_quiet(step))))
+    job.at(0, slow_down, 2, 0.08)
+    job.restart(1, job.began_s + 8, 1)
+    assert not job.errors()
+
+
+def test_calls_that_share_a_port_have_its_time_between_them():
+    first = start(star(3), "all-to-all", 190_000)  # planned for 1.6 s
+    jobs = [first, *(Job(first.network, 1, first._shape, group=f"world/0.{n}") for n in range(25))]
+    assert not any(error for job in jobs for error in finish(job))
+    assert first.network.now > 38
+
+
+def test_nor_does_their_slow_pace_hide_a_host_that_frames_do_not_reach():
+    first = start(star(4), "all-to-all", 800_000)  # planned for 10 s
+    network = first.network
+    jobs = [first, *(Job(network, 1, first._shape, group=f"world/0.{n}") for n in range(4))]
+    network.at(10, partial(drop_large_packets, first, 3))
+    assert all(error for job in jobs for error in finish(job))
+    assert network.now < 40
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like slow links")

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from tests.simulation.healing import LongCall
 from tests.simulation.job import Job
 from tests.simulation.test_deadlines import FAULT_S as STEPPING_S
 from tests.simulation.test_deadlines import (
@@ -38,7 +39,6 @@ def test_no_story_of_stalls_and_restarts_breaks_the_thirty_seconds(seed):
     run_timed(seed)
 
 
-@pytest.mark.xfail(strict=True, reason="its port hides a host as a pause would, so it is spared")
 def test_nor_does_one_whose_rerun_starves_behind_a_crawling_port():
     run_timed(9180)
 
@@ -162,13 +162,46 @@ def test_they_may_last_27_seconds_in_all(first, second, offset_s, for_s, then_s)
     assert not job.run(FAULT_S + 60)
 
 
-@pytest.mark.xfail(strict=True, reason="a root that is cut off counts that as the member's silence")
-def test_two_short_cuts_that_overlap_cost_only_time_too():
+def errors_of_two_cuts(first: int, second: int, then_s: float, for_s: float) -> list[str]:
     job = TimedJob()
-    for index, from_s in (0, FAULT_S), (2, FAULT_S + 11):
+    for index, from_s in (first, FAULT_S), (second, FAULT_S + then_s):
         job.network.at(from_s, partial(cut_off, job, index))
-        job.network.at(from_s + 12, partial(slow_down, job, index, 1))
-    assert not [client.failure for client in job.run(FAULT_S + 60)]
+        job.network.at(from_s + for_s, partial(slow_down, job, index, 1))
+    return [client.failure for client in job.run(FAULT_S + 60)]
+
+
+def test_two_members_short_cuts_that_overlap_cost_only_time():
+    assert not errors_of_two_cuts(3, 2, 11, 12)
+
+
+@pytest.mark.parametrize(("first", "second"), [(0, 2), (2, 0)])
+def test_so_do_shorter_ones_of_a_member_and_the_root(first, second):
+    assert not errors_of_two_cuts(first, second, 10, 11)
+
+
+@pytest.mark.xfail(strict=True, reason="the member takes both cuts for one silence of the root")
+@pytest.mark.parametrize(("first", "second"), [(0, 2), (2, 0)])
+def test_two_short_cuts_that_overlap_cost_only_time_too(first, second):
+    assert not errors_of_two_cuts(first, second, 11, 12)
+
+
+def test_a_host_that_is_lost_while_the_root_is_cut_off_is_named_in_time():
+    job = TimedJob()
+    job.network.at(FAULT_S, partial(freeze_host, job, 2))
+    job.network.at(FAULT_S, partial(cut_off, job, 0))
+    job.network.at(FAULT_S + 14, partial(slow_down, job, 0, 1))
+    assert last_failure_s(job) < 29
+    assert all("h2" in job.clients[i].failure for i in (0, 1, 3, 4))
+
+
+@pytest.mark.parametrize("at_s", [0.05, 0.3, 0.8])
+@pytest.mark.parametrize("then_s", [14.9, 17.9])
+def test_a_root_that_pauses_later_does_not_hide_the_host_that_froze(at_s, then_s):
+    job = LongCall(1)
+    job.at(at_s, freeze_host, 3)
+    job.pause(0, at_s + then_s, 40)
+    job.errors()
+    assert all("h3" in job.clients[i].failure for i in (1, 2, 4))
 
 
 @pytest.mark.xfail(strict=True, reason="until they end, they look like two hosts that are gone")

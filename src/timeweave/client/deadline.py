@@ -30,6 +30,7 @@ class Deadline:
         self.called_s = 0.0  # when the call became the first
         self.trouble = ""  # as the agent last described it
         self._slow_since_s, self._planned_s = inf, 0.0  # likewise
+        self._was_doubted = False  # at any restart
         self._moved = False  # all have made the call
         self._doubted = False  # a trouble from before a restart has yet to be denied
         self._looked_s = self._ended_s = self._well_s = 0.0
@@ -37,7 +38,7 @@ class Deadline:
     def note_commit(self) -> None:
         self.left_s, self.trouble, self.called_s, self._doubted = inf, "", self._now(), False
         self._slow_since_s, self._planned_s, self._moved = inf, 0.0, False
-        self._well_s = self._ended_s
+        self._well_s, self._was_doubted = self._ended_s, False
 
     def note_beat(self, beat: ipc.Beat) -> bool:
         """True if the time is up."""
@@ -65,6 +66,7 @@ class Deadline:
         troubled_s = max(CLIENT_GIVES_UP_S - self.left_s, untold_s)
         self._well_s = now_s - troubled_s
         self._doubted = bool(self.trouble)
+        self._was_doubted |= self._doubted
         self._slow_since_s = min(self._slow_since_s, self._well_s) if has_calls else inf
         self._moved |= moving
         if self._moved:  # so no rank has been late yet
@@ -92,7 +94,7 @@ class Deadline:
         is_in_time = 0 <= now_s - self._slow_since_s < SPARED_S - (not self._doubted)
         troubled = self._doubted and self._moved and is_in_time
         # A slow link can hide a host.
-        away_s = now_s - min(self._well_s, self._slow_since_s if is_in_time else inf)
+        away_s = now_s - min(self._well_s, self._slow_since_s if troubled else inf)
         unwatched_s = away_s if self._doubted or not contact_s else min(away_s, now_s - contact_s)
         spent_s = min(unwatched_s, now_s - self._well_s)
         self.left_s = max(CLIENT_GIVES_UP_S - spent_s, RESUMED_CHANCE_S) if has_calls else inf
@@ -100,7 +102,13 @@ class Deadline:
         if self._moved or not has_calls:
             self.called_s = now_s
         slow_s = max(now_s - self._slow_since_s, 0.0)
-        call = now_s - self.called_s, self._moved, self._planned_s, slow_s, troubled
+        call = (
+            now_s - self.called_s,
+            self._moved,
+            self._planned_s,
+            slow_s,
+            self._was_doubted and self._moved,
+        )
         return Clocks(unwatched_s, restarted, away_s, *call)
 
     def _spend(self) -> None:

@@ -18,4 +18,4 @@ class Clocks(msgspec.Struct, frozen=True):
     moving: bool = False  # its step was under way
     planned_s: Age = 0.0  # for that step at first, if it is known
     slow_s: Age = 0.0  # since the links were known to be fast enough for that
-    troubled: bool = False  # the step had a trouble, which only moving well will end
+    troubled: bool = False  # that step had a trouble as a restart came

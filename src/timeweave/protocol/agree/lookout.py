@@ -8,9 +8,9 @@ from math import inf
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.callers import Callers
 from timeweave.protocol.agree.context import Context
-from timeweave.protocol.agree.messages import Absence, Verdict
-from timeweave.protocol.agree.reasons import late_ranks, name_slow_links
-from timeweave.protocol.agree.trickle import is_out_of_time, is_slow
+from timeweave.protocol.agree.messages import Absence, Orders, Verdict
+from timeweave.protocol.agree.reasons import late_ranks, name_slow_links, too_slow
+from timeweave.protocol.agree.trickle import is_out_of_time
 from timeweave.protocol.agree.uplink import Uplink
 from timeweave.protocol.calls import abridge
 from timeweave.protocol.exchange.exchange import Exchange
@@ -38,8 +38,9 @@ class Lookout:
         self._all_called: bool | None = None  # False until the clients have been told so
         self.step: AnyStep | None = None  # while every host is known to run it
         self.moving_s = 0.0  # since when
-        self._moved: tuple[float, float] | None = None  # the same for its call, and its plan
-        self._last_look_s = inf  # as the root has last said
+        self._date_s = inf  # of its call
+        self._has_moved = False  # that call
+        self._is_spared, self._last_look_s = False, inf  # as the root has last said
         self.trouble: Trouble | None = None  # found here
         self._root_trouble = root_trouble
         self._summoned_s = -inf
@@ -52,21 +53,29 @@ class Lookout:
             return False
         self.called_s = min(self._context.now(), self._context.carried.called_s)
         self._number = number
+        self._date_s = min(self._date_s, self.called_s, self._context.carried.date_s)
+        self._is_spared = self._context.now() > self._date_s + limits.SPARED_S
         self._watch.ensure(limits.WATCH_S)
         return True
 
     def note_moving(self, step: AnyStep, now: float) -> None:
-        self.step, self.moving_s = step, now
-        self._moved = self._moved or (min(now, self._context.carried.slow_since_s), step.planned_s)
+        self.step, self.moving_s, self._has_moved = step, now, True
 
     def close_call(self, leads: bool = False) -> None:
         """`leads` says that the call has another step."""
-        self._moved = self._moved if leads else None
+        if not leads:
+            self._date_s, self._has_moved, self._is_spared = inf, False, False
         self.called_s = self.step = self.trouble = self._all_called = None
         self._last_look_s = inf
 
-    def expect_last_look(self, after_s: float | None) -> None:
-        self._last_look_s = inf if after_s is None else self._context.now() + after_s
+    def note_answer(self, orders: Orders) -> None:
+        """It may have waited in a queue, so its times count from the question."""
+        if self.called_s is None or (asked_s := self._uplink.questions.get(orders.answers)) is None:
+            return
+        if orders.slow_s or not self._has_moved:
+            self._date_s = max(self._date_s, asked_s - orders.slow_s)
+        self._is_spared = orders.spared
+        self._last_look_s = self._date_s + (orders.last_look_s or inf)
 
     def note_all_called(self) -> None:
         self._all_called = bool(self._all_called)
@@ -102,9 +111,7 @@ class Lookout:
             self.trouble = self._deaf_peers(now)
         if bool(known) != bool(self.trouble):
             uplink.insist()
-        own = self.trouble
-        if own and self._was_slow(own.since_s):
-            own = None  # only the root can tell whether it merely starves
+        own = None if self._is_spared else self.trouble  # else it may only starve
         trouble = worst([own, self.jam(now, uplink.root), self._root_trouble()])
         silence = self._root_silence(now)
         if self.called_s is not None and not attentive:
@@ -126,28 +133,26 @@ class Lookout:
         since_s = trouble.earliest_s if trouble else self._uplink.heard_s
         carried = self._context.carried
         left_s = min(since_s, carried.unproven_since_s(now)) + limits.CLIENT_GIVES_UP_S - now
-        is_late = self.step and is_slow(now - self.moving_s, self.step.planned_s)
-        slow_s = now - min(carried.slow_since_s, self.moving_s if is_late else now)
+        if self._last_look_s - limits.SILENCE_S < now < self._last_look_s:  # it may stall by then
+            last_s = self._last_look_s + limits.CLIENT_GIVES_UP_S - limits.LAST_LOOK_S
+            left_s = min(left_s, max(last_s - now, limits.LAST_SILENCE_S))
+        slow_s = now - min(self._date_s if self._has_moved else carried.date_s, now)
         for client in self._callers.waiting:
-            client.beat(left_s, trouble.reason if trouble else "", slow_s, carried.planned_s)
-
-    def _was_slow(self, at_s: float) -> bool:
-        return self._moved is not None and is_slow(at_s - self._moved[0], self._moved[1])
+            client.beat(left_s, trouble.reason if trouble else "", slow_s, carried.pace.planned_s)
 
     def jam(self, now: float, peer: Peer | None) -> Trouble | None:
-        """Behind so long a queue no verdict comes in time, so each end keeps this deadline itself.
-
-        A queue that builds up in a call that was slow already would only fail it late.
-        """
-        if not peer or not self._moved or peer.jammed_s == inf:
+        """Behind so long a queue no verdict comes in time, so each end keeps its own deadline."""
+        date_s = self._date_s
+        if not peer or self.called_s is None or self._is_spared:
             return None
-        since_s = max(peer.jammed_s, self._moved[0])
-        if self._was_slow(since_s) or not self._was_slow(now):
+        if peer.jammed_s > date_s + limits.SPARED_S - limits.TRIAL_S:
             return None
+        if not self._has_moved or date_s < self.moving_s + timing.HEARTBEAT_S:
+            date_s = min(date_s, max(peer.jammed_s, self.called_s))
         links = name_slow_links(self._exchange.slow_links() or peer.search.describe())
         ends = f"{self._context.site.host} and {peer.agent[0]}"
         reason = f"too slow: messages between hosts {ends} wait in a long queue; {links}"
-        return Trouble(since_s, limits.DEAF_S, reason, (), timing.HEARTBEAT_S)
+        return Trouble(date_s, limits.DEAF_S, reason, (), timing.MOST_SLACK_S)
 
     def _root_silence(self, now: float) -> Trouble | None:
         root, heard_s = self._uplink.root, self._uplink.heard_s
@@ -160,10 +165,10 @@ class Lookout:
 
     def _is_root_lost(self, now: float, silence: Trouble) -> bool:
         """What came while this agent stood still proves little, but is worth waiting for."""
-        if self._context.clock.woke_s < silence.since_s:
-            return now > silence.due_s
-        latest_s = silence.earliest_s + limits.MEMBER_GIVES_UP_S
-        return now > min(self._uplink.arrived_s + silence.limit_s, latest_s)
+        due_s = silence.due_s
+        if self._context.clock.woke_s >= silence.since_s:
+            due_s = self._uplink.arrived_s + silence.limit_s
+        return now > min(due_s, silence.earliest_s + limits.MEMBER_GIVES_UP_S)
 
     def _overdue(
         self, now: float, trouble: Trouble | None, silence: Trouble | None
@@ -181,11 +186,10 @@ class Lookout:
             return None
         step, last_look_s = self.step, self._last_look_s
         if step and uplink.root and is_out_of_time(now, last_look_s, uplink.root, uplink.arrived_s):
-            return Verdict(
-                f"too slow: after {now - last_look_s + limits.LAST_LOOK_S:.0f} s of a step planned "
-                f"for {step.planned_s:.2g} s, {roster.name(0)} had also fallen silent",
-                root,
-            )
+            silent = f"{roster.name(0)} had also fallen silent"
+            if trouble:
+                return Verdict(f"{trouble.reason}; {silent}", root)
+            return Verdict(too_slow(now - self.moving_s, step.planned_s, silent), root)
         # A trouble from before the call may be over, which the root is about to say.
         lasted = trouble and now > trouble.earliest_s + limits.MEMBER_GIVES_UP_S
         if trouble and lasted and now > self.called_s + timing.WAKING_S:

@@ -103,6 +103,7 @@ class Member:
         self._call: HostCall | None = None  # from PLANNING on
         self._preparing = False  # its tables are being made, so the root must not yet let all go
         self.step: AnyStep | None = None  # from RUNNING on
+        self._begun_s = 0.0
         self._vote: Vote | None = None  # from HELD on, and still when ENDED
         self._confirmed = False  # likewise
         self._fallback = False  # as the clients have been told, from HELD on
@@ -288,7 +289,7 @@ class Member:
             elif orders.audit:
                 self._audit()
             if orders.answers:
-                self.lookout.expect_last_look(orders.last_look_s)
+                self.lookout.note_answer(orders)
             if orders.wants_load and self.step:
                 self._uplink.post(self._status(with_load=True))
 
@@ -345,6 +346,7 @@ class Member:
                 self._fail_step(error)
                 return
         self.state, self.step, self.history[-1].version = RUNNING, step, origin(version)
+        self._begun_s = self._now()
         self._uplink.expect(step.planned_s)
         if step.whole:
             self._on_whole()
@@ -552,7 +554,8 @@ class Member:
         elif called and call:
             called.uneven = call.counts is not None or bool(call.tokens)
         if called and step:
-            called.brief, called.planned_s = step.brief, step.planned_s
+            called.brief, called.planned_s, called.crowd = step.brief, step.planned_s, step.crowd
+            called.due_bytes, called.age_s = step.due_bytes, now - self._begun_s
             called.progress, called.load = step.progress, step.load if with_load else None
         since_s = self.lookout.called_s
         return Status(

@@ -46,9 +46,12 @@ class Call(Datagram):
     balance: int  # the hosts' balances add up to 0 when all pairs' counts agree
     brief: bool = False  # it runs to its end without the root's go-ahead
     planned_s: float = 0.0
-    progress: float = 0.0
+    progress: float = 0.0  # in receiving its `due_bytes`
     uneven: bool = False  # it has counts or tokens, so no host alone can tell how long it takes
     load: bytes | None = None  # this host's part of each link's bytes, if the root wants it
+    due_bytes: int | None = None  # until it has begun
+    age_s: float = 0.0  # since it began
+    crowd: int = 1  # long steps, of any group, that share the host's links
 
 
 class Vote(Datagram, tag=0):
@@ -127,8 +130,10 @@ class Orders(Datagram, tag=3):
     reminder: Reminder = Reminder.NONE
     all_called: bool = False  # the next step, though it may wait for its schedule
     outgrown: bool = False  # `committed` was too long for its version, and is labelled a fallback
-    wants_load: bool = False  # these two only in an answer
-    last_look_s: float | None = None  # until `limits.LAST_LOOK_S`, if the call is slowed by then
+    wants_load: bool = False  # the rest only in an answer
+    slow_s: float = 0.0  # since the call's date
+    spared: bool = False
+    last_look_s: float | None = None  # from that date, until a short silence fails it
 
 
 class Counts(Datagram, tag=4):

@@ -14,6 +14,10 @@ def name_slow_links(links: list[str]) -> str:
     return f"slow or cut links: {abridge(links) or 'none found'}"
 
 
+def too_slow(moved_s: float, planned_s: float, cause: str) -> str:
+    return f"too slow: after {moved_s:.0f} s of a step planned for {planned_s:.2g} s, {cause}"
+
+
 def lost_ranks(roster: Roster, position: int, ids: Iterable[int], since_s: float) -> Trouble:
     """The processes of these launch ids are frozen or gone, though their agent is well."""
     member = roster.membership.members[position]

@@ -45,6 +45,7 @@ class Roll:
         self._deaf: dict[int, Trouble | None] = {}  # these two as each last told, in this step
         self._gone: dict[int, Trouble | None] = {}
         self._roll_call: dict[int, float] | None = None  # when each first answered it
+        self._cut_off_s = -inf  # when it last heard fewer than half of the hosts
         self._late: set[int] = set()  # those that have answered it twice
 
     def note(self, status: Status, arrived_s: float, step: int) -> bool:
@@ -250,15 +251,19 @@ class Roll:
         # Hosts that are lost together were last heard a heartbeat or so apart.
         before_s = min(since_s + timing.WARN_S, now - timing.WARN_S)
         silent = [position for position, peer in peers.items() if peer.heard_s <= before_s]
+        if 2 * sum(p.heard_s < now - timing.WARN_S for p in peers.values()) > len(peers) + 1:
+            self._cut_off_s = now
         names, for_s = self._name(silent), limits.SILENCE_S
         reason = f"{names} gave no sign of life for {for_s:.0f} s: dead, frozen or cut off"
+        lag_s = max(map(self._lag_s, silent))
         if 2 * len(silent) > len(self._roster.hosts):  # which is far likelier to be its own fault
             reason = (
                 f"{self._roster.name(0)} was cut off from most of the group for {for_s:.0f} s: "
                 f"it heard nothing from {names}"
             )
+        elif self._cut_off_s > since_s:  # so it could not have heard them then
+            for_s = min(for_s + self._cut_off_s - since_s, limits.ROOT_GIVES_UP_S - lag_s)
         way = abridge(peers[silent[0]].search.describe())
-        lag_s = max(map(self._lag_s, silent))
         if self._context.clock.woke_s > since_s:
             # What came while this agent stood still proves little, but is worth waiting for.
             later_s = min(peers[i].arrived_s for i in silent) - since_s

@@ -198,8 +198,10 @@ class Root:
                 return
         new, step.calls[status.source] = status.source not in step.calls, status.call
         step.own_planned_s = max(step.own_planned_s, status.call.planned_s)
+        step.crowd = max(step.crowd, status.call.crowd)
         if new:
-            step.stage_s = now
+            step.last_call_s = max(step.last_call_s, now - status.call.age_s)
+            step.stage_s, step.unheard_s = now, now - step.last_call_s
         if new and not status.call.brief:
             self._reminders.await_rest(now)
         if new and step.all_called:
@@ -287,7 +289,8 @@ class Root:
         at_once = need_no_confirming(votes, len(self._everyone))
         self._committed, self.round = step.number, Round(self._roster, step.number + 1)
         self._confirmations = Confirmations(self._roster)
-        self._context.carried.note_step(step, self._member.leads, self._now())
+        carried = self._context.carried
+        carried.pace = carried.pace.after(self._member.leads, self._now())
         # Rule 7. Some host has then kept its vote from the others, so they wait for orders.
         whole = len(votes) == len(self._everyone) and not all(vote.shared for vote in votes)
         self._outgrown = whole and self._member.is_outgrown_by(step.voted_size)
@@ -371,10 +374,12 @@ class Root:
     ) -> None:
         orders, table = self.orders(answers), None if self._verdict else self.versions.table
         orders.reminder, positions = reminder, list(positions)
-        if answers and (step := self.round).stage is Stage.MOVING:
-            now, last_look_s = self._now(), step.last_look_s
+        if answers:
+            now, step, pace = self._now(), self.round, self._context.carried.pace
             orders.wants_load = step.wants_load(positions[0], now)
-            orders.last_look_s = last_look_s - now if last_look_s < inf else None
+            orders.slow_s, orders.spared = max(now - pace.date_s, 0.0), pace.is_spared
+            if (last_look_s := pace.last_look_s(step)) < inf:
+                orders.last_look_s = last_look_s
         self.roll.send(positions, orders, table)
         if 0 in positions:
             orders.table = table

@@ -11,15 +11,11 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from enum import Enum
-from math import inf
 
-from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Call, Vote
-from timeweave.protocol.agree.reasons import name_slow_links
-from timeweave.protocol.agree.trickle import Trickle, step_limit_s
+from timeweave.protocol.agree.reasons import name_slow_links, too_slow
 from timeweave.protocol.calls import VARYING_KEY, Roster, abridge, mismatch, signature_with_counts
 from timeweave.protocol.liveness import timing
-from timeweave.protocol.liveness.trouble import Trouble
 
 
 class Stage(Enum):
@@ -30,15 +26,16 @@ class Round:
     stage = Stage.CALLING
     stage_s = 0.0  # when it began, or when the latest call came
     first_call_s: float | None = None  # only once a member has had to wait
+    last_call_s = float("-inf")  # when the latest call was made
+    unheard_s = 0.0  # and how long it then took to be heard
     planning_s = 0.0  # for which it had no schedule
     summoned_s = float("-inf")
     shared = False  # the root's own vote has gone to the witnesses
     doomed = False  # it can never commit
     _counted = ""  # the signature of the first call with counts
     own_planned_s = 0.0  # the longest of the hosts' own estimates
+    crowd = 1  # the most steps that have run at once on any of its hosts
     real_planned_s: float | None = None  # by all hosts' loads, once a slow step has them
-    first_planned_s = inf  # before a restart, if the links have been suspect since
-    trickle: Trickle | None = None  # once it has been looked at while it moves
 
     def __init__(self, roster: Roster, number: int) -> None:
         self._roster, self.number = roster, number
@@ -99,7 +96,11 @@ class Round:
 
     @property
     def planned_s(self) -> float:
-        return min(self.real_planned_s or self.own_planned_s, self.first_planned_s)
+        return (self.real_planned_s or self.own_planned_s) * self.crowd
+
+    @property
+    def is_plan_a_guess(self) -> bool:
+        return self.real_planned_s is None and any(call.uneven for call in self.calls.values())
 
     def wants_load(self, position: int, now: float) -> bool:
         """Only a step that takes long has any use for its limit."""
@@ -107,55 +108,23 @@ class Round:
         return slow and self.calls[position].uneven and position not in self.loads
 
     @property
-    def last_look_s(self) -> float:
-        """When the step's 30 s are nearly over, if it has no time to spare for a pause then."""
-        if self.stage is not Stage.MOVING:
-            return inf
-        last_look_s, planned_s = self.stage_s + limits.LAST_LOOK_S, self.planned_s
-        if step_limit_s(planned_s) < limits.LAST_LOOKS_END_S:
-            return last_look_s
-        slowed = limits.SLOWED_RATIO * planned_s < limits.LAST_LOOK_S
-        is_tight = slowed and self.trickle and self.trickle.is_tight
-        return last_look_s - limits.LAST_SLACK_S if is_tight else inf
+    def _waiting(self) -> list[int]:
+        return sorted(self.calls.keys() - self.votes.keys())
 
     @property
-    def crawled_s(self) -> float:
-        return self.trickle.crawled_s if self.trickle else -inf
+    def left(self) -> float:
+        """The share of the step, as the hosts last said."""
+        return sum(max(1 - self.calls[i].progress, 1e-6) for i in self._waiting) / len(self.calls)
 
-    def is_fast_everywhere(self, now: float) -> bool:
-        """Whether every host has had its data about as fast as planned, as far as it has said."""
-        if self.stage is not Stage.MOVING or not self.planned_s:
-            return False
-        least = max(now - self.stage_s, timing.HEARTBEAT_S) / limits.SLOWED_RATIO / self.planned_s
-        return all(call.progress >= least for call in self.calls.values())
+    @property
+    def least_progress(self) -> float:
+        """Of the hosts that are due much. One that is due little may be waiting for its turn."""
+        much = sum(call.due_bytes or 0 for call in self.calls.values()) / len(self.calls) / 2
+        calls = (self.calls[i] for i in self._waiting)
+        needy = (call for call in calls if call.due_bytes is None or call.due_bytes >= much)
+        return min((call.progress for call in needy), default=1.0)
 
-    def out_of_time(self, now: float, silent: int) -> str:
-        moved_s = now - self.stage_s
-        return (
-            f"too slow: after {moved_s:.0f} s of a step planned for {self.planned_s:.2g} s, "
-            f"{self._roster.name(silent)} had also fallen silent"
-        )
-
-    def trickling(
-        self, now: float, heard_s: float, telling_s: float, slow_links: list[str], spared: bool
-    ) -> Trouble | None:
-        """`heard_s` is when every host last was, and `telling_s` how long a verdict would take."""
-        if self.stage is not Stage.MOVING:
-            return None
-        trickle = self.trickle = self.trickle or Trickle(self.stage_s)
-        waiting = sorted(self.calls.keys() - self.votes.keys())
-        left = sum(max(1 - self.calls[i].progress, 1e-6) for i in waiting) / len(self.calls)
-        planned_s = self.planned_s
-        trickle.share = limits.RERUN_SHARE if self.first_planned_s < inf else 1.0
-        trickle.note((now, left), heard_s, telling_s > limits.QUEUED_S, planned_s, spared)
-        if self.first_planned_s < inf and not spared:
-            trickle.note_slowest(min(call.progress for call in self.calls.values()), planned_s)
-        if trickle.moved_s(since_s := trickle.since_s) < timing.WARN_S:
-            return None
-        due_s = max(since_s + limits.TRICKLE_S - telling_s, now)
-        reason = (
-            f"too slow: after {due_s - self.stage_s:.0f} s of a step "
-            f"planned for {planned_s:.2g} s, {abridge([self._roster.hosts[i] for i in waiting])} "
-            f"still lacked data; {name_slow_links(slow_links)}"
-        )
-        return Trouble(since_s, limits.TRICKLE_S, reason, (), since_s - self.stage_s)
+    def too_slow(self, now: float, planned_s: float, slow_links: list[str]) -> str:
+        hosts = abridge([self._roster.hosts[i] for i in self._waiting])
+        cause = f"{hosts} still lacked data; {name_slow_links(slow_links)}"
+        return too_slow(now - self.stage_s, planned_s, cause)

@@ -1,10 +1,6 @@
 """Tells a step that has slowed down and will finish from one that only trickles.
 
-A step trickles since time t if, at its mean rate since t, it would end after its limit. It fails
-once that has been so for TRICKLE_S, which is at most that long after it slowed. A slowed step that
-gets past that moment could only fail late, so it is *spared*: it has many times its limit, and as
-long as it moves, a connection that starves will have its turn.
-
+A step trickles since time t if, at its mean rate since t, it would end after its limit.
 A pause says nothing of the links, so each rate leaves out the longest silence of any host.
 """
 
@@ -20,8 +16,7 @@ from timeweave.protocol.liveness.peers import Peer
 
 MARGIN = 1.2  # of the least limit, since a step that would keep to it must not fail for a forecast
 SPARED_RATIO = 8  # a first step may have been spared for its last eighth, and the second is whole
-SHORTEST_S = 2.0  # over which a rate shows that a step has not slowed, as hosts report each second
-STEADY_S = 6.0  # and over which it shows how slow it is
+STEADY_S = 6.0  # over which a rate shows how slow a step is
 
 Sample = tuple[float, float]  # a time, and the share of the step that was left
 
@@ -38,7 +33,7 @@ def is_out_of_time(now: float, last_look_s: float, peer: Peer, arrived_s: float)
     """A slowed step that is set to finish has no trouble, but its 30 s are running too. So as they
     end, a short silence is enough. `arrived_s` is when anything last came from that peer.
     """
-    if not 0 < now - last_look_s < limits.LAST_LOOKS_END_S - limits.LAST_LOOK_S:
+    if not 0 < now - last_look_s < limits.LAST_LOOKS_S:
         return False
     silence_s = limits.LAST_SILENCE_S + 2 * peer.gap_s + peer.round_trip_s
     return now > arrived_s + min(silence_s, limits.LONGEST_LAST_SILENCE_S)
@@ -57,61 +52,52 @@ class _Pause:
 
 class Trickle:
     def __init__(self, began_s: float) -> None:
-        self._began_s = began_s
+        self.began_s = began_s
         self._samples = deque([(began_s, 1.0)])  # one is TRICKLE_S old
         self._pauses: list[_Pause] = []
-        self._is_due = self.is_queued = False
-        self.fast_s, self._is_spared = began_s, False  # when it last moved about as planned
-        self.share = 1.0  # of its limit that it has
+        self._is_queued = False
+        self._limit_s = inf
         self.since_s = inf  # when it began to trickle
+        self._planned_s = 0.0
         self.is_tight = False  # it is so slow that a short pause would take it past its limit
-        self.crawled_s = -inf  # when it last moved though spared
 
     def note(
         self, latest: Sample, heard_s: float, is_queued: bool, planned_s: float, spared: bool
     ) -> None:
-        """`heard_s` is when every host last was, and `is_queued` says that a queue explains that.
-        `spared` says that its call had slowed before it began, and that those 30 s are over.
-        """
+        """`heard_s` is when every host last was. `is_queued` says that a queue explains that."""
         samples, (now, left) = self._samples, latest
         # A verdict may be put off, and the date must hold meanwhile.
-        while len(samples) > 1 and samples[1][0] <= now - limits.TRICKLE_S and not self._is_due:
+        while len(samples) > 1 and samples[1][0] <= min(now - limits.TRICKLE_S, self.since_s):
             samples.popleft()
         self._note_pause(latest, min(heard_s, samples[-1][0]))
-        self.is_queued = is_queued
-        if (self._left_at(now - SHORTEST_S) - left) * limits.SLOWED_RATIO * planned_s > SHORTEST_S:
-            self.fast_s, self._is_spared = now - SHORTEST_S, False
-        spared |= now > self.fast_s + limits.SPARED_S
-        self._is_spared |= spared and not self._is_due
-        if (
-            self._is_spared
-            and now > self.fast_s + 2 * SHORTEST_S
-            and left < self._left_at(now - STEADY_S)
-        ):
-            self.crawled_s = now
-        limit_s = self._limit_s(planned_s)
+        self._is_queued = is_queued
+        self._planned_s = planned_s
+        self._limit_s = max(MARGIN * limits.STEP_LIMIT_S, step_limit_s(planned_s))
+        self._limit_s *= SPARED_RATIO if spared else 1
         rates = [(sample[0], self._moved(sample, latest)) for sample in samples]
 
         def passes(for_s: float, share: float, total_s: float) -> bool:
-            return for_s > 0 and left * for_s > share * (self._began_s + total_s - now)
+            return for_s > 0 and left * for_s > share * (self.began_s + total_s - now)
 
-        self.since_s = next((at_s for at_s, rate in rates if passes(*rate, limit_s)), inf)
-        self._is_due = self.since_s <= now - limits.TRICKLE_S
+        self.since_s = next((at_s for at_s, rate in rates if passes(*rate, self._limit_s)), inf)
         tight_s = step_limit_s(planned_s) - limits.LAST_ROOM_S
         if now >= max((pause.until_s for pause in self._pauses), default=now):
             steady = (rate for _, rate in rates if rate[0] > STEADY_S)
             self.is_tight = any(passes(*rate, tight_s) for rate in steady)
         samples.append(latest)
 
-    def note_slowest(self, progress: float, planned_s: float) -> None:
-        """A rerun has no time to wait until the mean shows what its slowest host does at once."""
-        moved_s = self.moved_s(self._began_s)
-        if is_slow(moved_s, planned_s) and progress * self._limit_s(planned_s) < moved_s:
-            self.since_s = self._began_s
+    def has_moved(self, for_s: float, ratio: float) -> bool:
+        """Whether it has lately done at least one part in `ratio` of what was planned."""
+        now, left = self._samples[-1]
+        return (self._left_at(now - for_s) - left) * self._planned_s * ratio > for_s
 
-    def _limit_s(self, planned_s: float) -> float:
-        limit_s = max(MARGIN * limits.STEP_LIMIT_S, step_limit_s(planned_s))
-        return limit_s * (SPARED_RATIO if self._is_spared else self.share)
+    def is_behind(self, progress: float) -> bool:
+        """Whether a host that has come so far would pass the limit at that rate."""
+        return progress * self._limit_s <= self.age_s
+
+    @property
+    def age_s(self) -> float:
+        return self.moved_s(self.began_s)
 
     def _left_at(self, when_s: float) -> float:
         earlier = (left for at_s, left in reversed(self._samples) if at_s <= when_s)
@@ -122,7 +108,7 @@ class Trickle:
         return max(self._moved((since_s, 0.0), self._samples[-1])[0], 0.0)
 
     def _note_pause(self, latest: Sample, heard_s: float) -> None:
-        now, pauses, heard_s = latest[0], self._pauses, max(heard_s, self._began_s)
+        now, pauses, heard_s = latest[0], self._pauses, max(heard_s, self.began_s)
         if heard_s + limits.PAUSE_S < now:
             if not pauses or pauses[-1].first[0] < heard_s:
                 first = heard_s, self._left_at(heard_s)
@@ -136,7 +122,7 @@ class Trickle:
     def _moved(self, first: Sample, last: Sample) -> tuple[float, float]:
         """For how long and by what share, outside the longest pause between these two."""
         paused_s = share = 0.0
-        for pause in () if self.is_queued else self._pauses:
+        for pause in () if self._is_queued else self._pauses:
             at_s, left = max(pause.first, first)
             if (for_s := min(pause.until_s, last[0]) - at_s) > paused_s:
                 paused_s, share = for_s, max(left - pause.last[1], 0.0)

@@ -7,6 +7,8 @@ from functools import partial
 from math import inf
 from typing import Any
 
+from cachetools import FIFOCache
+
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import Founding, Orders, RootGone, Status
@@ -15,6 +17,8 @@ from timeweave.protocol.fabric import Way, both_ways
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.messages import Reply
 from timeweave.protocol.liveness.peers import Watcher
+
+QUESTIONS = 32  # whose answers may yet come
 
 
 class Uplink:
@@ -32,6 +36,7 @@ class Uplink:
         self._owed = 0  # the serial of a status that must be answered
         self._asked_s = inf  # since when no question has been
         self._ordered_s = -inf
+        self.questions: FIFOCache[int, float] = FIFOCache(QUESTIONS)  # when each was asked
         self._retry = context.timer(self._repeat)
         self._retry_s = timing.HEARTBEAT_S
         self.watcher = Watcher(context.roster.id, len(context.roster.hosts), context.survivors)
@@ -142,6 +147,7 @@ class Uplink:
     def _ask(self) -> int:
         status = self._status()
         status.asks, self._asked_s = True, min(self._asked_s, self._context.now())
+        self.questions[status.serial] = self._context.now()
         self.post(status)
         return status.serial
 

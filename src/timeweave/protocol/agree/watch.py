@@ -6,18 +6,16 @@ from collections.abc import Callable
 from math import inf
 from typing import Protocol
 
-from msgspec.structs import replace
-
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.member import Member
 from timeweave.protocol.agree.messages import Summons, Verdict
-from timeweave.protocol.agree.reasons import late_ranks
+from timeweave.protocol.agree.reasons import late_ranks, too_slow
 from timeweave.protocol.agree.roll import Roll
 from timeweave.protocol.agree.round import Round, Stage
 from timeweave.protocol.agree.versions import Versions
 from timeweave.protocol.liveness import timing
-from timeweave.protocol.liveness.trouble import Trouble, worst
+from timeweave.protocol.liveness.trouble import Trouble, shift, worst
 
 
 class Watched(Protocol):
@@ -88,17 +86,18 @@ class Watch:
     def _assess_step(
         self, now: float, slow_links: list[str], deafness: Trouble | None
     ) -> Trouble | None:
-        step, roll, carried = self._root.round, self._root.roll, self._context.carried
-        quiet_s, telling_s = roll.quiet_s(now), roll.telling_s
-        if quiet_s > limits.LONGEST_LAST_SILENCE_S and telling_s < limits.QUEUED_S:
+        step, roll, pace = self._root.round, self._root.roll, self._context.carried.pace
+        quiet_s, is_queued = roll.quiet_s(now), roll.telling_s > limits.QUEUED_S
+        if quiet_s > limits.LONGEST_LAST_SILENCE_S and not is_queued:
             self._paused_s = now
-        step.first_planned_s = carried.first_planned_s
-        trickling = step.trickling(now, now - quiet_s, telling_s, slow_links, carried.spares(now))
-        if deafness and deafness.since_s < step.crawled_s:  # its connection may only starve
-            is_stuck = now > step.crawled_s + timing.WARN_S
-            deafness = replace(deafness, since_s=step.crawled_s) if is_stuck else None
-        older = carried.slowness(step, now, trickling, deafness)
-        return worst([deafness, trickling, older, self._own.lookout.jam(now, roll.jammed)])
+        if jam := self._own.lookout.jam(now, roll.jammed):
+            pace.note_jam()
+        slowness = None
+        if step.first_call_s is not None:
+            slowness = pace.assess(step, now, (now - quiet_s, is_queued), deafness, slow_links)
+        # The calls that date it may have waited in the queue too.
+        slowness = slowness and shift(slowness, 0, roll.telling_s * is_queued)
+        return worst([slowness, jam])
 
     def _overdue(self, now: float) -> Trouble | None:
         """Pauses that follow each other hold a step up for longer than any of them lasts."""
@@ -126,9 +125,12 @@ class Watch:
         elif trouble and now < trouble.since_s + limits.MEMBER_GIVES_UP_S:
             self._timer.set(timing.HEARTBEAT_S)  # a host may have thousands of idle groups
         unwanted = not self._own.callers.ranks  # no client of its own would ever end it
-        if (silent := root.roll.out_of_time(now, root.round.last_look_s)) is not None:
-            blamed = (self._context.roster.hosts[silent],)
-            root.fail(Verdict(root.round.out_of_time(now, silent), blamed))
+        step, pace = root.round, self._context.carried.pace
+        if (silent := root.roll.out_of_time(now, pace.date_s + pace.last_look_s(step))) is not None:
+            roster = self._context.roster
+            cause = f"{roster.name(silent)} had also fallen silent"
+            reason = too_slow(now - step.stage_s, step.planned_s, cause)
+            root.fail(Verdict(reason, (roster.hosts[silent],)))
         elif (root.is_awaited or unwanted) and (overdue := self._overdue(now)):
             root.fail(Verdict(overdue.reason, overdue.blamed))
         elif root.round.first_call_s is not None:

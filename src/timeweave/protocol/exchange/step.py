@@ -89,6 +89,16 @@ class Step:
         return self._sending.dealer.load
 
     @property
+    def crowd(self) -> int:
+        """The paced steps that this host is running, of any group."""
+        return max(self._sender.paced_count, 1)
+
+    @property
+    def due_bytes(self) -> int:
+        """All that this host must receive."""
+        return self._program.received_bytes
+
+    @property
     def progress(self) -> float:
         """The share that has come of all that this host must receive.
 

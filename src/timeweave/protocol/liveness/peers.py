@@ -13,8 +13,6 @@ from functools import partial
 from math import inf
 from statistics import median_low
 
-from msgspec.structs import replace
-
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.knocks import Knocks
@@ -31,7 +29,7 @@ from timeweave.protocol.liveness.messages import (
 from timeweave.protocol.liveness.processes import Processes, Rank
 from timeweave.protocol.liveness.search import WaySearch, avoiding
 from timeweave.protocol.liveness.timers import Clock, Timer
-from timeweave.protocol.liveness.trouble import Trouble, shift, worst
+from timeweave.protocol.liveness.trouble import Trouble, shift
 from timeweave.protocol.site import Site
 
 
@@ -45,7 +43,7 @@ class Watcher:
 
     group: int
     host_count: int
-    survivors: Sequence[str]  # its hosts, if a reform made it
+    survivors: Sequence[str]  # its hosts
     trouble: Callable[[], Trouble | None] | None = None  # only a root has one to ask
     on_doubt: Callable[[], None] = _nothing  # silent for WARN_S, or other ranks are in doubt
     on_back: Callable[[], None] = _nothing  # perhaps by another way; messages may have been lost
@@ -64,6 +62,7 @@ class Peer:
         self.heard_s = self._now()  # the latest time at which it was certainly alive
         self.arrived_s = self.heard_s  # of its latest message, however old that was
         self.lag_s = 0.0  # by which the way may have delayed the message that proved `heard_s`
+        self._offset_s = -inf  # of this clock from its, at the least
         self._delays_s = deque([0.0], timing.DELAYS)  # from a message of this host's to its echo
         self._delayed = -inf, -inf  # when the last of those left at the earliest, and came
         self._prompt_s, self._late_echoes = (
@@ -203,13 +202,17 @@ class Peer:
         left_s = asked_s + timing.HEARTBEAT_S * isinstance(beat, Ping)  # or later
         self.arrived_s = arrived_s
         self._note_delay(left_s, arrived_s)
+        # It left after what it echoes, and before it came.
+        left_at_s = min(max(beat.sent_s + self._offset_s, beat.echo_s), arrived_s)
+        self._offset_s = left_at_s - beat.sent_s
         if self._now() > arrived_s + timing.STALL_S:
             # This agent stood still and asked nothing newer, so the way is taken to be as it was.
             left_s = max(left_s, arrived_s - self.lag_s)
         if beat.sent_s >= self._echo_s:
             self._echo_s = beat.sent_s
             if beat.doubts or self.ranks or self.troubles:
-                self._note(beat.doubts or Doubts([], []), arrived_s, fresh_s, left_s)
+                doubts = beat.doubts or Doubts([], [])
+                self._note(doubts, arrived_s, fresh_s, max(left_s, left_at_s))
         if fresh_s > max(arrived_s - timing.TOO_OLD_S, self.heard_s):
             self.heard_s, self.lag_s = fresh_s, max(fresh_s - left_s, 0.0)
         back = self._warned and self.heard_s > self._now() - timing.WARN_S
@@ -234,18 +237,15 @@ class Peer:
         if fresh_s < arrived_s:
             fresh_s += self.search.trip.round_trip_s  # which is no delay
 
-        def date(at_s: float, known_s: float) -> float:
-            """A message that was held up on its way must not put a known date forward."""
-            return min(arrived_s + at_s, max(fresh_s + at_s, known_s))
-
-        ranks = {rank: date(at_s, self.ranks.get(rank, inf)) for rank, at_s in doubts.ranks}
+        # A message that was held up on its way must not put a known date forward.
+        ranks = {
+            rank: min(arrived_s + at_s, max(fresh_s + at_s, self.ranks.get(rank, inf)))
+            for rank, at_s in doubts.ranks
+        }
+        sent_s = min(max(fresh_s, left_s), arrived_s)
         troubles: dict[int, Trouble] = {}
         for trouble, groups in doubts.troubles:
-            known = worst({self.troubles.get(group) for group in groups})
-            since_s = date(trouble.since_s, known.since_s if known else inf)
-            earliest_s = max(left_s + trouble.earliest_s, known.earliest_s if known else -inf)
-            dated = replace(trouble, since_s=since_s, slack_s=max(since_s - earliest_s, 0.0))
-            troubles |= dict.fromkeys(groups, dated)
+            troubles |= dict.fromkeys(groups, shift(trouble, sent_s, max(sent_s - left_s, 0.0)))
         changed = ranks.keys() != self.ranks.keys()
         self.ranks, self.troubles = ranks, troubles
         for watcher in list(self.watchers) if changed else ():

@@ -53,6 +53,16 @@ class Instalments:
         return b"".join(pack(links, each * share / sum(shares)) for (links, each), share in loads)
 
     @property
+    def crowd(self) -> int:
+        """Its own instalments count as one."""
+        return max(self._steps[0].crowd - sum(not step.brief for step in self._steps[1:]), 1)
+
+    @property
+    def due_bytes(self) -> int:
+        """Of its first instalment, which is enough to compare hosts by."""
+        return self._steps[0].due_bytes
+
+    @property
     def progress(self) -> float:
         begun = zip(self._steps, self._shares, strict=False)
         return 1.0 if self.whole else sum(step.progress * share for step, share in begun)
