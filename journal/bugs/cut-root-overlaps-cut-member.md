@@ -1,10 +1,12 @@
 # Two short cuts that overlap fail a step if one is the root's
 
-**Open.** Found in a recorded run by a tester, a model that had written none of the code. The root was cut off from 0 to 12 s, and a member from 11
-to 23 s. At 20.1 s the member was called silent. Two pauses at those times cost only time. No fix has been tried.
+**Partly fixed.** Found in a recorded run by a tester, a model that had written none of the code. The root was cut off from 0 to 12 s, and a member from 11
+to 23 s. At 20.1 s the member was called silent. Two pauses at those times cost only time.
 
-**Cause,** inferred. A paused root leaves its own stall out of a member's silence, and one that is cut off does not.
+**Cause.** A paused root leaves its own stall out of a member's silence, and one that was cut off did not. The member, for its part, sees both cuts as one silence of the root.
 
-**To try.** Leave out the time in which the root heard nobody, up to the 27 s that overlapping pauses may last.
+**Fix.** The root leaves out the time in which it heard fewer than half of the hosts. Cuts of 21 s in all now pass.
 
-**Test.** `test_two_short_cuts_that_overlap_cost_only_time_too` in `tests/simulation/test_one_deadline.py`, which is expected to fail.
+**Failed try.** Members waited 26 s for a silent root, and not 23. The case above then passed, but three tests failed, two of them of the 30 s.
+
+**Tests.** `test_so_do_shorter_ones_of_a_member_and_the_root` in `tests/simulation/test_one_deadline.py`. `test_two_short_cuts_that_overlap_cost_only_time_too` is expected to fail.
