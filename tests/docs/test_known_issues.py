@@ -11,7 +11,8 @@ def expected_failures(source):
     marks, tests = {"xfail"}, {}
     for node in ast.parse(source).body:
         if isinstance(node, ast.FunctionDef) and node.name.startswith("test_"):
-            tests[node.name] = " ".join(map(ast.unparse, node.decorator_list))
+            applied = re.findall(r"applymarker\(.*", ast.unparse(node))
+            tests[node.name] = " ".join([*map(ast.unparse, node.decorator_list), *applied])
         elif isinstance(node, ast.FunctionDef | ast.Assign) and mentions(ast.unparse(node), marks):
             marks.add(ast.unparse(node.targets[0]) if isinstance(node, ast.Assign) else node.name)
     return {name for name, decorators in tests.items() if mentions(decorators, marks)}
