@@ -13,9 +13,23 @@ end times by itself (`Lookout.jam`). Behind a shorter queue the root decides up 
 **Costs.** A step behind such a queue fails, even if it might have finished. With a port at 5% both ways, a tester saw 7 of 10 real steps fail so, far inside
 their limit. The code before failed there too, but later.
 
-**Open.** Of 300 simulated calls behind ports at 10 to 80 KB/s, 47 failed late before and 15 with this fix, most of them of two steps. With stalls and restarts as well,
+**What that left.** Of 300 simulated calls behind ports at 10 to 80 KB/s, 47 failed late before and 15 with this fix, most of them of two steps. With stalls and restarts as well,
 about 1 in 6 stories of a port at 1% is still late, mostly by under 2 s; story 9180 of `tests.simulation.timed` is by 23 s.
 That one was in time before: its port hides a host as a pause would, so the rerun is spared, and then starves. On real agents the same tester saw one error after 36 s, and a root's port at 1.3% or 2.5% tell the others after 33 to 35 s.
-`test_a_call_of_two_steps_behind_a_crawling_port_fails_in_time` and `test_nor_does_one_whose_rerun_starves_behind_a_crawling_port` are expected to fail.
 
 **Test.** `test_hosts_that_no_verdict_can_reach_in_time_keep_the_deadline_themselves` in `tests/simulation/test_healing.py`.
+
+## One date for a call
+
+Each trouble had its own date, and its own rule for being spared. In 2b0b7cc `agree/pace.py` gives a call one date, through both steps and any restart, and each host times a trouble of that date by itself.
+`test_a_call_of_two_steps_behind_a_crawling_port_fails_in_time` and `test_nor_does_one_whose_rerun_starves_behind_a_crawling_port` now pass.
+
+| Seeds 1000 to 1119, on which it was not tuned | 91d8843 | 2b0b7cc |
+|---|---|---|
+| `tests.simulation.crawling`: late errors | 12 | 1, by 1.4 s |
+| The same: steps failed inside their limit | 1 | 2 |
+| `tests.simulation.timed` with only `slow_down` as its fault: late errors | 13 | 2, by under 2 s |
+
+**Open.** Those, and 12 of seeds 0 to 149 of the second kind, of which 39 and 111 failed after 53 to 55 s shortly before that commit. The first two tests of `tests/simulation/test_crawling_ports.py` are expected to fail.
+
+**Cost.** A status has three more fields, and the root's answer two. Four simulated cases that had passed then [failed one assertion each](healthy-links-rated-slow.md#beside-a-cut).

@@ -214,3 +214,11 @@ def test_a_switchs_parents_are_those_further_from_the_hosts(run):
     assert {"leaf agg 200", "agg top 100"} <= {*links}
     links, _ = run(port_list(*ports, ("leaf", "core"), ("gpu3", "core")), "--uplink-gbps", "leaf=9")
     assert "leaf core 9" in links
+
+
+@pytest.mark.xfail(strict=True, reason="it goes by the hops to the nearest host")
+@pytest.mark.parametrize("extra", [("gpu3", "top"), ("idle", "agg")], ids=["on top", "no hosts"])
+def test_an_odd_host_or_leaf_does_not_turn_a_switch_upside_down(run, extra):
+    cables = ("gpu1", "leaf"), ("gpu2", "leaf"), ("leaf", "agg"), ("agg", "top"), extra
+    links, _ = run(port_list(*cables), "--uplink-gbps", "agg=100")
+    assert [link for link in links or () if link.endswith(" 100")] == ["agg top 100"]

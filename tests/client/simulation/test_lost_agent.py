@@ -280,18 +280,23 @@ def test_a_routine_reform_outlasts_a_pause_of_a_host(paused_s):
     assert reform_beside_a_frozen_host(paused_s) == (0, 1, 2, 3)
 
 
+@pytest.mark.xfail(strict=True, reason="no heartbeat has yet listed the new generation")
+def test_it_does_so_just_after_the_group_has_formed_too():
+    assert reform_beside_a_frozen_host(8, at_s=1) == (0, 1, 2, 3)
+
+
 def test_but_it_does_not_wait_for_long():
     assert reform_beside_a_frozen_host(1000) == (0, 1, 2)
 
 
-def reform_beside_a_frozen_host(for_s):
+def reform_beside_a_frozen_host(for_s, at_s=9):
     def work(group):
-        stage.sleep(9)
+        stage.sleep(at_s)
         return group.reform().members
 
     with staged(4) as stage:
         programs = stage.launch(work, range(4), timeout_s=600)
-        stage.kernel.run(8.8)
+        stage.kernel.run(at_s - 0.2)
         for each in programs[3], stage.cluster.agents["h3"]:
             each.freeze()
             stage.cluster.world.after(for_s, each.thaw)

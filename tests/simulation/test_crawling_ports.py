@@ -1,0 +1,45 @@
+"""What is left of the bugs of slowed calls. Each test is expected to fail."""
+
+import numpy as np
+import pytest
+
+from tests.simulation.crawling import run_crawling
+from tests.simulation.healing import LongCall
+from tests.simulation.job import Job, Violation, require
+from tests.simulation.test_deadlines import drop_large_packets, slow_down
+from tests.simulation.test_promises import finish, star, start
+
+
+def still_open(reason):
+    return pytest.mark.xfail(strict=True, raises=Violation, reason=reason)
+
+
+@still_open("its date is taken to be later than the slowing")
+def test_a_long_call_behind_a_crawling_port_fails_in_time():
+    run_crawling(1081)
+
+
+@still_open("one connection starves for 24 s")
+@pytest.mark.parametrize("seed", [1079, 1083])
+def test_a_call_that_keeps_to_its_limit_behind_one_finishes(seed):
+    run_crawling(seed)
+
+
+@still_open("a spared step takes every deaf host for one that starves")
+def test_a_harmless_slowing_hides_no_later_cut():
+    job = LongCall(6)
+    job.at(0, slow_down, 2, 0.08)
+    job.at(30, drop_large_packets, 3)
+    require(job.errors()[-1][0] < 60, "the cut was reported late")
+
+
+@still_open("only a host that sends counts the steps that share its port")
+def test_calls_whose_common_host_only_receives_have_its_time_between_them():
+    network, jobs = start(star(25), "all-to-all", 1 << 10, steps=0).network, []
+    for sender in range(1, 25):
+        counts = np.zeros((25, 25), np.int64)
+        counts[sender, 0] = 1_600_000
+        jobs.append(Job(network, 1, lambda _, counts=counts: counts, group=f"world/0.{sender}"))
+    errors = [error for job in jobs for error in finish(job) if error]
+    assert all("too slow" in error for error in errors)
+    require(not errors, "a healthy call failed")
