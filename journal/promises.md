@@ -339,3 +339,10 @@ Four lesser promises broke:
 - In the admission loop, going on after two kills and a controller's fault took 10.3 s.
 
 No run had over 32 hosts, a torus, a job inside one host or PyTorch's subgroups.
+
+## On 67d6e63
+
+A model that led the changes ran seeds 10311 to 10317 once each: 153 faults on 8 to 64 hosts. No answer was wrong, and the slowest error took 20.8 s.
+In 10311 and 10312, four ranks in all found `counted` unknown. In the one record that was read, the likely cause is a refused start before a call that counts.
+The recorder now reads that error's own `counted` there, as the manual says. Those seeds have not been run with that change.
+On 91d8843, `--hosts 256 --faults 20 --seed 10301` had 21 faults and no violation.

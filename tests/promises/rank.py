@@ -115,13 +115,16 @@ class Rank:
             in_place = raised if raised and raised.out is raised.data else None
             before = self._hashes(in_place)
             outcome = self._until_admitted(group.reform, admit=not raised)
+            counted = outcome.counted if isinstance(outcome.counted, bool) else None
+            if counted is None and any(each.error and not each.pending for each in self._flights):
+                counted = getattr(raised.error, "counted", None)  # as the manual says to
             self.note(
                 record.Joined,
                 outcome.generation,
                 list(outcome.members),
                 list(group.hosts),
                 outcome.committed_step,
-                outcome.counted if isinstance(outcome.counted, bool) else None,
+                counted,
                 outcome.rejoined,
                 buffers_changed=self._hashes(in_place) != before,
                 in_place=in_place and in_place.got(),
