@@ -22,7 +22,7 @@ COUNTERS = (
     *("events", "packets", "retransmissions", "tail_probes", "timeouts", "lost_syns"),
     *("lost_datagrams", "connections"),
 )
-WIRE_FIELDS = ("rate", "latency_s", "room_bytes", "free_s", "bytes", "drops", "longest_s", "unused")
+WIRE_FIELDS = ("rate", "latency_s", "room_bytes", "free_s", "bytes", "drops", "longest_s", "loss")
 WIRE = np.dtype([(name, "f8") for name in WIRE_FIELDS])
 NO_NEWS, DATAGRAM_CAME, BELL_RANG, CONNECTED = range(4)
 LANE = struct.Struct(">II2xBx")  # as an agent's, with a route's end links for addresses

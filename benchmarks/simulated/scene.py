@@ -16,7 +16,7 @@ from timeweave.model.topology import Topology
 from timeweave.model.workload import Workload
 from timeweave.testbed.wires import FRAME_BYTES
 
-LINK_FAULTS = ("degrade-link", "cut-link", "slow-host")
+LINK_FAULTS = ("degrade-link", "cut-link", "flap-link", "lossy-link", "kill-switch", "slow-host")
 OURS = ("timeweave", "plain")
 BLIND_SENDERS = ("ecmp", "weighted", "spray", "weighted-spray")
 

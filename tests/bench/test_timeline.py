@@ -24,10 +24,10 @@ class Bed:
     def rates(self):
         return self.topology.rate * (0.25 if self.struck.is_set() else 1)
 
-    def fault(self, fault):
+    def faults(self, faults):
         self.struck_s = time.monotonic()
         self.struck.set()
-        return 1
+        return [1]
 
     def undo(self, handle):
         self.struck.clear()

@@ -172,6 +172,10 @@ def test_npy_files_are_never_unpickled_nor_believed(tmp_path):
         ('{"kind": "slow-host", "host": "a", "factor": 25}', "at most 1"),
         ('{"kind": "kill-host", "host": "a", "factor": 0.5}', "takes no factor"),
         ('{"kind": "kill-host", "host": "a", "at_step": 3, "until_step": 3}', "after at_step"),
+        ('{"kind": "kill-rack", "hosts": []}', "needs hosts"),
+        ('{"kind": "lossy-link", "from": "a", "to": "b", "loss": 1}', "below 1"),
+        ('{"kind": "flap-link", "from": "a", "to": "b", "down_s": 1}', "needs up_s"),
+        ('{"kind": "flap-link", "from": "a", "to": "b", "down_s": 1, "up_s": 0}', "at least 0.05"),
         ('{"kind": "partition"}', "needs hosts or controllers"),
     ],
 )

@@ -96,6 +96,31 @@ def test_a_timed_fault_ends_by_itself():
     assert not after.true
 
 
+def test_a_dead_switch_cuts_all_of_its_links():
+    spine = RACKS.links[uplinks(RACKS)[-1]].head
+    dead = Fault("kill-switch", switch=spine, at_step=1, at_fraction=0.3, until_step=2)
+    result = simulate(Scene(WORKLOAD, steps=3, faults=[dead]))
+    names = map(RACKS.link_name, range(len(RACKS.rate)))
+    cut = {name: 0 for name in names if spine in name.split("->")}
+    assert result.ok and [step.true for step in result.steps[-3:]] == [{}, cut, {}]
+
+
+def test_a_flapping_link_is_down_in_every_other_step():
+    link = RACKS.links[uplinks(RACKS)[-1]]
+    flap = Fault("flap-link", tail=link.tail, head=link.head, down_s=9, up_s=11)
+    result = simulate(Scene(WORKLOAD, steps=4, faults=[flap], gap_s=10))
+    assert result.ok and [len(step.true) for step in result.steps[-4:]] == [2, 0, 2, 0]
+
+
+def test_a_lossy_link_drops_packets_and_lowers_its_rate_by_as_much():
+    link = RACKS.links[uplinks(RACKS)[-1]]
+    lossy = Fault("lossy-link", tail=link.tail, head=link.head, loss=0.01, at_step=1)
+    before, after = simulate(Scene(WORKLOAD, steps=2, faults=[lossy])).steps[-2:]
+    assert list(after.true.values()) == pytest.approx([0.99, 0.99])
+    assert after.status == "ok" and after.retransmissions > before.retransmissions
+    assert set(after.true) & set(after.most_drops)
+
+
 def test_a_fault_that_it_cannot_play_is_refused():
     with pytest.raises(InputError, match="plays no kill-host"):
         Scene(WORKLOAD, faults=[Fault("kill-host", host="r0s0")])

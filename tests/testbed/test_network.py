@@ -227,6 +227,75 @@ def test_a_cut_is_silent_and_ends_by_itself(meter):
     assert arrivals([pair, pair[::-1]], 5) == [True, True]
 
 
+def test_a_dead_switch_stops_exactly_the_routes_through_it(meter):
+    pairs = [meter.pair(meter.route(*way)) for way in ("aLSMc", "cMSLa", "aLTMc", "aLb")]
+    dead = meter.bed.fault(Fault("kill-switch", switch="S"))
+    assert arrivals(pairs) == [False, False, True, True]
+    assert cut_links(meter) == {"L->S", "S->L", "M->S", "S->M"}
+    meter.bed.undo(dead)
+    assert all(arrivals(pairs, 5))
+
+
+def cut_links(meter):
+    return set(map(meter.topology.link_name, np.flatnonzero(meter.bed.rates() == 0)))
+
+
+def test_a_flapping_link_comes_and_goes_until_it_is_undone(meter):
+    pair = meter.pair(meter.route(*"aLb"))
+    flap = meter.bed.fault(Fault("flap-link", tail="a", head="L", down_s=0.3, up_s=0.3))
+    changes, deadline = [], time.monotonic() + 60
+    while len(changes) < 5:
+        assert time.monotonic() < deadline
+        if changes[-1:] != [is_cut := bool(cut_links(meter))]:
+            changes.append(is_cut)
+    meter.bed.undo(flap)
+    meter.bed.fault(Fault("flap-link", tail="a", head="L", down_s=600, up_s=1, duration_s=2))
+    assert arrivals([pair]) == [False]
+    time.sleep(2)
+    assert arrivals([pair], 5) == [True]
+
+
+def test_a_lossy_link_drops_its_share_each_way(meter):
+    bed, lossy, sound = meter.bed, *(meter.pair(meter.route(*way)) for way in ("aLb", "cMd"))
+    healthy = bed.rates()
+    fault = bed.fault(Fault("lossy-link", tail="a", head="L", loss=0.25))
+    assert (bed.rates() / healthy).tolist() == pytest.approx([0.75] * 2 + [1] * 14)
+    for pair, share in (lossy, 0.75), (lossy[::-1], 0.75), (sound, 1):
+        assert arrived_share(pair) == pytest.approx(share, abs=0.08)  # 5.8 standard deviations
+    bed.undo(fault)
+    assert arrived_share(lossy) == 1
+
+
+def arrived_share(pair, bursts=10, each=100):
+    (near, far), arrived = pair, 0
+    for _ in range(bursts):
+        for _ in range(each):
+            near.send(b".")
+        while select.select([far], [], [], 0.05)[0]:
+            arrived += len(far.recv(1))
+    while select.select([far], [], [], 0.3)[0]:
+        arrived += len(far.recv(1))
+    return arrived / (bursts * each)
+
+
+def test_a_lost_rack_takes_its_hosts_and_the_switches_that_serve_only_them(meter):
+    bed = meter.bed
+    with bed.launch(["sleep", "600"], per_host=True) as launch:
+        bed.fault(Fault("kill-rack", hosts=("a",)))
+        assert cut_links(meter) == {"a->L", "L->a"}
+        bed.fault(Fault("kill-rack", hosts=("c,d",)))
+        ends = [*("aL", "cM", "dM"), *("MS", "MT")]
+        assert cut_links(meter) == {f"{x}->{y}" for a, b in ends for x, y in ((a, b), (b, a))}
+        bed.wait_for(lambda: list(launch.pids()) == [2], "the racks' ranks to end")
+
+
+def test_faults_that_strike_together_are_refused_together(meter):
+    faults = [Fault("kill-switch", switch="S"), Fault("kill-switch", switch="a")]
+    with pytest.raises(InputError, match="'a' is a host, not a switch"):
+        meter.bed.faults(faults)
+    assert not cut_links(meter)
+
+
 def test_plain_flows_share_the_spines_evenly_or_by_capacity(tmp_path):
     topology = two_racks()
     rate = topology.rate.copy()

@@ -35,10 +35,12 @@ void clock_reset(void) {
     tick = taken = 0, heap_count = 0;
 }
 
-double late_s(void) {
+double chance(void) {
     all.random = all.random * 6364136223846793005u + 1442695040888963407u;
-    return -all.jitter_s * logf(((float)(all.random >> 41) + 0.5f) / (1 << 23));
+    return ((float)(all.random >> 41) + 0.5f) / (1 << 23);
 }
+
+double late_s(void) { return -all.jitter_s * logf((float)chance()); }
 
 static bool sooner(const Later *a, const Later *b) {
     return a->tick < b->tick || (a->tick == b->tick && a->order < b->order);

@@ -40,13 +40,14 @@ API void sim_datagram(uint32_t way, int size, uint32_t name) {
 inline __attribute__((always_inline)) void cross(const Item *item, double now_s) {
     Wire *wire = &wires[(uint16_t)item->links - 1];
     double bytes = item->size + PACKET_OVERHEAD, wait_s = fmax(wire->free_s - now_s, 0);
-    if (wire->rate <= 0 || wait_s * wire->rate + bytes > wire->room_bytes) {
+    int fits = wire->rate > 0 && wait_s * wire->rate + bytes <= wire->room_bytes;
+    if (fits) wire->free_s = now_s + wait_s + bytes / wire->rate; /* even if it is then lost */
+    if (!fits || (wire->loss > 0 && chance() < wire->loss)) {
         wire->drops++;
         if (item->kind == DATAGRAM) all.lost_datagrams++;
         if (item->kind == SEGMENT) tcp_dropped(item->subject);
         return;
     }
-    wire->free_s = now_s + wait_s + bytes / wire->rate;
     wire->bytes += bytes, wire->longest_s = fmax(wire->longest_s, wait_s);
     double at_s = wire->free_s + wire->latency_s;
     uint64_t links = item->links >> 16;

@@ -35,11 +35,12 @@ static inline int64_t news(int kind, uint32_t subject) { return (int64_t)subject
 /* clock.c */
 void clock_reset(void);
 Item *schedule(double at_s, const Item *item); /* returns the copy that it keeps */
+double chance(void); /* evenly between 0 and 1 */
 double late_s(void);
 
 /* links.c. A way is a list of links. */
 typedef struct {
-    double rate, latency_s, room_bytes, free_s, bytes, drops, longest_s, unused;
+    double rate, latency_s, room_bytes, free_s, bytes, drops, longest_s, loss;
 } Wire;
 
 Wire *links_reset(int count);

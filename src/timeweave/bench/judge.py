@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from timeweave.bench.conductor import Attempt
-from timeweave.bench.timeline import STOPS_A_HOST, Injection
+from timeweave.bench.timeline import Injection
 
 REPORT_WITHIN_S = 30.0
 
@@ -20,7 +20,7 @@ def judge(
     `stopped` says why it ended early, if it did.
     """
     problems = []
-    silenced = {each.fault.host for each in injections if each.fault.kind in STOPS_A_HOST}
+    silenced = {host for each in injections for host in each.fault.stopped_hosts}
     explained: list[Injection] = []
     since_s = -np.inf  # a fault can break a group between steps, and be over before the next
     for attempt in attempts:

@@ -12,7 +12,6 @@ import numpy as np
 from timeweave.bench.bounds import Bounds, on_rates, partial_sum_width
 from timeweave.bench.messages import GroupCall
 from timeweave.bench.payload import Traffic, element_type, scaled
-from timeweave.bench.timeline import STOPS_A_HOST
 from timeweave.errors import TimeweaveError
 from timeweave.model.documents import require
 from timeweave.model.faults import Fault
@@ -59,7 +58,7 @@ def check_runs(mix: Mix, dtype: str, faults: Sequence[Fault]) -> None:
     members = {mix.topology.names[host] for host in mix.hosts}
     for fault in faults:
         lost = fault.hosts if fault.plane == "all" else ()
-        lost += (fault.host or "",) if fault.kind in STOPS_A_HOST else ()
+        lost += fault.stopped_hosts
         require(
             members.isdisjoint(lost),
             f"with groups, a benchmark cannot go on without a host, so it plays no {fault.kind}",

@@ -42,7 +42,7 @@ from timeweave.testbed.api import Launch, Testbed
 
 RANK_PROGRAM = [sys.executable, "-P", "-m", "timeweave.bench.rank"]
 RANK_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
-RATE_FAULTS = ("degrade-link", "slow-host")  # the only ones that a baseline can live through
+RATE_FAULTS = ("degrade-link", "lossy-link", "slow-host")  # all that a baseline lives through
 
 
 @dataclass(frozen=True)
@@ -77,7 +77,7 @@ class Bench:
 
 def controllers_needed(faults: Sequence[Fault]) -> int:
     """Enough for a majority to survive the faults that can be in force together."""
-    hit = [(fault, len(fault.controllers) + bool(fault.controller)) for fault in faults]
+    hit = [(fault, len(fault.roles)) for fault in faults]
     most = max(
         (
             sum(count for f, count in hit if f.at_step <= step < _last_step(f))

@@ -26,6 +26,13 @@ def find_host(topology: Topology, name: str) -> int:
     return topology.index[name]
 
 
+def find_switch(topology: Topology, name: str) -> int:
+    if name not in topology.index:
+        raise unknown("switch", name, (switch.name for switch in topology.switches))
+    require(topology.index[name] >= len(topology.hosts), f"{name!r} is a host, not a switch")
+    return topology.index[name]
+
+
 def find_hosts(topology: Topology, lists: str | Iterable[str]) -> tuple[int, ...]:
     """The hosts in some names or Slurm host lists, in order. None may come twice."""
     hosts: list[int] = []

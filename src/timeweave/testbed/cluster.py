@@ -43,6 +43,7 @@ CONTROLLER_PORTS = 3  # a replicated controller also listens on the next two
 RENDEZVOUS_PORTS = range(20000, 30000)  # below the ephemeral ones
 LOOPBACK = "127.0.0.1"
 EXIT_POLL_S = 0.01
+OF_PROCESSES = ("kill-host", "pause-host", "kill-controller", "pause-controller")
 
 
 @dataclass
@@ -50,7 +51,16 @@ class Injected:
     fault: Fault
     nodes: list[str]  # the hosts and controllers that it names
     ends: list[End]  # the directions that it slows or cuts
-    until: float  # by time.monotonic
+    start_s: float  # by time.monotonic
+    flap_s: float = inf  # when its link next goes down or comes up
+
+    @property
+    def until_s(self) -> float:
+        return self.start_s + (self.fault.duration_s or inf)
+
+    @property
+    def due_s(self) -> float:
+        return min(self.until_s, self.flap_s)
 
 
 class Cluster:
@@ -156,37 +166,32 @@ class Cluster:
         sites = {host: Site(namespaces[host].path, addresses[host]) for host in hosts}
         return Placement(sites, next(self._ports), user)
 
-    def inject(self, fault: Fault, controllers: list[int]) -> int:
-        fault, ends = fault.resolved(self._topology), []
-        if fault.kind == "restart-agent":  # it leaves nothing to undo
-            node = self.nodes[str(fault.host)]
-            require(node.program and node.state == "running", f"{fault.host} runs no agent")
-            node.replace_program()
-            return next(self._fault_ids)
-        if not fault.kind.startswith(("kill", "pause")):
-            every = self._shaped(f"a {fault.kind} fault").wiring.ends
-            ends = [end for end in every if end.node == fault.host]
-            ends += (every[2 * k + back] for k in fault.cables(self._topology) for back in (0, 1))
-        names = [*fault.hosts, *map(controller_name, controllers), *filter(None, [fault.host])]
-        number, until = next(self._fault_ids), time.monotonic() + (fault.duration_s or inf)
-        self._faults[number] = Injected(fault, names, ends, until)
+    def inject(self, faults: list[tuple[Fault, list[int]]]) -> list[int]:
+        """All at once, each with the controllers that it hits."""
+        aimed = [self._aim(fault.resolved(self._topology), hit) for fault, hit in faults]
+        numbered = {next(self._fault_ids): injected for injected in aimed}
+        for number, injected in numbered.items():
+            if injected.fault.kind == "restart-agent":  # it leaves nothing to undo
+                self.nodes[injected.nodes[0]].replace_program()
+            else:
+                self._faults[number] = injected
         self._enforce([])
-        return number
+        return list(numbered)
 
-    def undo(self, number: int | None) -> None:
-        """One fault, unless it is already undone, or all of them."""
-        chosen = [each for each in self._faults if number in (each, None)]
+    def undo(self, numbers: list[int] | None) -> None:
+        """These faults, unless they are already undone, or all."""
+        chosen = [each for each in self._faults if numbers is None or each in numbers]
         self._enforce([self._faults.pop(each) for each in chosen])
 
     def tend(self) -> float:
-        """Undo the faults that have run their time, and say when to tend again."""
-        for number, injected in list(self._faults.items()):
-            if injected.until <= time.monotonic():
-                self.undo(number)
+        """Undo the faults that have run their time, flap links, and say when to tend again."""
+        now_s = time.monotonic()
+        if any(each.due_s <= now_s for each in self._faults.values()):
+            self.undo([number for number, each in self._faults.items() if each.until_s <= now_s])
         with suppress(ChildProcessError):
             while pid := os.waitpid(-1, os.WNOHANG)[0]:
                 self._ended(pid)
-        next_s = min((injected.until for injected in self._faults.values()), default=inf)
+        next_s = min((injected.due_s for injected in self._faults.values()), default=inf)
         for node in self.nodes.values():
             if node.pid and node.stop_by_s < inf:
                 next_s = min(next_s, time.monotonic() + EXIT_POLL_S)
@@ -218,22 +223,44 @@ class Cluster:
             raise InputError(f"{need} needs shaped links, and this testbed is unshaped")
         return self._fabric
 
+    def _aim(self, fault: Fault, controllers: list[int]) -> Injected:
+        """What the fault will hit. Raises InputError if this testbed cannot play it."""
+        ends = []
+        if fault.kind == "restart-agent":
+            node = self.nodes[str(fault.host)]
+            require(node.program and node.state == "running", f"{fault.host} runs no agent")
+        elif fault.kind not in OF_PROCESSES:
+            every = self._shaped(f"a {fault.kind} fault").wiring.ends
+            ends = [end for end in every if end.node == fault.host]
+            ends += (every[2 * k + back] for k in fault.cables(self._topology) for back in (0, 1))
+        if fault.loss:
+            linux.program("nft")
+        names = [*fault.hosts, *map(controller_name, controllers), *filter(None, [fault.host])]
+        return Injected(fault, names, ends, time.monotonic())
+
     def _enforce(self, undone: list[Injected]) -> None:
         """Work out the combined effect of the faults in force, and change what differs from it."""
         damage, partitions = Damage(), []
         states: dict[str, State] = dict.fromkeys(self.nodes, "running")
         for injected in self._faults.values():
-            fault = injected.fault
+            fault, elapsed_s = injected.fault, time.monotonic() - injected.start_s
+            injected.flap_s = injected.start_s + fault.next_flap_s(elapsed_s)
+            if fault.cuts(elapsed_s):
+                damage.cut.update(injected.ends)
             if fault.factor is not None:
                 for end in injected.ends:
                     damage.factors[end] = damage.factors.get(end, 1.0) * fault.factor
-            elif fault.kind == "cut-link":
-                damage.cut.update(injected.ends)
+            elif fault.loss is not None:
+                for end in injected.ends:
+                    damage.delivered[end] = damage.delivered.get(end, 1.0) * (1 - fault.loss)
+            elif fault.kind == "kill-rack":  # with no power, not even its kernels answer
+                partitions.append(injected.nodes)
+                states |= dict.fromkeys(injected.nodes, "killed")
             elif fault.kind == "partition":
                 partitions.append(injected.nodes)
                 if fault.plane == "all" and fault.hosts:
                     damage.partitions.append(fault.hosts)
-            elif states[injected.nodes[0]] != "killed":
+            elif fault.kind in OF_PROCESSES and states[injected.nodes[0]] != "killed":
                 states[injected.nodes[0]] = "killed" if "kill" in fault.kind else "paused"
         if self._fabric:
             commands = wires.Commands()
@@ -246,8 +273,9 @@ class Cluster:
             if node.state == "killed" != states[name]:
                 node.restart()
                 self.on_restart(name)
-            if node.state != states[name]:
-                nodes.put([node], states[name])
+        for state in set(states.values()):
+            wanted = (self.nodes[name] for name in states if states[name] == state)
+            nodes.put([node for node in wanted if node.state != state], state)
 
     def _start_controllers(self) -> None:
         settings = self.settings

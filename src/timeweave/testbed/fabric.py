@@ -47,6 +47,8 @@ class End:
     next_hops: list[str] = field(default_factory=list)  # one for each wiring
     shaped_to: float = 0.0
     is_cut: bool = False
+    delivers: float = 1.0  # the share of its packets that arrive
+    far_interface: str = ""
 
 
 @dataclass
@@ -54,6 +56,7 @@ class Damage:
     """What the faults in force do to the data network."""
 
     factors: dict[End, float] = field(default_factory=dict)
+    delivered: dict[End, float] = field(default_factory=dict)  # shares of packets
     cut: set[End] = field(default_factory=set)
     partitions: list[Collection[str]] = field(default_factory=list)
 
@@ -119,6 +122,7 @@ class Fabric:
         self._damage, before = damage, self._sides
         self._sides = sides(damage.partitions)
         self._condition(commands)
+        self._lose_packets(commands)
         commands.run()
         if self._sides != before:
             self._restart_delay()
@@ -126,7 +130,8 @@ class Fabric:
     def rates(self) -> list[float]:
         """The true bytes a second of each directed link, with headers."""
         exists = self.wiring.topology.rate > 0
-        return (exists * [0 if end.is_cut else end.shaped_to for end in self.wiring.ends]).tolist()
+        rates = [0 if end.is_cut else end.shaped_to * end.delivers for end in self.wiring.ends]
+        return (exists * rates).tolist()
 
     def route_plain(self, commands: Commands) -> None:
         topology, routes = self.wiring.topology, self.wiring.routes
@@ -217,6 +222,7 @@ class Fabric:
                 namespaces = self.namespaces[link.tail], self.namespaces[link.head]
                 mtu = min(self._settings.mtus.get(node, wires.MTU) for node in pair)
                 commands.wire(namespaces[0], near.interface, namespaces[1], far.interface, mtu)
+                near.far_interface, far.far_interface = far.interface, near.interface
                 self._ends |= zip(keys, (near, far), strict=True)
             yield from (self._ends[key] for key in keys)
 
@@ -248,6 +254,18 @@ class Fabric:
         if drain_s:
             splits.run()
             time.sleep(drain_s)
+
+    def _lose_packets(self, commands: Commands) -> None:
+        """They vanish as they arrive, so they have taken their share of the link."""
+        changed = set()
+        for end in self._ends.values():
+            if end.delivers != (delivers := self._damage.delivered.get(end, 1.0)):
+                end.delivers = delivers
+                changed.add(end.peer)
+        for node in changed:
+            arriving = (end for end in self._damage.delivered if end.peer == node)
+            losses = {end.far_interface: 1 - end.delivers for end in arriving}
+            commands.nft[self.namespaces[node]] += wires.losing(losses)
 
     def _apart(self, host: str, other: str) -> bool:
         return self._sides.get(host) != self._sides.get(other)

@@ -81,7 +81,10 @@ class Testbed:
         return self.describe().addresses
 
     def rates(self) -> np.ndarray:
-        """The true bytes a second of each directed link now, headers included; 0 if it is cut."""
+        """The true bytes a second of each directed link now, headers included; 0 if it is cut.
+
+        What a lossy link drops does not count.
+        """
         return np.array(self.describe().rates)
 
     def counters(self) -> Counters:
@@ -143,14 +146,21 @@ class Testbed:
 
         A `restart-agent` blocks until the old agent has ended and the new one has been started.
         """
-        roles = [fault.controller] if fault.controller else list(fault.controllers)
-        number = self.request(messages.Inject(fault, self._holders(roles) if roles else []), int)
-        while fault.kind == "restart-agent" and fault.host in self.describe().restarting:
-            time.sleep(0.02)
-        return number
+        return self.faults([fault])[0]
 
-    def undo(self, fault: int) -> None:
-        self.request(messages.Undo(fault))
+    def faults(self, faults: Sequence[Fault]) -> list[int]:
+        """Inject several at one moment, or none if one is refused. Returns their numbers."""
+        roles = [role for fault in faults for role in fault.roles]
+        holders = iter(self._holders(roles) if roles else ())
+        aimed = [(fault, [next(holders) for _ in fault.roles]) for fault in faults]
+        numbers: list[int] = self.request(messages.Inject(aimed), list[int])
+        restarted = {fault.host for fault in faults if fault.kind == "restart-agent"}
+        while restarted and not restarted.isdisjoint(self.describe().restarting):
+            time.sleep(0.02)
+        return numbers
+
+    def undo(self, *faults: int) -> None:
+        self.request(messages.Undo(list(faults)))
 
     def heal(self) -> None:
         """Undo every fault. Killed agents and controllers start again, but are not waited for."""

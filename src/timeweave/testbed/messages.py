@@ -74,12 +74,11 @@ class Count(msgspec.Struct, tag=True):
 
 
 class Inject(msgspec.Struct, tag=True):
-    fault: Fault
-    controllers: list[int]  # who holds the fault's roles
+    faults: list[tuple[Fault, list[int]]]  # each with the controllers that hold its roles
 
 
 class Undo(msgspec.Struct, tag=True):
-    fault: int | None  # None for all
+    faults: list[int] | None  # None for all
 
 
 class Rewire(msgspec.Struct, tag=True):

@@ -80,15 +80,15 @@ class Supervisor:
                 return cluster.describe()
             case messages.Count():
                 return cluster.count()
-            case messages.Inject(fault, controllers):
-                return cluster.inject(fault, controllers)
+            case messages.Inject(faults):
+                return cluster.inject(faults)
             case messages.Rewire(topology):
                 return cluster.rewire(topology)
             case messages.OpenLaunch():
                 self._launches[channel] = {}
                 return cluster.placement()
-            case messages.Undo(fault):
-                cluster.undo(fault)
+            case messages.Undo(numbers):
+                cluster.undo(numbers)
             case messages.StartAgents():
                 cluster.start_agents()
             case messages.CopyDisks():

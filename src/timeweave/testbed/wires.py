@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from ipaddress import IPv4Network
+from math import ceil
 
 from timeweave.testbed.linux import Namespace, has_sysctl, run_batches
 from timeweave.testbed.static_routes import NODE_SYSCTLS, ROUTER_SYSCTLS
@@ -43,6 +44,7 @@ SWITCH_SYSCTLS = {"ipv4.ip_early_demux": 0}  # a switch has no socket to look fo
 # the queue, so a link's must be small beside that.
 BURST_S, LINK_BURST_BYTES = 2e-3, 128 << 10
 LUMP_FRAMES = 8  # hold the 64 KiB that TCP sends as one
+LOSS_STEPS = 10**9  # a lossy link drops a whole number of packets in so many
 SWITCH_QUEUE_BYTES = 1 << 20
 HOST_QUEUE_BYTES = 1000 * FRAME_BYTES  # Linux's default; a host seldom drops its own packets
 
@@ -78,16 +80,31 @@ def shaper(
     return f"qdisc replace dev {interface} root tbf {bucket}"
 
 
+def losing(losses: Mapping[str, float]) -> list[str]:
+    """Input for `nft`: drop at random these shares of what each interface receives, and no more."""
+    return [
+        "add table ip loss",
+        "add chain ip loss in { type filter hook prerouting priority -500; }",
+        "flush chain ip loss in",
+        *(
+            f'add rule ip loss in iifname "{interface}" '
+            f"numgen random mod {LOSS_STEPS} < {min(ceil(loss * LOSS_STEPS), LOSS_STEPS - 1)} drop"
+            for interface, loss in losses.items()
+        ),
+    ]
+
+
 def neighbour(interface: str, address: str = GATEWAY, mac: str = MAC) -> str:
     return f"neigh replace {address} lladdr {mac} dev {interface} nud permanent"
 
 
 class Commands:
-    """Work for `ip` and `tc`, gathered so that each namespace needs one process of each."""
+    """Work for `ip`, `tc` and `nft`, gathered so that each namespace needs one process of each."""
 
     def __init__(self) -> None:
         self.ip: defaultdict[Namespace, list[str]] = defaultdict(list)
         self.tc: defaultdict[Namespace, list[str]] = defaultdict(list)
+        self.nft: defaultdict[Namespace, list[str]] = defaultdict(list)
         self._pairs: list[tuple[Namespace, str]] = []
 
     def wire(
@@ -108,6 +125,8 @@ class Commands:
         run_batches("ip", self._pair_batches())
         run_batches("ip", self.ip.items())
         run_batches("tc", self.tc.items())
+        if self.nft:  # the program is needed for nothing else
+            run_batches("nft", self.nft.items())
 
     def _pair_batches(self, size: int = 64) -> Iterable[tuple[Namespace, list[str]]]:
         """Short batches, because `ip` keeps a file open for every namespace that it is given."""
