@@ -22,7 +22,12 @@ QUESTIONS = {"host": "each host's link to {}", "uplink": "all cables from {} up 
 
 
 @click.command("import")
-@click.argument("file", type=click.Path(dir_okay=False, allow_dash=True, path_type=Path))
+@click.argument(
+    "files",
+    nargs=-1,
+    required=True,
+    type=click.Path(dir_okay=False, allow_dash=True, path_type=Path),
+)
 @click.option("-o", "--output", type=FILE, required=True, help="The topology.json to write.")
 @click.option("--host-gbps", multiple=True, metavar=RATE, help="Rate of each link of a host.")
 @click.option(
@@ -36,13 +41,17 @@ QUESTIONS = {"host": "each host's link to {}", "uplink": "all cables from {} up 
 @click.option(
     "--hosts", multiple=True, metavar="LIST", help="Keep only these hosts, such as 'gpu[01-64]'."
 )
+@click.option("--without", multiple=True, metavar="LIST", help="Leave out these hosts or switches.")
+@click.option(
+    "--labels", metavar="A,B", default="", help="The nodes' labels that name switches, top first."
+)
 @click.option("--topology", "chosen", metavar="NAME", help="Which of topology.yaml's to read.")
 @click.option("--keep-unnamed", is_flag=True, help="Make each adapter with no host name a host.")
 @click.option(
     "--routing", type=click.Choice(["static", "ecmp"]), default="static", show_default=True
 )
 def import_command(
-    file: Path,
+    files: tuple[Path, ...],
     output: Path,
     host_gbps: tuple[str, ...],
     uplink_gbps: tuple[str, ...],
@@ -50,34 +59,48 @@ def import_command(
     rank_gbps: float | None,
     latency_us: float,
     hosts: tuple[str, ...],
+    without: tuple[str, ...],
+    labels: str,
     chosen: str | None,
     keep_unnamed: bool,
     routing: Literal["static", "ecmp"],
 ) -> None:
-    """Turn FILE into topology.json.
+    """Turn a cluster's own description into topology.json.
 
-    FILE (or - for standard input) holds the output of ibnetdiscover, ibnetdiscover -p or scontrol
-    show topology, or is Slurm's topology.conf or topology.yaml. Rates that it lacks come from the
-    flags, which may be repeated for different hosts or switches, or else are asked for.
+    The file (or - for standard input) is Slurm's topology.conf or topology.yaml, a cabling plan in
+    DOT, or SONiC's list of links. Or it holds the output of ibnetdiscover, scontrol show topology,
+    kubectl get nodes -o json or aws ec2 describe-instance-topology. For lldpctl -f json, give a
+    file from each machine, named MACHINE.json.
+
+    Rates that it lacks come from the flags, which may be repeated for different hosts or switches,
+    or else are asked for.
     """
     from timeweave.model import hostlist
     from timeweave.model.documents import naming
-    from timeweave.model.importers.detect import read_survey
+    from timeweave.model.importers.detect import STANDARD_INPUT, Choices, read_survey
     from timeweave.model.importers.survey import brief
     from timeweave.model.topology import Host
     from timeweave.model.topology_file import save_topology
 
-    refuse_to_overwrite(file, output)
-    survey = read_survey("/dev/stdin" if str(file) == "-" else file, keep_unnamed, chosen)
+    for file in files:
+        refuse_to_overwrite(file, output)
+    with naming("--hosts"):
+        named_hosts = hostlist.expand(",".join(hosts))
+    keys = [label.strip() for label in labels.split(",") if label.strip()]
+    paths = [STANDARD_INPUT if str(file) == "-" else file for file in files]
+    survey = read_survey(paths, Choices(named_hosts, keep_unnamed, chosen, keys))
+    with naming("--without"):
+        survey.leave_out(hostlist.expand(",".join(without)))
     if hosts:
         with naming("--hosts"):
-            survey.keep_hosts(hostlist.expand(",".join(hosts)))
+            survey.keep_hosts(named_hosts)
+    source = str(files[0]) + f" and {len(files) - 1} more" * (len(files) > 1)
     _fill_rates(survey, "host", host_gbps)
     _fill_rates(survey, "uplink", uplink_gbps)
-    _ask_for_rates(survey, file)
+    _ask_for_rates(survey, source)
     inside: dict[str, Any] = {"ranks": ranks, "rank_gbps": rank_gbps}
     given = {key: value for key, value in inside.items() if value is not None}
-    with naming(file):
+    with naming(source):
         topology = survey.topology(lambda name: Host(name, **given), latency_us)
     save_topology(replace(topology, routing=routing), output)
 
@@ -102,14 +125,14 @@ def _fill_rates(survey: Survey, kind: Kind, flags: tuple[str, ...]) -> None:
         survey.set_rates(kind, [(hostlist.expand(names), _parse_gbps(r)) for names, _, r in split])
 
 
-def _ask_for_rates(survey: Survey, file: Path) -> None:
+def _ask_for_rates(survey: Survey, source: str) -> None:
     from timeweave.model.importers.survey import brief
 
     questions = survey.questions()
     wanted = [QUESTIONS[kind].format(brief(switches)) for kind, switches in questions]
     if questions and not sys.stdin.isatty():
         flags = " and ".join(dict.fromkeys(f"--{kind}-gbps" for kind, _ in questions))
-        raise InputError(f"{file} lacks the speed of {'; of '.join(wanted)}. Give {flags} {RATE}")
+        raise InputError(f"{source} lacks the speed of {'; of '.join(wanted)}. Give {flags} {RATE}")
     for (kind, switches), what in zip(questions, wanted, strict=True):
         survey.answer(
             kind, click.prompt(f"Gb/s of {what}", value_proc=_parse_gbps, err=True), switches

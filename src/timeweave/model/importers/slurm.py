@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from timeweave.errors import InputError
 from timeweave.model import hostlist
 from timeweave.model.documents import naming, require, unknown
-from timeweave.model.importers.survey import Cable, Survey
+from timeweave.model.importers.survey import Cable, Survey, unused_name
 from timeweave.model.limits import MAX_HOSTS, MAX_LINKS
 
 SIGNATURE = re.compile(r"^[ \t]*(SwitchName|BlockName|RingName)[ \t]*=", re.M | re.I)
@@ -75,9 +75,7 @@ def survey_of(entries: Iterable[tuple[str, dict[str, str]]]) -> Survey:
     blocks = list(switches) if "blockname" in kinds else []
     if len(blocks) > 1:
         taken = {*switches, *(host for switch in switches.values() for host in switch.hosts)}
-        core = "core"
-        while core in taken:
-            core += "_"
+        core = unused_name("core", taken)
         switches[core] = _Switch(core, [], blocks, "")
         survey.notes.append(f"Slurm does not say what joins blocks: each has one uplink to {core}")
     _connect(switches, survey)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -35,8 +35,15 @@ class Survey:
         for name in names:
             if name not in self.hosts:
                 raise unknown("host", name, self.hosts)
-        dropped = self.hosts - set(names)
+        self.leave_out(list(self.hosts - set(names)))
+
+    def leave_out(self, names: Sequence[str]) -> None:
+        for name in names:
+            if name not in self.hosts and name not in self.switches:
+                raise unknown("host or switch", name, self.switches | self.hosts)
+        dropped = set(names)
         self.hosts -= dropped
+        self.switches -= dropped
         self.cables = [c for c in self.cables if dropped.isdisjoint((c.lower, c.upper))]
 
     def set_rates(self, kind: Kind, rates: Sequence[tuple[Sequence[str], float]]) -> None:
@@ -148,6 +155,12 @@ class Survey:
 def natural_order(name: str) -> str:
     """A key that puts `node2` before `node10`."""
     return re.sub(r"\d+", lambda digits: digits[0].zfill(20), name) + "\0" + name
+
+
+def unused_name(name: str, taken: Container[str]) -> str:
+    while name in taken:
+        name += "_"
+    return name
 
 
 def brief(names: Sequence[str]) -> str:

@@ -1,0 +1,119 @@
+"""Ethernet cables between named ports, whose file may not say which devices are hosts."""
+
+from __future__ import annotations
+
+import re
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
+from unicodedata import normalize
+
+from timeweave.model.documents import require
+from timeweave.model.importers.survey import Cable, Survey, brief, natural_order
+from timeweave.model.limits import MAX_LINKS
+
+Role = Literal["host", "switch", "other"]
+
+# The front ports of Cumulus, SONiC, Arista, Cisco, Juniper and Dell switches.
+_SWITCH_PORT = re.compile(r"swp\d|ethernet ?\d|etp\d|et\d|eth ?\d+/|[a-z]{2}-\d+/|\w*gig\w* ?\d")
+_MANAGEMENT_PORT = re.compile(r"eth0|(mgmt|management|ma|fxp|em|me) ?\d.*")
+_LINUX_PORT = re.compile(r"(eth|em|ib|rail|rdma)\d+|en[opsx]\w+|ib[ps]\d\w+|p\d+p\d+")
+
+
+class Port(NamedTuple):
+    device: str
+    name: str  # empty if the file does not say
+
+
+@dataclass
+class Cabling:
+    roles: dict[str, Role] = field(default_factory=dict)  # those that the file states
+    notes: list[str] = field(default_factory=list)
+    _cables: list[tuple[Port, Port, float | None]] = field(default_factory=list)
+    _far_ends: dict[Port, tuple[Port, float | None]] = field(default_factory=dict)
+
+    def add(self, one: Port, other: Port, gbps: float | None = None) -> None:
+        """A cable that is listed twice, as from each of its ends, counts once."""
+        ends = [(near, far) for near, far in ((one, other), (other, one)) if near.name]
+        if ends and all(self._far_ends.get(near) == (far, gbps) for near, far in ends):
+            return
+        for near, far in ends:
+            require(
+                self._far_ends.setdefault(near, (far, gbps)) == (far, gbps),
+                f"port {near.name!r} of {near.device!r} is listed with two cables or two rates",
+            )
+        self._cables.append((one, other, gbps))
+        require(len(self._cables) <= MAX_LINKS, f"more than the limit of {MAX_LINKS:,} links")
+
+    def survey(self, named_hosts: Collection[str]) -> Survey:
+        require(self._cables, "it lists no cables")
+        survey = Survey(notes=self.notes)
+        roles = self._roles(set(named_hosts))
+        _require_one_spelling(roles)
+        if left_out := _sorted(name for name, role in roles.items() if role == "other"):
+            self.notes.append(f"left out the management network: {brief(left_out)}")
+        survey.hosts = {name for name, role in roles.items() if role == "host"}
+        survey.switches = {name for name, role in roles.items() if role == "switch"}
+        loops = set()
+        for one, other, gbps in self._cables:
+            if one.device == other.device:
+                loops.add(one.device)
+            elif "other" not in (roles[one.device], roles[other.device]):
+                survey.cables.append(Cable(one.device, other.device, gbps))
+        if loops:
+            self.notes.append(f"left out cables from a device to itself: {brief(_sorted(loops))}")
+        survey.turn_upwards()
+        return survey
+
+    def _roles(self, named_hosts: set[str]) -> dict[str, Role]:
+        """What the user or the file states, and otherwise what the names of the ports show."""
+        ports = defaultdict(set)
+        for cable in self._cables:
+            for port in cable[:2]:
+                ports[port.device].add(port.name.lower())
+        roles: dict[str, Role] = {}
+        by_ports, unclear = [], []
+        for device, names in ports.items():
+            if device in named_hosts or device in self.roles:
+                roles[device] = "host" if device in named_hosts else self.roles[device]
+            elif any(map(_SWITCH_PORT.match, names)):
+                roles[device] = "switch"
+            elif any(map(_LINUX_PORT.fullmatch, names)):
+                roles[device] = "host"
+                by_ports.append(device)
+            else:
+                roles[device] = "switch"
+                unclear.append(device)
+        if unclear:
+            names_text = brief(_sorted(unclear))
+            hint = "name all the hosts with --hosts"
+            require(named_hosts, f"it does not say if these are hosts: {names_text}; {hint}")
+            self.notes.append(f"took these for switches, as --hosts leaves them out: {names_text}")
+        if by_ports and not named_hosts:
+            names_text = brief(_sorted(by_ports))
+            self.notes.append(f"took these for hosts, by the names of their ports: {names_text}")
+        return roles | dict.fromkeys(self._management_switches(roles, ports), "other")
+
+    def _management_switches(self, roles: dict[str, Role], ports: dict[str, set[str]]) -> set[str]:
+        """Those that are cabled to another switch's management port."""
+        return {
+            far.device
+            for one, other, _ in self._cables
+            for near, far in ((one, other), (other, one))
+            if roles[near.device] == roles[far.device] == "switch"
+            and _MANAGEMENT_PORT.fullmatch(near.name.lower())
+            and any(map(_SWITCH_PORT.match, ports[near.device]))
+        }
+
+
+def _require_one_spelling(devices: Iterable[str]) -> None:
+    """Such files are typed, and a slip would make two switches of one."""
+    spellings: dict[str, str] = {}
+    for name in devices:
+        other = spellings.setdefault(normalize("NFKC", name).casefold().strip(". "), name)
+        require(other == name, f"{other!a} and {name!a} look like one device; spell them alike")
+
+
+def _sorted(names: Iterable[str]) -> list[str]:
+    return sorted(names, key=natural_order)
