@@ -8,13 +8,22 @@ from __future__ import annotations
 from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
-from timeweave.errors import CollectiveError, InputError, OutcomeUnknown, TimeweaveError
+from timeweave.errors import (
+    CollectiveError,
+    InputError,
+    JobEnded,
+    OutcomeUnknown,
+    StateError,
+    TimeweaveError,
+)
 
 if TYPE_CHECKING:
     from timeweave.client.experts.reference import reference_combine
     from timeweave.client.group import Group, connect
+    from timeweave.client.loop import run
     from timeweave.client.pending import Pending, Receipt
     from timeweave.client.reformed import Reformed
+    from timeweave.client.state import State
     from timeweave.model.schedule_file import load_schedule
     from timeweave.protocol.sums import reference_reduce_scatter
 
@@ -22,21 +31,27 @@ __all__ = [
     "CollectiveError",
     "Group",
     "InputError",
+    "JobEnded",
     "OutcomeUnknown",
     "Pending",
     "Receipt",
     "Reformed",
+    "State",
+    "StateError",
     "TimeweaveError",
     "connect",
     "load_schedule",
     "reference_combine",
     "reference_reduce_scatter",
+    "run",
 ]
 
 _MODULES = {
     "Group": "client.group",
     "Reformed": "client.reformed",
     "connect": "client.group",
+    "State": "client.state",
+    "run": "client.loop",
     "Pending": "client.pending",
     "Receipt": "client.pending",
     "load_schedule": "model.schedule_file",

@@ -24,5 +24,13 @@ class OutcomeUnknown(CollectiveError):
     counted: bool | None = None  # whether its call counts, once a reform has settled that
 
 
+class JobEnded(CollectiveError):
+    """This rank came back after the others had finished the job. Nothing is left for it to do."""
+
+
+class StateError(TimeweaveError, RuntimeError):
+    """The ranks' states differ, or part of the state is lost and there is no checkpoint."""
+
+
 class Unavailable(TimeweaveError):
     """The controllers cannot answer now. A change may or may not have taken effect."""

@@ -19,6 +19,7 @@ from timeweave.client.arguments import (
 )
 from timeweave.client.channel import Channel
 from timeweave.client.entry import tries_from_entry
+from timeweave.client.family import Family
 from timeweave.client.newcomer import Standing
 from timeweave.client.pending import Pending
 from timeweave.client.programs import Compiler
@@ -49,9 +50,11 @@ def _noted(method: F) -> F:
 class Calls:
     """Each method is `Group`'s of the same name, but returns a Pending. Calls run in order."""
 
-    def __init__(self, channel: Channel, standing: Standing, awaited: bool = False) -> None:
+    def __init__(
+        self, channel: Channel, family: Family, standing: Standing, awaited: bool = False
+    ) -> None:
         """`awaited` promises a wait for each call at once, so no other thread is woken for it."""
-        self._awaited = awaited
+        self._family, self._awaited = family, awaited
         self.label = ""  # for a layer above: its own words for the call, which must match too
         self.follow(channel, standing)
 
@@ -99,6 +102,8 @@ class Calls:
         outs: list[np.ndarray] = []
         datas: list[np.ndarray] = []
         try:
+            if self._family.is_applying:
+                self._family.check_call()
             if kind is Compiler.broadcast:
                 options = (read_rank("root", options[0], self._size),)
                 datas = per_rank("buffer", data, count)

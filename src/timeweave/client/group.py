@@ -32,6 +32,7 @@ from timeweave.client.environment import Identity, identify
 from timeweave.client.errors_met import NO_CALL, Book, Errors, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
+from timeweave.client.family import Family
 from timeweave.client.hazards import CLOSED, Hazards, own_calls
 from timeweave.client.joining import Admission, Joiner, Seat
 from timeweave.client.ledger import Ledger
@@ -111,6 +112,7 @@ def connect(
     ranks: Sequence[int] | None = None,
     size: int | None = None,
     can_reform: bool = True,
+    _join: Callable[[Joiner, Join], Admission] | None = None,
 ) -> Group:
     """Block until every rank of the launch has connected. Keywords default to the environment.
 
@@ -132,9 +134,23 @@ def connect(
     name = next(name for name in names if name not in taken)
     request = Join(identity.job, name, "", identity.host, 0, identity.ranks, identity.size)
     request = msgspec.structs.replace(request, patience_s=patience_s)
-    group = Group(identity, request, Joiner(identity).join(request))
+    group = Group(identity, request, (_join or Joiner.join)(Joiner(identity), request))
     _open_groups.add(group)
     return group
+
+
+def join_launch(
+    *arguments: Any,
+    admit: bool,
+    persist: Callable[[Joiner, Callable[[], Admission]], Admission] = lambda _, ask: ask(),
+    **keywords: Any,
+) -> Group:
+    """`connect` for `run`. With `admit`, the process may enter a launch that has begun."""
+
+    def join(joiner: Joiner, request: Join) -> Admission:
+        return persist(joiner, lambda: joiner.join(msgspec.structs.replace(request, admit=admit)))
+
+    return connect(*arguments, _join=join, **keywords)
 
 
 class Group:
@@ -164,6 +180,7 @@ class Group:
         self._subgroups: list[Group] = []
         # A route's calls are not the program's, which sees only their messages.
         kin = None if family_of(request.group) else parent
+        self._family: Family = kin._family if kin else Family()
         self._errors: Errors = kin._errors if kin else {}
         self._newcomers: dict[str, Newcomer] = kin._newcomers if kin else {}
         self._unread: deque[Unread] = kin._unread if kin else deque(maxlen=MAX_UNREAD)
@@ -184,6 +201,9 @@ class Group:
         self._joiner.enter(agent)
         self._subgroup_counts: Counter[str] = Counter()
         self._has_read_late = False
+        self._is_first = answer.membership is not None and (
+            not answer.membership.generation or len(answer.newcomers) == len(seat.members)
+        )
         self.generation = seat.first.generation - answer.resumptions
         self.members, self.ranks, self.newcomers = seat.members, seat.ranks, answer.newcomers
         self.hosts = tuple(member.host for member in seat.first.members for _ in member.ranks)
@@ -201,8 +221,8 @@ class Group:
             self.start.follow(self._channel, standing)
             self.awaited.follow(self._channel, standing)
         else:
-            self.start = Calls(self._channel, standing)
-            self.awaited = Calls(self._channel, standing, awaited=True)
+            self.start = Calls(self._channel, self._family, standing)
+            self.awaited = Calls(self._channel, self._family, standing, awaited=True)
         self._pairs = Pairs(self, self._channel, standing)
         self._tokens = TokenCalls(self.awaited, self.hosts, self.ranks)
 
@@ -350,6 +370,7 @@ class Group:
         self, ranks: Iterable[int], name: str, arrival_timeout_s: float | None
     ) -> Group | None:
         self._channel.check_process()
+        self._family.check_call()
         timeout_s = self.arrival_timeout_s if arrival_timeout_s is None else arrival_timeout_s
         chosen = {self.members[read_rank("a subgroup's rank", rank, self.size)] for rank in ranks}
         if chosen.isdisjoint(self._identity.ranks):
@@ -436,6 +457,19 @@ class Group:
         A newcomer stays one until it has the others' state. `has_state` says whether it has, in
         place of the rule in docs/client.md.
         """
+        if self._family.is_under_run:
+            raise InputError("timeweave.run reforms by itself: let the error leave compute()")
+        return self._reform(min_size, admit=admit, discard=discard, has_state=has_state)
+
+    def _reform(
+        self,
+        min_size: int = 0,
+        *,
+        admit: bool = False,
+        discard: bool = False,
+        has_state: bool | None = True,
+    ) -> Reformed:
+        """With `admit`, which is for `run`, processes that lack the state may enter."""
         self._channel.check_process()
         if self._closed:
             raise CollectiveError("the group is closed")
@@ -595,6 +629,30 @@ class Group:
                 self._hazards.forget(channel)
             subgroup._forget_failures_below(repeats)
 
+    def _finish_calls(self) -> None:
+        """Wait for all calls and messages, also in subgroups. Raises if any of them has failed."""
+        for call in self._channel.ledger.open.copy():
+            call.pending.let_end()
+        self._pairs.let_end()
+        for subgroup in self._subgroups:
+            if not (subgroup._closed or family_of(subgroup._request.group)):
+                subgroup._finish_calls()
+        if failure := self._failure_of_a_call or self._family.closed_after:
+            raise CollectiveError(failure)
+
+    @property
+    def _failure_of_a_call(self) -> str | None:
+        channel = self._channel
+        return channel.failure if channel.failed_calls else self._pairs.failure_of_a_transfer
+
+    def _close_subgroups(self, reason: str) -> None:
+        """Without waiting for their calls."""
+        for channel in [each for group in self._subgroups for each in group._abandon(reason)]:
+            channel.abort(reason)
+        for subgroup in self._subgroups:
+            subgroup.close()
+        self._subgroups, self._family.closed_after = [], None
+
     def abort(self, reason: str = "no reason given") -> None:
         """Break the group now, from any thread. Every rank's calls fail, naming this rank."""
         self._channel.abort(f"aborted: {reason}")
@@ -614,6 +672,7 @@ class Group:
             subgroup.close()
         self._channel.close()
         self._hazards.close(self._channel)
+        self._family.closed_after = self._family.closed_after or self._failure_of_a_call
         if not _open_groups and "/" not in self._request.group:  # no call can follow
             self._hazards.forget(CLOSED)
         self._channel.ledger.met.close()

@@ -109,6 +109,7 @@ class Pairs:
     def start(self, array: Any, peer: Any, tag: Any, incoming: bool) -> Transfer:
         group = self.group
         try:
+            group._family.check_call()
             if len(group.ranks) > 1:
                 raise InputError("a process that holds several ranks cannot send or receive")
             arrays = per_rank("out" if incoming else "data", array, 1)
@@ -135,6 +136,24 @@ class Pairs:
         if self._standing.unread:
             self._standing.note_data(may_share=True)
         return transfer
+
+    def let_end(self) -> None:
+        """Block until every transfer that has been started has ended, well or badly."""
+        if self.numbered > self._posted or self._unfinished:
+            found: list[list[Transfer]] = []
+
+            def find() -> None:
+                found.append(self._open())
+                self._bell.ring()
+
+            self._hand_over(find, even_if_failed=True)
+            self._bell.until(lambda: found)
+            for transfer in found[0]:
+                transfer.join()
+
+    @property
+    def failure_of_a_transfer(self) -> str | None:
+        return (self.failure or "a message has failed") if self._lost else None
 
     def abort(self, reason: str) -> None:
         """Fail every transfer, here and at its other end."""

@@ -24,6 +24,8 @@ from timeweave.client import (
     channel,
     group,
     joining,
+    lookout,
+    loop,
     pairs,
     resuming,
     route,
@@ -40,6 +42,7 @@ from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer, turns
+CLIENT += lookout, loop
 SERVICE = attendance, deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 

@@ -1,0 +1,16 @@
+"""What a launch's group shares with its subgroups, in one process."""
+
+from __future__ import annotations
+
+from timeweave.errors import InputError
+
+
+class Family:
+    def __init__(self) -> None:
+        self.is_under_run = False  # so the program may not reform
+        self.is_applying = False  # `run` has called `apply`
+        self.closed_after: str | None = None  # the failure of a call in a group that is now closed
+
+    def check_call(self) -> None:
+        if self.is_applying:
+            raise InputError("apply() must be local: make this call in compute()")

@@ -1,0 +1,147 @@
+"""How a generation of `run` comes to one state, while no code of the program's uses it.
+
+1. All ranks compare the number and the digest of every part. The greatest number is the state's.
+2. Copies of a part that have that number must have one digest.
+3. If some part has no holder at that number, every process loads its checkpoint, and they compare
+   again. So the latest checkpoint that any of them has is the one that counts.
+4. Holders copy each part to the processes that lack it, which number it once all of it has come.
+
+Any call here may fail. The next generation starts again at 1, with the parts that are whole.
+"""
+
+from __future__ import annotations
+
+import operator
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from xxhash import xxh3_64_intdigest
+
+from timeweave.client.group import Group
+from timeweave.client.state import NOT_HELD, Number, Part, State
+from timeweave.errors import InputError, OutcomeUnknown, StateError
+from timeweave.remote.rendezvous import name_ranks
+
+Restore = Callable[[State], int | None]
+
+
+class Holdings(NamedTuple):
+    """A process is named by its first rank."""
+
+    number: Number
+    processes: list[int]
+    holders: list[list[int]]  # of each part, at that number
+
+    @property
+    def is_lost(self) -> bool:
+        return self.number == NOT_HELD or not all(self.holders)
+
+
+class AgreedInDoubt(OutcomeUnknown):
+    """All ranks hold the same state, but some of them may not have learned that."""
+
+
+def load(state: State, restore: Restore | None, generation: int) -> bool:
+    """Whether there was a checkpoint. If not, the process holds nothing."""
+    state.mark(NOT_HELD)
+    if (step := restore(state) if restore else None) is None:
+        return False
+    if isinstance(step, bool) or not hasattr(step, "__index__") or not 0 <= step < 1 << 62:
+        raise InputError(f"restore() must return its checkpoint's step or None, not {step!r}")
+    state.mark(Number(generation, operator.index(step)))
+    return True
+
+
+def recover(group: Group, state: State, restore: Restore | None) -> None:
+    """Returns once this process holds the whole state. Raises CollectiveError or StateError."""
+    holdings = compare(group, state)
+    if holdings.is_lost:
+        load(state, restore, group.generation)
+        if (holdings := compare(group, state)).is_lost:
+            why = "no rank has a checkpoint" if restore else "run() was given no restore function"
+            raise StateError(f"every rank that held the whole state has been lost, and {why}")
+    for part, holders in zip(state.parts, holdings.holders, strict=True):
+        lacking = sorted(set(holdings.processes).difference(holders))
+        while lacking:  # the holders double in each round
+            served, lacking = lacking[: len(holders)], lacking[len(holders) :]
+            _copy(group, part, holdings.number, dict(zip(served, holders, strict=False)))
+            holders = holders + served
+    state.mark(holdings.number)
+
+
+def compare(group: Group, state: State) -> Holdings:
+    """Raises StateError if two copies of a part differ. One short call does if all are alike."""
+    table = np.array([(*part.number, _digest(part)) for part in state.parts], np.int64)
+    layout = "\n".join(part.layout for part in state.parts).encode()
+    summary = [group.rank, xxh3_64_intdigest(layout) >> 1, xxh3_64_intdigest(table.data) >> 1]
+    summaries = np.empty((len(group.ranks), group.size, len(summary)), np.int64)
+    try:
+        _gather(group, summaries, np.array(summary, np.int64))
+    except OutcomeUnknown as error:  # whose result is exact
+        if (summaries[0, :, 1:] == summary[1:]).all():
+            raise AgreedInDoubt(*error.args) from None
+        raise
+    firsts, layouts, contents = summaries[0].T
+    processes = np.unique(firsts).tolist()
+    if odd := _odd_ones(group, processes, layouts[processes]):
+        raise StateError(f"the names, shapes or dtypes of the state differ {odd}: here {state}")
+    if (contents == summary[2]).all() and len({part.number for part in state.parts}) == 1:
+        return Holdings(state.number, processes, [processes] * len(table))
+
+    gathered = np.empty((len(group.ranks), group.size, *table.shape), np.int64)
+    _gather(group, gathered, table)
+    numbers, digests = gathered[0, :, :, :2], gathered[0, :, :, 2]
+    origin = numbers[..., 0].max()
+    number = Number(int(origin), int(numbers[numbers[..., 0] == origin, 1].max()))
+    is_held = (numbers[processes] == number).all(axis=2)
+    holders = [np.compress(column, processes).tolist() for column in is_held.T]
+    for index, (part, ranks) in enumerate(zip(state.parts, holders, strict=True)):
+        if odd := _odd_ones(group, ranks, digests[ranks, index]):
+            raise StateError(
+                f"state[{part.name!r}] differs {odd}, at step {number.step}: all ranks must start "
+                "with the same arrays, and apply() must change them in the same way"
+            )
+    return Holdings(number, processes, holders)
+
+
+def _digest(part: Part) -> int:
+    return -1 if part.number == NOT_HELD else part.digest()
+
+
+def _gather(group: Group, outs: np.ndarray, data: np.ndarray) -> None:
+    group.all_gather(list(outs), [data] * len(outs))
+
+
+def _odd_ones(group: Group, ranks: list[int], values: np.ndarray) -> str:
+    """Names, by their launch ids, the ranks whose value is not the commonest. Empty if none."""
+    kinds, firsts, counts = np.unique(values, return_index=True, return_counts=True)
+    if len(kinds) < 2:
+        return ""
+    is_usual = values == values[firsts[counts == counts.max()].min()]
+    ids = np.array(group.members)[ranks]
+    return f"between {name_ranks(ids[~is_usual].tolist())} and {name_ranks(ids[is_usual].tolist())}"
+
+
+def _copy(group: Group, part: Part, number: Number, source_of: dict[int, int]) -> None:
+    """All ranks call, so that none is taken for late while a large state is copied."""
+    source = source_of.get(group.rank)
+    target = next((target for target, its in source_of.items() if its == group.rank), None)
+    nothing = np.empty(0, np.uint8)
+    others = [nothing] * (len(group.ranks) - 1)
+    if source is not None:
+        part.number = NOT_HELD
+    for piece in part.pieces():
+        out_counts, in_counts = np.zeros((2, len(group.ranks), group.size), np.int64)
+        out = data = nothing
+        if source is not None:
+            out = part.read(piece)
+            out_counts[0, source] = len(out)
+        elif target is not None:
+            data = part.read(piece)
+            in_counts[0, target] = len(data)
+        group.all_to_all([out, *others], [data, *others], out_counts, in_counts)
+        if source is not None:
+            part.write(piece, out)
+    if source is not None:
+        part.number = number
