@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from timeweave.errors import InputError
 from timeweave.machine import host_name
+from timeweave.remote.rendezvous import names_in
 from timeweave.remote.statedir import StateDir, is_loopback
 
 T = TypeVar("T")
@@ -25,10 +26,11 @@ class Identity:
     host: str
     job: str
     launch: str
-    ranks: tuple[int, ...]  # launch ids, ascending
+    ranks: tuple[int, ...]  # rank ids, ascending
     size: int
     rank_bytes_per_s: float  # 0 for no limit
     can_reform: bool = True
+    launch_id: str = ""  # empty if the controllers are to draw one
 
 
 def _read(parse: Callable[[str], T], *names: str) -> T:
@@ -44,13 +46,13 @@ def _read(parse: Callable[[str], T], *names: str) -> T:
     )
 
 
-def _launch_name() -> str:
+def _launch_name(launch_id: str) -> str:
     """A name that all ranks of this launch share, and that no other running launch can have.
 
     Slurm numbers its steps. Otherwise a launch owns its master's address and port, which are unique
     in the cluster unless the address means "this machine".
     """
-    if name := os.environ.get("TIMEWEAVE_LAUNCH"):
+    if name := os.environ.get("TIMEWEAVE_LAUNCH") or launch_id:
         return name
     torchrun, step = "TORCHELASTIC_RUN_ID" in os.environ, _values("SLURM_JOB_ID", "SLURM_STEP_ID")
     if len(step) == 2 and not torchrun and _is_slurms_own_task():
@@ -67,14 +69,14 @@ def _launch_name() -> str:
     return "-".join(parts)
 
 
-def _name_of_whole_launch(size: int) -> str:
+def _name_of_whole_launch(size: int, name_in_id: str) -> str:
     """It waits for nobody, so any new name will do, unless it has been given one.
 
     A rank of a larger launch that makes a group of its own has not.
     """
     sizes = _values(*SIZE_NAMES)
-    named = _values("TIMEWEAVE_LAUNCH") if not sizes or sizes[0].strip() == str(size) else []
-    return named[0] if named else secrets.token_hex(8)
+    name = name_in_id or os.environ.get("TIMEWEAVE_LAUNCH")
+    return name if name and (not sizes or sizes[0].strip() == str(size)) else secrets.token_hex(8)
 
 
 def _values(*names: str) -> list[str]:
@@ -107,6 +109,7 @@ def identify(
     launch: str | None,
     ranks: Sequence[int] | None,
     size: int | None,
+    launch_id: str | None = None,
 ) -> Identity:
     """Fill in whatever is None from the environment."""
     state = StateDir(state_dir or _read(str, "TIMEWEAVE_DIR"))
@@ -120,8 +123,12 @@ def identify(
     ranks = tuple(map(int, ranks))
     if not ranks or list(ranks) != sorted(set(ranks)) or ranks[0] < 0 or ranks[-1] >= size:
         raise InputError(f"this process's ranks {list(ranks)} must ascend within 0 to {size - 1}")
-    if not launch:
-        launch = _name_of_whole_launch(size) if len(ranks) == size else _launch_name()
+    launch_id = launch_id or os.environ.get("TIMEWEAVE_LAUNCH_ID", "")
+    its_job, its_name = names_in(launch_id)
+    if not launch and len(ranks) == size:
+        launch = _name_of_whole_launch(size, its_name)
+    launch = launch or its_name or _launch_name(launch_id)
+    job = job or its_job
     limited = os.environ.get("TIMEWEAVE_RANK_BYTES_PER_S")
     return Identity(
         state,
@@ -131,4 +138,5 @@ def identify(
         ranks,
         size,
         _read(float, "TIMEWEAVE_RANK_BYTES_PER_S") if limited else 0.0,
+        launch_id=launch_id,
     )

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import re
+import secrets
 from collections.abc import Iterable, Sequence
 from itertools import accumulate, groupby
 from typing import NamedTuple
+from urllib.parse import quote, unquote
 
 import msgspec
 
@@ -25,7 +27,7 @@ _NAMED_RANKS = re.compile(r"\branks? (\d+(?:-\d+)?(?:, \d+(?:-\d+)?)*)")
 
 class Message(NamedTuple):
     generation: int
-    source: int  # launch ids
+    source: int  # rank ids
     target: int
     number: int  # rises along that route
 
@@ -38,7 +40,7 @@ class Awaited(NamedTuple):
     """A new subgroup in which a call waits."""
 
     key: int
-    ranks: tuple[int, ...]  # launch ids
+    ranks: tuple[int, ...]  # rank ids
 
 
 class Anchor(NamedTuple):
@@ -83,7 +85,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     ticket: str  # random; the same in every repeat of one attempt to join
     host: str
     incarnation: int
-    ranks: tuple[int, ...]  # launch ids
+    ranks: tuple[int, ...]  # rank ids
     launch_size: int  # 0 in a subgroup, which only ever reforms
     generation: int = -1  # the one that it was last in; -1 for a new process
     progress: Progress = Progress()
@@ -92,7 +94,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     patience_s: float = 30.0  # how long to wait for a rank that is alive but has not come
     min_size: int = 0  # if set, this many ranks may go on even as a minority
     ready: bool = True  # False: "I am alive; wait for me", after a failure unless `resuming`
-    admit: bool = False  # its program can go on beside ranks whose state is not its own
+    admit: bool = False  # it is under `run`, which gives the state to ranks that lack it
     discard: bool = False  # its program can drop a step that lost ranks may have returned from
     resuming: bool = False  # an agent is restarting, and its program has seen no failure
     withdrawn: bool = False  # forget this ticket, unless it has been admitted
@@ -117,6 +119,9 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     anchor: Anchor | None = None  # as in the last answer
     reaches_anchor: bool | None = None  # None until its agent can tell
     inquiry: tuple[int, ...] = ()  # its agents, if it only asks whether one stopped in order
+    launch_id: str = ""  # that its process was given, without which it replaces nobody
+    peeks: bool = False  # it only asks whether a replacement waits
+    ends: int | None = None  # it only says that its launch finished, in this generation
 
     @property
     def departs(self) -> bool:
@@ -148,6 +153,11 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     cut_off: tuple[str, ...] = ()  # those that do not reach the rest now
     fallback: bool = False  # the step from which it resumes was one
     restarting: bool = False  # answers an `inquiry`
+    launch_id: str = ""  # in an admission to a whole launch: what a replacement must show
+    is_first: bool = False  # that admission is to the launch's first generation
+    running: bool = False  # the caller's launch is alive, and may yet admit it
+    replacements: tuple[int, ...] = ()  # to one that `peeks`: ranks that a reform would admit
+    ended: int | None = None  # the generation in which the caller's launch finished
 
 
 class Seated(msgspec.Struct, frozen=True, array_like=True):
@@ -204,6 +214,23 @@ class PresenceAnswer(msgspec.Struct, frozen=True):
 def launch_name(group: str) -> str:
     """The name of the group that `connect()` made, of which this is a subgroup or the same."""
     return group.partition("/")[0]
+
+
+def name_stem(job: str, launch: str) -> str:
+    """How the names of a launch's groups begin, after their owner's prefix."""
+    return ":".join(quote(part, safe="") for part in (job, launch))
+
+
+def draw_launch_id(group: str) -> str:
+    """It spells out the job and the launch's name, so a replacement needs nothing else."""
+    stem = group.rpartition("]")[2].rpartition(":")[0]
+    return f"{stem}:{secrets.token_hex(8)}"
+
+
+def names_in(launch_id: str) -> tuple[str, str]:
+    """The job and the launch's name, if the id spells them out. Otherwise both are empty."""
+    parts = launch_id.split(":")
+    return (unquote(parts[0]), unquote(parts[1])) if len(parts) == 3 else ("", "")
 
 
 def lineage(group: str) -> list[str]:

@@ -48,6 +48,7 @@ def lay_out(
     size, settings = sum(host.ranks for host in hosts), bed.settings
     shared = {
         "TIMEWEAVE_LAUNCH": secrets.token_hex(8),
+        "TIMEWEAVE_LAUNCH_ID": secrets.token_hex(8),  # which a restarted rank then shows
         "TIMEWEAVE_SIZE": size,
         "TIMEWEAVE_ADDRESSES": ",".join(bed.addresses[host.name] for host in hosts),
         "WORLD_SIZE": len(hosts) if per_host else size,
