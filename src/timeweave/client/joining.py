@@ -6,7 +6,6 @@ import contextlib
 import math
 import os
 import secrets
-import socket
 import time
 from collections.abc import Callable
 
@@ -14,18 +13,17 @@ from msgspec.structs import replace
 
 from timeweave.agent import ipc
 from timeweave.client.agent_socket import AgentSocket, NoAgent
+from timeweave.client.asking import Asker
 from timeweave.client.environment import Identity
 from timeweave.client.offspring import Offspring
 from timeweave.errors import (
     CollectiveError,
-    InputError,
     OutcomeUnknown,
     TimeweaveError,
     Unavailable,
 )
 from timeweave.model.membership import Departure, Membership
-from timeweave.remote.connection import Controllers, Refused
-from timeweave.remote.rendezvous import PATH, POLL_S, Answer, Join, name_ranks, shorten
+from timeweave.remote.rendezvous import POLL_S, Answer, Join, name_ranks, shorten
 from timeweave.signals import raise_if_handlers
 
 DECISION_S = 10.0  # a member's time for the grace and a failover, beyond its wait for others
@@ -50,7 +48,7 @@ def _latest(known_s: float | None, now_s: float, ago_s: float | None) -> float |
 
 
 class Joiner:
-    def __init__(self, identity: Identity) -> None:
+    def __init__(self, identity: Identity, sibling: Joiner | None = None) -> None:
         self.waiting = "no controller answered"
         self.has_agent, self._away_until_s = True, 0.0
         self._silent_s = math.inf  # since when its agent has been
@@ -61,9 +59,7 @@ class Joiner:
         self.answer = Answer()  # the latest
         self.noted: tuple[int, ...] | None = ()  # the last `unused` that the controllers have
         self._identity, self._sign_ticket = identity, secrets.token_hex(6)
-        self._controllers = Controllers(identity.state)
-        # Its launch's leader takes the end of these for an exit, until the next generation forms.
-        self._lines = self._controllers.sibling(keeps_unanswered=True)
+        self._asker: Asker = Asker(identity, sibling._asker if sibling else None)
         self._attempt = ("", 0)  # a ticket that may yet be admitted, and its agent's incarnation
         self._agent: AgentSocket | None = None  # that such a ticket names
 
@@ -124,7 +120,7 @@ class Joiner:
                     self.waiting = str(error)
                 else:
                     if answer.membership:
-                        self._lines.close()
+                        self._asker.close()
                         return agent, answer
                     if answer.noted:
                         self.noted = request.unused
@@ -150,22 +146,24 @@ class Joiner:
                 agent.close()
             raise
         finally:
-            self._controllers.close()
+            self._asker.rest()
 
     def close(self) -> None:
-        self._lines.close()
+        self._asker.close()
         if self._agent:
             self._agent.close()
 
     def enter(self, agent: AgentSocket) -> None:
         """The admission is being used, so a later attempt is for the generation after it."""
         self._attempt = ("", 0)
-        self._use_network_of(agent)
+        self._asker.use_network_of(agent)
 
     def depart(self, farewell: Join, timeout_s: float) -> Admission | None:
         """Returns the generation, if one has formed that counts on this process."""
-        with contextlib.closing(self._controllers):
+        try:
             answer = self._ask(replace(farewell, ticket=self._sign_ticket), timeout_s)
+        finally:
+            self._asker.rest()
         if not answer.membership:
             return None
         return AgentSocket(self._identity.state, self._identity.host, GREETING_S), answer
@@ -177,25 +175,16 @@ class Joiner:
         except TimeweaveError as error:
             return isinstance(error, Unavailable)
         finally:
-            self._controllers.close()
+            self._asker.rest()
 
     def inquire(self, request: Join) -> bool:
         """Whether a restart explains the loss of an agent. False if no controller can say."""
-        with contextlib.suppress(TimeweaveError), contextlib.closing(self._controllers):
-            return self._ask(request, GREETING_S).restarting
-        return False
-
-    def _use_network_of(self, agent: AgentSocket) -> None:
-        """A rank in a container may have no other."""
-        self._controllers.dial = self._lines.dial = self._dial if agent.in_other_network else None
-
-    def _dial(self, controller: int, timeout_s: float) -> socket.socket:
         try:
-            agent = AgentSocket(self._identity.state, self._identity.host, timeout_s)
-        except CollectiveError as error:
-            raise OSError(0, str(error)) from error
-        with contextlib.closing(agent):
-            return agent.dial(controller, timeout_s)
+            return self._ask(request, GREETING_S).restarting
+        except TimeweaveError:
+            return False
+        finally:
+            self._asker.rest()
 
     def _wait_without_agent(self, request: Join) -> Answer | None:
         if time.monotonic() < self._away_until_s:
@@ -211,7 +200,7 @@ class Joiner:
         """
         sign = replace(request, ticket=self._sign_ticket, ready=False, resuming=True)
         with contextlib.suppress(Unavailable):
-            answer = self._ask(sign, GREETING_S, self._lines if request.launch_size else None)
+            answer = self._ask(sign, GREETING_S)
             if request.resuming:
                 self._note_missing(answer)
                 return answer if answer.final else None
@@ -240,7 +229,7 @@ class Joiner:
             self.has_agent = False
             return None
         self.has_agent, self._silent_s = True, math.inf
-        self._use_network_of(agent)
+        self._asker.use_network_of(agent)
         return agent
 
     def _with_ticket(self, request: Join, agent: AgentSocket) -> Join:
@@ -260,16 +249,9 @@ class Joiner:
         kind = OutcomeUnknown if answer.in_doubt else CollectiveError
         return kind(f"{name_ranks(request.ranks)} {what}: {self.waiting}")
 
-    def _ask(self, request: Join, timeout_s: float, via: Controllers | None = None) -> Answer:
-        try:
-            self.answer = (via or self._controllers).call(
-                "POST", PATH, request, into=Answer, timeout_s=timeout_s
-            )
-            return self.answer
-        except Refused as error:
-            raise InputError(
-                f"the controller refused {name_ranks(request.ranks)}: {error}"
-            ) from None
+    def _ask(self, request: Join, timeout_s: float) -> Answer:
+        self.answer = self._asker.ask(request, timeout_s)
+        return self.answer
 
 
 class Seat:
@@ -316,9 +298,7 @@ class Seat:
 
     def new_joiner(self) -> Joiner:
         """For another thread."""
-        joiner = Joiner(self.identity)
-        joiner._controllers.dial, joiner._lines = self._joiner._lines.dial, self._joiner._lines
-        return joiner
+        return Joiner(self.identity, self._joiner)
 
     def resume_in(self, answer: Answer) -> None:
         assert answer.membership

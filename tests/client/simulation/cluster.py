@@ -20,6 +20,7 @@ from tests.client.simulation.kernel import OWNER, Kernel, Process
 from timeweave.agent import clients, door, presence
 from timeweave.client import (
     agent_socket,
+    asking,
     bell,
     channel,
     group,
@@ -292,7 +293,7 @@ def simulated(seed: object, hosts: int):
             (door, "crew", Crew(kernel)),
             (presence, "crew", Crew(kernel)),
             (door, "Controllers", lambda _: Controllers(cluster)),
-            (joining, "Controllers", lambda _: Controllers(cluster)),
+            (asking, "Controllers", lambda _: Controllers(cluster)),
             (joining, "os", SimpleNamespace(getpid=lambda: OWNER.get().pid)),
             (group, "own_calls", lambda: vars(OWNER.get()).setdefault("calls", {})),
             (presence, "Watch", lambda _, name: Beacon(kernel.processes[int(name) - 1])),
