@@ -1,10 +1,19 @@
-"""Keeps the outcome of a run independent of chance and of how pytest was started."""
+"""Keeps a run's outcome independent of chance and of how pytest was started, and orders it."""
 
 import os
 import signal
+import sys
 
 import pytest
 from hypothesis import HealthCheck, settings
+
+# These take a minute or more. One that is missing here can only make a run end later.
+LONGEST = (
+    "tests/promises/test_short_run.py",
+    "tests/simulation/test_histories.py::test_no_history_breaks_a_promise[24]",
+    "tests/test_sanitized_libraries.py",
+    "tests/torch_backend/test_compiled_experts.py",
+)
 
 settings.register_profile(
     "repeatable", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
@@ -29,5 +38,25 @@ def pytest_runtest_makereport():
 
 
 @pytest.hookimpl(wrapper=True)
-def pytest_make_collect_report():
-    return _refuse_skip((yield))
+def pytest_make_collect_report(collector):
+    report = yield
+    if report.skipped and isinstance(collector, pytest.Module):
+        # pytest keeps the half that ran. A file that imports from this one must skip as well.
+        sys.modules.pop(collector.nodeid.removesuffix(".py").replace("/", "."), None)
+    return _refuse_skip(report)
+
+
+def _shares_a_fixture_with_its_file(item):
+    fixtures = item._fixtureinfo.name2fixturedefs.values()
+    return any(overrides[-1].scope in ("module", "class") for overrides in fixtures)
+
+
+def pytest_collection_modifyitems(config, items):
+    """Long tests start first, and `--dist loadgroup` keeps those that share a testbed together."""
+    if not hasattr(config, "workerinput"):
+        return
+    for item in filter(_shares_a_fixture_with_its_file, items):
+        item.add_marker(pytest.mark.xdist_group(item.nodeid.partition("::")[0]))
+    if config.getoption("loadgroup"):
+        items.sort(key=lambda item: not item.get_closest_marker("xdist_group"))
+    items.sort(key=lambda item: not item.nodeid.startswith(LONGEST))

@@ -32,3 +32,10 @@ def test_a_skip_fails_only_where_none_is_allowed(tmp_path, case):
 def test_an_expected_failure_is_no_skip(tmp_path):
     text = "@pytest.mark.xfail\ndef test_it():\n    assert False"
     assert run(tmp_path, text, strict=True).returncode == 0
+
+
+def test_a_file_that_imports_from_a_skipped_one_is_skipped_too(tmp_path):
+    (tmp_path / "pytest.ini").write_text("[pytest]\npythonpath=.\naddopts=--import-mode=importlib")
+    (tmp_path / "test_later.py").write_text("from test_it import helper\n")
+    done = run(tmp_path, CASES["in a module"] + "\nhelper = 1", strict=False)
+    assert done.returncode == 0 and b"1 passed, 2 skipped" in done.stdout
