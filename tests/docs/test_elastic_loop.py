@@ -44,7 +44,7 @@ def test_all_end_with_one_state_though_a_rank_is_replaced_and_an_agent_restarts(
                 group.all_reduce(total := np.array([state["digest"][0], 1]), total)
                 return total
 
-            where = {"host": process[0], "ranks": process[1]}
+            where = {"host": process[0], "ranks": process[1], "launch_id": "id"}
             timeweave.run(state, compute, apply, 40, **where, **job.settings)
             return members, state.step, state["digest"].tolist()
 

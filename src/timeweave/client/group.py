@@ -14,7 +14,6 @@ from dataclasses import replace
 from math import inf
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
-from urllib.parse import quote
 
 import msgspec
 import numpy as np
@@ -50,6 +49,7 @@ from timeweave.remote.rendezvous import (
     Join,
     family_of,
     lineage,
+    name_stem,
     subgroup_stem,
 )
 
@@ -111,6 +111,7 @@ def connect(
     launch: str | None = None,
     ranks: Sequence[int] | None = None,
     size: int | None = None,
+    launch_id: str | None = None,
     can_reform: bool = True,
     _join: Callable[[Joiner, Join], Admission] | None = None,
 ) -> Group:
@@ -121,19 +122,20 @@ def connect(
     A program that never calls `reform()` may say so, which shortens short calls.
     """
     patience_s = _read_timeout(arrival_timeout_s)
-    identity = replace(identify(state_dir, host, job, launch, ranks, size), can_reform=can_reform)
+    identity = identify(state_dir, host, job, launch, ranks, size, launch_id)
+    identity = replace(identity, can_reform=can_reform)
     # Groups that are open at the same time need different names, and the same on every rank.
     taken = {
         group._request.group
         for group in _open_groups.copy()
         if group._identity.ranks == identity.ranks
     }
-    stem = ":".join(quote(part, safe="") for part in (identity.job, identity.launch))
-    stem = group_prefix(identity.state.owner, identity.launch) + stem
+    stem = group_prefix(identity.state.owner, identity.launch)
+    stem += name_stem(identity.job, identity.launch)
     names = (f"{stem}:{number}" for number in itertools.count())  # a slash leads to a subgroup
     name = next(name for name in names if name not in taken)
     request = Join(identity.job, name, "", identity.host, 0, identity.ranks, identity.size)
-    request = msgspec.structs.replace(request, patience_s=patience_s)
+    request = msgspec.structs.replace(request, patience_s=patience_s, launch_id=identity.launch_id)
     group = Group(identity, request, (_join or Joiner.join)(Joiner(identity), request))
     _open_groups.add(group)
     return group

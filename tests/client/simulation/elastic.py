@@ -18,6 +18,7 @@ from tests.client.simulation.cluster import Cluster, Freezable, simulated
 from tests.client.simulation.job import ARRIVAL_TIMEOUT_S, Job
 from tests.docs.pages import printed
 from tests.simulation.job import require
+from timeweave.client.group import join_launch
 
 HOSTS = 5
 STEP_S = 0.3
@@ -33,6 +34,7 @@ class Training(Job):
         exec(loop or printed("docs/client.md", "elastic.py"), self.loop)
         self.admit_every, self.states, self.on_apply = admit_every, {}, None
         self.may_load, self.on_connect = False, lambda: None
+        self.launch_id = "first"
         super().__init__(cluster, hosts, shape)
 
     def new_rank(self, number: int) -> Model:
@@ -57,6 +59,7 @@ class Training(Job):
         for rank in self.ranks:
             rank.die()
         self.states.clear()
+        self.launch_id = "second"
         self.may_load, self.ranks = True, [self.new_rank(rank.id) for rank in self.ranks]
 
     def settle(self) -> None:
@@ -83,7 +86,8 @@ class Model(Freezable):
 
     def _main(self) -> None:
         job, where = self.job, {"state_dir": self.job.cluster.state.path, "host": self.host}
-        self.group = timeweave.connect(
+        where |= {"launch_id": job.launch_id, "admit": True}
+        self.group = join_launch(
             ARRIVAL_TIMEOUT_S, ranks=[self.id], size=job.size, job="job", launch="launch", **where
         )
         job.on_connect()

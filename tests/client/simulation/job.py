@@ -13,6 +13,7 @@ import timeweave
 from tests.client.simulation.cluster import Cluster, Freezable
 from tests.simulation.job import require
 from timeweave import CollectiveError
+from timeweave.client.group import join_launch
 
 ARRIVAL_TIMEOUT_S = 600.0
 PROMISE_S = 30.0
@@ -126,10 +127,11 @@ class Rank(Freezable):
 
     def _main(self) -> None:
         where = {"state_dir": self.job.cluster.state.path, "host": self.host, "launch": "launch"}
+        where |= {"launch_id": "id", "admit": True}
         self.doing = "connect"
         for _ in count():
             with contextlib.suppress(CollectiveError):
-                self.group = timeweave.connect(
+                self.group = join_launch(
                     ARRIVAL_TIMEOUT_S, ranks=[self.id], size=self.job.size, job="job", **where
                 )
                 break

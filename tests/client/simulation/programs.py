@@ -3,24 +3,32 @@
 from __future__ import annotations
 
 import contextlib
+from itertools import count
 
 import timeweave
 from tests.client.simulation.cluster import Cluster, Freezable, simulated
 from tests.simulation.job import require
+from timeweave.client.group import join_launch
 
 
 class Program(Freezable):
-    """`work(group)` runs once it has connected. What that returns or raises is its `result`."""
+    """`work(group)` runs once it has connected. What that returns or raises is its `result`.
 
-    def __init__(self, cluster: Cluster, work, rank, size: int, host: int, timeout_s: float):
+    It has the id of the stage's first launch. With `admit` it is a replacement, as under `run`.
+    """
+
+    def __init__(
+        self, cluster: Cluster, work, rank, size: int, host: int, timeout_s: float, **options
+    ):
         super().__init__(cluster.kernel)
         self.ended, self.result = False, None
         where = {"state_dir": cluster.state.path, "host": f"h{host}", "launch": "launch"}
-        where["job"], ranks = "default", rank if isinstance(rank, tuple) else [rank]
+        where |= {"job": "default", "launch_id": "id 0", "admit": False} | options
+        ranks = rank if isinstance(rank, tuple) else [rank]
 
         def main() -> None:
             try:
-                self.result = work(timeweave.connect(timeout_s, ranks=ranks, size=size, **where))
+                self.result = work(join_launch(timeout_s, ranks=ranks, size=size, **where))
             except timeweave.TimeweaveError as error:
                 self.result = error
             self.ended = True
@@ -31,10 +39,12 @@ class Program(Freezable):
 class Stage:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster, self.kernel, self.sleep = cluster, cluster.kernel, cluster.kernel.block
+        self._launch_ids = (f"id {number}" for number in count())
 
-    def launch(self, work, hosts, timeout_s: float = 60.0) -> list[Program]:
-        places = enumerate(hosts)
-        return [Program(self.cluster, work, i, len(hosts), host, timeout_s) for i, host in places]
+    def launch(self, work, hosts, timeout_s: float = 60.0, **options) -> list[Program]:
+        options.setdefault("launch_id", next(self._launch_ids))
+        size, places = len(hosts), enumerate(hosts)
+        return [Program(self.cluster, work, i, size, at, timeout_s, **options) for i, at in places]
 
     def results(self, programs: list[Program], within_s: float = 200.0) -> list:
         ended = self.kernel.run(within_s, lambda: all(each.ended for each in programs))

@@ -124,7 +124,7 @@ def test_a_replacement_does_not_hide_a_death_once_its_agent_has_died_too(call):
         stage.kernel.run(2)
         stage.cluster.agents["h2"].die()
         stage.cluster.start_agent("h2")
-        Program(stage.cluster, lambda _: stage.sleep(1000), 2, 3, 2, 600)
+        Program(stage.cluster, lambda _: stage.sleep(1000), 2, 3, 2, 600, admit=True)
         (error,) = stage.results(programs[:1], within_s=30)
         assert "rank 2" in str(error) or "host h2" in str(error)
 
@@ -250,7 +250,7 @@ def test_a_replaced_process_that_lives_on_is_only_late_in_its_old_subgroup(then)
         due_s = stage.kernel.now() + 50
         programs = stage.launch(work, range(3))
         stage.kernel.run(3)
-        Program(stage.cluster, lambda _: stage.sleep(1000), 2, 3, 3, 600)
+        Program(stage.cluster, lambda _: stage.sleep(1000), 2, 3, 3, 600, admit=True)
         stage.kernel.run(40)
         if then == "a restart":
             stage.cluster.restart_agent("h0", away_s=1)

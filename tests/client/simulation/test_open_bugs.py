@@ -49,7 +49,7 @@ def test_a_rank_stays_a_newcomer_between_two_parts_of_the_state():
         programs = stage.launch(work, range(3))
         stage.kernel.run(1)
         programs[2].die()
-        programs[2] = Program(stage.cluster, work, 2, 3, 2, 60)
+        programs[2] = Program(stage.cluster, work, 2, 3, 2, 60, admit=True)
         require(stage.results(programs) == [(2,)] * 3, "it has half of the state")
 
 
@@ -63,7 +63,7 @@ def test_the_first_rank_of_a_second_launch_is_not_taken_for_a_replacement():
         first = stage.launch(work, range(3))
         stage.kernel.run(1)
         stage.kill(2, first[2])
-        Program(stage.cluster, lambda _: None, 2, 3, 5, 60)
+        Program(stage.cluster, lambda _: None, 2, 3, 5, 60, admit=True, launch_id="id 1")
         require(stage.results(first[:2]) == [(0, 1)] * 2, "it was admitted")
 
 

@@ -542,7 +542,7 @@ def a_replaced_process_ends_long_after():
     with staged(3) as stage:
         programs = stage.launch(work, range(3))
         stage.kernel.run(1)
-        old, programs[2] = programs[2], Program(stage.cluster, work, 2, 3, 2, 60)
+        old, programs[2] = programs[2], Program(stage.cluster, work, 2, 3, 2, 60, admit=True)
         old.freeze()
         stage.kernel.run(50)
         old.die()
@@ -564,7 +564,7 @@ def a_second_launch_waits(hosts, disturb):
     with staged(6) as stage:
         first = stage.launch(running, range(3))
         stage.kernel.run(1)
-        second = stage.launch(lambda group: (group.hosts, first[0].ended), hosts, timeout_s=100)
+        second = stage.launch(lambda it: (it.hosts, first[0].ended), hosts, 100, admit=True)
         expect(stage.results(first), *[("h0", "h1", "h2")] * 3)
         expect(stage.results(second), *[(tuple(f"h{i}" for i in hosts), True)] * len(hosts))
 
@@ -591,7 +591,7 @@ def a_second_launch_waits_while_the_first_loses_a_host():
     with staged(6) as stage:
         first = stage.launch(running, range(3))
         stage.kernel.run(1)
-        stage.launch(nothing, (3, 4, 5))
+        stage.launch(nothing, (3, 4, 5), admit=True)
         stage.kill(2, first[2])
         expect(stage.results(first[:2]), (0, 1), (0, 1))
 

@@ -55,7 +55,7 @@ def run(stage, raisers, go_on):
     programs = stage.launch(work, range(SIZE))
     stage.kernel.run(3)
     programs[-1].die()
-    programs[-1] = Program(stage.cluster, work, SIZE - 1, SIZE, SIZE - 1, 60)
+    programs[-1] = Program(stage.cluster, work, SIZE - 1, SIZE, SIZE - 1, 60, admit=True)
     return stage.results(programs)
 
 
