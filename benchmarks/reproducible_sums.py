@@ -1,40 +1,141 @@
-"""What it costs for a reduce-scatter to give the same bits under any schedule.
+"""What it costs for sums to give the same bits under any schedule.
 
-python -m benchmarks.reproducible_sums [--racks 4] [--servers 4] [SIZE...]
+    python -m benchmarks.reproducible_sums [--racks 2] [--servers 2] [--ranks 4] [--torch] [SIZE...]
+
+A size is of one rank's input to a reduction, or of its tokens. Each call runs both ways in turn.
 """
 
 from __future__ import annotations
 
+import json
+import sys
 import tempfile
-from dataclasses import replace
+import time
+from collections.abc import Callable
+from pathlib import Path
 
 import click
+import numpy as np
 
-from benchmarks.clusters import leaf_spine, whole_cluster
-from benchmarks.outcome import require_ok
-from timeweave.bench.run import Bench, run
+import timeweave
+from benchmarks.clusters import leaf_spine
 from timeweave.bench.table import align
 from timeweave.model.units import format_size, parse_size
 from timeweave.testbed import api
 
+WIDTH, TOP_K, EXPERTS_A_RANK = 512, 8, 4
+PLANNING_S = 3  # for a call to get its own schedule
+
+Calls = dict[str, Callable[[bool], object]]
+
+
+def draw(rank: int, size: int, length_bytes: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """An input, the same as tokens, and their experts."""
+    rng = np.random.default_rng(rank)
+    data = rng.standard_normal(length_bytes // 4 // size * size, np.float32)
+    x = data[: len(data) // WIDTH * WIDTH].reshape(-1, WIDTH)
+    return data, x, rng.random((len(x), EXPERTS_A_RANK * size)).argsort()[:, :TOP_K]
+
+
+def plain_calls(group: timeweave.Group, length_bytes: int) -> Calls:
+    data, x, ids = draw(group.rank, group.size, length_bytes)
+    whole, shard = np.empty_like(data), np.empty_like(data[: len(data) // group.size])
+    rows, _, _, handle = group.dispatch(x, ids, num_experts=EXPERTS_A_RANK * group.size)
+    return {
+        "reduce-scatter": lambda fixed: group.reduce_scatter(shard, data, reproducible=fixed),
+        "all-reduce": lambda fixed: group.all_reduce(whole, data, reproducible=fixed),
+        "combine": lambda fixed: group.combine(rows, handle, reproducible=fixed),
+    }
+
+
+def torch_calls(group: timeweave.Group, length_bytes: int) -> Calls:
+    import torch
+    import torch.distributed as dist
+
+    from timeweave.client.torch import experts
+
+    def either_way(call: Callable[[], object]) -> Callable[[bool], object]:
+        return lambda fixed: (torch.use_deterministic_algorithms(fixed), call())
+
+    data, x, ids = map(torch.from_numpy, draw(group.rank, group.size, length_bytes))
+    shard, count = data.chunk(group.size)[0].clone(), EXPERTS_A_RANK * group.size
+    with torch.no_grad():
+        rows, _, _, route = experts.dispatch(x, ids, ids.float(), num_experts=count)
+    return {
+        "reduce-scatter": either_way(lambda: dist.reduce_scatter_single(shard, data)),
+        "all-reduce": either_way(lambda: dist.all_reduce(data, dist.ReduceOp.AVG)),
+        "combine": either_way(lambda: experts.combine(rows, route)),
+    }
+
+
+def longest(group: timeweave.Group, seconds: list[float]) -> np.ndarray:
+    group.all_reduce(all_ranks := np.array(seconds), all_ranks, "max")
+    return all_ranks
+
+
+def median_ms(group: timeweave.Group, call: Callable[[bool], object], steps: int) -> list[float]:
+    """Of the slowest rank, without a fixed order and with it."""
+    began_s, taken_s = time.monotonic(), []
+    while longest(group, [time.monotonic() - began_s])[0] < PLANNING_S:
+        call(False), call(True)
+    for step in range(2 * steps):
+        group.barrier()
+        began_s = time.monotonic()
+        call(bool(step % 2))
+        taken_s.append(time.monotonic() - began_s)
+    return (1e3 * np.median(longest(group, taken_s).reshape(-1, 2), axis=0)).tolist()
+
+
+def be_rank(sizes: list[int], steps: int, uses_torch: bool, path: str) -> None:
+    if uses_torch:
+        import torch.distributed as dist
+
+        dist.init_process_group("timeweave")
+    with timeweave.connect() as group:
+        rows = [
+            (name, format_size(size), *median_ms(group, call, steps))
+            for size in sizes
+            for name, call in (torch_calls if uses_torch else plain_calls)(group, size).items()
+        ]
+        if not group.rank:
+            Path(path).write_text(json.dumps(rows))
+    if uses_torch:
+        dist.destroy_process_group()
+
 
 @click.command(help=__doc__)
 @click.argument("sizes", nargs=-1)
-@click.option("--racks", default=4)
-@click.option("--servers", default=4)
+@click.option("--racks", default=2)
+@click.option("--servers", default=2)
+@click.option("--ranks", default=4, help="Of each server.")
 @click.option("--steps", default=5)
-def main(sizes: tuple[str, ...], racks: int, servers: int, steps: int) -> None:
-    topology = leaf_spine(racks, servers, spines=2)
-    rows = [("size", "in the network, ms", "in rank order, ms", "cost")]
-    with tempfile.TemporaryDirectory() as folder, api.up(topology, folder, slowdown=1000) as bed:
-        for size in map(parse_size, sizes or ("16KiB", "256KiB", "4MiB")):
-            bench = Bench(whole_cluster(topology, "reduce-scatter", size), steps)
-            results = [run(bed, replace(bench, reproducible=flag)) for flag in (False, True)]
-            require_ok(results)
-            usual, ordered = (result.time_s.p50 * 1e3 for result in results)
-            cells = f"{usual:.1f}", f"{ordered:.1f}", f"{ordered / usual:.1f}x"
-            rows.append((format_size(size), *cells))
-    click.echo(align(rows))
+@click.option("--torch", "uses_torch", is_flag=True, help="Go through PyTorch.")
+@click.option("--as-rank", hidden=True)
+def main(
+    sizes: tuple[str, ...],
+    racks: int,
+    servers: int,
+    ranks: int,
+    steps: int,
+    uses_torch: bool,
+    as_rank: str | None,
+) -> None:
+    if as_rank:
+        lengths = [parse_size(size) for size in sizes or ("16KiB", "256KiB", "1MiB")]
+        be_rank(lengths, steps, uses_torch, as_rank)
+        return
+    topology = leaf_spine(racks, servers, spines=2, ranks=ranks)
+    with tempfile.TemporaryDirectory() as folder:
+        path = Path(folder, "rows.json")
+        command = [sys.executable, "-m", __spec__.name, *sys.argv[1:], f"--as-rank={path}"]
+        with api.up(topology, Path(folder, "state"), slowdown=1000) as bed:
+            if any(bed.launch(command).wait(3600).values()):
+                raise click.ClickException("a rank failed")
+        rows = [
+            (name, size, f"{usual:.1f}", f"{ordered:.1f}", f"{ordered / usual:.1f}x")
+            for name, size, usual, ordered in json.loads(path.read_text())
+        ]
+    click.echo(align([("call", "size", "in the network, ms", "in rank order, ms", "cost"), *rows]))
 
 
 if __name__ == "__main__":

@@ -30,6 +30,15 @@ PAIR_ALLOWANCE = 128  # times that for two ranks: it moves no more, and costs on
 OWN_BLOCK_BYTES = 1 << 18  # from this size, the block that a rank sends itself skips the agent
 
 
+class RankOrder(tuple[int, ...]):
+    """As `reproducible`, for a layer that numbers the ranks in its own way: the order of a sum."""
+
+
+def sum_order(reproducible: object) -> Sequence[int]:
+    """Empty for the group's own order."""
+    return reproducible if isinstance(reproducible, RankOrder) else ()
+
+
 class Step(NamedTuple):
     packet: bytes  # an ipc.Call
     then: Callable[[], None] | None = None  # local work on scratch memory, once its result is held
@@ -40,6 +49,16 @@ class TokenStep:
     kind: TokenKind
     routing: np.ndarray  # empty except in the process that holds its host's first rank
     sides: list[np.ndarray]  # the bytes that travel beside each rank's tokens, if any
+    label: str
+    then: Callable[[], None]
+
+
+@dataclass(slots=True)
+class TermStep:
+    """A combine in which no host sums: each term goes back to its token's rank as it is."""
+
+    sent: np.ndarray  # elements, from each of the process's ranks to every rank
+    expected: np.ndarray
     label: str
     then: Callable[[], None]
 
@@ -148,8 +167,8 @@ class Compiler:
         why = f"scattering {shard} to each of {self._size} ranks"
         arguments.check_sizes("out", self._outs, shard, why)
         arguments.check_sizes("data", self._datas, shard * self._size, why)
-        ordered = self._needs_order(reproducible)
-        self._reduce(self._inputs(), self._outputs(staged=ordered), op, ordered)
+        outs = self._outputs(staged=self._needs_order(reproducible))
+        self._reduce(self._inputs(), outs, op, reproducible)
 
     def all_reduce(self, op: str, reproducible: bool) -> None:
         arguments.check_reduction(self._dtype, op)
@@ -161,13 +180,13 @@ class Compiler:
         if whole_bytes <= ONE_STEP_BYTES * (PAIR_ALLOWANCE if self._size == 2 else 1):
             self._label += f", {op}"
             wholes = self._take(whole_bytes)
-            then = self._summing(wholes, self._outputs(staged=True), op)
+            then = self._summing(wholes, self._outputs(staged=True), op, reproducible)
             self._step("all-gather", self._inputs(), wholes, then=then)
             return
         shard_bytes = -(-elements // self._size) * self._dtype.itemsize
         shards, padded_bytes = self._take(shard_bytes), shard_bytes * self._size
         self._leads = True
-        self._reduce(self._inputs(padded_bytes), shards, op, self._needs_order(reproducible))
+        self._reduce(self._inputs(padded_bytes), shards, op, reproducible)
         self._step("all-gather", shards, self._outputs(padded_bytes))
 
     def broadcast(self, root: int) -> None:
@@ -232,6 +251,12 @@ class Compiler:
         self._step(step.kind, self._inputs(), self._outputs(), words)
         self.program.finish = step.then
 
+    def return_terms(self, step: TermStep) -> None:
+        self._label, self.program.reusable = step.label, False
+        counts = self._counts(step.sent, step.expected)
+        self._step("all-to-all", self._inputs(), self._outputs(), counts)
+        self.program.finish = step.then
+
     def _step(
         self,
         collective: Collective | TokenKind,
@@ -286,17 +311,21 @@ class Compiler:
     def _needs_order(self, reproducible: bool) -> bool:
         return reproducible and self._dtype.kind not in "iu"  # integers agree in any order
 
-    def _reduce(self, datas: list[Region], outs: list[Region], op: str, ordered: bool) -> None:
-        if ordered:
+    def _reduce(self, datas: list[Region], outs: list[Region], op: str, reproducible: bool) -> None:
+        if self._needs_order(reproducible):
             self._label = f"reproducible {op} {self._label}".strip()
             received = self._take(datas[0].length)
-            self._step("all-to-all", datas, received, then=self._summing(received, outs, op))
+            then = self._summing(received, outs, op, reproducible)
+            self._step("all-to-all", datas, received, then=then)
         else:
             self._step("reduce-scatter", datas, outs, op=op)
 
-    def _summing(self, blocks: list[Region], results: list[Region], op: str) -> Callable[[], None]:
+    def _summing(
+        self, blocks: list[Region], results: list[Region], op: str, reproducible: bool
+    ) -> Callable[[], None]:
         """What reduces each rank's blocks, one from every rank, in rank order."""
         summation, sums = Summation(self._dtype, op, self._size), []
+        order = sum_order(reproducible)
         for received, result in zip(blocks, results, strict=True):
             elements = result.length // self._dtype.itemsize
             rows = self._typed(received, (self._size, elements))
@@ -304,7 +333,7 @@ class Compiler:
 
         def sum_in_rank_order() -> None:
             for target, rows in sums:
-                summation.reduce(target, rows)
+                summation.reduce(target, rows, order)
 
         return sum_in_rank_order
 

@@ -21,7 +21,7 @@ from timeweave.client.experts.routing import Router
 from timeweave.client.experts.rows import Packing, as_rows, contribute, sum_type
 from timeweave.client.memory import locate
 from timeweave.client.pending import Receipt
-from timeweave.client.programs import Compiler, TokenStep
+from timeweave.client.programs import Compiler, TermStep, TokenStep, sum_order
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.documents import require
 from timeweave.model.routing import MAX_ROW_BYTES, ROUTED_AT, TokenKind
@@ -32,6 +32,9 @@ _NO_SIDES = np.zeros((0, 0), np.uint8)
 
 T = TypeVar("T")
 Arrays = list[np.ndarray]
+MakeStep = Callable[
+    [str, Callable[[], None]], TokenStep | TermStep
+]  # given its label and its `then`
 Take = Callable[[np.ndarray, np.ndarray | None], Any]  # makes a result of all rows, or of some
 
 
@@ -77,8 +80,9 @@ class TokenCalls:
         take: Take = _taken,
         flags: int = 0,
         purpose: str = "",
+        source_order: Sequence[int] = (),
     ) -> tuple[Any, Any, Any, Handle]:
-        """The last three are for a layer above. Calls that differ in `purpose` never pair."""
+        """The last four are for a layer above. Calls that differ in `purpose` never pair."""
         count = len(self._ranks)
         if handle is not None:
             self._check(handle)
@@ -112,25 +116,29 @@ class TokenCalls:
             routed = f"dispatch: {label}, to {describe(ids[0])} of {table.name}"
             routed += ", by expert" if by_expert else ""
             found = self._router.route(sides["ids"], table, routed, flags)
-            routing, row_counts, earlier, flags = found
+            routing, row_counts, earlier, flags = found[:4]
             # The rows' own ids will replace these, in the type that the caller uses.
             blank = np.empty((0, top_k), ids[0].dtype if ids[0].dtype.kind == "i" else int)
             form = self._ranks, isinstance(x, list | tuple), bool(by_expert), lengths, row_counts
-            handle = Handle(
-                earlier[0], self, earlier[0].step, routing, table, *form, [blank] * count, flags
-            )
+            rest = [blank] * count, flags, found.targets, found.count_sources, source_order
+            handle = Handle(earlier[0], self, earlier[0].step, routing, table, *form, *rest)
         packed, datas = packing.sides(), [each.reshape(-1).view(np.uint8) for each in rows]
         staging.finish()
         outs = self._leases.take([each * packing.whole_bytes for each in handle.row_counts])
         finish = partial(_received, handle, packing, outs, take)
-        result = self._move(
-            handle, "dispatch", outs, datas, packing.row_bytes, packed, label, purpose, finish
-        )
+        step = partial(_token_step, handle, "dispatch", packing.row_bytes, packed)
+        result = self._move(handle, Compiler.move_tokens, outs, datas, step, label, purpose, finish)
         handle.receipt = reduce(_joined, [*earlier, handle.receipt])
         return result
 
     def combine(
-        self, results: Any, handle: Handle, weights: Any, wide: bool, purpose: str = ""
+        self,
+        results: Any,
+        handle: Handle,
+        weights: Any,
+        wide: bool,
+        reproducible: Any = False,
+        purpose: str = "",
     ) -> Any:
         self._check(handle)
         count = len(self._ranks)
@@ -142,21 +150,33 @@ class TokenCalls:
         _check_row(row_bytes := width * like.itemsize)
 
         terms = rows
-        if factors or handle.by_expert or like.dtype != dtype:
+        if factors or handle.groupings[0] or like.dtype != dtype:
             terms = self._lease_rows(handle.row_counts, like)
             for index, (term, own) in enumerate(zip(terms, rows, strict=True)):
                 contribute(term, own, factors[index] if factors else None, handle.groupings[index])
-        outs = self._lease_rows(handle.token_counts, like)
         manner = "wide " * (like.dtype != dtype) + "weighted " * (factors is not None)
         label = f"{manner}rows of {describe(rows[0])}"
+        kind: Callable[..., None] = Compiler.move_tokens
+        step: MakeStep = partial(_token_step, handle, "combine", row_bytes, [_NO_SIDES] * count)
+        lengths = handle.token_counts
+        if ordered := bool(reproducible) and dtype.kind not in "iu":  # integers agree in any order
+            expected = np.array([each.counts for each in handle.terms])
+            kind, label = Compiler.return_terms, f"reproducible combine of {label}"
+            step = partial(TermStep, handle.source_counts * width, expected * width)
+            lengths = expected.sum(axis=1).tolist()
+        outs = self._lease_rows(lengths, like)
 
         def finish() -> Any:
+            sums = outs
+            if ordered:
+                parts = zip(handle.terms, outs, handle.token_counts, strict=True)
+                sums = [
+                    each.sum(out, tokens, sum_order(reproducible)) for each, out, tokens in parts
+                ]
             with StandardFloats():
-                return handle.given([out.astype(dtype, copy=False) for out in outs])
+                return handle.given([each.astype(dtype, copy=False) for each in sums])
 
-        return self._move(
-            handle, "combine", outs, terms, row_bytes, [_NO_SIDES] * count, label, purpose, finish
-        )
+        return self._move(handle, kind, outs, terms, step, label, purpose, finish)
 
     def _check(self, handle: Any) -> None:
         if not isinstance(handle, Handle):
@@ -167,25 +187,22 @@ class TokenCalls:
     def _move(
         self,
         handle: Handle,
-        kind: TokenKind,
+        kind: Callable[..., None],
         outs: Arrays,
         datas: Arrays,
-        row_bytes: int,
-        sides: Arrays,
+        make_step: MakeStep,
         label: str,
         purpose: str,
         finish: Callable[[], T],
     ) -> T:
         """`finish` makes the result as soon as the rows are held, while the hosts commit."""
-        sizes_bytes = row_bytes, sides[0].shape[1]
-        routing = handle.routing.encode(*sizes_bytes) if handle.routing else np.zeros(0, np.int64)
         made: list[T] = []
         if (channel := self._calls._channel).seat.identity.can_reform:
             self._calls._channel.ledger.unreturned[channel.ledger.numbered + 1] = made
         label += f"{ROUTED_AT}{handle.step}{purpose and ', '}{purpose}"
-        step = TokenStep(kind, routing, sides, label, lambda: made.append(finish()))
+        step = make_step(label, lambda: made.append(finish()))
         try:
-            handle.receipt = self._calls._start(Compiler.move_tokens, outs, datas, step).wait()
+            handle.receipt = self._calls._start(kind, outs, datas, step).wait()
         except OutcomeUnknown as unknown:
             unknown.result = made[-1] if made else None
             raise
@@ -194,6 +211,14 @@ class TokenCalls:
     def _lease_rows(self, counts: Sequence[int], like: np.ndarray) -> Arrays:
         flats = self._leases.take([count * like.shape[1] * like.itemsize for count in counts])
         return [as_rows(flat, count, like) for flat, count in zip(flats, counts, strict=True)]
+
+
+def _token_step(
+    handle: Handle, kind: TokenKind, row_bytes: int, sides: Arrays, *rest: Any
+) -> TokenStep:
+    sizes_bytes = row_bytes, sides[0].shape[1]
+    routing = handle.routing.encode(*sizes_bytes) if handle.routing else np.zeros(0, np.int64)
+    return TokenStep(kind, routing, sides, *rest)
 
 
 def _received(

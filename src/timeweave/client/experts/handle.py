@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -9,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from timeweave.client.experts.arguments import Placement
-from timeweave.client.experts.rows import Grouping
+from timeweave.client.experts.rows import Grouping, Terms, reordered
 from timeweave.client.pending import Receipt
 from timeweave.model.routing import Routing
 
@@ -34,6 +35,9 @@ class Handle:
     row_counts: list[int]
     ids: list[np.ndarray]  # of the received rows
     flags: int  # of a layer above: those that any rank passed to the dispatch
+    targets: list[np.ndarray]  # the rank of each choice of each own token
+    count_sources: Callable[[], np.ndarray]
+    source_order: Sequence[int]  # of the rows, if a layer above numbers the ranks in its own way
 
     def __repr__(self) -> str:
         return f"<Handle of the dispatch at step {self.step}>"
@@ -55,7 +59,23 @@ class Handle:
 
     @cached_property
     def groupings(self) -> list[Grouping | None]:
-        return [Grouping.of(ids) if self.by_expert else None for ids in self.ids]
+        """How the caller's rows are made from those that arrive; None if they are the same."""
+        if not self.source_order:
+            return [Grouping.of(ids) if self.by_expert else None for ids in self.ids]
+        orders = [reordered(counts, self.source_order) for counts in self.source_counts]
+        if not self.by_expert:
+            return [Grouping(rows) for rows in orders]
+        grouped = (Grouping.of(ids[rows]) for ids, rows in zip(self.ids, orders, strict=True))
+        return [Grouping(rows[by.row], by.choice) for rows, by in zip(orders, grouped, strict=True)]
+
+    @cached_property
+    def source_counts(self) -> np.ndarray:
+        """The rows that each of the process's ranks gets from every rank."""
+        return self.count_sources()
+
+    @cached_property
+    def terms(self) -> list[Terms]:
+        return [Terms.of(each, self.placement.size) for each in self.targets]
 
     @property
     def result_counts(self) -> list[int]:

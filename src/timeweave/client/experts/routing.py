@@ -9,6 +9,8 @@ from __future__ import annotations
 
 import ctypes
 from collections import deque
+from collections.abc import Callable
+from functools import partial
 from itertools import accumulate, groupby
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -40,6 +42,8 @@ class Routed(NamedTuple):
     row_counts: list[int]  # of each of the process's ranks
     receipts: list[Receipt]
     flags: int  # those that any rank set
+    targets: list[np.ndarray]  # the rank of each choice of each own token
+    count_sources: Callable[[], np.ndarray]  # the rows that each own rank gets from every rank
 
 
 class _Owners:
@@ -92,7 +96,8 @@ class Router:
             if self._leads_host:
                 routing = Routing.whole(table.count, busiest, counts, targets)
             row_counts = self._ranks.wants(targets)[list(self._own)].tolist()
-            return Routed(routing, row_counts, [receipt], flags)
+            count_sources = partial(_count_sources, targets, counts, self._own)
+            return Routed(routing, row_counts, [receipt], flags, own, count_sources)
 
         # A block between two ranks starts with a record that holds how many rows will follow it.
         kind, lengths = record_type(top_k), np.ones((2, len(own), self._size), np.int64)
@@ -108,11 +113,10 @@ class Router:
         ]
         flat = ([each.view(np.uint8) for each in side] for side in (outs, datas))
         later = self._step(Compiler.send_routing, *flat, label, *(lengths * kind.itemsize))
-        row_counts = [
-            int((out["number"][got.cumsum() - got] - NO_TOKEN).sum())
-            for out, got in zip(outs, lengths[0], strict=True)
-        ]
-        return Routed(routing, row_counts, [receipt, later], flags)
+        heads = zip(outs, lengths[0].cumsum(axis=1) - lengths[0], strict=True)
+        sources = np.array([out["number"][starts] - NO_TOKEN for out, starts in heads], np.int64)
+        row_counts = sources.sum(axis=1).tolist()
+        return Routed(routing, row_counts, [receipt, later], flags, own, lambda: sources)
 
     def _gather(
         self, own: list[np.ndarray], room_bytes: int, label: str, flags: int
@@ -148,6 +152,13 @@ class Router:
             return self._calls._start(*arguments).wait()
         except OutcomeUnknown as unknown:
             raise CollectiveError(str(unknown).rpartition("; ")[0]) from None
+
+
+def _count_sources(targets: np.ndarray, tokens: list[int], ranks: tuple[int, ...]) -> np.ndarray:
+    """Given every token's targets, and how many of those tokens each rank has."""
+    firsts = np.cumsum([0, *tokens])
+    wanted = (np.flatnonzero((targets == rank).any(axis=1)) for rank in ranks)
+    return np.array([np.diff(each.searchsorted(firsts)) for each in wanted])
 
 
 def room_for(tokens: int, top_k: int) -> int:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,10 +14,13 @@ from timeweave.pump.tables import TYPES
 
 
 class Grouping(NamedTuple):
-    """Rows grouped by expert: for each, the received row that it repeats, and which choice."""
+    """Rows grouped by expert: for each, the received row that it repeats, and which choice.
+
+    Rows that are only in another order keep all their choices.
+    """
 
     row: np.ndarray
-    choice: np.ndarray
+    choice: np.ndarray | slice = slice(None)
 
     @staticmethod
     def of(ids: np.ndarray) -> Grouping:
@@ -24,6 +28,42 @@ class Grouping(NamedTuple):
         experts = ids.reshape(-1)[chosen]
         experts = experts.astype(np.min_scalar_type(experts.max(initial=0)))  # for a radix sort
         return Grouping(*np.divmod(chosen[experts.argsort(kind="stable")], ids.shape[1]))
+
+
+class Terms(NamedTuple):
+    """What comes back for a rank's tokens if no host sums: a row for each token and rank."""
+
+    counts: np.ndarray  # from each rank
+    tokens: np.ndarray  # of each row; they come by rank, and then by token
+
+    @staticmethod
+    def of(targets: np.ndarray, size: int) -> Terms:
+        """`targets` has the rank of each choice of each token, or `size` for none."""
+        span = max(len(targets), 1)
+        pairs = targets.astype(np.int64) * span + np.arange(len(targets))[:, None]
+        ranks, tokens = np.divmod(np.unique(pairs[targets < size]), span)
+        return Terms(np.bincount(ranks, minlength=size), tokens)
+
+    def sum(self, rows: np.ndarray, token_count: int, order: Sequence[int]) -> np.ndarray:
+        """Each token's rows, added in this order of their ranks and rounded once."""
+        taken = reordered(self.counts, order)
+        taken = taken[self.tokens[taken].argsort(kind="stable")]
+        tokens = self.tokens[taken]
+        sent = np.unique(tokens)
+        sums = np.empty((len(sent), rows.shape[1]), rows.dtype)
+        _weigh(sums, rows, None, _places(taken, tokens))
+        if len(sent) == token_count:
+            return sums
+        whole = np.zeros((token_count, rows.shape[1]), rows.dtype)
+        whole[sent] = sums
+        return whole
+
+
+def reordered(counts: np.ndarray, order: Sequence[int]) -> np.ndarray:
+    """The rows of consecutive blocks with these lengths, when the blocks are taken in `order`."""
+    if not order:
+        return np.arange(counts.sum())
+    return np.argsort(order).repeat(counts).argsort(kind="stable")
 
 
 class Packing:
@@ -68,8 +108,20 @@ def contribute(
         places = np.arange(0, 2 * len(results), 2, dtype=np.uint32)
     else:
         order = grouping.row.argsort(kind="stable")
-        places = 2 * order.astype(np.uint32)
-        places[:-1] += np.diff(grouping.row[order]) == 0
+        places = _places(order, grouping.row[order])
+    _weigh(out, results, weights, places)
+
+
+def _places(terms: np.ndarray, sums: np.ndarray) -> np.ndarray:
+    """As the pump lists terms: twice each one's row, plus 1 if the next is of the same sum."""
+    places = 2 * terms.astype(np.uint32)
+    places[:-1] += np.diff(sums) == 0
+    return places
+
+
+def _weigh(
+    out: np.ndarray, results: np.ndarray, weights: np.ndarray | None, places: np.ndarray
+) -> None:
     if results.strides[1] != results.itemsize:
         results = np.ascontiguousarray(results)
     with StandardFloats():

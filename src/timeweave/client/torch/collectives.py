@@ -19,6 +19,7 @@ import numpy as np
 from timeweave.client.calls import Calls
 from timeweave.client.group import Group
 from timeweave.client.pending import Receipt
+from timeweave.client.programs import RankOrder
 from timeweave.client.torch.local.neighbours import Neighbours
 from timeweave.client.torch.tensors import BITWISE, blocks, one_dtype, pack, unpack
 from timeweave.errors import InputError
@@ -60,7 +61,9 @@ class Collectives:
         self.group, self.size, self.start = group, group.size, start
         self.ranks, self.rank = ranks, ranks[group.rank]
         self._places = {rank: place for place, rank in enumerate(ranks)}
-        self._in_order = list(ranks) == list(range(self.size))
+        self.is_in_order = list(ranks) == list(range(self.size))
+        self.rank_order = RankOrder(self._places[rank] for rank in range(self.size))
+        self.reproducible: Any = False  # for the next call, like the label of `start`
 
     def place(self, rank: int) -> int:
         """The group's own number for one of PyTorch's ranks."""
@@ -77,13 +80,13 @@ class Collectives:
     ) -> Part:
         if not (out_counts or in_counts or out.size or data.size):
             in_counts = [0] * self.size  # only an even call that moves bytes can meet counts
-        if self._in_order:
+        if self.is_in_order:
             return Part(self.start.all_to_all(out, data, out_counts, in_counts))
         even = out_counts is None and in_counts is None
         return self.all_to_all(self._rows(out, out_counts), self._rows(data, in_counts), even)
 
     def all_gather_single(self, out: np.ndarray, data: np.ndarray) -> Part:
-        if self._in_order:
+        if self.is_in_order:
             return Part(self.start.all_gather(out, data))
         return self.all_gather(self._rows(out), [data])
 
@@ -95,18 +98,19 @@ class Collectives:
     def reduce_scatter_several(
         self, shards: Row, wholes: Row, op: str, packed: bool = False
     ) -> Part:
-        if len(wholes) == 1 and self._in_order and op not in BITWISE and not packed:
-            return Part(self.start.reduce_scatter(shards[0], wholes[0], op))
+        if len(wholes) == 1 and self.is_in_order and op not in BITWISE and not packed:
+            return Part(self.start.reduce_scatter(shards[0], wholes[0], op, self.reproducible))
         return self.reduce_scatter(shards, self._block_rows(map(np.ascontiguousarray, wholes)), op)
 
     def all_reduce(self, outs: Row, datas: Row, op: str, packed: bool = False) -> Part:
         """With no `outs`, this rank only contributes. If it is `packed`, they may be narrower."""
         if len(outs) == len(datas) == 1 and op not in BITWISE and not packed:
-            return Part(self.start.all_reduce(outs[0], datas[0], op))
+            return Part(self.start.all_reduce(outs[0], datas[0], op, self.reproducible))
         length, dtype = _length(datas), one_dtype(datas)
         if op not in BITWISE:
             flat = pack(datas, np.empty(length, dtype))
-            return Part(self.start.all_reduce(flat, flat, op), lambda: unpack(flat, outs))
+            pending = self.start.all_reduce(flat, flat, op, self.reproducible)
+            return Part(pending, lambda: unpack(flat, outs))
         shard = np.empty(-(-length // self.size), dtype)
         flat = pack(datas, np.empty(len(shard) * self.size, dtype))
         self.reduce_scatter_several([shard], [flat], op).finish()
@@ -139,7 +143,8 @@ class Collectives:
             pending = self.start.all_to_all(whole, whole)
             return Part(pending, lambda: unpack(BITWISE[op].reduce(whole), outs))
         shard = np.empty_like(whole[0])
-        return Part(self.start.reduce_scatter(shard, whole, op), lambda: unpack(shard, outs))
+        pending = self.start.reduce_scatter(shard, whole, op, self.reproducible)
+        return Part(pending, lambda: unpack(shard, outs))
 
     def all_to_all(
         self, out_rows: Sequence[Row], data_rows: Sequence[Row], even: bool = False

@@ -34,6 +34,7 @@ UNSET = timedelta(milliseconds=-1)
 EARLIER_CALL = "an earlier call on the same tensor"  # an error has global ranks from here on
 # After these, as on Gloo, autograd refuses an output that it had saved before.
 VERSIONED = frozenset({"all_gather", "gather", "reduce_scatter"})
+REDUCTIONS = frozenset({"all_reduce", "reduce", "reduce_scatter"})  # sparse ones are always ordered
 
 T = TypeVar("T")
 Start = Callable[[Collectives, Tensors, Tensors], Iterable[Part]]  # given outputs and inputs
@@ -109,6 +110,8 @@ class Runner:
         if self._local and len(datas) > 1 and len({data.dtype for data in datas}) > 1:
             blocks = True  # each dtype has a call, which waits for the one before
         checked = operands.datas if sent is None else Operands((), sent).datas
+        if ordered := name in REDUCTIONS and terms.must_be_ordered(datas):
+            agreed += f", {terms.DETERMINISTIC}"
 
         def begin() -> list[Part]:
             # The group would poison the outputs, and it does not know what packed calls read.
@@ -117,6 +120,7 @@ class Runner:
             self._check_values(checked)
             calls = self._awaited if awaited else self.calls
             calls.start.label = agreed + self._among
+            calls.reproducible = ordered and calls.rank_order
             return operands.apply(lambda outs, datas: start(calls, outs, datas))
 
         try:

@@ -14,8 +14,16 @@ import torch
 from torch import Tensor
 
 MAX_LISTED = 60  # characters; the agents take 200 in all
+DETERMINISTIC = "use_deterministic_algorithms"
 
 Contents = tuple[tuple[int | None, torch.dtype], ...]  # None where lengths may differ by rank
+
+
+def must_be_ordered(tensors: Iterable[Tensor]) -> bool:
+    """Whether to sum these in the order of PyTorch's ranks. Integers agree in any order."""
+    return torch.are_deterministic_algorithms_enabled() and any(
+        tensor.is_floating_point() or tensor.is_complex() for tensor in tensors
+    )
 
 
 def each(tensors: Iterable[Tensor]) -> Contents:

@@ -22,6 +22,7 @@ from timeweave.client.experts.arguments import read_placement
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.group import Group
+from timeweave.client.torch import terms
 from timeweave.client.torch.experts.keys import Dispatched, find, make_key
 from timeweave.client.torch.experts.ordering import keep_in_order, kept, new_baton
 from timeweave.client.torch.runner import Runner
@@ -64,20 +65,30 @@ def _copied(rows: np.ndarray, like: Tensor, chosen: np.ndarray | None = None) ->
 
 def _send(group: Group, x: Tensor, *options: Any) -> tuple[Any, Any, Any, Handle]:
     """`Group.dispatch`, with rows that are grouped and copied in one pass."""
-    ids, weights, placement, by_expert, handle, flags, purpose = options
+    ids, weights, placement, by_expert, handle, *rest = options
 
     def take(rows: np.ndarray, chosen: np.ndarray | None) -> Tensor:
         return _copied(rows, x, chosen)
 
-    given = _rows(x), ids, weights, None, placement, None, by_expert, handle, take, flags, purpose
+    given = _rows(x), ids, weights, None, placement, None, by_expert, handle, take, *rest
     return group._tokens.call(TokenCalls.dispatch, *given)
 
 
-def _sum(group: Group, handle: Handle, results: Tensor, *options: Any) -> Tensor:
+def _sum(group: Group, found: Dispatched, results: Tensor, *options: Any) -> Tensor:
     """`Group.combine`."""
     weights, wide, purpose = options
-    given = _rows(results), handle, None if weights is None else view(weights), wide, purpose
-    return _copied(group._tokens.call(TokenCalls.combine, *given), results)
+    if ordered := terms.must_be_ordered([results]):
+        purpose = ", ".join(filter(None, (purpose, terms.DETERMINISTIC)))
+    given = _rows(results), found.handle, None if weights is None else view(weights), wide
+    reproducible = ordered and found.runner.calls.rank_order
+    return _copied(group._tokens.call(TokenCalls.combine, *given, reproducible, purpose), results)
+
+
+def _source_order(runner: Runner) -> Sequence[int]:
+    """Experts sum their gradients over rows, so the rows' order must not depend on the hosts."""
+    calls = runner.calls
+    is_fixed = calls.is_in_order or not torch.are_deterministic_algorithms_enabled()
+    return () if is_fixed else calls.rank_order
 
 
 def _purpose() -> str:
@@ -113,7 +124,8 @@ def dispatch(
         # The group numbers its ranks host by host, which PyTorch need not.
         ranks = read_placement(num_experts, placement, group.size).ranks[:-1]
         places = np.argsort(runner.calls.ranks)[ranks]
-        return _send(group, x, view(ids), view(weights), places, by_expert, None, flags, _purpose())
+        options = by_expert, None, flags, _purpose(), _source_order(runner)
+        return _send(group, x, view(ids), view(weights), places, *options)
 
     rows, row_ids, row_weights, handle = runner.call_directly("dispatch", (x, ids, weights), call)
     counts = torch.from_numpy(handle.expert_counts).clone()
@@ -143,11 +155,11 @@ def _dispatch_backward(
         by_x = rows.new_zeros(tokens, rows.shape[1])
     if not found.handle.flags & BY_WEIGHTS:
         return by_x, weights.new_zeros(tokens, top_k), new_baton()
-    terms = _summable(weights)
-    if (grouping := found.handle.groupings[0]) is not None:
+    rows = _summable(weights)
+    if found.handle.by_expert and (grouping := found.handle.groupings[0]):
         choices = torch.from_numpy(grouping.choice)[:, None]
-        terms = terms.new_zeros(len(terms), top_k).scatter_(1, choices, terms[:, None])
-    return by_x, _sum_back(found, terms, "gradient of weights").to(weights.dtype), new_baton()
+        rows = rows.new_zeros(len(rows), top_k).scatter_(1, choices, rows[:, None])
+    return by_x, _sum_back(found, rows, "gradient of weights").to(weights.dtype), new_baton()
 
 
 @_dispatch_backward.register_fake
@@ -159,11 +171,11 @@ def _summable(gradient: Tensor) -> Tensor:
     return gradient.float() if gradient.itemsize == 1 else gradient
 
 
-def _sum_back(found: Dispatched, terms: Tensor, purpose: str) -> Tensor:
+def _sum_back(found: Dispatched, rows: Tensor, purpose: str) -> Tensor:
     def call(group: Group) -> Tensor:
-        return _sum(group, found.handle, terms, None, False, purpose)
+        return _sum(group, found, rows, None, False, purpose)
 
-    return found.runner.call_directly("combine", (terms,), call)
+    return found.runner.call_directly("combine", (rows,), call)
 
 
 @custom_op("timeweave::combine")
@@ -183,7 +195,7 @@ def combine(
         anyone, asking = np.ones(1, np.uint8), None
         if found.handle.flags == RECORDING:  # only then does the dispatch leave it open
             asking = group.start.all_reduce(anyone, np.array([trains], np.uint8), "max")
-        sums = _sum(group, found.handle, results, weights, wide, _purpose())
+        sums = _sum(group, found, results, weights, wide, _purpose())
         if asking:
             asking.wait()
         return sums, torch.tensor([found.handle.receipt.step if anyone[0] else -1], device="cpu")

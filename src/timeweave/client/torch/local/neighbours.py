@@ -18,6 +18,7 @@ from xxhash import xxh3_64_intdigest
 from timeweave.client.group import Group
 from timeweave.client.memory import MemoryFile
 from timeweave.client.pending import Pending, Receipt
+from timeweave.client.programs import sum_order
 from timeweave.client.torch.local import commons
 from timeweave.client.torch.local.commons import Commons, Side
 from timeweave.client.torch.local.meeting import Meeting
@@ -172,12 +173,18 @@ class Neighbours:
         fits = out.size == data.size * self.size
         return self._start("all_gather", (out, data), data.size, fits, read)
 
-    def reduce_scatter(self, out: np.ndarray, data: np.ndarray, op: str) -> LocalCall | Pending:
+    def reduce_scatter(
+        self, out: np.ndarray, data: np.ndarray, op: str, reproducible: Any = False
+    ) -> LocalCall | Pending:
         fits = out.size * self.size == data.size
-        return self._reduce("reduce_scatter", out, data, op, self.rank * out.size, fits)
+        return self._reduce(
+            "reduce_scatter", out, data, op, reproducible, self.rank * out.size, fits
+        )
 
-    def all_reduce(self, out: np.ndarray, data: np.ndarray, op: str) -> LocalCall | Pending:
-        return self._reduce("all_reduce", out, data, op, 0, out.size == data.size)
+    def all_reduce(
+        self, out: np.ndarray, data: np.ndarray, op: str, reproducible: Any = False
+    ) -> LocalCall | Pending:
+        return self._reduce("all_reduce", out, data, op, reproducible, 0, out.size == data.size)
 
     def broadcast(self, buffer: np.ndarray, root: int) -> LocalCall | Pending:
         def read(side: Side) -> None:
@@ -207,16 +214,24 @@ class Neighbours:
             self.sides = []
 
     def _reduce(
-        self, kind: str, out: np.ndarray, data: np.ndarray, op: str, first: int, fits: bool
+        self,
+        kind: str,
+        out: np.ndarray,
+        data: np.ndarray,
+        op: str,
+        reproducible: Any,
+        first: int,
+        fits: bool,
     ) -> LocalCall | Pending:
         def read(side: Side) -> None:
-            summation.reduce(out.ravel(), side.inputs(first + out.size, data.dtype)[:, first:])
+            rows = side.inputs(first + out.size, data.dtype)[:, first:]
+            summation.reduce(out.ravel(), rows, sum_order(reproducible))
 
         try:
             summation = _summation(data.dtype, op, self.size)
         except InputError:
             fits = False
-        return self._start(kind, (out, data, op), (op, data.size), fits, read)
+        return self._start(kind, (out, data, op, reproducible), (op, data.size), fits, read)
 
     def _start(
         self,
