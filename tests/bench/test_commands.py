@@ -107,6 +107,40 @@ def test_a_timeline_of_faults(tmp_path):
     assert steps[2]["bound_s"] == steps[-1]["bound_s"] == healthy_s
 
 
+def hosts_by_attempt(report):
+    return [(s["step"], s["status"], s["hosts"]) for s in report["steps"] if s["step"] >= 0]
+
+
+def test_several_groups_lose_two_hosts_in_one_step_and_take_it_back(tmp_path):
+    groups = [
+        {"collective": "all-to-all", "stride": 2, "size": "64KiB", "skew": 1, "token_bytes": 256},
+        {"collective": "reduce-scatter", "hosts_per_group": 2, "size": "64KiB"},
+    ]
+    lost = {"at_step": 1, "at_fraction": 0.5, "until_step": 3, "expect": "fail"}
+    faults = [lost | {"kind": "kill-host", "host": host} for host in ("r1s0", "r1s1")]
+    workload = whole_cluster(TOPOLOGY, "all-to-all")
+    write(workload, tmp_path, collective=None, groups=groups, steps=4, faults=faults)
+    done = timeweave("bench", tmp_path, "--json")
+    assert done.returncode == 0, done.stdout + done.stderr
+    report = json.loads(done.stdout)
+    expected = [(0, "ok", 4), (1, "failed", 4), (1, "ok", 2), (2, "ok", 2), (3, "ok", 4)]
+    assert hosts_by_attempt(report) == expected
+    whole, _, halved, _, again = report["steps"][-5:]
+    assert again["checked_bytes"] == whole["checked_bytes"] > halved["checked_bytes"] > 0
+    assert report["wrong_bytes"] == 0 and 0 < halved["bound_s"] < whole["bound_s"]
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [{"kind": "pause-host", "host": "r1s0"}, {"kind": "kill-rack", "hosts": ["r1s0"]}],
+    ids=lambda fault: fault["kind"],
+)
+def test_a_silent_host_is_left_out_and_comes_back(tmp_path, fault):
+    faults = [fault | {"at_step": 1, "until_step": 2, "expect": "fail"}]
+    report = bench(tmp_path, steps=3, faults=faults)
+    assert hosts_by_attempt(report) == [(0, "ok", 4), (1, "failed", 4), (1, "ok", 3), (2, "ok", 4)]
+
+
 def test_an_unmet_expectation_fails_the_command(tmp_path):
     fault = {"kind": "slow-host", "host": "r0s0", "factor": 0.9, "at_step": 0, "expect": "fail"}
     report = bench(tmp_path, steps=1, faults=[fault], code=1)

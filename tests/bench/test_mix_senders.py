@@ -1,12 +1,9 @@
 """What a benchmark of several groups makes of a step in which one of them fails."""
 
-import threading
-
 import pytest
 
 from benchmarks.clusters import whole_cluster
 from tests.client.ranks import Job, everywhere, star
-from timeweave.bench import senders
 from timeweave.bench.messages import Spec
 from timeweave.bench.mix_senders import MixSender
 from timeweave.bench.mixes import group_calls
@@ -17,19 +14,18 @@ from timeweave.testbed import api
 pytestmark = pytest.mark.cluster
 
 
-def test_a_group_that_is_broken_before_its_call_leaves_no_wrong_bytes(tmp_path, monkeypatch):
+def test_a_group_that_is_broken_before_its_call_leaves_no_wrong_bytes(tmp_path):
     topology, entries = star(2, 2), [GroupsEntry("all-to-all", stride=2, size=4096)]
     mix = mix_of(whole_cluster(topology, "all-to-all"), entries, tmp_path)
-    calls, own = group_calls(mix, tmp_path, ""), threading.local()
+    calls = group_calls(mix, tmp_path, "")
     spec = Spec("timeweave", calls[0].traffic, calls[0].hosts, calls=calls)
     with api.up(topology, tmp_path / "bed", shaped=False, workers=1) as bed:
         job = Job(bed, [2, 2], per_host=True)
         with job.groups() as groups:
-            monkeypatch.setattr(senders.timeweave, "connect", lambda _: own.group)
 
             def step(group):
-                own.group = group
                 sender = MixSender(spec)
+                sender.enter(group)
                 sender.prepare(0, 1)
                 group.barrier()
                 sender._groups[0].abort("the test broke it")

@@ -8,10 +8,12 @@ from timeweave.bench.bounds import Bounds
 from timeweave.bench.conductor import Attempt
 from timeweave.bench.judge import judge
 from timeweave.bench.messages import Checked, Timed
+from timeweave.bench.mixes import JointBounds, whole_job
 from timeweave.bench.payload import Traffic
 from timeweave.bench.results import Summary, step_result, summarise
 from timeweave.bench.timeline import Injection
 from timeweave.model.faults import Fault
+from timeweave.model.groups_file import GroupsEntry, mix_of
 from timeweave.model.workload import Workload
 
 
@@ -71,6 +73,29 @@ def test_each_broken_promise_is_a_problem(reports, faults, problem):
     assert all(problem in each for each in problems)
 
 
+def test_one_failed_step_answers_every_fault_that_struck_before_the_recovery():
+    hit, again = attempt(failed(2.0)), attempt(Timed(0, 5.0, 6.0), start_s=5.0)
+    hit.over_s = 4.0
+    faults = [Injection(Fault("kill-host", host="h9", expect="fail"), s) for s in (0.5, 0.5, 3.0)]
+    assert judge([hit, again], faults) == []
+    assert "should have completed" in judge([hit, again], faults[2:])[0]
+    faults[2].start_s = 4.5
+    assert judge([hit, again], faults) == ["the kill-host at step 0 should have failed a step"]
+
+
+def test_a_commit_may_fail_only_under_a_fault_that_allows_it():
+    step = attempt(done(), done())
+    step.counts, step.over_s = False, 3.0
+    assert judge([step], [Injection(Fault("kill-host", host="h9", expect="fail"), 2.0)]) == []
+    assert judge([step], []) == ["step 0 should have completed: the commit after the call failed"]
+
+
+def test_no_fault_excuses_a_wrong_state():
+    step = attempt(failed(), failed())
+    step.strayed = ["h1"]
+    assert judge([step], kill("fail"), "it stopped") == ["after step 0, h1 held a wrong state"]
+
+
 def test_an_output_may_go_unchecked_only_on_a_host_that_a_fault_stopped():
     step = attempt(done(), done())
     del step.checked["h1"]
@@ -98,3 +123,16 @@ def test_a_steps_bound_follows_its_rates_and_its_members():
     rate[4:] = 0
     assert bounds.of(everyone, rate, 0) is None
     assert bounds.of(everyone[:2], rate, 0) == pytest.approx(1, rel=1e-3)
+
+
+def test_the_joint_bound_is_of_the_groups_that_are_left(tmp_path):
+    job = Workload(star(1, 1, 1, 1), "all-to-all", (0, 1, 2, 3), (1, 1, 1, 1), 0)
+    entries = [
+        GroupsEntry("all-to-all", size=4000),
+        GroupsEntry("all-to-all", hosts_per_group=2, size=8000),
+    ]
+    mix, rate = mix_of(job, entries, tmp_path), np.full(8, 1000.0)
+    bounds = JointBounds(whole_job(mix), Traffic("all-to-all", job.ranks), True, mix, "")
+    for hosts, bound_s in ("0123", 3 + 4), ("012", 2 + 4), ("01", 1 + 4), ("02", 1):
+        names = tuple(f"h{each}" for each in hosts)
+        assert bounds.of(names, rate, 0) == pytest.approx(bound_s, rel=1e-3)

@@ -37,7 +37,7 @@ class LoneSender:
 @pytest.mark.parametrize("breaks_at", [2, 3], ids=["before the check", "after it"])
 def test_a_fault_just_after_a_step_does_not_hide_its_wrong_bytes(breaks_at):
     with pytest.raises(CollectiveError, match="a host died"):
-        _attempt(LoneSender(breaks_at, wrong=False), 0, 0)
+        _attempt(LoneSender(breaks_at, wrong=False), 0)
     with pytest.raises(TimeweaveError, match="64 wrong bytes") as raised:
-        _attempt(LoneSender(breaks_at, wrong=True), 0, 0)
+        _attempt(LoneSender(breaks_at, wrong=True), 0)
     assert not isinstance(raised.value, CollectiveError)  # which would only repeat the step

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 from tests.client.ranks import star
 from timeweave.bench.conductor import Conductor
-from timeweave.bench.messages import Go
+from timeweave.bench.messages import Go, Waiting, extended
 from timeweave.bench.timeline import Timeline
 from timeweave.model.faults import Fault
 from timeweave.testbed.counters import Counters
@@ -36,12 +36,16 @@ class Bed:
 class Crew:
     def __init__(self, bed):
         self._bed, self._go = bed, None
-        self.joined = self.connected = {"h0": None}
+        self.waiting = {"h0": Waiting(("h0",), (0, 0), 0)}
         self.ready, self.checked = (defaultdict(lambda: {"h0": None}) for _ in range(2))
         self.timed = defaultdict(dict)
 
     def tell(self, hosts, message):
         self._go = message if isinstance(message, Go) else None
+
+    def end_turn(self, hosts):
+        if hosts:
+            self.waiting["h0"] = Waiting(("h0",), (0, 1), extended(0, 0))
 
     def wait(self, done, timeout_s):
         if self._go:
@@ -56,7 +60,9 @@ def test_a_fault_strikes_at_its_fraction_and_lowers_the_rates_of_its_step_alone(
     fault = Fault("slow-host", host="h0", factor=0.25, at_step=0, at_fraction=0.5, until_step=1)
     timeline, attempts = Timeline(bed, [fault]), []
     hooks = attempts.append, lambda: None, lambda: Counters({}, {}, 0, 0, 0)
-    Conductor(Crew(bed), timeline, ("h0",), BOUND_S, *hooks).step(0)
+    conductor = Conductor(Crew(bed), timeline, ("h0",), BOUND_S, *hooks)
+    conductor.gather_ranks(lambda: False)
+    conductor.step(0)
     timeline.before_step(1)
 
     def slowest(start_s, end_s):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Collection
 from dataclasses import replace
 
 import numpy as np
@@ -25,6 +26,19 @@ def on_rates(workload: Workload, rate: np.ndarray) -> Workload:
     rated = topology.with_rates(np.where(rate > 0, rate, topology.rate))
     avoid_links = tuple(sorted({*workload.avoid_links, *dead.tolist()}))
     return replace(workload, topology=replace(rated, routing="static"), avoid_links=avoid_links)
+
+
+def among(workload: Workload, hosts: Collection[str]) -> Workload:
+    """What is left of a call when only these hosts are. Each pair of ranks sends what it did."""
+    kept = np.isin(workload.hosts, [workload.topology.index[host] for host in hosts])
+    ranks, size = np.flatnonzero(np.repeat(kept, workload.ranks)), workload.size
+    return replace(
+        workload,
+        hosts=tuple(np.array(workload.hosts)[kept].tolist()),
+        ranks=tuple(np.array(workload.ranks)[kept].tolist()),
+        size=size and size // sum(workload.ranks) * len(ranks),
+        matrix=None if workload.matrix is None else workload.matrix[np.ix_(ranks, ranks)],
+    )
 
 
 class Bounds:
@@ -60,15 +74,11 @@ class Bounds:
         return bound_s(check_workload(ran))
 
     def _as_run(self, hosts: tuple[str, ...], rate: np.ndarray, step: int) -> Workload:
-        workload = self.workload
-        topology, size, matrix = workload.topology, workload.size, workload.matrix
-        kept = np.isin(workload.hosts, [topology.index[host] for host in hosts])
-        ranks = np.flatnonzero(np.repeat(kept, workload.ranks))
-        return replace(
-            on_rates(workload, rate),
-            hosts=tuple(np.array(workload.hosts)[kept].tolist()),
-            ranks=tuple(np.array(workload.ranks)[kept].tolist()),
-            size=size and size // sum(workload.ranks) * len(ranks) * self._width,
-            matrix=None if matrix is None else matrix[ranks][:, self.traffic.columns(step)[ranks]],
+        size, matrix = self.workload.size, self.workload.matrix
+        whole = replace(
+            on_rates(self.workload, rate),
+            size=size and size * self._width,
+            matrix=None if matrix is None else matrix[:, self.traffic.columns(step)],
             varying=False,
         )
+        return among(whole, hosts)

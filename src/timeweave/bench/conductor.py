@@ -1,7 +1,11 @@
-"""Leads the rank programs through a run's steps, its faults and the reforms after them.
+"""Leads the rank programs through a run's steps, its faults and the recoveries after them.
 
 A step has four phases, and none starts anywhere before the one before has ended everywhere: fill
 the inputs, wait for a common start time, call, check. So nothing else runs while it is timed.
+
+Each attempt at a step is one *turn*: one call of the `compute` that the ranks gave to
+`timeweave.run`. That commits the turn, reforms after a failure and takes hosts back. The conductor
+only watches who begins the next turn, and with what state.
 """
 
 from __future__ import annotations
@@ -9,24 +13,25 @@ from __future__ import annotations
 import math
 import statistics
 import time
-from collections import Counter
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 
 from timeweave.bench.crew import Crew
-from timeweave.bench.messages import Check, Checked, Go, Prepare, Reform, Timed
+from timeweave.bench.messages import Check, Checked, Go, Prepare, Timed, Waiting, extended
 from timeweave.bench.timeline import Timeline
 from timeweave.errors import TimeweaveError
 from timeweave.testbed.counters import Costs, Counters
 
+COMMIT_FAILED = "the commit after the call failed"
 MAX_TRIES = 5
 SETUP_S = 600.0
-REFORM_S = 60.0
-RESTART_S = 30.0
+RECOVERY_S = 90.0  # for a commit to fail, and the survivors to begin the next turn
+RETURN_S = 60.0  # how long a step waits for the hosts that a repair has brought back
+IDLE_TURN_S = 0.1  # between the empty turns that pass meanwhile
+STRAGGLER_S = 1.0  # then those who wait commit an empty turn, in case the others are reforming
 UPGRADE_S = 120.0  # how long warm-up steps may wait for a fallback to be replaced
 LEAD_S = 0.004  # from sending the start time to the start, with LEAD_PER_HOST_S
 LEAD_PER_HOST_S = 0.0002
-REJOIN_S = 1.0  # a returning host's time to reach the controller before the others reform
 
 
 class Stopped(TimeweaveError):
@@ -45,7 +50,14 @@ class Attempt:
     hung: list[str] = field(default_factory=list)
     counts: bool = False
     costs: Costs | None = None
-    reform_s: float | None = None  # from the last error to the survivors' new group
+    reform_s: float | None = None  # from the last error to the survivors' next turn
+    over_s: float = -math.inf  # when the next turn began
+    strayed: list[str] = field(default_factory=list)  # hosts with a wrong state after it
+
+    @property
+    def error(self) -> str:
+        own = next((each.error for each in self.timed.values() if each.error), "")
+        return own or ("" if self.counts or self.hung else COMMIT_FAILED)
 
     @property
     def time_s(self) -> float:
@@ -72,8 +84,8 @@ class Conductor:
         self._members = hosts
         self._all_hosts = set(hosts)
         self._repairs_seen = 0
-        self._generation = -1
-        self._rejoin_tries: Counter[int] = Counter()
+        self._turn = (-1, -1)
+        self._history = 0
         self._bound_s = bound_s
         self._patience_s = max(120.0, 60 * bound_s)
         self._on_attempt = on_attempt
@@ -82,10 +94,10 @@ class Conductor:
 
     def gather_ranks(self, one_has_exited: Callable[[], bool]) -> None:
         crew = self._crew
-        crew.wait(lambda: len(crew.joined) == len(self._members) or one_has_exited(), SETUP_S)
-        if absent := [host for host in self._members if host not in crew.joined]:
+        crew.wait(lambda: len(crew.waiting) == len(self._members) or one_has_exited(), SETUP_S)
+        if absent := [host for host in self._members if host not in crew.waiting]:
             raise Stopped(f"the rank program did not start on {', '.join(absent[:8])}")
-        self._generation = crew.joined[self._members[0]].generation
+        self._turn = crew.waiting[self._members[0]].turn
 
     def warm_up(self, steps: int, least_s: float = 0) -> None:
         """Untimed steps, which plan and open connections; more while they run on a fallback."""
@@ -103,14 +115,13 @@ class Conductor:
     def step(self, step: int) -> None:
         """Run a step, and repeat it among the survivors until it counts."""
         self._timeline.before_step(step)
-        self._admit_returning_hosts()
+        self._await_returning_hosts()
         for tries in range(MAX_TRIES):
             attempt = self._attempt(step, first=not tries)
             try:
                 if attempt.hung:
                     raise Stopped(f"step {step} did not return on {', '.join(attempt.hung[:8])}")
-                if not attempt.counts:
-                    self._recover(attempt)
+                self._commit(attempt)
             finally:
                 self._on_attempt(attempt)
             if attempt.counts:
@@ -143,7 +154,6 @@ class Conductor:
         if not attempt.hung:
             crew.tell(hosts, Check(serial))
             attempt.hung = self._wait_for(attempt.checked, SETUP_S)
-        attempt.counts = not attempt.hung and not any(t.error for t in attempt.timed.values())
         return attempt
 
     def _usual_s(self) -> float:
@@ -157,49 +167,66 @@ class Conductor:
 
         def missing() -> list[str]:
             stopped = self._timeline.stopped_hosts()
-            running = (host for host in self._members if host in crew.joined)
+            running = (host for host in self._members if host in crew.waiting)
             return [host for host in running if host not in reported and host not in stopped]
 
         crew.wait(lambda: not missing(), timeout_s)
         return missing()
 
-    def _recover(self, attempt: Attempt) -> None:
-        failed_s = time.monotonic()
-        self._reform()
-        attempt.reform_s = time.monotonic() - failed_s
-        survivors = [host for host in self._members if host in attempt.timed]
-        joined = self._crew.joined
-        attempt.counts = all(joined[host].counted for host in survivors if host in joined)
+    def _commit(self, attempt: Attempt) -> None:
+        """The attempt counts if the ranks have applied it to their state."""
+        ended_s, if_counted = time.monotonic(), extended(self._history, len(self.attempts) - 1)
+        try:
+            self._next_turn()
+        finally:
+            attempt.over_s = time.monotonic()
+        has_results = not any(each.error for each in attempt.timed.values())
+        if has_results and self._crew.waiting[self._members[0]].history == if_counted:
+            attempt.counts, self._history = True, if_counted
+        else:
+            attempt.reform_s = attempt.over_s - ended_s
+        self._check_states()
 
-    def _reform(self) -> None:
+    def _check_states(self) -> None:
+        waiting = self._crew.waiting
+        if strayed := [host for host in self._members if waiting[host].history != self._history]:
+            self.attempts[-1].strayed = strayed
+            raise Stopped("the ranks' states have gone wrong")
+
+    def _next_turn(self) -> None:
+        """End this turn, and block until all the members of a later one are waiting in it."""
+        crew, deadline = self._crew, time.monotonic() + RECOVERY_S
+        while crew.wait(self._latest_turn, deadline - time.monotonic()):
+            is_whole = crew.wait(self._is_whole, STRAGGLER_S)
+            if latest := self._latest_turn():
+                self._members, self._turn = latest.hosts, latest.turn
+            if is_whole:
+                return
+            if time.monotonic() > deadline:
+                break
+        raise Stopped(f"the survivors formed no group within {RECOVERY_S:.0f} s")
+
+    def _latest_turn(self) -> Waiting | None:
+        """One that has begun since the last. A host that is still in an earlier one is let go."""
         crew = self._crew
-        crew.tell([host for host in self._members if host in crew.joined], Reform())
-        if not crew.wait(lambda: self._latest_generation() > self._generation, REFORM_S):
-            raise Stopped(f"the survivors formed no group within {REFORM_S:.0f} s")
-        self._generation = generation = self._latest_generation()
-        self._members = next(j.hosts for j in crew.joined.values() if j.generation == generation)
+        crew.end_turn([host for host, each in crew.waiting.items() if each.turn <= self._turn])
+        return max(crew.waiting.values(), key=lambda each: each.turn, default=None)
 
-        def all_have_heard() -> bool:
-            expected = set(self._members).intersection(crew.connected)
-            expected -= self._timeline.stopped_hosts()
-            return all(
-                h in crew.joined and crew.joined[h].generation == generation for h in expected
-            )
+    def _is_whole(self) -> bool:
+        latest, waiting = self._latest_turn(), self._crew.waiting
+        return latest is not None and all(
+            host in waiting and waiting[host].turn == latest.turn for host in latest.hosts
+        )
 
-        crew.wait(all_have_heard, REFORM_S)
-
-    def _latest_generation(self) -> int:
-        return max((each.generation for each in self._crew.joined.values()), default=-1)
-
-    def _admit_returning_hosts(self) -> None:
-        # A host that was left out may have no link left, so only a repair is a reason to try.
+    def _await_returning_hosts(self) -> None:
+        """Short steps would all be over before a rank program is up, so empty turns pass."""
+        # A host that was left out may have no way to the others, so only a repair is a reason.
         repairs = sum(each.end_s < math.inf for each in self._timeline.injections)
-        crew, isolated = self._crew, self._timeline.isolated_hosts()
-        if repairs > self._repairs_seen:  # short steps would end before its rank program is up
-            self._repairs_seen = repairs
-            crew.wait(lambda: self._all_hosts - isolated <= crew.connected.keys(), RESTART_S)
-        outside = crew.connected.keys() - self._members - isolated
-        if outside and repairs and (tries := self._rejoin_tries[repairs]) < 3:
-            self._rejoin_tries[repairs] += 1
-            self._crew.wait(lambda: False, REJOIN_S * 2**tries)
-            self._reform()
+        if repairs == self._repairs_seen:
+            return
+        self._repairs_seen, deadline = repairs, time.monotonic() + RETURN_S
+        expected = self._all_hosts - self._timeline.isolated_hosts()
+        while not expected.issubset(self._members) and time.monotonic() < deadline:
+            time.sleep(IDLE_TURN_S)
+            self._next_turn()
+            self._check_states()

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from timeweave.bench import messages
-from timeweave.bench.messages import Checked, Joined, Ready, Timed
+from timeweave.bench.messages import Checked, Ready, Timed, Waiting
 from timeweave.testbed.messages import socket_name
 
 WAKE_S = 0.05
@@ -21,7 +21,7 @@ WAKE_S = 0.05
 
 class Crew:
     def __init__(self, folder: Path) -> None:
-        self.joined: dict[str, Joined] = {}  # each host's latest
+        self.waiting: dict[str, Waiting] = {}  # the hosts that are in a turn
         self.ready: dict[int, set[str]] = defaultdict(set)  # these three by serial
         self.timed: dict[int, dict[str, Timed]] = defaultdict(dict)
         self.checked: dict[int, dict[str, Checked]] = defaultdict(dict)
@@ -41,6 +41,9 @@ class Crew:
         for host in hosts:
             with contextlib.suppress(KeyError, ConnectionError):
                 self.connected[host].send(packet)
+
+    def end_turn(self, hosts: Iterable[str]) -> None:
+        self.tell([host for host in hosts if self.waiting.pop(host, None)], messages.Commit())
 
     def wait(self, done: Callable[[], object], timeout_s: float) -> bool:
         """Take in reports until `done()`. Returns False if the time runs out first."""
@@ -76,7 +79,7 @@ class Crew:
             connection.close()
             if self.connected.get(host) is connection:
                 del self.connected[host]
-                self.joined.pop(host, None)
+                self.waiting.pop(host, None)
 
     def _file(self, connection: socket.socket, host: str, report: messages.Report) -> None:
         if isinstance(report, Ready):
@@ -85,9 +88,9 @@ class Crew:
             self.timed[report.serial][host] = report
         elif isinstance(report, Checked):
             self.checked[report.serial][host] = report
-        elif isinstance(report, Joined):
-            self.joined[host] = report
+        elif isinstance(report, Waiting):
+            self.waiting[host] = report
         else:
             self.connected[report.host] = connection
-            self.joined.pop(report.host, None)
+            self.waiting.pop(report.host, None)
             self._selector.modify(connection, selectors.EVENT_READ, report.host)

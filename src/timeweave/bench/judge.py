@@ -28,8 +28,12 @@ def judge(
         unchecked = sorted(set(attempt.hosts) - attempt.checked.keys() - silenced)
         errors = {host: each for host, each in reports.items() if each.error}
         end_s = max((each.return_s for each in reports.values()), default=attempt.start_s)
-        causes = [each for each in injections if each.overlaps(since_s, end_s)]
+        # Faults that strike before the survivors are back are all dealt with by one recovery.
+        struck = [each for each in injections if each.overlaps(since_s, max(end_s, attempt.over_s))]
+        causes = [each for each in struck if each.start_s <= end_s or not errors]
         since_s = attempt.start_s
+        if attempt.strayed:
+            problems.append(f"after {name}, {', '.join(attempt.strayed[:8])} held a wrong state")
         if attempt.hung:
             problems.append(f"{name} hung on {', '.join(attempt.hung[:8])}")
         elif reports and unchecked:
@@ -38,7 +42,7 @@ def judge(
         versions = {pair for by_group in done for pair in by_group.items()}
         if len(versions) > len(dict(versions)):
             problems.append(f"{name} ran on more than one version")
-        if not errors:
+        if not (reports and attempt.error):
             continue
         lacking = [host for host, each in errors.items() if not each.unknown]
         one_group = not any(each.versions for each in reports.values())
@@ -46,9 +50,9 @@ def judge(
             problems.append(f"{name} succeeded on some hosts, but {lacking[0]} has no result")
         excuses = [each for each in causes if each.fault.expect != "complete"]
         if not excuses:
-            problems.append(f"{name} should have completed: {next(iter(errors.values())).error}")
+            problems.append(f"{name} should have completed: {attempt.error}")
             continue
-        explained += excuses
+        explained += struck
         paused = {each.fault.host for each in causes if each.fault.kind == "pause-host"}
         heard_s = max((t.return_s for host, t in errors.items() if host not in paused), default=0)
         fault_s = max(attempt.start_s, *(e.start_s for e in excuses if e.start_s <= heard_s), 0)

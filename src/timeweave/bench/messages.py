@@ -44,18 +44,20 @@ class Check(msgspec.Struct, tag=True):
     serial: int
 
 
-class Reform(msgspec.Struct, tag=True):
-    pass
+class Commit(msgspec.Struct, tag=True):
+    """Ends a turn, whether or not it held an attempt."""
 
 
 class Hello(msgspec.Struct, tag=True):
     host: str
 
 
-class Joined(msgspec.Struct, tag=True):
+class Waiting(msgspec.Struct, tag=True):
+    """A turn has begun: `timeweave.run` has called `compute`, which now waits for orders."""
+
     hosts: tuple[str, ...]
-    generation: int = 0
-    counted: bool = True
+    turn: tuple[int, int]  # the group's generation, and the state's step
+    history: int  # the job's state: see `extended`
 
 
 class Ready(msgspec.Struct, tag=True):
@@ -81,5 +83,10 @@ class Checked(msgspec.Struct, tag=True):
     agent_peak_bytes: int = 0
 
 
-Order = Prepare | Go | Check | Reform
-Report = Hello | Joined | Ready | Timed | Checked
+Order = Prepare | Go | Check | Commit
+Report = Hello | Waiting | Ready | Timed | Checked
+
+
+def extended(history: int, serial: int) -> int:
+    """A hash of the attempts that have counted, in their order, once this one has too."""
+    return (history * 1_000_003 + serial + 1) % (2**61 - 1)

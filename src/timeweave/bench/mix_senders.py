@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from timeweave.bench.messages import Joined, Spec
+from timeweave.bench.messages import Spec
 from timeweave.bench.payload import Payload
 from timeweave.bench.senders import Outcome, TimeweaveSender, TorchSender, bind, bind_torch
 from timeweave.client.group import Group
@@ -51,23 +51,22 @@ class MixSender(TimeweaveSender):
         self._groups: dict[int, Group] = {}
         super().__init__(spec)
 
-    def _enter(self, counted: bool) -> None:
-        """After a failure the step is repeated, since other groups may have finished theirs."""
+    def _equip(self) -> None:
+        """Each group goes on with those of its ranks that are left."""
         spec, whole = self._spec, self.group
         for old in self._groups.values():
             old.close()
-        made = (whole.subgroup(call.ranks, call.name) for call in spec.calls)
-        self._groups = {number: group for number, group in enumerate(made) if group}
         allocate = np.empty if spec.plain_arrays else whole.empty
-        self.payload = Payloads(
-            {
-                number: Payload(
-                    spec.calls[number].traffic, group.ranks, range(group.size), allocate
-                )
-                for number, group in self._groups.items()
-            }
-        )
-        self.joined = Joined(tuple(dict.fromkeys(whole.hosts)), whole.generation, False)
+        rank_of = {member: rank for rank, member in enumerate(whole.members)}
+        self._groups, parts = {}, {}
+        for number, call in enumerate(spec.calls):
+            left = [place for place, member in enumerate(call.ranks) if member in rank_of]
+            ranks = [rank_of[call.ranks[place]] for place in left]
+            if ranks and (group := whole.subgroup(ranks, call.name)):
+                own = [left[rank] for rank in group.ranks]
+                self._groups[number] = group
+                parts[number] = Payload(call.traffic, own, left, allocate)
+        self.payload = Payloads(parts)
 
     def _bind(self) -> Callable[[], Any]:
         starts = {

@@ -2,19 +2,16 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from timeweave.bench.bounds import Bounds, on_rates, partial_sum_width
+from timeweave.bench.bounds import Bounds, among, on_rates, partial_sum_width
 from timeweave.bench.messages import GroupCall
 from timeweave.bench.payload import Traffic, element_type, scaled
-from timeweave.errors import TimeweaveError
 from timeweave.model.documents import require
-from timeweave.model.faults import Fault
 from timeweave.model.mix import Call, Mix
 from timeweave.model.workload import Workload
 
@@ -54,15 +51,7 @@ def scaled_mix(mix: Mix, size: int) -> Mix:
     return replace(mix, calls=tuple(map(scaled_call, mix.calls)))
 
 
-def check_runs(mix: Mix, dtype: str, faults: Sequence[Fault]) -> None:
-    members = {mix.topology.names[host] for host in mix.hosts}
-    for fault in faults:
-        lost = fault.hosts if fault.plane == "all" else ()
-        lost += fault.stopped_hosts
-        require(
-            members.isdisjoint(lost),
-            f"with groups, a benchmark cannot go on without a host, so it plays no {fault.kind}",
-        )
+def check_runs(mix: Mix, dtype: str) -> None:
     for call in mix.calls:
         width = element_type(call.workload, dtype).itemsize
         require(
@@ -102,8 +91,19 @@ class JointBounds(Bounds):
     def _solve(self, hosts: tuple[str, ...], rate: np.ndarray, step: int) -> float:
         from timeweave.plan.mix.prices import mix_bound_s
 
-        if len(hosts) < len(self._mix.hosts):
-            raise TimeweaveError("some groups have lost a host")
         like = on_rates(replace(self._mix.calls[0].workload, topology=self.workload.topology), rate)
         mix = self._mix.at(step).changed(topology=like.topology, avoid_links=like.avoid_links)
-        return mix_bound_s(mix)
+        return mix_bound_s(mix if len(hosts) == len(mix.hosts) else _among(mix, hosts))
+
+
+def _among(mix: Mix, hosts: tuple[str, ...]) -> Mix:
+    """Each group goes on with those of its hosts that are left, and ranks are numbered afresh."""
+    job = among(whole_job(mix), hosts)
+    left = np.flatnonzero(np.repeat(np.isin(mix.hosts, job.hosts), mix.ranks))
+    calls = [
+        replace(call, ranks=ranks, workload=among(call.workload, hosts))
+        for call in mix.calls
+        if (ranks := tuple(np.flatnonzero(np.isin(left, call.ranks)).tolist()))
+    ]
+    require(calls, "no group has a host left")
+    return Mix(job.hosts, job.ranks, tuple(calls))

@@ -13,7 +13,7 @@ from timeweave.bench.conductor import Attempt
 
 class StepResult(msgspec.Struct, omit_defaults=True):
     step: int  # negative for a warm-up
-    status: Literal["ok", "failed", "settled"]  # settled: some rank learnt from reform()
+    status: Literal["ok", "failed"]
     time_s: float
     bound_s: float | None
     ratio: float | None
@@ -75,11 +75,10 @@ class Result(msgspec.Struct):
 
 def step_result(attempt: Attempt, bound_s: float | None) -> StepResult:
     timed, checked = attempt.timed.values(), attempt.checked.values()
-    error = next((each.error for each in timed if each.error), "")
     calls_s = [each.call_s for each in timed]
     return StepResult(
         attempt.step,
-        "failed" if not attempt.counts else "settled" if error else "ok",
+        "ok" if attempt.counts else "failed",
         attempt.time_s,
         bound_s,
         attempt.time_s / bound_s if bound_s and attempt.counts else None,
@@ -90,7 +89,7 @@ def step_result(attempt: Attempt, bound_s: float | None) -> StepResult:
         max(each.version for each in timed),
         any(each.fallback for each in timed),
         warm_up=attempt.step < 0,
-        error=error,
+        error=attempt.error,
         reform_s=attempt.reform_s,
         ranks_cpu_s=sum(each.cpu_s for each in timed),
         **(msgspec.structs.asdict(attempt.costs) if attempt.costs else {}),

@@ -104,7 +104,7 @@ def check_fits(bench: Bench) -> None:
     """Refuse buffers that this machine cannot hold, before its kernel starts killing processes."""
     workload = bench.workload
     if bench.mix:
-        mixes.check_runs(bench.mix, bench.dtype, bench.faults)
+        mixes.check_runs(bench.mix, bench.dtype)
         needed = sum(_buffer_bytes(call.workload) for call in bench.mix.calls)
     else:
         element_type(workload, bench.dtype)

@@ -14,9 +14,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-import timeweave
-from timeweave.bench.messages import Joined, Spec
+from timeweave.bench.messages import Spec
 from timeweave.bench.payload import Payload
+from timeweave.client.group import Group
 from timeweave.errors import TimeweaveError
 from timeweave.machine import peak_private_bytes
 
@@ -61,7 +61,6 @@ def bind_torch(torch: Any, payload: Payload, **keywords: object) -> Callable[[],
 
 class Sender(ABC):
     payload: Payload
-    joined: Joined
 
     def prepare(self, step: int, seed: int) -> None:
         """All that can be done before the step is timed."""
@@ -77,9 +76,6 @@ class Sender(ABC):
         self._call()
         return Outcome(time.monotonic())
 
-    def reform(self) -> None:
-        raise TimeweaveError("this sender cannot go on after a failure")
-
     def agent_peak_bytes(self) -> int:
         return 0
 
@@ -88,17 +84,25 @@ class Sender(ABC):
 
 
 class TimeweaveSender(Sender):
+    group: Group
+
     def __init__(self, spec: Spec) -> None:
         self._spec = spec
-        self.group = timeweave.connect(spec.arrival_timeout_s)
-        self._enter(counted=True)
+        self._generation: int | None = None
 
-    def _enter(self, counted: bool) -> None:
+    def enter(self, group: Group) -> None:
+        """Call this as each turn begins. It makes new buffers if the members may have changed."""
+        self.group = group
+        if group.generation != self._generation:
+            self._equip()
+            self._generation = group.generation
+            gc.collect()  # a failure's traceback holds the old buffers, in a cycle
+
+    def _equip(self) -> None:
         group = self.group
         own = [group.members[rank] for rank in group.ranks]
         allocate = np.empty if self._spec.plain_arrays else group.empty
         self.payload = Payload(self._spec.traffic, own, group.members, allocate)
-        self.joined = Joined(tuple(dict.fromkeys(group.hosts)), group.generation, counted)
 
     def _bind(self) -> Callable[[], Any]:
         return bind(self.group, self.payload, self._spec.reproducible)
@@ -107,18 +111,11 @@ class TimeweaveSender(Sender):
         receipt = self._call()
         return Outcome(time.monotonic(), receipt.version, receipt.fallback)
 
-    def reform(self) -> None:
-        self._enter(self.group.reform(admit=True).counted)
-        gc.collect()  # the failure's traceback holds the old buffers, in a cycle
-
     def agent_peak_bytes(self) -> int:
         try:
             return peak_private_bytes(self.group.agent_pid)
         except (OSError, KeyError):  # it has just died, or is in another container
             return 0
-
-    def close(self) -> None:
-        self.group.close()
 
 
 class Baseline(Sender):
@@ -127,7 +124,6 @@ class Baseline(Sender):
     def __init__(self, spec: Spec, host: str) -> None:
         self.index, self.size = spec.hosts.index(host), len(spec.hosts)
         self.payload = Payload(spec.traffic, [self.index], range(self.size), by_host=True)
-        self.joined = Joined(spec.hosts)
 
 
 class TorchSender(Baseline):

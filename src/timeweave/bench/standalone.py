@@ -10,7 +10,6 @@ from __future__ import annotations
 
 import tempfile
 from collections import Counter
-from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 
@@ -18,9 +17,10 @@ import click
 import msgspec
 import numpy as np
 
+import timeweave
 from timeweave.bench import results, table
 from timeweave.bench.bounds import Bounds
-from timeweave.bench.conductor import MAX_TRIES
+from timeweave.bench.conductor import COMMIT_FAILED, MAX_TRIES
 from timeweave.bench.messages import Spec
 from timeweave.bench.payload import DTYPES, Traffic, scaled
 from timeweave.bench.rank import checked_step, timed_step
@@ -32,8 +32,6 @@ from timeweave.model.documents import require
 from timeweave.model.units import parse_size
 from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_run, load_workload
-
-ADMIT_EVERY = 5  # steps between reforms, while some ranks are missing
 
 
 def _pool(group: Group, figures: list[float]) -> np.ndarray:
@@ -62,11 +60,12 @@ def _check_ranks(group: Group, workload: Workload) -> None:
     )
 
 
-def _attempt(sender: TimeweaveSender, step: int, tries: int) -> StepResult:
+def _attempt(sender: TimeweaveSender, step: int) -> tuple[StepResult, int]:
+    """Its figures, and the most memory that an agent has used."""
     group = sender.group
     sender.prepare(step, group.generation << 32 | step % 2**32)
     group.barrier()
-    timed = timed_step(sender, tries)
+    timed = timed_step(sender, step)
     if not (error := timed.error):
         try:
             group.barrier()
@@ -79,19 +78,21 @@ def _attempt(sender: TimeweaveSender, step: int, tries: int) -> StepResult:
         if error:
             raise CollectiveError(error)
         own_s = timed.return_s - timed.call_s
-        rows = _pool(group, [own_s, checked.checked_bytes, checked.wrong_bytes])
+        rows = _pool(
+            group, [own_s, checked.checked_bytes, checked.wrong_bytes, checked.agent_peak_bytes]
+        )
     except CollectiveError:
         if checked.wrong_bytes:  # rank 0 may never hear of them, and a repeat would bury them
             raise TimeweaveError(f"step {step} left {checked.wrong_bytes} wrong bytes") from None
         raise
-    _, checked_bytes, wrong_bytes = map(int, rows.sum(axis=0))
-    return StepResult(
+    _, checked_bytes, wrong_bytes, _ = map(int, rows.sum(axis=0))
+    result = StepResult(
         step,
         "ok",
         time_s=float(rows[:, 0].max()),
         bound_s=None,
         ratio=None,
-        hosts=len(sender.joined.hosts),
+        hosts=len(set(group.hosts)),
         start_spread_s=0.0,
         checked_bytes=checked_bytes,
         wrong_bytes=wrong_bytes,
@@ -99,37 +100,46 @@ def _attempt(sender: TimeweaveSender, step: int, tries: int) -> StepResult:
         fallback=timed.fallback,
         warm_up=step < 0,
     )
+    return result, int(rows[:, 3].max())
 
 
-def _run_steps(sender: TimeweaveSender, first: int, end: int) -> list[tuple[StepResult, tuple]]:
-    """Each attempt, with the hosts that it ran on.
+class _Steps:
+    """`compute` and `apply` for `timeweave.run`, which repeats a step that fails."""
 
-    After a failure the survivors go on, and a process that is started again joins them later.
-    """
-    group, all_ranks = sender.group, sum(sender.payload.traffic.ranks)
-    done, step, tries, agreed_generation = [], first, 0, 0
-    while step < end:
-        hosts = sender.joined.hosts
+    def __init__(self, sender: TimeweaveSender, workload: Workload, warm_up: int) -> None:
+        self.done: list[tuple[StepResult, tuple[str, ...]]] = []  # each with its hosts
+        self.leads = False  # whether this process holds rank 0
+        self.agent_peak_bytes = 0
+        self._sender, self._workload, self._warm_up = sender, workload, warm_up
+        self._failures = 0  # in a row
+
+    def compute(self, group: Group, state: timeweave.State) -> StepResult:
+        if self._failures == MAX_TRIES:
+            last = self.done[-1][0]
+            raise TimeweaveError(f"step {last.step} failed {MAX_TRIES} times: {last.error}")
+        if not self.done:
+            _check_ranks(group, self._workload)
+        step, hosts = state.step - self._warm_up, tuple(dict.fromkeys(group.hosts))
+        failed = StepResult(step, "failed", 0, None, None, len(hosts), 0, 0, 0, "", False, step < 0)
+        failed.error = COMMIT_FAILED  # it stands until `apply`
+        self.done.append((failed, hosts))
+        self.leads, self._failures = group.rank == 0, self._failures + 1
         try:
-            depleted = agreed_generation and group.size < all_ranks
-            if tries or (depleted and step % ADMIT_EVERY == 0):
-                sender.reform()
-            if group.generation != agreed_generation:
-                step = int(_pool(group, [step - first]).max()) + first
-                hosts, agreed_generation = sender.joined.hosts, group.generation
-            if step < end:
-                done.append((_attempt(sender, step, tries), hosts))
-            step, tries = step + 1, 0
+            self._sender.enter(group)
+            result, self.agent_peak_bytes = _attempt(self._sender, step)
         except CollectiveError as error:
-            if (tries := tries + 1) == MAX_TRIES:
-                raise
-            failed = StepResult(step, "failed", 0, None, None, len(hosts), 0, 0, 0, "", False)
-            done.append((msgspec.structs.replace(failed, error=str(error)), hosts))
-        if done and (group.rank == 0 or tries):
-            last = done[-1][0]
-            outcome = last.error or f"{last.time_s:.4f} s on {last.hosts} hosts"
-            click.echo(f"step {last.step}: {outcome}", err=True)
-    return done
+            failed.error = str(error)
+            click.echo(f"step {step}: {error}", err=True)
+            raise
+        failed.wrong_bytes = result.wrong_bytes
+        return result
+
+    def apply(self, state: timeweave.State, result: StepResult) -> None:
+        self.done[-1], self._failures = (result, self.done[-1][1]), 0
+        if self.leads:
+            click.echo(
+                f"step {result.step}: {result.time_s:.4f} s on {result.hosts} hosts", err=True
+            )
 
 
 @click.command(help=__doc__)
@@ -171,20 +181,20 @@ def main(
     reshuffle = load_run(workload_dir, workload.topology).reshuffle
     with tempfile.TemporaryDirectory(prefix="timeweave-") as folder:
         traffic = Traffic.of(workload, reshuffle, Path(folder), dtype or "")
-        spec = Spec("timeweave", traffic, (), plain_arrays, arrival_timeout_s=arrival_timeout)
-        with closing(TimeweaveSender(spec)) as sender:
-            _check_ranks(sender.group, workload)
-            done = _run_steps(sender, -warm_up, steps)
-            peak_bytes = int(_pool(sender.group, [sender.agent_peak_bytes()]).max())
-    if sender.group.rank:
+        sender = TimeweaveSender(Spec("timeweave", traffic, (), plain_arrays))
+        job, state = _Steps(sender, workload, warm_up), timeweave.State(replicated={})
+        timeweave.run(
+            state, job.compute, job.apply, steps=warm_up + steps, arrival_timeout_s=arrival_timeout
+        )
+    if not job.leads:
         return
     slowed = replace(workload, topology=workload.topology.slowed(slowdown))
     bounds = Bounds(slowed, traffic)
-    for step, hosts in done:
+    for step, hosts in job.done:
         step.bound_s = bounds.of(hosts, slowed.topology.rate * efficiency, step.step)
         step.ratio = step.time_s / step.bound_s if step.bound_s and not step.error else None
-    result = results.summarise("timeweave", [step for step, _ in done], [], "")
-    result.agent_peak_bytes, result.dtype = peak_bytes or None, traffic.dtype_name
+    result = results.summarise("timeweave", [step for step, _ in job.done], [], "")
+    result.agent_peak_bytes, result.dtype = job.agent_peak_bytes or None, traffic.dtype_name
     if as_json:
         click.echo(msgspec.json.encode(table.to_json(workload, result)))
     else:

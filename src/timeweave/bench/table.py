@@ -117,9 +117,8 @@ def progress_line(sender: str, attempt: Attempt) -> str:
     if not attempt.timed:
         return f"{sender} {name}: no rank returned"
     wrong = sum(each.wrong_bytes for each in attempt.checked.values())
-    error = next((each.error for each in attempt.timed.values() if each.error), "")
     verdict = f"{wrong} BYTES WRONG" if wrong else "exact" if attempt.counts else "FAILED"
-    return f"{sender} {name}: {attempt.time_s * 1e3:.1f} ms, {verdict} {error}".rstrip()
+    return f"{sender} {name}: {attempt.time_s * 1e3:.1f} ms, {verdict} {attempt.error}".rstrip()
 
 
 def reporter(sender: str, say: Callable[[str], None]) -> Callable[[Attempt], None]:

@@ -82,7 +82,10 @@ class Timeline:
 
     def isolated_hosts(self) -> set[str]:
         """Those that cannot be expected to rejoin yet."""
-        return self.stopped_hosts().union(*(fault.hosts for fault in self._in_force()))
+        topology = self._topology
+        linked = set(topology.tail[self._history[-1].rate > 0].tolist())
+        unplugged = (host.name for node, host in enumerate(topology.hosts) if node not in linked)
+        return self.stopped_hosts().union(unplugged, *(fault.hosts for fault in self._in_force()))
 
     def slowest_rates(self, start_s: float, end_s: float, members: Container[str]) -> np.ndarray:
         """Each link's least rate in this span. A relay that is stopped or cut off has no links."""

@@ -9,10 +9,10 @@ from typing import Any
 
 import numpy as np
 
-from timeweave.bench.messages import Joined
 from timeweave.bench.senders import Outcome, TimeweaveSender
 from timeweave.bench.tokens import TokenPayload
 from timeweave.client.experts.rows import sum_type
+from timeweave.client.group import Group
 from timeweave.client.pending import Receipt
 from timeweave.errors import CollectiveError
 
@@ -22,16 +22,21 @@ class TokenSender(TimeweaveSender):
 
     payload: TokenPayload  # type: ignore[assignment]
 
-    def _enter(self, counted: bool) -> None:
+    _subgroup: Group | None = None
+
+    def _equip(self) -> None:
         world, tokens = self.group, self._spec.traffic.tokens
         assert tokens
+        if self._subgroup:
+            self._subgroup.close()
         ranks = tokens.ranks_with(world.members[world.rank], world.members)
-        alone = len(tokens.groups) == 1
-        own = world if alone else world.subgroup(map(world.members.index, ranks.tolist()))
-        assert own
-        self.own = own
-        self.payload = TokenPayload(tokens, ranks, own.ranks)
-        self.joined = Joined(tuple(dict.fromkeys(world.hosts)), world.generation, counted)
+        if len(tokens.groups) > 1:
+            self._subgroup = world.subgroup(map(world.members.index, ranks.tolist()))
+        self.payload = TokenPayload(tokens, ranks, self.own.ranks)
+
+    @property
+    def own(self) -> Group:
+        return self._subgroup or self.group
 
     def _bind(self) -> Callable[[], Any]:
         if not self.payload.tokens.combine:
@@ -49,16 +54,10 @@ class TokenSender(TimeweaveSender):
     def run(self) -> Outcome:
         try:
             receipt = self._call()
-        except CollectiveError as error:  # even if it counts, the step is run again
+        except CollectiveError as error:  # even if it counts, it has returned nothing to check
             raise CollectiveError(str(error)) from None
         versions = None if self.own is self.group else {self.own.hosts[0]: receipt.version}
         return Outcome(time.monotonic(), receipt.version, receipt.fallback, versions)
-
-    def reform(self) -> None:
-        if self.own is not self.group:
-            self.own.close()
-        super().reform()
-        self.joined.counted = False
 
     def _dispatch(self) -> Receipt:
         given = self.payload
@@ -76,8 +75,8 @@ class TokenSender(TimeweaveSender):
 class PlainSender(TokenSender):
     """The same results from an exchange of counts, and then one copy of a token for each rank."""
 
-    def _enter(self, counted: bool) -> None:
-        super()._enter(counted)
+    def _equip(self) -> None:
+        super()._equip()
         experts, dtype = self.payload.tokens.experts, self.payload.tokens.dtype
         self._row = np.dtype((dtype, experts.token_bytes // dtype.itemsize))
         choices = [("ids", np.int32, (experts.top_k,)), ("weights", np.float32, (experts.top_k,))]
