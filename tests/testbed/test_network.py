@@ -1,6 +1,7 @@
 """Calibration: real packets on shaped links."""
 
 import contextlib
+import json
 import os
 import select
 import socket
@@ -294,6 +295,26 @@ def test_faults_that_strike_together_are_refused_together(meter):
     with pytest.raises(InputError, match="'a' is a host, not a switch"):
         meter.bed.faults(faults)
     assert not cut_links(meter)
+
+
+def test_a_bond_gives_each_flow_one_of_its_cables_until_it_is_rewired(tmp_path):
+    def pair(bond):
+        return Topology((Host("a"), Host("b")), (Link("a", "b", 40, bond=bond),))
+
+    with api.up(pair(4), tmp_path, controllers=0, slowdown=1000) as bed, Meter(bed) as meter:
+        assert bed.rates().tolist() == [5e6, 5e6]
+        assert best_bytes_per_s(meter, "ab", 600_000) == pytest.approx(1.25e6, rel=0.05)
+        flows = [meter.pair("ab") for _ in range(64)]  # one cable stays idle once in 25 million
+        assert all(arrivals(flows, 5))
+        tc = [program("tc"), "-s", "-j", "qdisc"]
+        with (tmp_path / "queues").open("w") as out:
+            bed.launch(tc, hosts="a", stdout=out).wait()
+        queues = json.loads((tmp_path / "queues").read_text())
+        assert sum(q["kind"] == "tbf" and "parent" in q and q["packets"] > 0 for q in queues) == 4
+        bed.fault(Fault("degrade-link", tail="a", head="b", factor=0.5))
+        assert best_bytes_per_s(meter, "ba", 400_000) == pytest.approx(0.625e6, rel=0.05)
+        with api.apply_topology(tmp_path, pair(1)):
+            assert best_bytes_per_s(meter, "ab", 1_200_000) == pytest.approx(2.5e6, rel=0.05)
 
 
 def test_plain_flows_share_the_spines_evenly_or_by_capacity(tmp_path):

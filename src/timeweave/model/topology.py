@@ -43,6 +43,7 @@ class Link(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     # The IPv4 addresses of the link's own ends.
     tail_address: str | None = msgspec.field(default=None, name="from_address")
     head_address: str | None = msgspec.field(default=None, name="to_address")
+    bond: int = 1  # equal cables that share its rate; a hash puts each connection on one
 
 
 @dataclass(frozen=True)
@@ -89,6 +90,11 @@ class Topology:
     def latency_ps(self) -> np.ndarray:
         latency_us = np.repeat([link.latency_us for link in self.links], 2)
         return np.rint(latency_us * 1e6).astype(np.int64)
+
+    @cached_property
+    def bond(self) -> np.ndarray:
+        """The number of cables in each link."""
+        return np.repeat([link.bond for link in self.links], 2)
 
     @cached_property
     def address(self) -> list[str | None]:

@@ -24,6 +24,7 @@ from timeweave.model.documents import (
 from timeweave.model.topology import Host, Link, Switch, Topology
 
 FILE_NAMES = ("topology.json", "topology.yaml", "topology.yml")
+MAX_BOND = 64
 
 
 class _TopologyFile(msgspec.Struct, forbid_unknown_fields=True):
@@ -148,6 +149,8 @@ def link_problem(link: Link, nodes: dict[str, int]) -> str | None:
         return "a link cannot join a node to itself"
     if not 0 <= link.latency_us <= limits.MAX_LATENCY_US:
         return f"latency_us is {link.latency_us:g}, but must be from 0 to {limits.MAX_LATENCY_US:g}"
+    if not 1 <= link.bond <= MAX_BOND:
+        return f"bond is {link.bond}, but a bond has from 1 to {MAX_BOND} cables"
     if link.back_gbps is not None and not link.duplex:
         return "a one-way link has no back_gbps"
     return (

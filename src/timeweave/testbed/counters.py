@@ -16,6 +16,7 @@ from timeweave.testbed.linux import Namespace
 
 _GET_QDISC, _DUMP_REQUEST, _DONE, _STATISTICS = 38, 0x301, 3, 3
 _QDISC_HEADER_BYTES = 16 + 20
+_PARENT, _ROOT = struct.Struct("28xI"), 0xFFFFFFFF
 _DROPS = struct.Struct("12xI")  # after the bytes and the packets
 
 
@@ -61,8 +62,11 @@ class Reader:
                 length, kind = struct.unpack_from("IH", reply, start)
                 if kind <= _DONE:
                     return total
+                is_root = (
+                    _PARENT.unpack_from(reply, start)[0] == _ROOT
+                )  # it counts its classes' too
                 place, start = start + _QDISC_HEADER_BYTES, start + length
-                while place < start:
+                while is_root and place < start:
                     size, attribute = struct.unpack_from("HH", reply, place)
                     if attribute == _STATISTICS:
                         total += _DROPS.unpack_from(reply, place + 4)[0]

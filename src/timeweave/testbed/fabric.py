@@ -49,6 +49,7 @@ class End:
     is_cut: bool = False
     delivers: float = 1.0  # the share of its packets that arrive
     far_interface: str = ""
+    bond: int = 1
 
 
 @dataclass
@@ -98,6 +99,7 @@ class Fabric:
         wiring.topology = topology
         for link, end in enumerate(wiring.ends):
             end.rate_bytes_per_s = topology.wire_rate[link] or topology.wire_rate[link ^ 1]
+        self._bond(wiring, commands)
         for host in topology.hosts:
             inside = max(host.ranks, 1) * host.rank_gbps * BYTES_PER_S_PER_GBPS
             limit = wires.shaper(
@@ -231,6 +233,23 @@ class Fabric:
         to_host = PEER_PREFIX if node in self.addresses else PORT_PREFIX
         return f"{to_host if peer in self.addresses else 'link'}{len(self._ends) // 2}"
 
+    def _bond(self, wiring: Wiring, commands: Commands) -> None:
+        """A bond is one veth pair with a shaper for each cable, which needs no bonding driver."""
+        changed = set()
+        for end, bond in zip(wiring.ends, wiring.topology.bond.tolist(), strict=True):
+            if end.bond != bond:
+                lines = commands.tc[self.namespaces[end.node]]
+                lines += [f"qdisc delete dev {end.interface} root"] * bool(end.shaped_to)
+                lines += wires.bonding(end.interface, bond)
+                end.bond, end.shaped_to = bond, 0.0
+                changed.add(end.node)
+        bonds: dict[str, dict[str, int]] = {node: {} for node in changed}
+        for end in self._ends.values():
+            if end.node in changed and end.bond > 1:
+                bonds[end.node][end.interface] = end.bond
+        for node, own in bonds.items():
+            commands.nft[self.namespaces[node]] += wires.hashing(node, own)
+
     def _condition(self, commands: Commands) -> None:
         """Bring each link's rate and state into line with the topology and the damage."""
         splits, drain_s = Commands(), 0.0
@@ -240,12 +259,14 @@ class Fabric:
             if rate != end.shaped_to:
                 old_rate, end.shaped_to = end.shaped_to, rate
                 queue_bytes = wires.HOST_QUEUE_BYTES if at_host else self._settings.queue_bytes
-                commands.tc[namespace].append(wires.shaper(end.interface, rate, queue_bytes))
-                if wires.could_jam(old_rate, rate):
-                    as_it_is = wires.shaper(end.interface, old_rate, queue_bytes)
-                    splits.tc[namespace].append(wires.splitting(as_it_is, rate))
-                    held_bytes = max(self._settings.queue_bytes, wires.SWITCH_QUEUE_BYTES)
-                    drain_s = max(drain_s, held_bytes / old_rate)  # TCP keeps a host's queue short
+                old, new = old_rate / end.bond, rate / end.bond  # of each cable
+                for place in wires.cable_places(end.bond):
+                    shaper = partial(wires.shaper, end.interface, place=place)
+                    commands.tc[namespace].append(shaper(new, queue_bytes))
+                    if wires.could_jam(old, new):
+                        splits.tc[namespace].append(wires.splitting(shaper(old, queue_bytes), new))
+                        held_bytes = max(self._settings.queue_bytes, wires.SWITCH_QUEUE_BYTES)
+                        drain_s = max(drain_s, held_bytes / old)  # TCP keeps a host's queue short
             # Delay workers enforce a partition; this keeps others' packets from passing through it.
             crosses = at_host and end.peer in self.addresses and self._apart(end.node, end.peer)
             if end.is_cut != (crosses or end in self._damage.cut):

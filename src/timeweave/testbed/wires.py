@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from ipaddress import IPv4Network
@@ -72,25 +73,65 @@ def shaper(
     queue_bytes: int,
     frame: int = FRAME_BYTES,
     most_burst_bytes: int = LINK_BURST_BYTES,
+    place: str = "root",
 ) -> str:
     """The `tc` command for a token bucket with a drop-tail queue."""
     burst = bucket_bytes(bytes_per_s, frame, most_burst_bytes)
     bits_per_s = max(round(8 * bytes_per_s), 8)
     bucket = f"rate {bits_per_s}bit burst {burst} limit {queue_bytes}"
-    return f"qdisc replace dev {interface} root tbf {bucket}"
+    return f"qdisc replace dev {interface} {place} tbf {bucket}"
+
+
+def cable_places(bond: int) -> list[str]:
+    """Where the shaper of each of a link's cables goes."""
+    return ["root"] if bond == 1 else [f"parent 1:{k:x}" for k in range(1, bond + 1)]
+
+
+def bonding(interface: str, bond: int) -> list[str]:
+    """The `tc` commands that give an interface a class for each cable. Those hold nothing back."""
+    if bond == 1:
+        return []
+    unlimited = f"htb rate 1tbit burst 16m cburst 16m quantum {FRAME_BYTES}"
+    return [
+        f"qdisc add dev {interface} root handle 1: htb default 1",
+        *(f"class add dev {interface} classid 1:{k:x} {unlimited}" for k in range(1, bond + 1)),
+    ]
+
+
+def hashing(node: str, bonds: Mapping[str, int]) -> list[str]:
+    """Input for `nft`: a flow's addresses and ports choose its cable, as with LACP's layer3+4."""
+    flow, seed = "ip saddr . ip daddr . th sport . th dport", zlib.crc32(node.encode())
+    return _chain(
+        "bonds",
+        "postrouting",
+        (
+            f'oifname "{interface}" meta priority set jhash {flow} mod {bond} seed {seed} '
+            f"map {{ {', '.join(f'{k} : 1:{k + 1:x}' for k in range(bond))} }}"
+            for interface, bond in bonds.items()
+        ),
+    )
 
 
 def losing(losses: Mapping[str, float]) -> list[str]:
     """Input for `nft`: drop at random these shares of what each interface receives, and no more."""
-    return [
-        "add table ip loss",
-        "add chain ip loss in { type filter hook prerouting priority -500; }",
-        "flush chain ip loss in",
-        *(
-            f'add rule ip loss in iifname "{interface}" '
+    return _chain(
+        "losses",
+        "prerouting",
+        (
+            f'iifname "{interface}" '
             f"numgen random mod {LOSS_STEPS} < {min(ceil(loss * LOSS_STEPS), LOSS_STEPS - 1)} drop"
             for interface, loss in losses.items()
         ),
+    )
+
+
+def _chain(name: str, hook: str, rules: Iterable[str]) -> list[str]:
+    """It replaces the rules that the chain had."""
+    return [
+        "add table ip wires",
+        f"add chain ip wires {name} {{ type filter hook {hook} priority 0; }}",
+        f"flush chain ip wires {name}",
+        *(f"add rule ip wires {name} {rule}" for rule in rules),
     ]
 
 
