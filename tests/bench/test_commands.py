@@ -130,15 +130,18 @@ def test_several_groups_lose_two_hosts_in_one_step_and_take_it_back(tmp_path):
     assert report["wrong_bytes"] == 0 and 0 < halved["bound_s"] < whole["bound_s"]
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [{"kind": "pause-host", "host": "r1s0"}, {"kind": "kill-rack", "hosts": ["r1s0"]}],
-    ids=lambda fault: fault["kind"],
-)
-def test_a_silent_host_is_left_out_and_comes_back(tmp_path, fault):
-    faults = [fault | {"at_step": 1, "until_step": 2, "expect": "fail"}]
-    report = bench(tmp_path, steps=3, faults=faults)
-    assert hosts_by_attempt(report) == [(0, "ok", 4), (1, "failed", 4), (1, "ok", 3), (2, "ok", 4)]
+def test_hosts_that_fall_silent_are_left_out_and_come_back(tmp_path):
+    silences = [
+        {"kind": "pause-host", "host": "r0s1"},
+        {"kind": "partition", "hosts": ["r1s0"]},
+        {"kind": "kill-rack", "hosts": ["r4s[0-1]"]},
+    ]
+    faults = [each | {"at_step": 1, "until_step": 2, "expect": "fail"} for each in silences]
+    workload = whole_cluster(leaf_spine(racks=5, servers=2, spines=2), "all-to-all", 80 << 8)
+    done = timeweave("bench", write(workload, tmp_path, steps=3, faults=faults), "--json")
+    assert done.returncode == 0, done.stdout + done.stderr
+    expected = [(0, "ok", 10), (1, "failed", 10), (1, "ok", 6), (2, "ok", 10)]
+    assert hosts_by_attempt(json.loads(done.stdout)) == expected
 
 
 def test_an_unmet_expectation_fails_the_command(tmp_path):

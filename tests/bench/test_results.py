@@ -7,7 +7,7 @@ from tests.client.ranks import star
 from timeweave.bench.bounds import Bounds
 from timeweave.bench.conductor import Attempt
 from timeweave.bench.judge import judge
-from timeweave.bench.messages import Checked, Timed
+from timeweave.bench.messages import Checked, Failed, Timed
 from timeweave.bench.mixes import JointBounds, whole_job
 from timeweave.bench.payload import Traffic
 from timeweave.bench.results import Summary, step_result, summarise
@@ -88,6 +88,8 @@ def test_a_commit_may_fail_only_under_a_fault_that_allows_it():
     step.counts, step.over_s = False, 3.0
     assert judge([step], [Injection(Fault("kill-host", host="h9", expect="fail"), 2.0)]) == []
     assert judge([step], []) == ["step 0 should have completed: the commit after the call failed"]
+    step.failed, step.over_s = {"h0": Failed(31.0, "h9 is silent")}, 35.0
+    assert judge([step], kill("fail")) == ["step 0's failure took 30.5 s to report"]
 
 
 def test_no_fault_excuses_a_wrong_state():

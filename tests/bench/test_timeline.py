@@ -38,6 +38,7 @@ class Crew:
         self._bed, self._go = bed, None
         self.waiting = {"h0": Waiting(("h0",), (0, 0), 0)}
         self.ready, self.checked = (defaultdict(lambda: {"h0": None}) for _ in range(2))
+        self.failed = {}
         self.timed = defaultdict(dict)
 
     def tell(self, hosts, message):

@@ -17,7 +17,7 @@ from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 
 from timeweave.bench.crew import Crew
-from timeweave.bench.messages import Check, Checked, Go, Prepare, Timed, Waiting, extended
+from timeweave.bench.messages import Check, Checked, Failed, Go, Prepare, Timed, Waiting, extended
 from timeweave.bench.timeline import Timeline
 from timeweave.errors import TimeweaveError
 from timeweave.testbed.counters import Costs, Counters
@@ -50,13 +50,15 @@ class Attempt:
     hung: list[str] = field(default_factory=list)
     counts: bool = False
     costs: Costs | None = None
-    reform_s: float | None = None  # from the last error to the survivors' next turn
+    reform_s: float | None = None  # from the error to the survivors' next turn
     over_s: float = -math.inf  # when the next turn began
+    failed: dict[str, Failed] = field(default_factory=dict)  # what `run` heard, if it did not count
     strayed: list[str] = field(default_factory=list)  # hosts with a wrong state after it
 
     @property
     def error(self) -> str:
-        own = next((each.error for each in self.timed.values() if each.error), "")
+        reports: list[Timed | Failed] = [*self.timed.values(), *self.failed.values()]
+        own = next((each.error for each in reports if each.error), "")
         return own or ("" if self.counts or self.hung else COMMIT_FAILED)
 
     @property
@@ -176,15 +178,18 @@ class Conductor:
     def _commit(self, attempt: Attempt) -> None:
         """The attempt counts if the ranks have applied it to their state."""
         ended_s, if_counted = time.monotonic(), extended(self._history, len(self.attempts) - 1)
+        self._crew.failed.clear()
         try:
             self._next_turn()
         finally:
             attempt.over_s = time.monotonic()
+            attempt.failed = {h: f for h, f in self._crew.failed.items() if h in attempt.checked}
         has_results = not any(each.error for each in attempt.timed.values())
         if has_results and self._crew.waiting[self._members[0]].history == if_counted:
-            attempt.counts, self._history = True, if_counted
+            attempt.counts, attempt.failed, self._history = True, {}, if_counted
         else:
-            attempt.reform_s = attempt.over_s - ended_s
+            heard_s = min((each.at_s for each in attempt.failed.values()), default=ended_s)
+            attempt.reform_s = attempt.over_s - heard_s
         self._check_states()
 
     def _check_states(self) -> None:

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from timeweave.bench import messages
-from timeweave.bench.messages import Checked, Ready, Timed, Waiting
+from timeweave.bench.messages import Checked, Failed, Ready, Timed, Waiting
 from timeweave.testbed.messages import socket_name
 
 WAKE_S = 0.05
@@ -22,6 +22,7 @@ WAKE_S = 0.05
 class Crew:
     def __init__(self, folder: Path) -> None:
         self.waiting: dict[str, Waiting] = {}  # the hosts that are in a turn
+        self.failed: dict[str, Failed] = {}  # each host's first, until they are cleared
         self.ready: dict[int, set[str]] = defaultdict(set)  # these three by serial
         self.timed: dict[int, dict[str, Timed]] = defaultdict(dict)
         self.checked: dict[int, dict[str, Checked]] = defaultdict(dict)
@@ -88,6 +89,8 @@ class Crew:
             self.timed[report.serial][host] = report
         elif isinstance(report, Checked):
             self.checked[report.serial][host] = report
+        elif isinstance(report, Failed):
+            self.failed.setdefault(host, report)
         elif isinstance(report, Waiting):
             self.waiting[host] = report
         else:

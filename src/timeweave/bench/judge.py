@@ -54,7 +54,10 @@ def judge(
             continue
         explained += struck
         paused = {each.fault.host for each in causes if each.fault.kind == "pause-host"}
-        heard_s = max((t.return_s for host, t in errors.items() if host not in paused), default=0)
+        times_s = [(host, each.return_s) for host, each in errors.items()] or [
+            (host, each.at_s) for host, each in attempt.failed.items()
+        ]
+        heard_s = max((at_s for host, at_s in times_s if host not in paused), default=0)
         fault_s = max(attempt.start_s, *(e.start_s for e in excuses if e.start_s <= heard_s), 0)
         if heard_s - fault_s > REPORT_WITHIN_S:
             problems.append(f"{name}'s failure took {heard_s - fault_s:.1f} s to report")

@@ -60,6 +60,13 @@ class Waiting(msgspec.Struct, tag=True):
     history: int  # the job's state: see `extended`
 
 
+class Failed(msgspec.Struct, tag=True):
+    """`timeweave.run` has met an error, and is about to reform."""
+
+    at_s: float
+    error: str
+
+
 class Ready(msgspec.Struct, tag=True):
     serial: int
 
@@ -84,7 +91,7 @@ class Checked(msgspec.Struct, tag=True):
 
 
 Order = Prepare | Go | Check | Commit
-Report = Hello | Waiting | Ready | Timed | Checked
+Report = Hello | Waiting | Failed | Ready | Timed | Checked
 
 
 def extended(history: int, serial: int) -> int:

@@ -46,16 +46,11 @@ class Payloads(Payload):
 
 class MixSender(TimeweaveSender):
     payload: Payloads
-
-    def __init__(self, spec: Spec) -> None:
-        self._groups: dict[int, Group] = {}
-        super().__init__(spec)
+    _groups: dict[int, Group]
 
     def _equip(self) -> None:
         """Each group goes on with those of its ranks that are left."""
         spec, whole = self._spec, self.group
-        for old in self._groups.values():
-            old.close()
         allocate = np.empty if spec.plain_arrays else whole.empty
         rank_of = {member: rank for rank, member in enumerate(whole.members)}
         self._groups, parts = {}, {}

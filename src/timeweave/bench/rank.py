@@ -26,7 +26,6 @@ from timeweave.errors import CollectiveError, OutcomeUnknown
 from timeweave.machine import allow_many_files, cores
 from timeweave.testbed.messages import socket_name
 
-ENDLESS_STEPS, ENDLESS_S = 1 << 40, 86400.0  # the conductor says when to stop
 SPIN_S = 0.001  # longer than a sleeper takes to wake; only where each rank has a core
 HUSH_S = 0.002  # so that no report takes a core from the ranks of a short step that still run
 
@@ -105,6 +104,9 @@ class _Player:
             raise CollectiveError(timed.error)
         return messages.extended(waiting.history, timed.serial) if timed else waiting.history
 
+    def note_failure(self, error: CollectiveError) -> None:
+        self._tell(messages.Failed(time.monotonic(), str(error)))
+
     def _next_order(self) -> messages.Order:
         with contextlib.suppress(ConnectionError):
             if packet := self._conductor.recv(4096):
@@ -130,8 +132,7 @@ def _play_under_run(player: _Player, sender: TimeweaveSender, spec: Spec) -> Non
         state,
         compute,
         apply,
-        steps=ENDLESS_STEPS,
-        rejoin_timeout_s=ENDLESS_S,
+        on_failure=player.note_failure,
         arrival_timeout_s=spec.arrival_timeout_s,
     )
 

@@ -27,8 +27,6 @@ class TokenSender(TimeweaveSender):
     def _equip(self) -> None:
         world, tokens = self.group, self._spec.traffic.tokens
         assert tokens
-        if self._subgroup:
-            self._subgroup.close()
         ranks = tokens.ranks_with(world.members[world.rank], world.members)
         if len(tokens.groups) > 1:
             self._subgroup = world.subgroup(map(world.members.index, ranks.tolist()))
