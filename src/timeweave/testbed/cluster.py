@@ -6,10 +6,9 @@ import itertools
 import os
 import shutil
 import signal
-import socket
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from importlib import import_module
@@ -37,10 +36,10 @@ from timeweave.testbed.messages import (
     log_file,
 )
 from timeweave.testbed.nodes import Node, State
+from timeweave.testbed.ports import RENDEZVOUS_PORTS, free_ports
 
 AGENT_PORT, CONTROLLER_PORT = 7421, 7400
 CONTROLLER_PORTS = 3  # a replicated controller also listens on the next two
-RENDEZVOUS_PORTS = range(20000, 30000)  # below the ephemeral ones
 LOOPBACK = "127.0.0.1"
 EXIT_POLL_S = 0.01
 OF_PROCESSES = ("kill-host", "pause-host", "kill-controller", "pause-controller")
@@ -161,7 +160,8 @@ class Cluster:
         hosts = [host.name for host in self._topology.hosts]
         user = f"/proc/{os.getpid()}/ns/user"
         if not self._fabric:
-            return Placement(dict.fromkeys(hosts, Site(None, LOOPBACK)), _free_ports(1, 1)[0], user)
+            port = free_ports(LOOPBACK, 1, 1)[0]
+            return Placement(dict.fromkeys(hosts, Site(None, LOOPBACK)), port, user)
         namespaces, addresses = self._fabric.namespaces, self._management.addresses
         sites = {host: Site(namespaces[host].path, addresses[host]) for host in hosts}
         return Placement(sites, next(self._ports), user)
@@ -289,7 +289,8 @@ class Cluster:
             commands.run()
             addresses = [f"{self._management.addresses[name]}:{CONTROLLER_PORT}" for name in names]
         else:
-            addresses = [f"{LOOPBACK}:{port}" for port in _free_ports(len(names), CONTROLLER_PORTS)]
+            ports = free_ports(LOOPBACK, len(names), CONTROLLER_PORTS)
+            addresses = [f"{LOOPBACK}:{port}" for port in ports]
         StateDir.create(self.folder, addresses)
         seed, disks = self.folder / "testbed" / "topology.json", self.folder / "testbed" / "disks"
         shutil.rmtree(disks, ignore_errors=True)
@@ -315,18 +316,3 @@ def _reap_until_closed(lifeline: int) -> None:
     """The pid namespace's init. The supervisor holds the pipe's other end."""
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
     os.read(lifeline, 1)
-
-
-def _free_ports(count: int, run: int) -> list[int]:
-    """The first ports of `count` free runs of consecutive ports on the machine's loopback."""
-    found: list[int] = []
-    with ExitStack() as held:
-        for _ in range(1000):
-            first = RENDEZVOUS_PORTS[int.from_bytes(os.urandom(4)) % len(RENDEZVOUS_PORTS)]
-            with suppress(OSError):
-                for port in range(first, first + run):
-                    held.enter_context(socket.socket()).bind((LOOPBACK, port))
-                found.append(first)
-            if len(found) == count:
-                return found
-    raise TimeweaveError("found no free port on the loopback")
