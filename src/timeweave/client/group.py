@@ -334,10 +334,16 @@ class Group:
 
     @_one_verdict
     def combine(
-        self, results: Arrays, handle: Handle, weights: Arrays | None = None, *, wide: bool = False
+        self,
+        results: Arrays,
+        handle: Handle,
+        weights: Arrays | None = None,
+        *,
+        wide: bool = False,
+        reproducible: bool = False,
     ) -> Any:
         """Given a result for each row that a dispatch returned, sum those of each own token."""
-        return self._tokens.call(TokenCalls.combine, results, handle, weights, wide)
+        return self._tokens.call(TokenCalls.combine, results, handle, weights, wide, reproducible)
 
     @staticmethod
     def empty(shape: int | Sequence[int], dtype: npt.DTypeLike = np.float64) -> np.ndarray:
