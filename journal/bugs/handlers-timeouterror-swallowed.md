@@ -5,12 +5,13 @@ A tester, which was a model that had written none of the code, found it. 0.3.0 h
 **Cause.** It is an `OSError`, so the client took it for the system's. It blamed shared memory, the agent or a controller, or tried again. The PyTorch backend took
 any handler's `Exception` for a mistake in the call.
 
-**Fix.** `signals.py` knows a handler's error by its traceback: one of its frames was passed the frame before it. Where the client handles an `OSError`, and where
+**Fix.** `signals.py` knows a handler's error by its traceback: one of its frames was passed the frame before it, runs an installed handler's code, or has deleted its
+last argument. At first only the first sign counted, and `connect()` swallowed the error of a handler that began with `del signum, frame`. Where the client handles an `OSError`, and where
 the backend handles any error, such a one is raised again, as Ctrl-C would be.
 
 **A failed try.** Letting every `TimeoutError` through does only where the system raises none. Sockets with timeouts do.
 
-**Limits.** Python itself ignores what is raised while any finalizer runs. A handler that deletes its `frame` argument is not recognized. Its `TimeoutError` still gets through as a call starts or is sent.
+**Limits.** Python itself ignores what is raised while any finalizer runs. A handler that both uninstalls itself and gives its `frame` argument another value is not recognized. Its `TimeoutError` still gets through as a call starts or is sent.
 
 **Cost.** None unless there is an error.
 

@@ -7,20 +7,34 @@ which is an `OSError`, so code that handles those must let it through.
 from __future__ import annotations
 
 import contextlib
+import inspect
+import signal
 from collections.abc import Iterator
+from functools import partial
 from itertools import pairwise
 from traceback import walk_tb
-from types import FrameType
+from types import CodeType, FrameType
 
 from timeweave.errors import TimeweaveError
 
+_SIGNALS = signal.valid_signals()
+
 
 def is_handlers(error: BaseException) -> bool:
-    """A handler is known by having been passed the frame that it interrupted."""
+    """Python does not mark a handler's frame, and a handler may undo any one sign of being one.
+
+    So there are three: it is installed, it holds the frame that it interrupted, or it has deleted
+    that argument.
+    """
     if isinstance(error, TimeweaveError):  # one is raised many times, and keeps all frames
         return False
     frames = (frame for frame, _ in walk_tb(error.__traceback__))
-    return any(_was_passed(outer, inner) for outer, inner in pairwise(frames))
+    calls = list(pairwise(frames))
+    installed = {_code_of(signal.getsignal(number)) for number in _SIGNALS} if calls else set()
+    return any(
+        inner.f_code in installed or _was_passed(outer, inner) or _has_dropped_argument(inner)
+        for outer, inner in calls
+    )
 
 
 def raise_if_handlers(error: BaseException) -> None:
@@ -35,6 +49,21 @@ def ignoring_system_errors(*others: type[Exception]) -> Iterator[None]:
         yield
     except kinds as error:
         raise_if_handlers(error)
+
+
+def _code_of(handler: object) -> CodeType | None:
+    while isinstance(handler, partial):
+        handler = handler.func
+    function = handler if inspect.isroutine(handler) else type(handler).__call__
+    return getattr(function, "__code__", None)
+
+
+def _has_dropped_argument(frame: FrameType) -> bool:
+    """Its last one, of two or more."""
+    names, rest, _, values = inspect.getargvalues(frame)
+    count = frame.f_code.co_argcount
+    last = rest or (names[count - 1] if count >= 2 else None)
+    return last is not None and last not in values
 
 
 def _was_passed(outer: FrameType, inner: FrameType) -> bool:

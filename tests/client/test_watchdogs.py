@@ -2,6 +2,7 @@
 
 import signal
 import socket
+from functools import partial
 
 import pytest
 
@@ -28,6 +29,34 @@ def without_names(*_):
     raise Bark
 
 
+def deleting(number, frame):
+    del number, frame
+    raise Bark
+
+
+def only_once(number, frame):
+    signal.signal(number, signal.SIG_IGN)
+    del number, frame
+    raise Bark
+
+
+def only_once_without_names(*arguments):
+    signal.signal(arguments[0], signal.SIG_IGN)
+    del arguments
+    raise Bark
+
+
+class Dog:
+    def __call__(self, number, frame, depth=100):
+        while frame and depth:  # as if to print the stack
+            frame, depth = frame.f_back, depth - 1
+        raise Bark
+
+
+HANDLERS = [with_names, without_names, deleting, only_once, only_once_without_names]
+HANDLERS += [Dog(), Dog().__call__, partial(Dog(), depth=2)]
+
+
 @pytest.fixture
 def bark():
     """A function in which the handler runs."""
@@ -45,7 +74,7 @@ def test_a_watchdogs_timeout_is_not_taken_for_the_systems_error(agent, place, ba
     assert "Bark" in agent.group.failure
 
 
-@pytest.mark.parametrize("handler", [with_names, without_names])
+@pytest.mark.parametrize("handler", HANDLERS)
 def test_a_watchdogs_timeout_is_not_lost_as_an_array_is_allocated(bark, handler, monkeypatch):
     signal.signal(signal.SIGUSR1, handler)
     monkeypatch.setattr(memory, "Segment", bark)
@@ -69,13 +98,14 @@ def test_nor_as_a_reform_greets_the_agent(agent, bark, monkeypatch):
         joiner.join(Join("job", "g", "", "a", 1, (0,), 2, patience_s=0))
 
 
-@pytest.mark.parametrize("barks", [False, True])
+@pytest.mark.parametrize("barks", [None, *HANDLERS])
 def test_nor_while_a_controller_is_silent(tmp_path, bark, barks, monkeypatch):
     with socket.create_server(("127.0.0.1", 0)) as silent:
         controllers = Controllers(
             StateDir.create(tmp_path, [f"127.0.0.1:{silent.getsockname()[1]}"])
         )
         if barks:
+            signal.signal(signal.SIGUSR1, barks)
             monkeypatch.setattr(socket.SocketIO, "readinto", bark)
         with pytest.raises(Bark if barks else Unavailable):
             controllers.call("GET", "/", timeout_s=1 if barks else 0.1)
