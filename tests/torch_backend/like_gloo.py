@@ -222,6 +222,26 @@ def diagnostics():
             call(dist.new_group())
 
 
+def timeouts_in_seconds():
+    group = dist.new_group()
+    time.sleep(0.2 * (rank == 0))
+    assert dist.all_reduce(data(), group=group, async_op=True).wait(50.0)
+    group.set_timeout(40.0)
+    dist.distributed_c10d._set_pg_timeout(30.5, group)
+    with pytest.raises(TypeError, match="a timedelta or a number of seconds"):
+        group.set_timeout("1")
+    assert group.options._timeout == timedelta(seconds=30.5)
+    group.monitored_barrier(50.0)
+    dist.monitored_barrier(group, 50.0)
+    part = group.split_group(range(size), timeout=20.0)
+    assert part.options._timeout == timedelta(seconds=20)
+    group.merge_remote_group(group.get_group_store(), size, 50.0).barrier(50.0).wait(float("inf"))
+    if rank == 0:
+        with pytest.raises(RuntimeError, match=r"timeout of 0\.1 s ran out"):
+            dist.all_reduce(data(), group=part, async_op=True).wait(0.1)
+    dist.barrier()
+
+
 def subnormal_sums():
     """Rank 0 flushes them to zero, in a group across hosts and in one inside its own."""
     terms = torch.tensor([1.5e-38, -1.2e-38, 0, 0])
@@ -253,6 +273,7 @@ a_queued_receive_holds_up_no_other(source=None)
 a_messages_timeout_reaches_its_future()
 a_queued_send_hears_of_its_own_peers_exit()
 a_group_is_destroyed_with_a_send_in_line()
+timeouts_in_seconds()
 subnormal_sums()
 diagnostics()
 dist.barrier()

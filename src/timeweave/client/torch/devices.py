@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
-from datetime import timedelta
 from typing import Any
 
 import torch
 import torch.distributed as dist
 
 from timeweave.client.torch.compiling import never_compiled
+from timeweave.client.torch.durations import Duration
 from timeweave.client.torch.process_group import TENSOR_CALLS, TimeweaveProcessGroup
 from timeweave.client.torch.runner import Runner
 
@@ -25,7 +25,7 @@ class MixedProcessGroup(TimeweaveProcessGroup):
             backend = rest._get_backend(device)
             self._register_backend(device, backends.get(backend.name(), self.CUSTOM), backend)
 
-    def set_timeout(self, timeout: timedelta) -> None:
+    def set_timeout(self, timeout: Duration) -> None:
         super().set_timeout(timeout)
         self._rest.set_timeout(timeout)
 

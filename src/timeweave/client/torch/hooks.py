@@ -30,7 +30,6 @@ def install() -> None:
         group: Any = None, timeout: Any = None, wait_all_ranks: bool = False
     ) -> None:
         if ours := _ours(group):
-            timeout = timedelta(seconds=timeout) if isinstance(timeout, float) else timeout
             ours.monitored_barrier(timeout, wait_all_ranks)
         else:
             stock_barrier(group, timeout, wait_all_ranks)

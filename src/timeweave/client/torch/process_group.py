@@ -8,7 +8,6 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from datetime import timedelta
 from functools import partial, wraps
 from itertools import islice
 from operator import index
@@ -22,6 +21,7 @@ from torch._C._distributed_c10d import Backend
 from timeweave.client.torch import NAME, dispatcher, sparse, terms
 from timeweave.client.torch.collectives import Collectives, Part, Row
 from timeweave.client.torch.compiling import never_compiled
+from timeweave.client.torch.durations import Duration, as_timedelta
 from timeweave.client.torch.launching import launch
 from timeweave.client.torch.monitored import monitored_barrier
 from timeweave.client.torch.observers import Hook, Observers
@@ -264,9 +264,9 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         return self._run("barrier", [], [], opts, lambda calls, *_: [calls.barrier()], "barrier")
 
     def monitored_barrier(
-        self, timeout: timedelta | None = None, wait_all_ranks: bool = False
+        self, timeout: Duration | None = None, wait_all_ranks: bool = False
     ) -> None:
-        timeout = self._runner.timeout if timeout is None else timeout
+        timeout = self._runner.timeout if timeout is None else as_timedelta(timeout)
         monitored_barrier(self._runner, self._store, self.barrier, timeout, wait_all_ranks)
 
     @_call()
@@ -288,8 +288,8 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     _reduce_scatter_base = reduce_scatter_single
     reduce_scatter_tensor_coalesced = reduce_scatter_single_coalesced
 
-    def set_timeout(self, timeout: timedelta) -> None:
-        self._runner.timeouts.set(timeout)
+    def set_timeout(self, timeout: Duration) -> None:
+        self._runner.timeouts.set(as_timedelta(timeout))
 
     def abort(self) -> None:
         self._runner.abort()
@@ -300,7 +300,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def split_group(
         self,
         ranks: Sequence[int],
-        timeout: timedelta | None = None,
+        timeout: Duration | None = None,
         opts: Any = None,
         group_name: str | None = None,
         group_desc: str | None = None,
@@ -308,7 +308,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     ) -> dist.ProcessGroup | None:
         """A group of these of its ranks, in this order; None on the others. It waits for nobody."""
         name = group_name or f"{self.group_name}:split:{list(ranks)}"
-        runner = self._runner.part(ranks, name, timeout or self._runner.timeout)
+        runner = self._runner.part(ranks, name, as_timedelta(timeout or self._runner.timeout))
         if runner is None:
             return None
         runner.log.name, runner.log.description = name, group_desc or f"{self.group_desc}:split"
@@ -318,13 +318,13 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         self,
         store: dist.Store,
         size: int,
-        timeout: timedelta = dist.constants.default_pg_timeout,
+        timeout: Duration = dist.constants.default_pg_timeout,
         group_name: str | None = None,
         group_desc: str | None = None,
     ) -> dist.ProcessGroup:
         """A group of the `size` ranks that call this with `store`, numbered as they come."""
         rank = store.add("timeweave/merged", 1) - 1
-        runner, own_store = launch(store, rank % size, list(range(size)), timeout)
+        runner, own_store = launch(store, rank % size, list(range(size)), as_timedelta(timeout))
         runner.log.name = group_name or f"{self.group_name}:merge"
         runner.log.description = group_desc or f"{self.group_desc}:merge"
         return TimeweaveProcessGroup(runner, own_store)
@@ -365,7 +365,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     def _get_backend(self, device: torch.device) -> Any:
         return self if torch.device(device).type == "cpu" else super()._get_backend(device)
 
-    def _set_default_timeout(self, timeout: timedelta) -> None:
+    def _set_default_timeout(self, timeout: Duration) -> None:
         self.set_timeout(timeout)
 
     def _has_hooks(self) -> bool:

@@ -7,12 +7,12 @@ import time
 from datetime import timedelta
 
 from timeweave.client.group import Group
+from timeweave.client.torch.durations import LONGEST_S
 from timeweave.client.torch.order import Order
 from timeweave.client.torch.work import Work
 
 # Agents give up this much before an arrival timeout is over, and PyTorch's must be waited out.
 EARLY_S = 0.5
-LONGEST_S = 1e9
 TICK_S = 0.05
 
 

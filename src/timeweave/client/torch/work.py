@@ -19,6 +19,7 @@ from timeweave.client.pending import Receipt
 from timeweave.client.torch import entering, registry
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.compiling import never_compiled
+from timeweave.client.torch.durations import Duration, as_timedelta
 from timeweave.client.torch.entering import enters, may_enter
 from timeweave.client.torch.operands import Operands
 from timeweave.client.torch.recorder import Entry
@@ -60,8 +61,9 @@ class Work(dist.Work):  # type: ignore[misc]
         self._lock = threading.RLock()
         self._actions: list[Callable[[], object]] = []
 
-    def wait(self, timeout: timedelta | None = None) -> bool:
+    def wait(self, timeout: Duration | None = None) -> bool:
         """Raises CollectiveError. Running out of `timeout`, where given, breaks the group."""
+        timeout = None if timeout is None else as_timedelta(timeout)
         if registry.is_only_looked_at(self):
             return True
         if not self.has_ended:
