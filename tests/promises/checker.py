@@ -5,13 +5,15 @@ from __future__ import annotations
 from collections import Counter
 from collections.abc import Sequence
 
-from tests.promises import liveness, record, safety
+from tests.promises import liveness, record, safety, states
 from tests.promises.history import History, Outage
+
+CHECKS = safety.CHECKS + liveness.CHECKS + states.CHECKS
 
 
 def violations(history: History) -> dict[str, list[str]]:
     """By the name of the check; empty if every promise was kept."""
-    found = {check.__name__: list(check(history)) for check in safety.CHECKS + liveness.CHECKS}
+    found = {check.__name__: list(check(history)) for check in CHECKS}
     return {name: sentences for name, sentences in found.items() if sentences}
 
 
@@ -48,6 +50,11 @@ def summary(histories: Sequence[History]) -> str:
         for waited_s, kind, _ in liveness.report_times(history):
             reports[kind] = max(waited_s, reports.get(kind, 0))
     go_on_s = sorted(waited_s for h in histories for waited_s, _ in liveness.go_on_times(h)) or [0]
+    applied = [each for history in histories for each in history.all(record.Applied)]
+    done = sum(len({(a.group, a.state.step) for a in h.all(record.Applied)}) for h in histories)
+
+    def count(kind: type[record.Event]) -> int:
+        return sum(len(history.all(kind)) for history in histories)
 
     def listed(counts: dict, form: str = "{}") -> str:
         return ", ".join(f"{name} {form.format(count)}" for name, count in sorted(counts.items()))
@@ -63,6 +70,9 @@ def summary(histories: Sequence[History]) -> str:
             f"{sum(step.fallback for step in steps)} steps ran a fallback",
             f"{sum(not copying.isdisjoint(step.versions) for step in steps)} steps had gateways "
             f"copy or sum, and ranks served {sum(record.LOCAL in s.versions for s in steps)}",
+            f"under run: {done} steps applied {len(applied)} times in all, of "
+            f"{count(record.Began)} computes; {count(record.Finished)} ranks finished and "
+            f"{count(record.TooLate)} came too late; {count(record.Intruded)} tries to intrude",
             f"longest wait with a needed host down: {listed(reports, '{:.1f} s')}",
             f"going on after a failure: median {go_on_s[len(go_on_s) // 2]:.1f} s, "
             f"worst {go_on_s[-1]:.1f} s",

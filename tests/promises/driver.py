@@ -18,10 +18,12 @@ import msgspec
 
 from benchmarks.clusters import leaf_spine, torus
 from tests.promises import episodes, record
+from tests.promises.elastic import DUE_FILE
 from tests.promises.episodes import LOCAL_HOST, LOCAL_RANKS, Blow, Episodes, RankFault
 from tests.promises.publisher import Publisher
 from tests.promises.workload import OPENING
 from timeweave.errors import InputError
+from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.testbed import api
 
@@ -29,6 +31,9 @@ ROOT = Path(__file__).parents[2]
 HOLD_LIMIT_S = 65.0  # longer than any promise, so that undoing a fault never hides a broken one
 SETTLE_LIMIT_S = 90.0
 TORCH_HOSTS = 3
+STEPS_A_FAULT = 4  # of `run`. A job that gets ahead of this makes its steps longer
+SPARE_STEPS = 40  # more than it can get ahead
+REFORMING = ("run", "shrink")  # the programs that outlive an error
 
 
 @dataclass(frozen=True)
@@ -100,7 +105,7 @@ def wiring(settings: Settings) -> Topology:
 class Job:
     name: str
     hosts: list[Host]
-    backend: str = "numpy"
+    program: str = "run"
     part_of: str = ""  # the job that the controllers know, if it has several groups
     launches: int = 0
     launch: api.Launch | None = None
@@ -109,6 +114,9 @@ class Job:
     calls: dict[int, deque] = field(default_factory=lambda: defaultdict(deque))  # in flight, by pid
     starts: dict[tuple[int, int], float] = field(default_factory=dict)  # each step's first call
     commits: set[tuple[int, int]] = field(default_factory=set)
+    members: list[int] = field(default_factory=list)  # of its smallest generation
+    refused_at: dict[int, float] = field(default_factory=dict)  # by launch id
+    ended: set[int] = field(default_factory=set)  # the ranks on which `run` has
 
     @property
     def group(self) -> str:
@@ -117,6 +125,10 @@ class Job:
     @property
     def ranks(self) -> int:
         return sum(host.ranks for host in self.hosts)
+
+    @property
+    def host_of_each_rank(self) -> str:
+        return " ".join(host.name for host in self.hosts for _ in range(host.ranks))
 
     def steps_since(self, since: float, whole: bool) -> int:
         """The most steps that one generation has called since then, and committed."""
@@ -128,6 +140,12 @@ class Job:
         )
         return max(steps.values(), default=0)
 
+    def has_shrunk(self, since: float) -> bool:
+        """Since then the others have stepped, and each live rank that they left out was refused."""
+        left_out = set(self.launch.pids()) - set(self.members)
+        refused = all(self.refused_at.get(rank, 0) > since for rank in left_out)
+        return len(self.members) < self.ranks and refused and self.steps_since(since, False) > 0
+
 
 class Driver:
     def __init__(self, bed: api.Testbed, folder: Path, settings: Settings) -> None:
@@ -137,6 +155,10 @@ class Driver:
         self._jobs = [Job(f"job{n}", hosts[n :: settings.jobs]) for n in range(settings.jobs)]
         jobs = {job.name: job.hosts for job in self._jobs}
         self._publisher = Publisher(bed.folder, folder, jobs, settings.seed, settings.burst)
+        self._jobs += [Job(f"{name}.shrink", own, "shrink", name) for name, own in jobs.items()]
+        first = self._jobs[0].hosts
+        self._intruder = Job("intruder", [first[0], first[-1]], "intruder", "job0")
+        self._steps = STEPS_A_FAULT * settings.faults + SPARE_STEPS
         if settings.torch:
             self._jobs.append(Job("torch", hosts[:: len(hosts) // TORCH_HOSTS][:3], "torch"))
         if settings.local:
@@ -152,24 +174,52 @@ class Driver:
 
     def run(self) -> None:
         try:
+            self._set_due(0)
             for job in self._jobs:
                 self._launch(job)
             settled = self._settle(len(OPENING)) and self._run_twins()
+            self._launch(self._intruder)
             self._publisher.start()
             drawn, injected = itertools.islice(self._draw(), self._settings.skip, None), 0
             while settled and injected < self._settings.faults:
                 blows = next(drawn)
                 if sum(blow.fault.controller is not None for blow in blows) > 1:
                     self._settle(len(OPENING))  # with no controller, a first call could get no plan
-                self._episode(blows)
                 injected += len(blows)
+                self._set_due(STEPS_A_FAULT * min(injected, self._settings.faults))
+                self._episode(blows)
                 settled = self._settle(1)
+            if settled:
+                self._end()
         finally:
-            for job in self._jobs:
+            for job in [*self._jobs, self._intruder]:
                 self._stop(job)
             self._log.close()
         self._follow()
         self._publisher.finish()
+
+    def _set_due(self, steps: int) -> None:
+        (new := self._folder / f"{DUE_FILE}.new").write_text(str(steps))
+        new.replace(self._folder / DUE_FILE)
+
+    def _end(self) -> None:
+        """The jobs under `run` do their last steps while a host is down, and then it comes back."""
+        jobs = [job for job in self._jobs if job.program == "run"]
+        for job in self._jobs:
+            if job.program != "run":
+                self._stop(job)
+        host = jobs[0].hosts[-1]
+        number = self._inject(Blow(Fault("kill-host", host=host.name), 0, None, (host.name,)))
+        for job in jobs:
+            self._write(record.Ending(job.group, self._steps, host.name))
+        self._set_due(self._steps)
+
+        def ended(but_for: int) -> bool:
+            return all(len(j.ended) == j.ranks - but_for * (host in j.hosts) for j in jobs)
+
+        self._wait(lambda: ended(host.ranks), SETTLE_LIMIT_S + self._steps)
+        self._undo(number)
+        self._wait(lambda: ended(0), HOLD_LIMIT_S)
 
     def _draw(self) -> Episodes:
         given = self._settings
@@ -202,31 +252,45 @@ class Driver:
     def _launch(self, job: Job) -> None:
         job.launches += 1
         job.broken, job.starts, job.commits = False, {}, set()
+        job.members, job.refused_at = list(range(job.ranks)), {}
         job.calls.clear()
-        program = "experts" if self._settings.experts and job.backend == "numpy" else "rank"
+        reforms, rival = job.program in REFORMING, self._jobs[0]
         self._write(record.Launched(job.group, job.ranks, [host.name for host in job.hosts]))
-        arguments = [str(self._folder), job.group, str(self._settings.seed), job.backend]
+        arguments = [str(self._folder), job.group, str(self._settings.seed), job.program]
         job.launch = self._bed.launch(
-            [sys.executable, "-m", f"tests.promises.{program}", *arguments],
+            [sys.executable, "-m", "tests.promises.programs", *arguments],
             job=job.part_of or job.name,
             hosts=[host.name for host in job.hosts],
-            rejoin=job.backend == "numpy",
+            rejoin=job.program in ("run", "intruder"),
+            ranks_per_host=1 if job is self._intruder else None,
             env={
                 "PYTHONPATH": f"{ROOT}:{ROOT / 'src'}:{os.environ.get('PYTHONPATH', ROOT)}",
                 "LATE_S": str(self._settings.late_s if job.launches == 1 else 0),
-                "MESSAGES": "1" * (self._settings.messages and job.backend == "numpy"),
+                "MESSAGES": "1" * (self._settings.messages and reforms),
+                "EXPERTS": "1" * (self._settings.experts and reforms),
+                "STEPS": str(self._steps),
                 "OPENBLAS_NUM_THREADS": "1",
-                "HOSTS": " ".join(host.name for host in job.hosts for _ in range(host.ranks)),
+                "HOSTS": job.host_of_each_rank,
+                **(self._place_of(rival) if job is self._intruder else {}),
             },
             stdout=self._log,
             stderr=self._log,
         )
+
+    def _place_of(self, job: Job) -> dict[str, str]:
+        name = job.launch.processes[0].environment["TIMEWEAVE_LAUNCH"]
+        return {
+            "RIVAL": name,
+            "RIVAL_HOSTS": job.host_of_each_rank,
+            "CLUSTER": str(self._bed.folder),
+        }
 
     def _stop(self, job: Job) -> None:
         if job.launch:
             self._write(record.Stopped(job.group))
             job.launch.kill()
             job.launch.wait()
+            job.launch = None
 
     def _episode(self, blows: list[Blow]) -> None:
         held = []
@@ -252,7 +316,7 @@ class Driver:
             return self._hit_rank(blow.fault)
         for job in self._jobs:  # with no survivor, nobody would write down an error
             if blow.fault.kind == "kill-host" and [h.name for h in job.hosts] == [*blow.victims]:
-                job.broken = job.backend != "numpy"
+                job.broken = job.program not in REFORMING
         for tries_left in reversed(range(50)):
             at = time.time()
             try:
@@ -284,12 +348,13 @@ class Driver:
         self._write(record.Undone(number))
 
     def _settle(self, steps: int) -> bool:
-        """Wait until every rank is stepping again. A job that has exited restarts."""
+        """Wait until every rank is stepping again. A job that has exited or shrunk restarts."""
         healed_at = time.time()
 
         def recovered() -> bool:
             for job in self._jobs:
-                if job.broken and self._has_exited(job):
+                has_shrunk = job.program == "shrink" and job.has_shrunk(healed_at)
+                if has_shrunk or (job.broken and self._has_exited(job)):
                     self._stop(job)
                     self._launch(job)
             stepping = all(job.steps_since(healed_at, True) >= steps for job in self._jobs)
@@ -327,19 +392,25 @@ class Driver:
             match event:
                 case record.Joined():
                     job.sizes[event.generation] = len(event.members)
+                    job.members = min(job.members, event.members, key=len)
                     job.calls[event.pid].clear()
+                case record.Refused():
+                    job.refused_at[event.rank] = event.at
+                case record.Finished() | record.TooLate():
+                    job.ended.add(event.rank)
                 case record.Called():
                     job.calls[event.pid].append(event)
                     step = event.generation, event.index
                     job.starts[step] = min(event.at, job.starts.get(step, event.at))
                 case record.Ended(outcome="returned"):
                     call = job.calls[event.pid].popleft()
-                    job.commits.add((call.generation, call.index))
+                    if not call.closing:
+                        job.commits.add((call.generation, call.index))
                     for version in set(event.versions) - self._versions - {record.LOCAL}:
                         self._versions.add(version)
                         self._publisher.versions_seen.put(version)
                 case record.Ended() | record.Crashed():
-                    job.broken = job.backend != "numpy"
+                    job.broken = job.program not in REFORMING
 
 
 def _signal(pid: int | None, number: int) -> None:

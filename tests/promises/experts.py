@@ -1,23 +1,16 @@
-"""A rank whose calls are dispatches and combines, noted as a varying all-to-all and a sum are.
-
-Run as `python -m tests.promises.experts RECORD GROUP SEED` under `timeweave launch`.
-"""
+"""A rank whose calls are dispatches and combines, noted as a varying all-to-all and a sum are."""
 
 from __future__ import annotations
 
-import itertools
-import sys
 import time
-import traceback
 import zlib
-from collections.abc import Callable
-from pathlib import Path
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
 import timeweave
 from tests.promises import record
-from tests.promises.rank import STEPS_BEFORE_ADMITTING, Rank, _accepts_a_call, _fingerprint, _hash
+from tests.promises.rank import Rank, _accepts_a_call, _fingerprint, _hash
 from timeweave.model.experts import Experts
 
 EXPERTS = Experts(48, 6, 16, 2048, skew=0.6)
@@ -30,18 +23,17 @@ def _joined(*arrays: np.ndarray) -> int:
 
 
 class ExpertRank(Rank):
-    def step_on(self, group: timeweave.Group) -> None:
+    def batches(self, group: timeweave.Group, calls: int | None = None) -> Iterator[None]:
         shared = np.random.default_rng(
             [self._seed, zlib.crc32(self._name.encode()), group.generation]
         )
-        for index in itertools.count(0, 2):
-            if group.size < self._full_size and index >= STEPS_BEFORE_ADMITTING:
-                return
-            if not self._there_and_back(group, index, int(shared.integers(ROUTINGS))):
-                return
+        while not calls or self._calls < calls:
+            self._flights, self._before = [], []
+            self._there_and_back(group, int(shared.integers(ROUTINGS)))
             time.sleep(self._random.uniform(0, 0.05))
+            yield
 
-    def _there_and_back(self, group: timeweave.Group, index: int, routing: int) -> bool:
+    def _there_and_back(self, group: timeweave.Group, routing: int) -> None:
         me, ranks = group.rank, range(group.size)
         placement = np.arange(EXPERTS.count) * group.size // EXPERTS.count
         ids = [EXPERTS.draw([routing], [routing, rank], EXPERTS.tokens) for rank in ranks]
@@ -54,7 +46,7 @@ class ExpertRank(Rank):
         weights = self._random.random(ids[me].shape, np.float32)
         goes = ((each >= 0).any(axis=1) for each in own_ids)
         sent = [_joined(x[g], each[g], weights[g]) for g, each in zip(goes, own_ids, strict=True)]
-        self.note(record.Called, group.generation, index, "dispatch", sent)
+        self._note_call(group, "dispatch", sent)
         handles = []
 
         def dispatch() -> tuple:
@@ -66,8 +58,7 @@ class ExpertRank(Rank):
             blocks = zip(*(np.split(each, cuts) for each in outcome[:3]), strict=True)
             return {"got": [_joined(*block) for block in blocks]}
 
-        if not self._end(group, dispatch, x, received, handles):
-            return False
+        self._end(group, dispatch, x, received, handles)
 
         # Even columns are fresh whole numbers, and odd ones round alike whenever they come.
         terms = np.random.default_rng(me).standard_normal((group.size, EXPERTS.tokens, WIDTH))
@@ -76,14 +67,12 @@ class ExpertRank(Rank):
         results = terms[np.array(comes)]
         sent = [_fingerprint(block.ravel()) for block in terms]
         floats = f"routing {routing} on rank {me}"
-        self.note(record.Called, group.generation, index + 1, "combine", sent, floats=floats)
+        self._note_call(group, "combine", sent, floats=floats)
 
         def summed(y: np.ndarray) -> dict:
             return {"got": [_fingerprint(y.ravel())], "rounded": _hash(y[:, 1::2])}
 
-        return self._end(
-            group, lambda: group.combine(results, handles[0]), results, summed, handles
-        )
+        self._end(group, lambda: group.combine(results, handles[0]), results, summed, handles)
 
     def _end(
         self,
@@ -92,31 +81,19 @@ class ExpertRank(Rank):
         data: np.ndarray,
         digest: Callable,
         handles: list,
-    ) -> bool:
+    ) -> None:
         """A call that fails returns nothing, so nothing could pass for its result."""
-        before = _hash(data)
+        before, raised = _hash(data), None
         try:
             outcome, details = "returned", digest(call())
             details |= {
                 key: getattr(handles[0].receipt, key) for key in ("versions", "fallback", "step")
             }
         except timeweave.CollectiveError as error:
-            outcome, details = "failed", {"got": [], "all_bits_set": True}
+            raised, outcome, details = error, "failed", {"got": [], "all_bits_set": True}
             if isinstance(error, timeweave.OutcomeUnknown):
                 outcome, details = "unknown", digest(error.result)
             details |= {"error": str(error), "retry_accepted": _accepts_a_call(group)}
         self.note(record.Ended, outcome, input_changed=_hash(data) != before, **details)
-        return outcome == "returned"
-
-
-def main(folder: str, name: str, seed: str, _backend: str = "") -> None:
-    rank = ExpertRank(Path(folder), name, int(seed), torch=False)
-    try:
-        rank.run()
-    except Exception:
-        rank.note(record.Crashed, traceback.format_exc())
-        raise
-
-
-if __name__ == "__main__":
-    main(*sys.argv[1:])
+        if raised:
+            raise raised

@@ -82,6 +82,10 @@ class Step:
         return next(iter(self.calls.values())).called.kind
 
     @property
+    def closing(self) -> bool:
+        return next(iter(self.calls.values())).called.closing
+
+    @property
     def start(self) -> float:
         return min(call.called.at for call in self.calls.values())
 
@@ -103,7 +107,6 @@ class Generation:
     joins: list[record.Joined] = field(default_factory=list)
     steps: dict[int, Step] = field(default_factory=lambda: defaultdict(Step))
     asked_at: float = inf  # when the first of its members began the join that made it
-    unsuspecting: list[int] = field(default_factory=list)  # those that did not ask to admit
 
     @property
     def members(self) -> list[int]:
@@ -139,8 +142,9 @@ class History:
             outages[undone.number].end = undone.at
         self.outages = list(outages.values())
         self.generations: dict[tuple[str, int], Generation] = {}
+        self.under_run = {event.group for event in self.all(record.Began)}
         self.calls: list[Call] = []
-        self.waits: list[tuple[record.RankEvent, float]] = []  # a call or a join, and its end
+        self.waits: list[tuple[record.RankEvent, float]] = []  # a call, join or commit, and its end
         processes = defaultdict(list)
         for event in self.all(record.RankEvent):
             processes[event.group, event.rank, event.pid].append(event)
@@ -153,7 +157,10 @@ class History:
         return self._by_kind[kind]
 
     def following(self, generation: Generation) -> Generation | None:
-        return self.generations.get((generation.group, generation.number + 1))
+        """Under `run`, a generation that fails before its first step leaves no record."""
+        group, number = generation.group, generation.number
+        later = [key for key in self.generations if key[0] == group and key[1] > number]
+        return self.generations[min(later)] if later else None
 
     def woken_at(self, who: record.RankEvent, start: float, end: float) -> float:
         """The later of `start` and the end of the rank's last pause before `end`."""
@@ -168,7 +175,7 @@ class History:
         in_flight: deque[Call] = deque()
         subject = None  # of the next reform: the first call that raised, or else the last
         for before, event, after in zip([None, *events], events, [*events[1:], None], strict=False):
-            if isinstance(event, record.Joining):
+            if isinstance(event, record.Joining | record.Computed):
                 self.waits.append((event, after.at if after else self._death_of(event)))
             elif isinstance(event, record.Called):
                 call = Call(event, queued=bool(in_flight))
@@ -184,8 +191,6 @@ class History:
                 generation = self._generation(event)
                 insort(generation.joins, event, key=lambda join: join.at)
                 generation.asked_at = min(generation.asked_at, (before or event).at)
-                if isinstance(before, record.Joining) and not before.admit:
-                    generation.unsuspecting.append(event.rank)
                 if subject:
                     subject.reformed, subject = event, None
         last = events[-1]

@@ -16,7 +16,7 @@ PAUSES = ("pause-host", "pause-rank")
 HANG_LIMIT_S = 60.0  # 30 s for the other ranks to arrive, and 30 s to run
 
 
-def _recent(history: History, generation: Generation, until: float) -> list[Outage]:
+def recent_outages(history: History, generation: Generation, until: float) -> list[Outage]:
     """The faults in force at some time since the generation was last shown to work."""
     whole = [
         s.start for s in generation.steps.values() if len(s.returns) == len(generation.members)
@@ -25,7 +25,7 @@ def _recent(history: History, generation: Generation, until: float) -> list[Outa
     return [outage for outage in history.outages if outage.overlaps(since, until)]
 
 
-def _culprits(
+def culprits(
     history: History,
     generation: Generation,
     until: float,
@@ -37,17 +37,17 @@ def _culprits(
     leaves a way round. A member that cannot reach the controllers does only while the generation
     is new, and has schedules still to fetch.
     """
-    recent = _recent(history, generation, until)
-    culprits = {
+    recent = recent_outages(history, generation, until)
+    at_fault = {
         host
         for outage in recent
         if outage.kind not in harmless_if_short
         or min(outage.end, until) - outage.start >= SHORT_PAUSE_S
         for host in outage.victims_in(generation)
     }
-    if len(generation.steps) <= 4:
-        culprits |= {host for outage in recent for host in outage.hides_controllers_from}
-    return culprits & set(generation.hosts)
+    if sum(not step.closing for step in generation.steps.values()) <= 4:
+        at_fault |= {host for outage in recent for host in outage.hides_controllers_from}
+    return at_fault & set(generation.hosts)
 
 
 def _names(error: str, hosts: set[str]) -> bool:
@@ -58,7 +58,7 @@ def harmless_faults_complete(history: History) -> Iterator[str]:
     """Short pauses and partitions, links and relays with a way round, and controllers fail none."""
     for generation in history.generations.values():
         for first in generation.errors[:1]:
-            if not _culprits(history, generation, first.ended.at, (*PAUSES, "partition")):
+            if not culprits(history, generation, first.ended.at, (*PAUSES, "partition")):
                 yield f"{first}: failed with no host that it needs down ({first.ended.error})"
 
 
@@ -66,10 +66,10 @@ def culprit_named(history: History) -> Iterator[str]:
     """A rank on a healthy host is told which host was at fault."""
     for generation in history.generations.values():
         for call in generation.errors:
-            culprits = _culprits(history, generation, call.ended.at)
-            healthy = culprits and call.called.host not in culprits
-            if healthy and not _names(call.ended.error, culprits):
-                yield f"{call}: names none of {sorted(culprits)} ({call.ended.error})"
+            at_fault = culprits(history, generation, call.ended.at)
+            healthy = at_fault and call.called.host not in at_fault
+            if healthy and not _names(call.ended.error, at_fault):
+                yield f"{call}: names none of {sorted(at_fault)} ({call.ended.error})"
                 break
 
 
@@ -77,7 +77,7 @@ def rank_named(history: History) -> Iterator[str]:
     """Where only one rank is lost, the others are told which."""
     for generation in history.generations.values():
         for call in generation.errors:
-            recent = _recent(history, generation, call.ended.at)
+            recent = recent_outages(history, generation, call.ended.at)
             lost = {o.fault["rank"] for o in recent if o.fault.get("group") == generation.group}
             alone = not any(set(o.victims) & set(generation.hosts) for o in recent)
             named = {int(rank) for rank in re.findall(r"\b\d+\b", call.ended.error)}
@@ -124,8 +124,8 @@ def go_on_times(history: History) -> Iterator[tuple[float, str]]:
     for generation in history.generations.values():
         if not (errors := generation.errors) or not (later := history.following(generation)):
             continue
-        culprits = _culprits(history, generation, errors[-1].ended.at)
-        survivors = [call.ended.at for call in errors if call.called.host not in culprits]
+        at_fault = culprits(history, generation, errors[-1].ended.at)
+        survivors = [call.ended.at for call in errors if call.called.host not in at_fault]
         if not survivors:
             continue
         start, reformed_at = survivors[-1], later.joins[0].at
@@ -135,7 +135,7 @@ def go_on_times(history: History) -> Iterator[tuple[float, str]]:
         end = min(end, history.stopped_at.get(generation.group, end))
         outages = [outage for outage in history.outages if outage.overlaps(start, end)]
         ends = [{o.fault.get("from"), o.fault.get("to")} for o in outages if o.on_links]
-        if any(culprits.isdisjoint(nodes) for nodes in ends):
+        if any(at_fault.isdisjoint(nodes) for nodes in ends):
             end = reformed_at
         members = set(generation.hosts)
         for outage in outages:
@@ -160,7 +160,7 @@ def healthy_ranks_stay(history: History) -> Iterator[str]:
     for generation in history.generations.values():
         if not (later := history.following(generation)):
             continue
-        recent = _recent(history, generation, later.joins[0].at)
+        recent = recent_outages(history, generation, later.joins[0].at)
         hit = {host for o in recent for host in (*o.victims, *o.hides_controllers_from)}
         for member, host in zip(generation.members, generation.hosts, strict=True):
             if member not in later.members and host not in hit:

@@ -23,8 +23,9 @@ from pathlib import Path
 import click
 
 from tests.promises import record
+from tests.promises.elastic import Trainer
 from tests.promises.publisher import Publisher
-from tests.promises.rank import Rank
+from tests.promises.rank import Flight, Rank
 from tests.promises.workload import Order
 from timeweave.client.group import Group
 from timeweave.model.hostlist import expand
@@ -74,10 +75,10 @@ def timetable(hosts: list[str], start: float, seed: int) -> tuple[list[Entry], l
 
 
 class BusyRank(Rank):
-    def _run_batch(self, group: Group, orders: list[Order]) -> bool:
+    def run_batch(self, group: Group, orders: list[Order]) -> list[Flight]:
         block_bytes = BUFFER_BYTES // self._full_size // 8 * 8
         larger = [replace(o, block_bytes=block_bytes) if o.index else o for o in orders]
-        return super()._run_batch(group, larger)
+        return super().run_batch(group, larger)
 
 
 class Machine:
@@ -157,6 +158,7 @@ class Machine:
             "TIMEWEAVE_RANKS": str(self._hosts.index(self._name)),
             "TIMEWEAVE_SIZE": str(len(self._hosts)),
             "TIMEWEAVE_LAUNCH": f"promises-{self._seed}",
+            "TIMEWEAVE_LAUNCH_ID": f"promises-{self._seed}",
             "TIMEWEAVE_JOB": "job",
             "MESSAGES": "",
         }
@@ -210,7 +212,7 @@ def host(folder: Path, hosts: list[str], start: float, seed: int, addresses: lis
 @click.argument("folder", type=Path)
 @click.argument("seed", type=int)
 def rank(folder: Path, seed: int) -> None:
-    BusyRank(folder, GROUP, seed, torch=False).run()
+    Trainer(BusyRank(folder, GROUP, seed, torch=False), folder).run(steps=1 << 40)
 
 
 @_command

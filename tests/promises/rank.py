@@ -1,16 +1,11 @@
-"""One rank of a job under test: it calls collectives until it is killed, and judges nothing.
-
-Run as `python -m tests.promises.rank RECORD GROUP SEED PROGRAM` under `timeweave launch`. Only the
-program `numpy` reforms; `torch`, `subgroup` and `torchrun` exit at the first error.
-"""
+"""One rank of a job under test: it calls collectives until it is killed, and judges nothing."""
 
 from __future__ import annotations
 
 import os
-import sys
 import time
-import traceback
 import zlib
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
@@ -23,7 +18,7 @@ import timeweave
 from tests.promises import record, workload
 from tests.promises.workload import Order
 
-STEPS_BEFORE_ADMITTING = 3
+CALLS_BEFORE_REFORM = 3  # of a group that has shrunk, so that it also reforms with no error
 
 
 @cache
@@ -101,40 +96,48 @@ class Rank:
         room = 8 * workload.BLOCK_BYTES * self._full_size + 4 * workload.HEAVY_BYTES
         self._shared = self._unused = timeweave.Group.empty(room, np.uint8)
         self._flights: list[Flight] = []
+        self._calls = 0  # in this generation
+        self._before: list[list[int]] = []  # the hashes of the last calls' buffers, as they ended
 
     def note(self, event: type[record.RankEvent], *fields: object, **more: object) -> None:
         who = {"group": self._name, "rank": self._id, "host": os.environ["TIMEWEAVE_HOST"]}
         self._write(event(*fields, **more, **who, pid=os.getpid()))
 
-    def run(self) -> None:
-        group = self._until_admitted(lambda admit: timeweave.connect(), admit=True)
+    def run_and_shrink(self) -> None:
+        group = self._until_in(timeweave.connect)
         self.note_joined(group)
         while True:
-            self.step_on(group)
-            raised = next((flight for flight in self._flights if flight.error), None)
-            in_place = raised if raised and raised.out is raised.data else None
-            before = self._hashes(in_place)
-            outcome = self._until_admitted(group.reform, admit=not raised)
-            counted = outcome.counted if isinstance(outcome.counted, bool) else None
-            if counted is None and any(each.error and not each.pending for each in self._flights):
-                counted = getattr(raised.error, "counted", None)  # as the manual says to
-            self.note(
-                record.Joined,
-                outcome.generation,
-                list(outcome.members),
-                list(group.hosts),
-                outcome.committed_step,
-                counted,
-                outcome.rejoined,
-                buffers_changed=self._hashes(in_place) != before,
-                in_place=in_place and in_place.got(),
-                newcomers=list(outcome.newcomers),
+            self.step_on(group, None if group.size == self._full_size else CALLS_BEFORE_REFORM)
+            outcome = self._until_in(group.reform)
+            try:
+                counted = bool(outcome.counted)
+            except timeweave.OutcomeUnknown:
+                counted = None
+            self.note_joined(
+                group,
+                committed_step=outcome.committed_step,
+                counted=counted,
                 unreceived=[xxhash.xxh3_64_intdigest(each.data) for each in outcome.unreceived],
             )
 
-    def note_joined(self, group: timeweave.Group) -> None:
-        places = list(group.members), list(group.hosts)
-        self.note(record.Joined, group.generation, *places, newcomers=list(group.newcomers))
+    def note_joined(self, group: timeweave.Group, **settled: object) -> None:
+        in_place, self._calls = self._raised_in_place(), 0
+        self.note(
+            record.Joined,
+            group.generation,
+            list(group.members),
+            list(group.hosts),
+            buffers_changed=self._hashes() != self._before,
+            in_place=in_place and in_place.got(),
+            **settled,
+        )
+
+    def run_on_torch(self) -> None:
+        from tests.promises.torch_group import TorchGroup
+
+        group = TorchGroup()
+        self.note(record.Joined, 0, list(range(group.size)), os.environ["HOSTS"].split())
+        self.step_on(group)
 
     def run_in_late_subgroup(self) -> None:
         """Every launch of the job has the same name, and its first rank is late."""
@@ -147,40 +150,62 @@ class Rank:
 
     def run_as_under_torchrun(self) -> None:
         """On one node, with the default port. The rank that is late differs between launches."""
-        del os.environ["TIMEWEAVE_LAUNCH"], os.environ["TIMEWEAVE_JOB"]
+        for name in "TIMEWEAVE_LAUNCH", "TIMEWEAVE_LAUNCH_ID", "TIMEWEAVE_JOB":
+            os.environ.pop(name, None)
         os.environ.update(TORCHELASTIC_RUN_ID="none", MASTER_ADDR="127.0.0.1", MASTER_PORT="29500")
         time.sleep(2 * self._name.startswith(f"twin{self._id}"))
         self.note_joined(group := timeweave.connect())
         self.step_on(group)
 
-    def step_on(self, group: timeweave.Group) -> None:
-        """Until a call fails, or it is time to admit the ranks that are missing."""
-        whole = group.size == self._full_size
+    def step_on(self, group: timeweave.Group, calls: int | None = None) -> None:
+        """Until a call fails, or it has made so many."""
+        with suppress(timeweave.CollectiveError):
+            for _ in self.batches(group, calls):
+                pass
+
+    def batches(self, group: timeweave.Group, calls: int | None = None) -> Iterator[None]:
+        """Makes a batch of the generation's calls each time that it is advanced."""
         key = [self._seed, zlib.crc32(self._name.encode()), group.generation]
         for batch in workload.batches(key):
-            orders = [order for order in batch if whole or order.index < STEPS_BEFORE_ADMITTING]
-            if not orders:
+            if not (orders := [order for order in batch if not calls or order.index < calls]):
                 return
-            if worked := self._run_batch(group, orders):
-                time.sleep(self._random.uniform(0, 0.05))
-            if any(flight.hashes() != flight.ended_as for flight in self._flights):
-                self.note(record.Overwritten)
-            if not worked:
-                return
+            self.run_batch(group, orders)
+            yield
 
-    def _until_admitted(self, join, admit: bool):
-        """A rank that is refused may have been left out, so it asks to be admitted."""
+    def run_batch(self, group: timeweave.Group, orders: list[Order]) -> list[Flight]:
+        """Raises the first error, once every call has ended."""
+        self._fly(group, orders)
+        errors = [flight.error for flight in self._flights if flight.error]
+        if not errors and not orders[0].head:
+            time.sleep(self._random.uniform(0, 0.05))
+        if any(flight.hashes() != flight.ended_as for flight in self._flights):
+            self.note(record.Overwritten)
+        self._before = self._hashes()
+        if errors:
+            raise errors[0]
+        return self._flights
+
+    def _until_in(self, join: Callable):
+        """A rank that was left out asks for ever, and must never get in."""
         while True:
-            self.note(record.Joining, admit)
+            self.note(record.Joining)
             try:
-                return join(admit=admit)
+                return join()
             except timeweave.TimeweaveError as error:
                 self.note(record.Refused, str(error))
-                admit = True
                 time.sleep(0.2)
 
-    def _hashes(self, except_for: Flight | None) -> list[list[int]]:
-        return [flight.hashes() for flight in self._flights if flight is not except_for]
+    def _raised_in_place(self) -> Flight | None:
+        raised = next((flight for flight in self._flights if flight.error), None)
+        return raised if raised and raised.out is raised.data else None
+
+    def _hashes(self) -> list[list[int]]:
+        in_place = self._raised_in_place()
+        return [flight.hashes() for flight in self._flights if flight is not in_place]
+
+    def _note_call(self, group: timeweave.Group, *fields: object, **more: object) -> None:
+        self.note(record.Called, group.generation, self._calls, *fields, **more)
+        self._calls += 1
 
     def _fresh(self, elements: int, dtype: type) -> np.ndarray:
         """Random contents, in an array that the agent uses in place, a plain or a strided one."""
@@ -194,7 +219,7 @@ class Rank:
         buffer[:] = np.frombuffer(self._random.bytes(size), dtype)
         return buffer
 
-    def _run_batch(self, group: timeweave.Group, orders: list[Order]) -> bool:
+    def _fly(self, group: timeweave.Group, orders: list[Order]) -> None:
         self._flights, self._unused = [], self._shared
         for order in orders:
             if self._name.startswith("local") and self._random.random() < 0.02:
@@ -207,7 +232,6 @@ class Rank:
                 self._pass_messages(group, orders[0])
         for flight in self._flights:
             self._finish(group, flight)
-        return not any(flight.error for flight in self._flights)
 
     def _pass_messages(self, group: timeweave.Group, order: Order) -> None:
         """Round the ring while the calls are in flight. The last to be sent is asked for first."""
@@ -260,6 +284,7 @@ class Rank:
         data = self._fresh(in_counts.sum(), order.dtype)
         if order.floats:
             fill_floats(data, group.rank, self._random)
+        data[: len(order.head)] = list(order.head)
         out, chained = data, False
         if not self._is_in_place(group, order):
             out = self._earlier_input(out_counts.sum(), order.dtype)
@@ -267,9 +292,8 @@ class Rank:
                 out = self._fresh(out_counts.sum(), order.dtype)
         flight = Flight(out, data, out_counts, data.copy())
         sent, floats = digests(data, in_counts), f"{len(data)} {data.dtype}" * order.floats
-        call = group.generation, order.index, order.kind
-        details = order.root(group.size), max(out.nbytes, data.nbytes), chained
-        self.note(record.Called, *call, sent, out is data, floats, *details)
+        details = order.root(group.size), max(out.nbytes, data.nbytes), chained, bool(order.head)
+        self._note_call(group, order.kind, sent, out is data, floats, *details)
         try:
             match order.kind:
                 case "varying":
@@ -314,27 +338,3 @@ def _accepts_a_call(group: timeweave.Group) -> bool:
     except timeweave.CollectiveError:
         return False
     return True
-
-
-def main(folder: str, name: str, seed: str, backend: str) -> None:
-    rank = Rank(Path(folder), name, int(seed), backend == "torch")
-    try:
-        if backend == "torch":
-            from tests.promises.torch_group import TorchGroup
-
-            group = TorchGroup()
-            rank.note(record.Joined, 0, list(range(group.size)), os.environ["HOSTS"].split())
-            rank.step_on(group)
-        elif backend == "subgroup":
-            rank.run_in_late_subgroup()
-        elif backend == "torchrun":
-            rank.run_as_under_torchrun()
-        else:
-            rank.run()
-    except Exception:
-        rank.note(record.Crashed, traceback.format_exc())
-        raise
-
-
-if __name__ == "__main__":
-    main(*sys.argv[1:])

@@ -28,9 +28,7 @@ class RankEvent(Event, kw_only=True):
 
 
 class Joining(RankEvent):
-    """It calls connect() or reform()."""
-
-    admit: bool = False  # its program expects ranks that lack its state
+    """It calls connect(), reform() or run(), or raises an error from `compute`."""
 
 
 class Relaunched(RankEvent):
@@ -48,14 +46,12 @@ class Joined(RankEvent):
     generation: int
     members: list[int]
     hosts: list[str]
-    committed_step: int | None = None  # None after connect(), like the next two
+    committed_step: int | None = None  # only reform() gives it, like the next
     counted: bool | None = None  # None also where reform() does not know
-    rejoined: bool | None = None
     buffers_changed: bool = False  # since the last calls ended; the one below aside
     in_place: list[int] | None = (
         None  # the buffer of the first call that raised, if it has only one
     )
-    newcomers: list[int] = []
     unreceived: list[int] = []  # the digests of the messages that reform() gave
 
 
@@ -69,6 +65,7 @@ class Called(RankEvent):
     root: int = 0  # of a broadcast
     size: int = 0  # the bytes of its larger buffer
     chained: bool = False  # its output is the input of the call before, which is in flight
+    closing: bool = False  # it gathers the update of a step of `run`
 
 
 class Ended(RankEvent):
@@ -122,6 +119,56 @@ class Overwritten(RankEvent):
     """A buffer of its last batch is no longer as it was when its call ended."""
 
 
+class Seen(msgspec.Struct, frozen=True):
+    """A state, as its rank's program sees it."""
+
+    step: int
+    updates: int  # the state's own count of those that were applied to it
+    digest: int
+
+
+class Began(RankEvent):
+    """`compute` is called."""
+
+    generation: int
+    state: Seen
+
+
+class Computed(RankEvent):
+    """`compute` returns."""
+
+    generation: int
+    step: int
+    update: int
+
+
+class Applied(RankEvent):
+    """`apply` returns."""
+
+    generation: int  # that computed the update
+    update: int
+    state: Seen  # before
+    after: int  # the digest
+
+
+class Finished(RankEvent):
+    """`run` has returned."""
+
+    state: Seen
+
+
+class TooLate(RankEvent):
+    """`run` has said that the job has ended."""
+
+    error: str
+
+
+class Intruded(RankEvent):
+    """A process of a second launch tries to get into the first, or has got in."""
+
+    admitted: bool
+
+
 class Crashed(RankEvent):
     error: str
 
@@ -130,6 +177,14 @@ class Launched(Event):
     group: str
     ranks: int
     hosts: list[str] = []
+
+
+class Ending(Event):
+    """The driver lets a job under `run` do its last steps, and holds one host down meanwhile."""
+
+    group: str
+    steps: int
+    without: str
 
 
 class Stopped(Event):
@@ -209,6 +264,7 @@ AnyEvent = (
     Joining | Relaunched | Refused | Joined | Called | Ended | Overwritten | Crashed
     | Launched | Stopped | Injected | Undone | Settled | Asked | Read | Fetched
     | Sent | Unsent | Delivered | Received | Labelled | Queued | Answered
+    | Began | Computed | Applied | Finished | TooLate | Intruded | Ending
 )  # fmt: skip
 
 

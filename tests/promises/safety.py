@@ -101,7 +101,7 @@ def messages_kept(history: History) -> Iterator[str]:
     for event in history.all(record.Delivered):
         message = sent[event.digest]
         join = reforms.get((message.group, message.generation + 1, message.to))
-        stayed = join and join.rejoined is False
+        stayed = join and join.committed_step is not None  # `run` ends a generation's messages
         if stayed and event.digest not in got and event.digest not in join.unreceived:
             yield f"a send returned, and its message was lost: {message}"
     for join in history.all(record.Joined):
@@ -192,7 +192,7 @@ def no_minority_goes_on(history: History) -> Iterator[str]:
     for generation in history.generations.values():
         before = history.generations.get((generation.group, generation.number - 1))
         if not before:
-            if generation.number:
+            if generation.number and generation.group not in history.under_run:
                 yield f"{generation}: follows no generation"
         elif all(
             2 * len(set(old) & set(new)) < len(set(old))
@@ -201,22 +201,17 @@ def no_minority_goes_on(history: History) -> Iterator[str]:
             yield f"{generation}: went on with only {generation.members} of {before.members}"
 
 
-def newcomers_expected(history: History) -> Iterator[str]:
-    """A process that lacks a group's state enters only where all expect it, and all are told."""
+def reform_admits_nobody(history: History) -> Iterator[str]:
+    """Outside `run`, every process of a generation was in the one before."""
     for generation in history.generations.values():
-        if not (before := history.generations.get((generation.group, generation.number - 1))):
+        before = history.generations.get((generation.group, generation.number - 1))
+        if not before or generation.group in history.under_run:
             continue
-        kept = {(join.rank, join.pid) for join in before.joins}
-        # One that was admitted may have been cut off before it could write that down.
-        unheard = set(before.members) - {rank for rank, _ in kept}
-        new = {
-            join.rank for join in generation.joins if (join.rank, join.pid) not in kept
-        } - unheard
-        for join in generation.joins:
-            if not new <= set(join.newcomers):
-                yield f"{generation}: rank {join.rank} was not told of the newcomers {sorted(new)}"
-        if new and generation.unsuspecting:
-            yield f"{generation}: {sorted(new)} entered, unasked by {generation.unsuspecting}"
+        pids = {join.rank: join.pid for join in before.joins}
+        new = set(generation.members) - set(before.members)
+        new |= {join.rank for join in generation.joins if pids.get(join.rank, join.pid) != join.pid}
+        if new:
+            yield f"{generation}: {sorted(new)} entered, without the others' state"
 
 
 def launches_stay_apart(history: History) -> Iterator[str]:
@@ -232,38 +227,27 @@ def launches_stay_apart(history: History) -> Iterator[str]:
             yield f"{event.group}: began with step {event.step}, after step {earlier.step}"
 
 
-def _was_replaced(history: History, since: record.RankEvent) -> bool:
-    return any(
-        (join.group, join.rank) == (since.group, since.rank) and join.pid != since.pid
-        for join in history.all(record.Joined)
-        if join.at > since.at
-    )
-
-
 def reform_settles(history: History) -> Iterator[str]:
     """A step counts for all or for none, and those that count are numbered without a gap."""
-    for _, step in _steps(history):
+    for generation, step in _steps(history):
         counts = step.counts
         for call in step.calls.values():
-            if not call.reformed:
+            if not call.reformed or generation.group in history.under_run:
                 continue
-            missed = call.reformed.generation > call.called.generation + 1
-            entered = history.generations[call.called.group, call.called.generation].joins[0]
-            still_new = call.called.rank in set(entered.newcomers) & set(call.reformed.newcomers)
-            if call.reformed.rejoined != (missed or still_new):
-                yield f"{call}: `rejoined` is wrong in generation {call.reformed.generation}"
             if counts and call.reformed.counted is False:
                 yield f"{call}: was told that a step which counts does not"
-            if call.reformed.counted is None and not _was_replaced(history, call.called):
-                yield f"{call}: was told no verdict, though it was never replaced"
+            if call.reformed.counted is None:
+                yield f"{call}: was told no verdict"
     yield from _misnumbered(history)
 
 
 def _misnumbered(history: History) -> Iterator[str]:
+    """`run` makes steps of its own between two computes, so there the numbers need only rise."""
     last: dict[str, set[int]] = {}  # the numbers that each group's last committed step may have
+    highest: dict[str, int] = {}
     for key in sorted(history.generations):
         generation = history.generations[key]
-        before = last.get(generation.group, set())
+        before = set() if key[0] in history.under_run else last.get(generation.group, set())
         for told in {join.committed_step for join in generation.joins} - {None}:
             if before and told not in before:
                 yield f"{generation}: was told that step {told} committed last, not {before}"
@@ -277,6 +261,10 @@ def _misnumbered(history: History) -> Iterator[str]:
                 before = {step.returns[0].step}
                 if (due and not before <= due) or len(step.returns[0].versions) not in lengths:
                     yield f"{generation}: step {before} came where {due} was due"
+                elif min(before) <= highest.get(generation.group, -1):
+                    yield f"{generation}: step {before} came after {highest[generation.group]}"
+                highest[generation.group] = min(before)
+                before = set() if step.closing else before
             elif step.counts:
                 before = {number + length for number in before for length in lengths}
             elif not any(call.after_error for call in step.calls.values()):
@@ -417,7 +405,7 @@ CHECKS = (
     broken_until_reform,
     reform_agrees,
     no_minority_goes_on,
-    newcomers_expected,
+    reform_admits_nobody,
     launches_stay_apart,
     reform_settles,
     schedules_survive,

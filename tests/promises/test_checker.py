@@ -14,26 +14,20 @@ LEADER_KILLED = {"kind": "kill-controller", "controller": "leader"}
 def right_record() -> dict[str, record.Event]:
     """Three ranks step twice; h2 dies as a third step commits; two go on; h2 returns.
 
-    Then all three have two calls in flight, the first of which is an all-reduce in place.
+    In a new launch all three have two calls in flight, the first of which is an all-reduce in place.
     """
     events: dict[str, record.Event] = {}
 
     def who(rank_id, at):
-        restarted = rank_id == 2 and at > 20
-        return {"group": "g", "rank": rank_id, "host": f"h{rank_id}", "pid": restarted, "at": at}
+        group = "again" if at > 21 else "g"
+        return {"group": group, "rank": rank_id, "host": f"h{rank_id}", "pid": at > 21, "at": at}
 
     def join(name, at, generation, members, *settled):
         hosts = [f"h{member}" for member in members]
         for r in members:
-            told = () if r == 2 else settled
-            events[f"{name} asks {r}"] = record.Joining(name == "grow", **who(r, at))
+            events[f"{name} asks {r}"] = record.Joining(**who(r, at))
             events[f"{name} {r}"] = record.Joined(
-                generation,
-                list(members),
-                hosts,
-                *told,
-                newcomers=[2] * (name == "grow"),
-                **who(r, at + 1),
+                generation, list(members), hosts, *settled, **who(r, at + 1)
             )
 
     def step(name, at, generation, index, number, kind, members):
@@ -65,13 +59,13 @@ def right_record() -> dict[str, record.Event]:
     )
     events["doomed call"] = record.Called(0, 3, "all-gather", [5], **who(0, 7.1))
     events["doomed end"] = record.Ended("failed", [9], all_bits_set=True, error=DEAD, **who(0, 7.2))
-    join("shrink", 8, 1, SURVIVORS, 2, True, False)
+    join("shrink", 8, 1, SURVIVORS, 2, True)
     events["shrink 0"].counted = False
     step("pair", 10, 1, 0, 3, "all-to-all", SURVIVORS)
-    join("grow", 22, 2, ALL, 3, True, False)
-    step("whole", 24, 2, 0, 4, "all-to-all", ALL)
-    step("both", 25.1, 2, 1, 6, "all-reduce", ALL)
-    step("behind", 25.2, 2, 2, 7, "all-gather", ALL)
+    join("grow", 22, 0, ALL)
+    step("whole", 24, 0, 0, 4, "all-to-all", ALL)
+    step("both", 25.1, 0, 1, 6, "all-reduce", ALL)
+    step("behind", 25.2, 0, 2, 7, "all-gather", ALL)
     return events | {
         "launch": record.Launched("g", 3, ["h0", "h1", "h2"], at=-1),
         "kill": record.Injected(1, {"kind": "kill-host", "host": "h2"}, ["h2"], at=6.9),
@@ -80,8 +74,10 @@ def right_record() -> dict[str, record.Event]:
         "second controller": record.Injected(3, LEADER_KILLED, [], at=2.6),
         "first controller back": record.Undone(2, at=3.5),
         "second controller back": record.Undone(3, at=3.5),
-        "settle": record.Settled(20, ["g"], True, [], at=26),
-        "stop": record.Stopped("g", at=27),
+        "settle": record.Settled(20, ["again"], True, [], at=26),
+        "stop": record.Stopped("g", at=21),
+        "launch again": record.Launched("again", 3, ["h0", "h1", "h2"], at=21),
+        "stop again": record.Stopped("again", at=27),
         "submit": record.Asked("job", 64, "v64", at=1),
         "reshape": record.Asked("job", 96, "v96", at=2),
         "lost answer": record.Asked("job", 32, "", at=3),
@@ -268,8 +264,8 @@ DOCTORED = [
     ("fallbacks_labelled", on_direct(short_bytes=8, took_s=1.1, submitted="other")),
     ("fallbacks_labelled", together(on_direct(8, 1.1), drop("first contr", "second contr"))),
     ("controllers_answer", change("settle", controllers=5)),
-    ("newcomers_expected", change("grow asks 1", admit=False)),
-    ("newcomers_expected", change("grow 0", newcomers=[])),
+    ("reform_admits_nobody", change("shrink 1", pid=7)),
+    ("reform_admits_nobody", change("shrink 0", members=[0, 1, 3])),
     ("launches_stay_apart", change("launch", hosts=["h0", "h1"])),
     ("launches_stay_apart", relaunched(29, 10)),
     ("fallbacks_labelled", change("swap end 0", fallback=True)),
@@ -290,7 +286,10 @@ DOCTORED = [
         together(*(change(f"{name} end 1", outcome="unknown") for name in ("both", "behind"))),
     ),
     ("no_minority_goes_on", change("shrink 0", members=[0], hosts=["h0"])),
-    ("no_minority_goes_on", drop("shrink", "pair")),
+    (
+        "no_minority_goes_on",
+        together(drop("pair"), *(change(f"shrink {r}", generation=2) for r in SURVIVORS)),
+    ),
     ("healthy_ranks_stay", change("shrink 0", members=[0, 2], hosts=["h0", "h2"])),
     ("harmless_faults_complete", change("kill", fault={"kind": "partition"})),
     ("controllers_answer", drop("second controller")),
@@ -329,8 +328,7 @@ DOCTORED = [
     ("reform_settles", change("shrink 1", counted=False)),
     ("reform_settles", change("shrink 1", counted=None)),
     ("reform_settles", change("shrink 0", counted=True)),
-    ("reform_settles", change("shrink 0", rejoined=True)),
-    ("reform_settles", change("whole end 0", step=3)),
+    ("reform_settles", change("pair end 0", step=2)),
     ("schedules_survive", change("fetch", state="missing", size=None)),
     ("schedules_survive", change("fetch", state="unavailable", size=None)),
     ("schedules_survive", drop("fetch more")),

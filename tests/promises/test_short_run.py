@@ -37,6 +37,8 @@ def test_no_promise_is_broken(tmp_path, settings):
     assert len(history.outages) >= settings.faults
     assert {"returned", "failed"} <= {call.outcome for call in history.calls}
     assert any(asked.version for asked in history.all(record.Asked))
+    assert all(map(history.all, (record.Finished, record.TooLate, record.Intruded)))
+    assert any(join.counted is not None for join in history.all(record.Joined))
 
 
 @pytest.mark.cluster
@@ -47,6 +49,7 @@ def test_no_promise_is_broken_by_relays_of_tokens(tmp_path):
     assert checker.violations(history) == {}, f"the record and the logs are in {tmp_path}"
     assert any(call.raised for call in history.calls)
     assert {call.called.kind for call in history.calls if call.outcome == "returned"} == {
+        "all-gather",  # of a step's update
         "dispatch",
         "combine",
     }

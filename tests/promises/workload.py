@@ -28,6 +28,7 @@ class Order:
     seed: int
     heavy: bool = False
     floats: bool = False
+    head: bytes = b""  # its input begins with this, if it gathers the update of a step
 
     @property
     def dtype(self) -> type:

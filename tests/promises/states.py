@@ -1,0 +1,166 @@
+"""Promises of `timeweave.run`. Each check yields a sentence for every violation in a history."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from tests.promises import liveness, record
+from tests.promises.history import History
+
+STALL_LIMIT_S = liveness.REPORT_LIMIT_S + liveness.GO_ON_LIMIT_S
+
+
+def _who(event: record.RankEvent) -> str:
+    return f"{event.group}, rank {event.rank}"
+
+
+def _states(history: History) -> Iterator[tuple[record.RankEvent, record.Seen]]:
+    for event in history.all(record.RankEvent):
+        if isinstance(event, record.Began | record.Applied | record.Finished):
+            yield event, event.state
+
+
+def one_state_a_step(history: History) -> Iterator[str]:
+    """Every rank that shows its state at a step shows the same, which the step before has made."""
+    digests = defaultdict(set)
+    for event, state in _states(history):
+        digests[event.group, state.step].add(state.digest)
+    for event in history.all(record.Applied):
+        digests[event.group, event.state.step + 1].add(event.after)
+    for (group, step), seen in digests.items():
+        if len(seen) > 1:
+            yield f"{group} had {len(seen)} states at step {step}"
+
+
+def applied_once(history: History) -> Iterator[str]:
+    """A state at step N has N updates in it, and no process applies a step twice."""
+    for event, state in _states(history):
+        if state.updates != state.step:
+            yield f"{_who(event)}: had {state.updates} updates at step {state.step}"
+    last: dict[tuple, int] = {}
+    for event in history.all(record.Applied):
+        process, step = (event.group, event.rank, event.pid), event.state.step
+        if step <= last.get(process, -1):
+            yield f"{_who(event)}: applied step {step} after step {last[process]}"
+        last[process] = step
+
+
+def only_whole_steps_count(history: History) -> Iterator[str]:
+    """A rank applies the update that it computed, once every member has computed that step."""
+    computed = defaultdict(dict)
+    for event in history.all(record.Computed):
+        computed[event.group, event.generation, event.step][event.rank] = event
+    for event in history.all(record.Applied):
+        members = history.generations[event.group, event.generation].members
+        ready = computed[event.group, event.generation, event.state.step]
+        if missing := [m for m in members if m not in ready or ready[m].at > event.at]:
+            yield f"{_who(event)}: applied step {event.state.step} before {missing} had computed it"
+        elif (own := ready[event.rank]).update != event.update or own.pid != event.pid:
+            yield f"{_who(event)}: applied another update than its own at step {event.state.step}"
+
+
+def one_group_goes_on(history: History) -> Iterator[str]:
+    """Each step counts in one generation, and a later generation never goes back to it."""
+    counted = defaultdict(set)
+    for event in history.all(record.Applied):
+        counted[event.group].add((event.generation, event.state.step))
+    for group, steps in counted.items():
+        for (older, done), (newer, step) in pairwise(sorted(steps)):
+            if step <= done:
+                yield f"{group}: generation {older} did step {done}, and {newer} did step {step}"
+
+
+def one_state_at_the_end(history: History) -> Iterator[str]:
+    """`run` returns at the step that it was given, on every member of the last generation."""
+    for ending in history.all(record.Ending):
+        finished = [each for each in history.all(record.Finished) if each.group == ending.group]
+        last = history.generations[max(k for k in history.generations if k[0] == ending.group)]
+        due = {
+            r for r, host in zip(last.members, last.hosts, strict=True) if host != ending.without
+        }
+        if missing := due - {each.rank for each in finished}:
+            yield f"{ending.group}: `run` never returned on the ranks {sorted(missing)}"
+        if len(states := {each.state for each in finished}) > 1:
+            yield f"{ending.group} ended with the states {states}"
+        for each in finished:
+            if each.state.step != ending.steps:
+                yield f"{_who(each)}: ended at step {each.state.step}, not {ending.steps}"
+
+
+def late_ranks_told(history: History) -> Iterator[str]:
+    """A rank that comes back after the end is told so within 30 s, and none is told before it."""
+    told = history.all(record.TooLate)
+    for ending in history.all(record.Ending):
+        hosts = history.generations[ending.group, 0].hosts
+        late = sum(each.group == ending.group and each.host == ending.without for each in told)
+        if late < hosts.count(ending.without):
+            yield f"{ending.group}: a rank on {ending.without} was not told that the job had ended"
+    for each in told:
+        endings = (e for e in history.all(record.Ending) if e.group == each.group)
+        if not any(ending.at < each.at for ending in endings):
+            yield f"{_who(each)}: was told that a running job had ended ({each.error})"
+        for began, end in history.waits:
+            if end == each.at and end - began.at > liveness.REPORT_LIMIT_S:
+                yield f"{_who(each)}: was told only after {end - began.at:.0f} s"
+
+
+def second_launch_stays_out(history: History) -> Iterator[str]:
+    for event in history.all(record.Intruded):
+        if event.admitted:
+            yield f"a second launch's process on {event.host} was admitted at {event.at}"
+
+
+def harmless_faults_cost_only_time(history: History) -> Iterator[str]:
+    """With no member down but for a short pause, no step is repeated and no rank is left out."""
+    began = defaultdict(set)
+    for event in history.all(record.Began):
+        began[event.group, event.generation].add(event.state.step)
+    for key, generation in history.generations.items():
+        if key not in began or not (later := history.following(generation)):
+            continue
+        until = later.joins[0].at
+        if liveness.culprits(history, generation, until):
+            continue
+        recent = liveness.recent_outages(history, generation, until)
+        hidden = {host for outage in recent for host in outage.hides_controllers_from}
+        if not hidden and (out := set(generation.members) - set(later.members)):
+            yield f"{later}: left out the ranks {sorted(out)}, which had at most paused"
+        if again := began[key] & began[later.group, later.number]:
+            yield f"{later}: repeated step {min(again)}, though no member was down"
+
+
+def commits_end_in_time(history: History) -> Iterator[str]:
+    """A failure between two computes raises nothing, so the report and going on are timed as one.
+
+    The clock restarts as in `go_on_times`.
+    """
+    since: dict[tuple, record.Computed] = {}
+    for event in history.all(record.RankEvent):
+        process = event.group, event.rank, event.pid
+        if isinstance(event, record.Computed):
+            since[process] = event
+        elif isinstance(event, record.Began | record.Finished) and process in since:
+            start = since.pop(process).at
+            outages = [each for each in history.outages if each.overlaps(start, event.at)]
+            if any(event.host in each.victims for each in outages):
+                continue
+            for outage in outages:
+                if outage.victims or outage.hides_controllers_from:
+                    start = max(start, outage.start if outage.victims else outage.end)
+            if event.at - start > STALL_LIMIT_S:
+                yield f"{_who(event)}: spent {event.at - start:.1f} s between two steps"
+
+
+CHECKS = (
+    one_state_a_step,
+    applied_once,
+    only_whole_steps_count,
+    one_group_goes_on,
+    one_state_at_the_end,
+    late_ranks_told,
+    second_launch_stays_out,
+    harmless_faults_cost_only_time,
+    commits_end_in_time,
+)
