@@ -58,12 +58,15 @@ class Trainer:
         self._steps = steps
         self._rank.note(record.Joining)
         try:
-            timeweave.run(state, self._compute, self._apply, steps=steps)
+            timeweave.run(state, self._compute, self._apply, steps, on_failure=self._note_failure)
         except timeweave.JobEnded as error:
             self._rank.note(record.TooLate, str(error))
         else:
             self._rank.note(record.Finished, _seen(state))
         signal.pause()  # a launch starts no rank again once all have exited
+
+    def _note_failure(self, error: timeweave.CollectiveError) -> None:
+        self._rank.note(record.Joining, str(error))
 
     def _compute(self, group: timeweave.Group, state: timeweave.State) -> Update:
         rank, due = self._rank, int(state["counts"][1])
@@ -71,14 +74,10 @@ class Trainer:
             self._generation, self._batches = group.generation, rank.batches(group)
             rank.note_joined(group)
         rank.note(record.Began, group.generation, _seen(state))
-        try:
-            if due < self._steps:
-                for _ in range(1 << max(state.step - due, 0) // STEPS_TO_DOUBLE):
-                    next(self._batches)
-            update = self._gather_update(group)
-        except timeweave.CollectiveError:
-            rank.note(record.Joining)
-            raise
+        if due < self._steps:
+            for _ in range(1 << max(state.step - due, 0) // STEPS_TO_DOUBLE):
+                next(self._batches)
+        update = self._gather_update(group)
         rank.note(record.Computed, group.generation, state.step, update.value)
         return update
 

@@ -87,9 +87,9 @@ def rank_named(history: History) -> Iterator[str]:
 
 
 def report_times(history: History) -> Iterator[tuple[float, str, str]]:
-    """For each call that met a needed host down: the wait, the kind of fault, and the call."""
+    """For each call or commit that met a needed host down: the wait, the kind of fault, and the call."""
     for called, end in history.waits:
-        if not isinstance(called, record.Called):
+        if not isinstance(called, record.Called | record.Computed):
             continue
         generation = history.generations[called.group, called.generation]
         for outage in history.outages:

@@ -28,7 +28,9 @@ class RankEvent(Event, kw_only=True):
 
 
 class Joining(RankEvent):
-    """It calls connect(), reform() or run(), or raises an error from `compute`."""
+    """It calls connect(), reform() or run(), or `run` says that its generation has failed."""
+
+    failure: str = ""
 
 
 class Relaunched(RankEvent):

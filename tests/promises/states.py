@@ -113,7 +113,7 @@ def second_launch_stays_out(history: History) -> Iterator[str]:
 
 
 def harmless_faults_cost_only_time(history: History) -> Iterator[str]:
-    """With no member down but for a short pause, no step is repeated and no rank is left out."""
+    """With no member down but for a short pause, nothing fails, repeats or is left out."""
     began = defaultdict(set)
     for event in history.all(record.Began):
         began[event.group, event.generation].add(event.state.step)
@@ -124,6 +124,15 @@ def harmless_faults_cost_only_time(history: History) -> Iterator[str]:
         if liveness.culprits(history, generation, until):
             continue
         recent = liveness.recent_outages(history, generation, until)
+        if any(set(outage.victims) - set(generation.hosts) for outage in recent) and (
+            later.number > generation.number + 1
+        ):
+            continue  # a rank may have been admitted, and lost before its first step
+        for each in history.all(record.Joining):
+            is_due = each.group == key[0] and generation.joins[-1].at < each.at < until
+            if is_due and each.failure and each.rank in generation.members:
+                yield f"{generation}: failed with no member down ({each.failure})"
+                break
         hidden = {host for outage in recent for host in outage.hides_controllers_from}
         if not hidden and (out := set(generation.members) - set(later.members)):
             yield f"{later}: left out the ranks {sorted(out)}, which had at most paused"
@@ -132,7 +141,7 @@ def harmless_faults_cost_only_time(history: History) -> Iterator[str]:
 
 
 def commits_end_in_time(history: History) -> Iterator[str]:
-    """A failure between two computes raises nothing, so the report and going on are timed as one.
+    """Between two computes a program sees no calls, so the report and going on are timed as one.
 
     The clock restarts as in `go_on_times`.
     """

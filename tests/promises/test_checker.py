@@ -14,7 +14,7 @@ LEADER_KILLED = {"kind": "kill-controller", "controller": "leader"}
 def right_record() -> dict[str, record.Event]:
     """Three ranks step twice; h2 dies as a third step commits; two go on; h2 returns.
 
-    In a new launch all three have two calls in flight, the first of which is an all-reduce in place.
+    In a new launch all three have two calls in flight. The first is an all-reduce in place.
     """
     events: dict[str, record.Event] = {}
 

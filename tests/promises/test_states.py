@@ -92,6 +92,15 @@ DOCTORED = [
     ("second_launch_stays_out", change("intruder", admitted=True)),
     ("harmless_faults_cost_only_time", together(PAUSED, drop("lost"))),
     ("harmless_faults_cost_only_time", together(PAUSED, change("join 1 0", members=ALL))),
+    (
+        "harmless_faults_cost_only_time",
+        together(
+            PAUSED,
+            drop("lost"),
+            change("join 1 0", members=ALL),
+            add(record.Joining("late", **who(0, 4))),
+        ),
+    ),
     ("commits_end_in_time", stall(4, 38)),
 ]
 
