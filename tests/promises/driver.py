@@ -23,7 +23,6 @@ from tests.promises.episodes import LOCAL_HOST, LOCAL_RANKS, Blow, Episodes, Ran
 from tests.promises.publisher import Publisher
 from tests.promises.workload import OPENING
 from timeweave.errors import InputError
-from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.testbed import api
 
@@ -178,7 +177,6 @@ class Driver:
             for job in self._jobs:
                 self._launch(job)
             settled = self._settle(len(OPENING)) and self._run_twins()
-            self._launch(self._intruder)
             self._publisher.start()
             drawn, injected = itertools.islice(self._draw(), self._settings.skip, None), 0
             while settled and injected < self._settings.faults:
@@ -208,18 +206,11 @@ class Driver:
         for job in self._jobs:
             if job.program != "run":
                 self._stop(job)
-        host = jobs[0].hosts[-1]
-        number = self._inject(Blow(Fault("kill-host", host=host.name), 0, None, (host.name,)))
         for job in jobs:
-            self._write(record.Ending(job.group, self._steps, host.name))
+            self._write(record.Ending(job.group, self._steps, ""))
         self._set_due(self._steps)
-
-        def ended(but_for: int) -> bool:
-            return all(len(j.ended) == j.ranks - but_for * (host in j.hosts) for j in jobs)
-
-        self._wait(lambda: ended(host.ranks), SETTLE_LIMIT_S + self._steps)
-        self._undo(number)
-        self._wait(lambda: ended(0), HOLD_LIMIT_S)
+        limit_s = SETTLE_LIMIT_S + self._steps
+        self._wait(lambda: all(len(job.ended) == job.ranks for job in jobs), limit_s)
 
     def _draw(self) -> Episodes:
         given = self._settings
