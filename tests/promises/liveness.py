@@ -87,7 +87,7 @@ def rank_named(history: History) -> Iterator[str]:
 
 
 def report_times(history: History) -> Iterator[tuple[float, str, str]]:
-    """For each call or commit that met a needed host down: the wait, the kind of fault, and the call."""
+    """For each call or commit that met a needed host down: the wait, the fault's kind, and who."""
     for called, end in history.waits:
         if not isinstance(called, record.Called | record.Computed):
             continue
