@@ -1,3 +1,4 @@
+rule_files: [/etc/prometheus/timeweave/alerts.yml]
 scrape_configs:
   - job_name: timeweave
     scheme: https

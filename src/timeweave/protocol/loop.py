@@ -17,6 +17,7 @@ from timeweave.protocol.send.guard import Guarded
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.slices import Path, Slice
+from timeweave.protocol.telemetry.meter import Meter
 from timeweave.protocol.world import World
 from timeweave.pump.pump import Lane
 from timeweave.remote.messages import GroupOrders
@@ -36,7 +37,9 @@ class Loop:
         host: str,
         fabrics: Mapping[str, Fabric],
         post: Callable[[Way | None, Message], None],
+        meter: Meter,
     ) -> None:
+        self._meter = meter
         self._world = cast(World, Guarded(world, self._start_afresh))
         self._host, self._fabrics, self._post = host, fabrics, post
         self.programs: LRUCache[object, Any] = LRUCache(PROGRAM_BYTES, lambda one: one.nbytes)
@@ -141,6 +144,7 @@ class Loop:
         topology = fabric.topology
         known = self._coordinators.get(topology.wiring)
         if known is None or known.fabric is not fabric:
-            fresh = Coordinator(self._world, fabric, topology.index[self._host], self._post)
+            me = topology.index[self._host]
+            fresh = Coordinator(self._world, fabric, me, self._post, self._meter)
             known = self._coordinators[topology.wiring] = fresh
         return known

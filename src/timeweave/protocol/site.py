@@ -32,7 +32,7 @@ class Site:
         self.slices: dict[str, Slice] = {}
         self.serials = count(incarnation % 2**24 << 32)  # unlike any earlier incarnation's
         self.recent = Recent()
-        self.steer = Loop(world, host, self.fabrics, self.post)
+        self.steer = Loop(world, host, self.fabrics, self.post, self.recent.meter)
         self._deliver = deliver
         self.load_fabric(fabric, newest=True)
 

@@ -11,6 +11,7 @@ from timeweave.model.membership import Membership
 from timeweave.remote.messages import Registration
 from timeweave.remote.obstacles import Obstacle
 from timeweave.remote.rendezvous import Holding, name_ranks
+from timeweave.remote.usage import Usage
 
 HEARTBEAT_EVERY_S = 3.0
 ENDED_S = 15.0  # for which the late ranks of a group that has ended are still shown
@@ -119,6 +120,7 @@ class Counters(msgspec.Struct):
     late: dict[str, GroupLateness] = {}  # by group, for those that lately stepped under this root
     slow_steps: list[SlowStep] = []  # under this root: the slowest of each group in each second
     stalls: list[Stall] = []
+    usage: Usage = msgspec.field(default_factory=Usage)  # since the last heartbeat
 
 
 class Heartbeat(msgspec.Struct):

@@ -5,13 +5,23 @@ from __future__ import annotations
 from collections import Counter as Tally
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from itertools import accumulate
 
+import numpy as np
 from prometheus_client import REGISTRY, Counter, Histogram, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 from prometheus_client.registry import Collector, CollectorRegistry
 
+from timeweave.control.groups.totals import Totals
+from timeweave.model.topology import Topology
 from timeweave.remote.admin import Health, Status
 from timeweave.remote.telemetry import Counters
+from timeweave.remote.usage import STEP_BUCKETS_S
 
 REQUESTS = Counter("timeweave_requests", "API requests", ["route", "status"])
 SOLVES = Counter("timeweave_solves", "Solves that ended", ["kind", "outcome"])
@@ -95,3 +105,48 @@ def render(health: Health, status: Status | None, agents: Mapping[str, Counters]
     registry = CollectorRegistry()
     registry.register(_Snapshot(health, status, agents))
     return generate_latest(REGISTRY) + generate_latest(registry)
+
+
+@dataclass(eq=False)
+class _Jobs(Collector):
+    totals: Totals
+
+    def collect(self) -> Iterator[Metric]:
+        labels, bounds = ["name", "call"], [*map(str, STEP_BUCKETS_S), "+Inf"]
+        took = HistogramMetricFamily(
+            "timeweave_job_step_seconds", "From the last rank's call to the commit", labels=labels
+        )
+        planned = CounterMetricFamily(
+            "timeweave_job_planned_seconds", "What those steps were planned to take", labels=labels
+        )
+        lost = CounterMetricFamily(
+            "timeweave_job_lost_seconds", "Time lost to faults", labels=["name", "cause"]
+        )
+        for name, job in self.totals.jobs.items():
+            for call, times in job.steps.items():
+                counts = accumulate(times.counts.get(bucket, 0) for bucket in range(len(bounds)))
+                took.add_metric([name, call], list(zip(bounds, counts, strict=True)), times.total_s)
+                planned.add_metric([name, call], times.planned_s)
+            for cause, spans in job.lost.items():
+                lost.add_metric([name, cause], spans.total_s)
+        return iter((took, planned, lost))
+
+
+def render_totals(totals: Totals, topology: Topology) -> bytes:
+    registry = CollectorRegistry()
+    registry.register(_Jobs(totals))
+    return generate_latest(registry) + _render_links(totals.busy_s(topology.wiring), topology)
+
+
+def _render_links(busy_s: np.ndarray, topology: Topology) -> bytes:
+    """Written directly, since the library would hold up a leader for a second on 100,000 links."""
+    metric = "timeweave_link_busy_seconds_total"
+    names = [name.replace("\\", "\\\\").replace('"', '\\"') for name in topology.names]
+    links = np.flatnonzero(busy_s)
+    columns = (links, topology.tail[links], topology.head[links], busy_s[links])
+    lines = (
+        f'{metric}{{link="{link}",name="{names[tail]}->{names[head]}"}} {value:.6f}\n'
+        for link, tail, head, value in zip(*(column.tolist() for column in columns), strict=True)
+    )
+    text = "What paced steps sent, as time at the file's rate"
+    return f"# HELP {metric} {text}\n# TYPE {metric} counter\n{''.join(lines)}".encode()

@@ -127,6 +127,7 @@ class _Api:
     def application(self) -> web.Application:
         app = web.Application(middlewares=[web.middleware(partial(self._guard))])
         app.router.add_get("/v1/health", self._health)
+        app.router.add_get("/v1/ready", self._health)
         app.router.add_get("/metrics", self._metrics)
         app.router.add_get("/v1/schedules/{version}/slices/{host:.+}", self._slice)
         for entry in ENDPOINTS:
@@ -156,7 +157,7 @@ class _Api:
         return response
 
     def _authenticate(self, request: web.Request) -> None:
-        if request.path == "/v1/health":
+        if request.path in ("/v1/health", "/v1/ready"):
             return
         token = token_of(request)
         if request.path == "/metrics" and hmac.compare_digest(token, self._metrics_token):
@@ -181,7 +182,8 @@ class _Api:
         return _respond(answer)
 
     async def _health(self, request: web.Request) -> web.Response:
-        return _respond(self._controller.health())
+        health = self._controller.health()
+        return _respond(health, 503 if request.path == "/v1/ready" and not health.ready else 200)
 
     async def _slice(self, request: web.Request) -> web.Response:
         """Any controller may serve a slice, since a version is the hash of its contents."""
@@ -199,6 +201,8 @@ class _Api:
             status = leader.status() if leader else None
         agents = leader.telemetry.counters if leader else {}
         body = metrics.render(self._controller.health(), status, agents)
+        if leader and status:
+            body += metrics.render_totals(leader.telemetry.totals, leader.cluster.topology)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from timeweave.control.groups.slowness import Slowness
+from timeweave.control.groups.totals import Totals
 from timeweave.control.groups.waits import find_waits
 from timeweave.control.state.records import Group
 from timeweave.control.waking import Signal
@@ -48,7 +49,7 @@ class Telemetry:
         self.counters: dict[str, Counters] = {}
         self._latest: dict[str, Heartbeat] = {}
         self._heard_s: dict[str, float] = {}
-        self.slowness = Slowness()
+        self.slowness, self.totals = Slowness(), Totals()
         self._gatherings: dict[str, Gathering] = {}
 
     def hear(self, heartbeat: Heartbeat) -> list[TraceRequest]:
@@ -56,6 +57,7 @@ class Telemetry:
         self.counters[host] = heartbeat.counters
         self._latest[host], self._heard_s[host] = heartbeat, time.monotonic()
         self.slowness.hear(heartbeat)
+        self.totals.add(heartbeat.counters.usage, time.monotonic() - heartbeat.now_s)
         wanted = self._gatherings.items()
         return [TraceRequest(id_, g.job) for id_, g in wanted if host in g.awaited]
 

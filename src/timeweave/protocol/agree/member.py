@@ -512,7 +512,7 @@ class Member:
         if self.callers.open_count and not verdict.resumable:  # else no step has failed
             recent, group = [asdict(step) for step in self.history], self._roster.membership.group
             site.world.log("failed", group=group, reason=verdict.reason, recent=recent)
-            site.recent.counters.failures += 1
+            site.recent.failed(self._roster, self.history, self._now())
         self._call = self.step = self.ahead = None
         self.lookout.stop()
         self._exchange.close()

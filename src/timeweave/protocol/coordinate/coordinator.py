@@ -6,7 +6,7 @@ nothing that matters: another learns the same within a few rounds.
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from functools import partial
 from math import inf
@@ -39,6 +39,7 @@ from timeweave.protocol.coordinate.shares import share
 from timeweave.protocol.coordinate.throughput import Counts
 from timeweave.protocol.coordinate.traffic import Traffic
 from timeweave.protocol.fabric import Fabric, Way
+from timeweave.protocol.telemetry.meter import Meter
 from timeweave.protocol.world import World
 from timeweave.pump.tables import COUNT
 from timeweave.remote.messages import LinkReport
@@ -73,8 +74,14 @@ class Reporter:
 
 class Coordinator:
     def __init__(
-        self, world: World, fabric: Fabric, me: int, post: Callable[[Way | None, Message], None]
+        self,
+        world: World,
+        fabric: Fabric,
+        me: int,
+        post: Callable[[Way | None, Message], None],
+        meter: Meter,
     ) -> None:
+        self._meter = meter
         self._world, self.fabric, self._me, self._post = world, fabric, me, post
         self._hosts: dict[int, Reporter] = {}
         self._fresh: list[Reporter] = []  # since the last round
@@ -322,6 +329,7 @@ class Coordinator:
             and flow.locate(now, round_s, since_s)
             and flow.weigh(links, allowance)
         }
+        self._count_use(flows.values())
         paces: dict[int, Pace] = {}
         self._offered = np.zeros(len(allowance))
         # A step that is past its end has few frames left, and the others need not leave it room.
@@ -359,6 +367,17 @@ class Coordinator:
             own = [paces[doing.flow] for doing in report.doing if doing.flow in paces]
             advice = Advice(*common, now - host.offset_s, report.host in heard, own)
             self._post(report.way_back, advice)
+
+    def _count_use(self, flows: Iterable[Traffic]) -> None:
+        """Counts each step once, as it begins. A bundle's links are taken to be equally busy."""
+        if begun := [flow for flow in flows if flow.step > flow.counted_step]:
+            leader = self._bundles.leader
+            load = np.zeros(len(leader))
+            for flow in begun:
+                flow.counted_step = flow.step
+                load[flow.links] += flow.load
+            busy_s = self._meter.busy_s(self.fabric.topology.wiring, len(leader))
+            busy_s += (load / self.links.nominal)[leader]
 
     def _slow_links(self) -> dict[int, float]:
         factors, usual = self.links.factors, self.links.usual

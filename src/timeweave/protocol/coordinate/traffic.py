@@ -27,6 +27,7 @@ class Traffic:
         self.expected = self.load  # the same, once hosts have dealt again
         self._allowances: list[np.ndarray] = []  # in the last rounds, the latest first
         self.drain, self.closing = 0.0, False  # the share of its speed that it holds back
+        self.counted_step = -1  # the last whose load is in the metrics
         self._dealt = 0  # the last round in which hosts were asked to deal
 
     @property

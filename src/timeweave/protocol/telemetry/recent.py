@@ -19,6 +19,7 @@ from timeweave.model.topology import Topology
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.slices import Path
 from timeweave.protocol.telemetry.attendance import new_log
+from timeweave.protocol.telemetry.meter import Meter
 from timeweave.pump.tables import LOGGED
 from timeweave.remote.telemetry import (
     ENDED_S,
@@ -133,6 +134,7 @@ class Kept(NamedTuple):
 class Recent:
     def __init__(self) -> None:
         self.counters, self.attended = Counters(), new_log()
+        self.meter = Meter()
         self._slowest: dict[tuple[int, float], SlowStep] = {}  # by group and second
         # Each group's steps by k, the latest last; and the group that committed latest is last.
         self._groups: dict[int, tuple[Roster, dict[int, Kept]]] = {}
@@ -145,6 +147,7 @@ class Recent:
         counters.sent_bytes += step.sent_bytes
         counters.resends += record.resends
         counters.last_step_s = record.committed_s - record.called_s
+        self.meter.committed(roster.membership, record.called_s)
         _, steps = self._groups.pop(roster.id, (roster, {}))
         self._groups[roster.id] = roster, steps
         k = ((record.step + 1) & ~record.step).bit_length()
@@ -156,6 +159,11 @@ class Recent:
         steps[k] = Kept(record, record.committed_s, step)
         if len(self._groups) > MAX_GROUPS:
             del self._groups[next(iter(self._groups))]
+
+    def failed(self, roster: Roster, history: Sequence[Record], now: float) -> None:
+        self.counters.failures += 1
+        is_open = history and history[-1].committed_s is None
+        self.meter.failed(roster.membership, history[-1].called_s if is_open else now, now)
 
     def note_lateness(self, group: int, lateness: GroupLateness) -> None:
         _put(self.counters.late, str(group), lateness)
@@ -182,7 +190,8 @@ class Recent:
         steps = nlargest(REPORTED_STEPS, self._slowest.values(), key=lambda step: step.took_s)
         steps.sort(key=lambda step: step.committed_s)
         self._slowest = {}
-        return replace(self.counters, late=dict(latest), slow_steps=steps)
+        usage = self.meter.take(now)
+        return replace(self.counters, late=dict(latest), slow_steps=steps, usage=usage)
 
     def traces(self, job: str, now: float) -> list[HostTrace]:
         return [

@@ -13,6 +13,7 @@ from timeweave.protocol.site import Site
 from timeweave.protocol.telemetry.attendance import Arrival
 from timeweave.protocol.telemetry.recent import Record
 from timeweave.remote.telemetry import GroupLateness, HeldUp, LateHost, SlowStep, name_members
+from timeweave.remote.usage import Loss
 
 SAMPLE_GAP_S = 0.2  # so that short steps pay next to nothing for the means
 MEMORY = 8  # samples
@@ -51,6 +52,7 @@ class Stopwatch:
         first_s, first = min(
             (at_s - votes[i].arrival.spread_us / 1e6, i) for i, at_s in step.called_s.items()
         )
+        self._meter(record, step, now)
         if recent.is_slowest(self._roster.id, now, now - first_s - step.planned_s):
             recent.note_slowest(self._account(record, step, first, first_s, now))
         if now > self._due_s:
@@ -59,6 +61,15 @@ class Stopwatch:
 
     def stop(self) -> None:
         self._site.recent.note_end(self._roster.id, self._site.world.now())
+
+    def _meter(self, record: Record, step: Timeline, now: float) -> None:
+        meter, job = self._site.recent.meter, self._roster.membership.job
+        called_s, planned_s = max(step.called_s.values()), float(step.planned_s)
+        kind = record.title.partition(" ")[0].rstrip(",:")  # without its sizes, which are endless
+        meter.time_step(job, kind, now - called_s, planned_s)
+        due_s = called_s + step.planning_s + planned_s
+        if now > due_s and self._bad_links():
+            meter.lose(Loss(job, "bad_link", due_s, now))
 
     def _account(
         self, record: Record, step: Timeline, first: int, first_s: float, now: float

@@ -1,0 +1,45 @@
+# Prometheus alert rules. docs/troubleshooting.md says what to do about each symptom.
+groups:
+  - name: timeweave
+    rules:
+      - alert: TimeweaveLinkSlow
+        expr: min by (name) (timeweave_link_factor) < 0.5
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The link {{ $labels.name }} has {{ $value | humanizePercentage }} of its rate"
+      - alert: TimeweaveHostsSilent
+        expr: max(timeweave_hosts{state="silent"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts are silent; `timeweave status` names them"
+      - alert: TimeweaveJobWaiting
+        expr: max by (name) (timeweave_job_waiting_seconds) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "A step of {{ $labels.name }} has waited {{ $value | humanizeDuration }}; see `timeweave why`"
+      - alert: TimeweaveJobLosingTime
+        expr: sum by (name) (rate(timeweave_job_lost_seconds_total[15m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.name }} loses {{ $value | humanizePercentage }} of its time to faults"
+      - alert: TimeweaveFallbackInUse
+        expr: max(timeweave_fallbacks) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Jobs run on {{ $value }} fallback schedules, so the planners may be overloaded"
+      - alert: TimeweaveControllerDown
+        expr: min by (instance) (timeweave_ready or up{job="timeweave"}) < 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The controller {{ $labels.instance }} is down or not ready"
+      - alert: TimeweaveNoLeader
+        expr: (sum(timeweave_leader) or vector(0)) < 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller leads, so no job can start or reform"
