@@ -204,4 +204,8 @@ class Why(msgspec.Struct):
     fallback: bool = False
     bottleneck: str = ""  # a link that its schedule knew to be slow, and could not do without
     bottleneck_share: float = 0.0  # of the planned time, that its repair would save
+    dead_switches: list[str] = []  # those that have lost most of their cables
+    bonds: dict[str, int] = {}  # the cables of its busiest and its slow links, if they are bonds
+    shared_ports: list[str] = []  # its hosts that use one interface for several ports
+    long_link: tuple[str, float] | None = None  # the longest that it needs, and its round trip
     earlier: Why | None = None  # the step of `step.held_up`
