@@ -29,6 +29,7 @@ from timeweave.protocol.liveness.processes import Processes, launch_of
 from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.remote.connection import Controllers
 from timeweave.remote.rendezvous import (
+    PAUSE_S,
     PRESENCE_PATH,
     Holding,
     Presence,
@@ -177,9 +178,12 @@ class Reporter:
         for each in holders:
             its = each.membership
             if its and not each.joining and group in ("", its.group) and not family_of(its.group):
-                alive = each.silent_s() < WARN_S
-                if alive or not each.ended:
-                    places.append(Holding(its.group, its.generation, each.ranks, alive))
+                place = its.group, its.generation, each.ranks
+                if (silent_s := each.silent_s()) < WARN_S:
+                    places.append(Holding(*place))
+                elif not each.ended or (silent_s < PAUSE_S and not group):
+                    for_s = int(min(silent_s, PAUSE_S))
+                    places.append(Holding(*place, alive=False, silent_s=for_s, ended=each.ended))
         return places
 
     def wake(self) -> None:

@@ -15,8 +15,10 @@ from timeweave.model.membership import Departure, Membership
 
 PATH = "/v1/groups/join"
 PRESENCE_PATH = "/v1/groups/presence"
+LAUNCHES_PATH = "/v1/launches"
 POLL_S = 2.0  # the controller answers within this, decided or not, and the client asks again
 RESUME_POLL_S = 0.5  # shorter, since the next agent to restart waits for its clients' answers
+PAUSE_S = 20.0  # between two signs of life, if a pause of 15 s falls there
 MAX_FAILURE_LENGTH = 500
 QUOTING = ", which said: "  # in an answer, before a rank's own error
 ROUTES = ".messages"
@@ -196,6 +198,20 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     ranks: tuple[int, ...]
     alive: bool = True  # else it is frozen, which has yet to end that generation
     closed: bool = False  # it has left a subgroup that never made a step, or a family of routes
+    silent_s: int = 0  # for how long, if it is not `alive`
+    ended: bool = False  # said only then: its generation has, so it is listed only for a pause
+
+
+class LaunchInfo(msgspec.Struct, frozen=True):
+    """The latest launch under one name, for an operator."""
+
+    job: str
+    group: str
+    launch_id: str
+    generation: int
+    size: int  # as it was launched
+    missing: tuple[int, ...]  # the rank ids that its latest generation lacks
+    ended: bool  # as `run` says; other launches never do
 
 
 class Abandoned(NamedTuple):

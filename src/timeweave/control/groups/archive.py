@@ -12,7 +12,14 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from timeweave.control.groups.generations import Record
-from timeweave.control.storage.store import ABSENT, MAX_COMMIT_KEYS, Entry, Store, in_commits
+from timeweave.control.storage.store import (
+    ABSENT,
+    EPOCH_KEY,
+    MAX_COMMIT_KEYS,
+    Entry,
+    Store,
+    in_commits,
+)
 from timeweave.errors import Unavailable
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import launch_name, lineage
@@ -43,6 +50,18 @@ class Archive:
         self._store, self._running, self._fence = store, running, dict(fence)
         self._batches: dict[str, Traces] | None = None  # oldest first, once they have been read
         self._created = 0
+        self._epoch: str | None = None
+
+    async def epoch(self) -> str:
+        """The store's, which changes only between two terms."""
+        if self._epoch is None:
+            self._epoch = b"".join(e.value for e in await self._store.scan(EPOCH_KEY)).decode()
+        return self._epoch
+
+    async def launches(self) -> list[Record]:
+        """Oldest first."""
+        entries = sorted(await self._store.scan(PREFIX), key=lambda entry: entry.revision)
+        return [_decode(entry) for entry in entries if "/" not in entry.key.removeprefix(PREFIX)]
 
     async def read(self, group: str) -> tuple[Record | None, int]:
         """Its record, or what is left of it, with the revision."""

@@ -7,15 +7,16 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from math import inf
 
 from cachetools import TTLCache
 
 from timeweave.control.groups.blame import cut_off, turn_round
 from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.generations import Record
-from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, PAUSE_S, Sightings
+from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, Sightings
 from timeweave.model.membership import Member
-from timeweave.remote.rendezvous import POLL_S, Join, Seated, launch_name
+from timeweave.remote.rendezvous import PAUSE_S, POLL_S, Join, Seated, launch_name
 
 SIGN_LIFE_S = 2 * POLL_S
 UNTOLD_S = 7.5  # for ranks whose call is held up, until their agents have been told of the reform
@@ -35,7 +36,7 @@ class Attendance:
         self._sightings, self._deaths, self._running = sightings, deaths, running
         self._term_s = time.monotonic()
         self._formed_s: TTLCache[str, float]
-        self._formed_s = TTLCache(MAX_GROUPS, ATTACHING_S + HOLDING_LIFE_S, time.monotonic)
+        self._formed_s = TTLCache(MAX_GROUPS, ATTACHING_S + PAUSE_S, time.monotonic)
         self._held_up_s: TTLCache[tuple[str, int, tuple[int, ...]], float]
         self._held_up_s = TTLCache(MAX_GROUPS, UNTOLD_S, time.monotonic)
 
@@ -66,6 +67,7 @@ class Attendance:
         failed: Sequence[Join],
         is_new: bool,
         far: Collection[str] = (),
+        quiet_s: float = inf,
     ) -> set[int]:
         """The ranks that a reform should wait for. `failed` are those that have seen a failure.
 
@@ -73,6 +75,7 @@ class Attendance:
         root, which tells every host that it can reach, has come. But those who came may be the
         smaller side of a split, and then they wait for all. `is_new` says that some ranks may have
         yet to make the subgroup. `far` are hosts that have come, and cannot reach the largest side.
+        The last member came `quiet_s` ago.
         """
         old = record.membership
         failed = turn_round(old, failed)
@@ -95,9 +98,13 @@ class Attendance:
         near = came.difference(*(join.ranks for join in joins if join.host in far))
         is_small = 2 * len(came) <= old.size or 2 * len(near) < old.size
         dead = self._deaths.agents(self._sightings.host_silent_s)
-        # With no fault known, a host that is briefly silent, or not yet heard, may be alive.
+        # With no fault known, a rank that is silent, or not yet heard of, may only have paused.
         is_calm = all(join.departure for join in failed)
-        is_new_term = time.monotonic() < self._term_s + HOLDING_LIFE_S
+        # Every rank of `run` means to come to a reform that admits, wherever its pause has fallen.
+        is_planned = all(j.admit for j in failed) and not all(j.failure for j in failed)
+        formed_s = (self._formed_s.get(name, -inf) for name in (old.group, launch_name(old.group)))
+        since_s = max(self._term_s, max(formed_s) + ATTACHING_S)
+        may_be_unheard = time.monotonic() < since_s + PAUSE_S
         for member in old.members:
             if member.host in beyond or came.issuperset(member.ranks):
                 continue
@@ -107,10 +114,11 @@ class Attendance:
                 continue
             if self._deaths.is_restarting(member.host) and member.incarnation not in dead:
                 alive.update(member.ranks)
-            life_s = PAUSE_S if is_calm else HOLDING_LIFE_S
-            alive.update(set(self._holders(record, member, life_s)) - troubled)
-            if is_calm and is_new_term and self._sightings.holdings(member.host, old.group) is None:
-                alive.update(member.ranks)
+            alive.update(set(self._holders(record, member, is_calm)) - troubled)
+            if is_calm and not self._deaths.has_ended(member.incarnation, for_s=0):
+                is_unheard = may_be_unheard and self._sightings.heard_s(member.host) < since_s
+                if is_unheard or (is_planned and quiet_s < PAUSE_S):
+                    alive.update(member.ranks)
             if is_new:
                 alive.update(self._yet_to_make(old.group, member))
         return alive
@@ -121,15 +129,14 @@ class Attendance:
         since_s = self._held_up_s[key] = self._held_up_s.get(key, now_s)
         return now_s < since_s + UNTOLD_S
 
-    def _holders(
-        self, record: Record, member: Member, life_s: float = HOLDING_LIFE_S
-    ) -> Iterator[int]:
-        old = record.membership
+    def _holders(self, record: Record, member: Member, may_pause: bool = False) -> Iterator[int]:
+        old, life_s = record.membership, PAUSE_S if may_pause else HOLDING_LIFE_S
         if self._deaths.has_ended(member.incarnation, for_s=0):
             return
+        left_s = self._sightings.heard_s(member.host) + life_s - time.monotonic()
         for each in self._sightings.holdings(member.host, old.group, life_s=life_s) or ():
             if (
-                each.alive
+                (each.alive or (may_pause and each.silent_s < left_s))
                 and not each.closed
                 and each.generation >= old.generation - record.resumed
             ):
@@ -161,7 +168,8 @@ class Attendance:
                 continue
             holdings = self._sightings.holdings(member.host, old.group, since_s)
             heard |= holdings is not None
-            present = (e.generation >= old.generation - record.resumed for e in holdings or ())
+            places = (each for each in holdings or () if not each.ended)
+            present = (each.generation >= old.generation - record.resumed for each in places)
             unknown = may_yet_speak or self._deaths.is_restarting(member.host)
             if any(present) or (holdings is None and unknown):
                 holders.update(member.ranks)

@@ -2,19 +2,19 @@
 
 A *member* was in the present generation; anyone else is an *outsider*. The rules:
 
-1. A launch starts once every one of its ranks has come. If its name has a generation already, that
-   one must have ended, and step numbers jump past any that it can have used.
-2. Only members start a reform. An outsider has another state than theirs, so it gets in only if
-   all of them, and it too if it has been in the group, ask to `admit`. It is a *newcomer* in
-   every generation until it has their state, which may depend on what that reform counts.
+1. A launch starts once every one of its ranks has come, with one launch id or with none, in which
+   case one is drawn. If its name has a generation already, that one must have ended, and step
+   numbers jump past any that it can have used.
+2. Only members start a reform. An outsider lacks their state, so it gets in only if it and all of
+   them ask to `admit`, as `run` does.
 3. A reform is decided at once when every member's rank has come.
 4. Otherwise it needs half of the members' ranks or hosts, and GRACE_S with no new arrival
    (twice that without a strict majority). It also waits, up to the arrival timeout, for
    ranks that are known to be alive. No outsider in their place shortens either wait.
 5. Hosts are left out if they cannot reach the others now (see `muster`), or else for the ranks'
    blame (see `blame`). But half must remain, or `min_size`.
-6. A process of another launch never gets in. Nor does any new one while they look like a second
-   launch that waits for the name, since nothing tells a replacement from one of those.
+6. An outsider must have been in the launch, or show its id. If such outsiders stand for every rank,
+   they go on as in rule 1. Nobody goes on in a launch that has said that it has ended.
 7. A step counts only if a member saw it commit. Where those who came are too few to be sure that
    none did, they are told so, and go on only if they ask to `discard` it. But if a parent's
    reform has settled the step (see `endings`), that stands.
@@ -37,10 +37,11 @@ from timeweave.control.groups.muster import Contacts
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.membership import QUORUM, Departure, Member, Membership
 from timeweave.remote.release import name_release
-from timeweave.remote.rendezvous import MAX_UNUSED, Join, Message, name_ranks
+from timeweave.remote.rendezvous import MAX_UNUSED, Join, Message, draw_launch_id, name_ranks
 
 GRACE_S = 2.5
 REMEMBERED_GENERATIONS = 256  # besides those that a rank which was left out may come from
+REMEMBERED_LAUNCHES = 8  # under one name, whose late replacements are told that they are late
 MAX_NAMED_HOSTS = 8
 RESTART_STEPS = 10**12  # more than a generation makes in years, and plain to see in a log
 _UNTESTED = Contacts()
@@ -69,9 +70,32 @@ class Record(msgspec.Struct, frozen=True):
     begun: tuple[int, ...] | None = ()  # subgroups that some rank had made before it resumed
     fallback: bool = False  # the step from which it resumed was one
     last_step: int | None = None  # that counts, if a parent's reform has settled that
+    launch_id: str = ""  # empty in a subgroup's record, and in those of earlier releases
+    first_generation: int = 0  # of the present launch
+    ended: int | None = None  # the generation in which it finished, as its program counts
+    earlier: dict[str, int | None] = {}  # the same for earlier launches, by id
+    epoch: str = ""  # in which a launch's record is known to be current; see `restores`
+    current_since: int = 0  # the generation in which that became known
+
+    def is_own(self, join: Join) -> bool:
+        """Whether it has been in the present launch, or shows its id."""
+        if join.generation >= 0:
+            return not self.has_outlived(join)
+        return bool(self.launch_id) and join.launch_id == self.launch_id
+
+    def may_admit(self, join: Join) -> bool:
+        """Rules 2 and 6, as far as they concern the outsider."""
+        is_fit = join.admit and not join.resuming and self.launch_size in (0, join.launch_size)
+        return is_fit and self.ended is None and self.is_own(join) and not self.has_member(join)
+
+    def end_of(self, join: Join) -> int | None:
+        """The generation in which its launch finished, if that has."""
+        return self.ended if self.is_own(join) else self.earlier.get(join.launch_id)
 
     def has_outlived(self, join: Join) -> bool:
         """Whether it comes from an earlier launch under this name."""
+        if join.generation < 0:
+            return join.admit and join.launch_id in self.earlier
         return join.launch not in ("", self.membership.launch)
 
     def has_member(self, join: Join) -> bool:
@@ -121,7 +145,7 @@ def decide(
     came and stopped waiting. `contacts` is None while hosts are testing their data links.
     """
     if record:
-        arrivals = [join for join in arrivals if not record.has_outlived(join)]
+        arrivals = [j for j in arrivals if not record.has_outlived(j) and record.end_of(j) is None]
     incarnations = {join.host: join.incarnation for join in arrivals}
     arrivals = [join for join in arrivals if join.incarnation == incarnations[join.host]]
     members = _latest(join for join in arrivals if record and record.has_member(join))
@@ -133,7 +157,7 @@ def decide(
     if record is None or not members:
         return _launch(record, outsiders, bool(alive), may_be_running, gave_up)
     if all(join.resuming for join in members):
-        if missing := _ranks(record.membership.members) - _ranks(members):
+        if missing := ranks_of(record.membership.members) - ranks_of(members):
             away = [m.host for m in record.membership.members if missing.intersection(m.ranks)]
             where = ", ".join(filter(None, away[:MAX_NAMED_HOSTS]))
             reason = f"{name_ranks(missing)} did not come back" + f" on {where}" * bool(where)
@@ -142,13 +166,13 @@ def decide(
             )
         return _mixed_protocols(members) or _resume(record, members)
     members = [join for join in members if not join.resuming]
-    outsiders = _admissible(record, members, outsiders, alive)
-    return _mixed_protocols(members + outsiders) or _reform(
+    outsiders = _admissible(record, members, outsiders)
+    return _mixed_protocols(members) or _reform(
         record, members, outsiders, alive, quiet_s, waited_s, contacts
     )
 
 
-def _ranks(holders: Iterable[Join | Member]) -> set[int]:
+def ranks_of(holders: Iterable[Join | Member]) -> set[int]:
     return {rank for holder in holders for rank in holder.ranks}
 
 
@@ -172,19 +196,13 @@ def _mixed_protocols(joins: Sequence[Join]) -> Wait | None:
     return Wait(f"the hosts' agents differ in their protocol: {hosts}; {behind}")
 
 
-def _admissible(
-    record: Record, members: Sequence[Join], outsiders: Sequence[Join], alive: Collection[int]
-) -> list[Join]:
-    """Rules 2 and 6. One host's processes may be replacements for ranks that have come back."""
+def _admissible(record: Record, members: Sequence[Join], outsiders: Sequence[Join]) -> list[Join]:
+    """Rules 2 and 6. A replacement is not needed for a rank that has come back."""
     if not all(join.admit for join in members):
         return []
-    present = _ranks(members)
-    living = present.union(alive)
-    outsiders = [join for join in outsiders if join.launch_size == members[0].launch_size]
-    rivals = [j for j in outsiders if j.generation < 0 and not living.isdisjoint(j.ranks)]
-    if len({j.host for j in rivals}) > 1 or _share(record.membership, _ranks(rivals)) >= QUORUM:
-        outsiders = [join for join in outsiders if join.generation >= 0]
-    return _latest(join for join in outsiders if present.isdisjoint(join.ranks))
+    present, protocol = ranks_of(members), members[0].protocol
+    fit = (join for join in outsiders if record.may_admit(join) and join.protocol == protocol)
+    return _latest(join for join in fit if present.isdisjoint(join.ranks))
 
 
 def _launch(
@@ -194,14 +212,16 @@ def _launch(
     may_be_running: bool,
     gave_up: Collection[int],
 ) -> Record | Wait:
-    # What is left of the last launch under this name may have another size.
-    sizes = {join.launch_size for join in arrivals}
-    launches = {size: _latest(j for j in arrivals if j.launch_size == size) for size in sizes}
-    size = min(sizes, key=lambda size: size - len(_ranks(launches[size])), default=0)
-    arrivals = launches.get(size, [])
+    by_launch: dict[tuple[str, int], list[Join]] = {}  # several may wait for the name
+    for join in arrivals:
+        was_in = record and join.generation >= 0 and (record.launch_id or record.membership.launch)
+        by_launch.setdefault((was_in or join.launch_id, join.launch_size), []).append(join)
+    launches = {key: _latest(joins) for key, joins in by_launch.items()}
+    nearest = min(launches, key=lambda key: key[1] - len(ranks_of(launches[key])), default=("", 0))
+    (launch_id, size), arrivals = nearest, launches.get(nearest, [])
     if mixed := _mixed_protocols(arrivals):
         return mixed
-    missing = set(range(size)) - _ranks(arrivals)
+    missing = set(range(size)) - ranks_of(arrivals)
     blamed = missing.difference(gave_up)
     if record and record.membership.members and size and not blamed:
         # No step commits without every member host, so the word of one agent ends that doubt.
@@ -214,16 +234,28 @@ def _launch(
             )
     if missing or not size:
         if not (record and record.membership.members):
-            return Wait(f"{name_ranks(blamed or missing)} of {size} did not connect")
-        generation = record.membership.generation - record.resumptions
+            others = ", or they show another launch id (TIMEWEAVE_LAUNCH_ID)" * (len(launches) > 1)
+            return Wait(f"{name_ranks(blamed or missing)} of {size} did not connect{others}")
         return Wait(
-            f"generation {generation} formed without it, and has not called reform(admit=True)"
+            f"generation {record.membership.generation - record.resumptions} formed without it. "
+            "Only timeweave.run admits a replacement, which must show its launch's id "
+            "(TIMEWEAVE_LAUNCH_ID)"
         )
+    launch_id = launch_id or draw_launch_id(arrivals[0].group)
     if record is None:
-        return _next(None, arrivals, -1)
-    old = record.membership
-    first_step = ((old.committed_step + 1) // RESTART_STEPS + 1) * RESTART_STEPS
-    return _next(record, arrivals, first_step - 1, settled=False)
+        return msgspec.structs.replace(_next(None, arrivals, -1), launch_id=launch_id)
+    first_step = ((record.membership.committed_step + 1) // RESTART_STEPS + 1) * RESTART_STEPS
+    following = _next(record, arrivals, first_step - 1, settled=False)
+    if all(map(record.may_admit, arrivals)):
+        return following
+    earlier = [*record.earlier.items(), (record.launch_id, record.ended)][-REMEMBERED_LAUNCHES:]
+    return msgspec.structs.replace(
+        following,
+        membership=msgspec.structs.replace(following.membership, launch=min(following.tickets)),
+        launch_id=launch_id,
+        first_generation=following.membership.generation,
+        earlier={old: ended for old, ended in earlier if old not in ("", launch_id)},
+    )
 
 
 def _last_counted_step(record: Record, members: Sequence[Join]) -> int:
@@ -257,9 +289,9 @@ def _reform(
     contacts: Contacts | None,
 ) -> Record | Wait:
     # Hosts beyond a split are left out, but they count as having come.
-    old, returning = record.membership, _ranks(members)
-    present = returning | _ranks(outsiders)
-    if lost := _ranks(old.members) - returning:
+    old, returning = record.membership, ranks_of(members)
+    present = returning | ranks_of(outsiders)
+    if lost := ranks_of(old.members) - returning:
         absent = f"{name_ranks(lost - present or lost)} did not come"
         if not _are_enough(old, members, present):
             return Wait(f"{absent}, and fewer than half may not go on without reform(min_size=...)")
@@ -287,7 +319,7 @@ def _reform(
     left_out = (blamed - contacts.reached) | contacts.beyond | (suspects & record.suspects)
     staying = [join for join in members if join.host not in left_out]
     kept = staying + [join for join in outsiders if join.host not in left_out]
-    if not (staying and _are_enough(old, staying, _ranks(kept))):
+    if not (staying and _are_enough(old, staying, ranks_of(kept))):
         kept = [*members, *outsiders]  # whose calls fail until enough of them reach each other
         suspects = frozenset() if contacts.beyond else suspects  # all blame a root that they lose
     return _next(record, kept, step, suspects)
@@ -305,21 +337,21 @@ def _next(
     settled: bool = True,
 ) -> Record:
     """`settled` is whether `step` is the last that counts of the generation before."""
-    ranks_of: dict[tuple[str, int], list[int]] = {}
+    by_agent: dict[tuple[str, int], list[int]] = {}
     for join in sorted(arrivals, key=lambda join: min(join.ranks)):
-        ranks_of.setdefault((join.host, join.incarnation), []).extend(join.ranks)
-    members = tuple(Member(*agent, tuple(sorted(ranks))) for agent, ranks in ranks_of.items())
+        by_agent.setdefault((join.host, join.incarnation), []).extend(join.ranks)
+    members = tuple(Member(*agent, tuple(sorted(ranks))) for agent, ranks in by_agent.items())
     by_ranks = {member.ranks: member for member in members}
     if record and by_ranks.keys() == {member.ranks for member in record.membership.members}:
         members = tuple(by_ranks[member.ranks] for member in record.membership.members)
     generation = record.membership.generation + 1 if record else 0
     tickets, first = frozenset(join.ticket for join in arrivals), arrivals[0]
-    launch = record.membership.launch if record and settled else min(tickets)
+    launch = record.membership.launch if record else min(tickets)
     membership = Membership(first.job, first.group, generation, members, step, launch)
     if record is None:
         return Record(membership, tickets, launch_size=first.launch_size)
     stayed = [join for join in arrivals if record.has_member(join)]
-    counted, owed = settle_messages(record.owed, arrivals, _ranks(stayed))
+    counted, owed = settle_messages(record.owed, arrivals, ranks_of(stayed))
     staying_new = set(record.newcomers if any(join.shares_again for join in stayed) else ())
     with_state = (
         join
@@ -328,7 +360,7 @@ def _next(
         if not join.lacks_state and join.state_step <= step
         if all(each in counted for each in join.state_messages)
     )
-    unheard, new = _unheard(record, arrivals), _ranks(j for j in arrivals if j.generation < 0)
+    unheard, new = _unheard(record, arrivals), ranks_of(j for j in arrivals if j.generation < 0)
     asked, oldest = set(chain(*unheard.values())), generation - REMEMBERED_GENERATIONS
     ends = {old: last for old, last in record.settled.items() if old >= oldest or old in asked}
     if settled:
@@ -338,22 +370,27 @@ def _next(
         tickets,
         ends,
         suspects,
-        newcomers=tuple(sorted(_ranks(arrivals) - _ranks(with_state))),
+        newcomers=tuple(sorted(ranks_of(arrivals) - ranks_of(with_state))),
         resumptions=record.resumptions,
         counted=counted,
         owed=owed,
         unheard=unheard,
-        entered=record.entered | dict.fromkeys(_ranks(arrivals) - _ranks(stayed), generation),
+        entered=record.entered | dict.fromkeys(ranks_of(arrivals) - ranks_of(stayed), generation),
         replaced=record.replaced | dict.fromkeys(new, generation - record.resumptions),
         launch_size=first.launch_size,
+        launch_id=record.launch_id,
+        first_generation=record.first_generation,
+        earlier=record.earlier,
+        epoch=record.epoch,
+        current_since=record.current_since,
     )
 
 
 def _unheard(record: Record, arrivals: Sequence[Join]) -> dict[int, tuple[int, ...]]:
     """A rank that is left out may have missed its last admission, and a resumption before that."""
-    present, last = _ranks(arrivals), record.membership.generation
+    present, last = ranks_of(arrivals), record.membership.generation
     unheard = {rank: each for rank, each in record.unheard.items() if rank not in present}
-    for rank in _ranks(record.membership.members) - present:
+    for rank in ranks_of(record.membership.members) - present:
         unheard[rank] = (*unheard.get(rank, ()), last - 2, last - 1, last)
     for join in arrivals:
         if join.generation >= 0 and not record.has_member(join):

@@ -18,7 +18,6 @@ from typing import NamedTuple
 
 from timeweave.remote.rendezvous import POLL_S, Anchor, Join
 
-FIRST_PROTOCOL = 4  # whose clients answer
 MAX_ANCHORS = 3
 MAX_DOUBTS = 6  # of anchors that came and went, after which nobody is judged
 TOGETHER_S = 1.0  # in which hosts that began to try at one time all fail
@@ -154,4 +153,4 @@ def _ranks_on(hosts: Collection[str], members: Sequence[Join]) -> int:
 
 
 def _can_answer(join: Join) -> bool:
-    return join.ready and not join.resuming and join.protocol >= FIRST_PROTOCOL
+    return join.ready and not join.resuming

@@ -9,13 +9,12 @@ from typing import NamedTuple
 
 from cachetools import TTLCache
 
-from timeweave.remote.rendezvous import Holding, Seated, launch_name
+from timeweave.remote.rendezvous import PAUSE_S, Holding, Seated, launch_name
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 MAX_GROUPS = 1 << 16
 MEMORY_S = 60.0
 HOLDING_LIFE_S = 1.5 * HEARTBEAT_EVERY_S
-PAUSE_S = 20.0  # between two heartbeats, if a pause of 15 s falls there
 
 
 class Sighting(NamedTuple):
@@ -47,6 +46,16 @@ class Sightings:
         """The places in a group that this host's agent last listed. None if it has been silent."""
         at_s, holdings = self._holdings.get(host, (-inf, {}))
         return holdings.get(group, []) if at_s > max(since_s, time.monotonic() - life_s) else None
+
+    def holdings_below(self, host: str, launch: str) -> list[Holding]:
+        """The same for all subgroups of a launch."""
+        _, holdings = self._holdings.get(host, (-inf, {}))
+        below = (places for group, places in holdings.items() if group.startswith(f"{launch}/"))
+        return [each for places in below for each in places]
+
+    def heard_s(self, host: str) -> float:
+        """When its agent last listed its places."""
+        return self._holdings.get(host, (-inf,))[0]
 
     def seen_in(self, group: str) -> Collection[int]:
         return self._in_group.get(group, {}).keys()

@@ -8,26 +8,37 @@ for time in which it could have heard that rank, and only while its term lasts.
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Callable,
+    Collection,
+    Coroutine,
+    Iterable,
+    Mapping,
+    Sequence,
+)
 from dataclasses import dataclass, field
 from itertools import chain
 from math import inf
 from typing import cast
 
 import msgspec
-from cachetools import TTLCache
+from cachetools import LRUCache, TTLCache
 
+from timeweave.control.groups import restores
 from timeweave.control.groups.archive import FORGOTTEN, Archive
 from timeweave.control.groups.attendance import SIGN_LIFE_S, Attendance, is_rootless
 from timeweave.control.groups.blame import judge
 from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.endings import settle_subgroups
-from timeweave.control.groups.generations import Record, Wait, decide, first_record
+from timeweave.control.groups.generations import Record, Wait, decide, first_record, ranks_of
 from timeweave.control.groups.muster import Asking, Contacts, Muster
 from timeweave.control.groups.presence import Sightings
+from timeweave.control.groups.replacements import Replacements
 from timeweave.control.groups.verdicts import with_routes_settled
 from timeweave.control.groups.vigil import Vigil, merged
 from timeweave.control.storage.store import ABSENT, Store
@@ -48,6 +59,7 @@ from timeweave.remote.rendezvous import (
     Awaited,
     Holding,
     Join,
+    LaunchInfo,
     Presence,
     PresenceAnswer,
     Seated,
@@ -68,10 +80,13 @@ BRISK_S = 10.0  # a resumption that takes longer is waiting for ranks that are l
 ROOTS_TURN_S = 1.5  # in which a root that is well tells its hosts of a generation's end
 READ_EVERY_S = 0.25  # during a reform
 STALL_S = 1.0  # a tick that takes this long was deaf
+CONFIRM_AFTER_S = 0.25  # so that one look at a restored launch serves many heartbeats
 MAX_NAME_LENGTH = 900
 
 _UNREAD = Wait("the controllers' store did not answer")
 _NO_RECORD = "the controllers have no record of this group: launch it again"
+_ENDED = "its launch has ended"
+_LEFT_OUT = "the group went on without it, and only timeweave.run takes a rank back"
 _LAUNCHED_AGAIN = "the group went on without it: another launch has started under its name"
 
 log = logging.getLogger(__name__)
@@ -105,6 +120,8 @@ class _Meeting:
     rootless: bool = False  # a reform has been under way for a while with no word from the root
     muster: Muster = field(default_factory=Muster)
     vigil: Vigil = field(default_factory=Vigil)
+    replacements: Replacements = field(default_factory=Replacements)
+    is_running: bool = False  # some of its members are known to be alive
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
     stirred: Signal = field(default_factory=Signal)
@@ -115,7 +132,7 @@ class _Meeting:
         if record != self.record:
             self.record, self.encoded, self.broken = record, {}, record.broken if record else ""
             self.departure = record.departure if record else Departure.NONE
-            self.rootless = False
+            self.rootless, self.replacements.offered = False, []
             self.waiting = Wait("its group has yet to hear of it")
             members = record.membership.members if record else ()
             self.muster = Muster({member.incarnation for member in members})
@@ -147,11 +164,13 @@ class _Meeting:
 
     def refusal(self, join: Join) -> str:
         """Why asking again would not help, if so."""
-        if (record := self.record) and record.has_outlived(join):
+        if (record := self.record) and record.end_of(join) is not None:
+            return _ENDED
+        if record and record.has_outlived(join):
             return _NO_RECORD if record.membership.launch == FORGOTTEN else _LAUNCHED_AGAIN
         if self.has_left_out(join):
             asks_back = join.admit and not join.resuming
-            return "" if asks_back else "the group went on without it; see reform(admit=True)"
+            return "" if asks_back else _LEFT_OUT
         if join.resuming:
             return self.broken
         if self.waiting.in_doubt and join.ready and join.generation >= 0 and not join.discard:
@@ -178,6 +197,8 @@ class _Meeting:
                 anchor=None if join.resuming else self.muster.anchor,
                 contact_s=self.vigil.contact_s(time.monotonic()) if join.resuming else None,
                 cut_off=self.vigil.cut_off(time.monotonic()) if join.resuming else (),
+                running=bool(record and self.is_running and record.may_admit(join)),
+                ended=record.end_of(join) if record else None,
             )
             return msgspec.json.encode(answer)
         if settled not in self.encoded:
@@ -188,6 +209,8 @@ class _Meeting:
                 begun=record.begun,
                 fallback=record.fallback,
                 subgroup_steps=record.subgroup_steps,
+                launch_id=record.launch_id,
+                is_first=record.membership.generation == record.first_generation,
             )
             self.encoded[settled] = msgspec.json.encode(answer)
         return self.encoded[settled]
@@ -214,7 +237,7 @@ class _Meeting:
         came = [
             Asking(each.join, each.first_s, each.last_s)
             for each in map(self.arrivals.__getitem__, (join.ticket for join in joins))
-            if admitting or record.has_member(each.join)
+            if record.has_member(each.join) or (admitting and record.may_admit(each.join))
         ]
         all_came = sum(len(join.ranks) for join in members) >= record.membership.size
         is_calm = len(came) == len(members) and not any(join.unreachable for join in members)
@@ -270,6 +293,8 @@ class Rendezvous:
         self._meetings: dict[str, _Meeting] = {}
         self._quota, self._held = Quota(MAX_MEETINGS), 0  # the second counts requests that wait
         self._tasks: set[asyncio.Task[None]] = set()
+        self._offers = Signal()  # of replacements, in any launch
+        self._confirmed: LRUCache[str, None] = LRUCache(MAX_MEETINGS)  # or about to be looked at
 
     def close(self) -> None:
         for task in self._tasks:
@@ -277,6 +302,38 @@ class Rendezvous:
 
     def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
         self._sightings.note_holdings(host, holdings)
+        for each in holdings:
+            if "/" not in each.group and each.group not in self._confirmed:
+                self._confirmed[each.group] = None
+                self._start(self._confirm(each.group))
+
+    async def _confirm(self, group: str) -> None:
+        """Make a restored launch's record current if it can be. Else the next heartbeat tries."""
+        with contextlib.suppress(TimeweaveError, msgspec.DecodeError):
+            if not (epoch := await self._archive.epoch()):
+                return
+            await asyncio.sleep(CONFIRM_AFTER_S)
+            async with self._attending(group) as meeting:
+                if not (record := meeting.record) or record.epoch == epoch:
+                    return
+                if await restores.is_confirmed(record, self._sightings, self._archive):
+                    await self._write(group, meeting, restores.in_epoch(record, epoch))
+        self._confirmed.pop(group, None)
+
+    async def launches(self) -> list[LaunchInfo]:
+        """The latest under each name, ending with the one that changed last."""
+        return [
+            LaunchInfo(
+                record.membership.job,
+                record.membership.group,
+                record.launch_id,
+                record.membership.generation - record.resumptions,
+                record.launch_size,
+                tuple(sorted({*range(record.launch_size)} - ranks_of(record.membership.members))),
+                record.ended is not None,
+            )
+            for record in await self._archive.launches()
+        ]
 
     def note_presence(self, presence: Presence) -> PresenceAnswer | list[Abandoned]:
         """Returns the generations in which its calls wait in vain, and whom it should try."""
@@ -309,6 +366,11 @@ class Rendezvous:
             raise Refused(refusal, 403)
         if join.inquiry:
             return msgspec.json.encode(Answer(restarting=self._is_restarting(join)))
+        if join.peeks:
+            await self._offers.until(lambda: bool(self._replacements(join)), POLL_S)
+            return msgspec.json.encode(Answer(replacements=self._replacements(join)))
+        if join.ends is not None:
+            return msgspec.json.encode(Answer(ended=await self._end(join)))
         self.deaths.hear_rank(join, line)
         meeting = self._meetings.get(join.group) or self._open(join.group)
         if not meeting.admits(join):
@@ -344,6 +406,32 @@ class Rendezvous:
         silent_s = self._sightings.silent_s(join.group, waiting.missing, meeting.is_new)
         dead = self.deaths.agents(self._sightings.host_silent_s)
         return meeting.answer(join, silent_s, dead + self.deaths.replaced_agents(waiting.hosts))
+
+    def _replacements(self, member: Join) -> tuple[int, ...]:
+        meeting = self._meetings.get(member.group)
+        if not (meeting and meeting.record and meeting.record.has_member(member)):
+            return ()
+        return meeting.replacements.ranks_for(member)
+
+    async def _end(self, join: Join) -> int | None:
+        """It may come from an earlier generation, if the others have reformed meanwhile."""
+        async with self._attending(join.group) as meeting:
+            if not (record := meeting.record) or join.generation < 0 or not record.is_own(join):
+                return None
+            if record.ended is None:
+                record = msgspec.structs.replace(record, ended=join.ends)
+                if not await self._write(join.group, meeting, record):
+                    raise Unavailable("the group's record has changed")
+            return record.ended
+
+    @contextlib.asynccontextmanager
+    async def _attending(self, group: str) -> AsyncIterator[_Meeting]:
+        """Its meeting, with a record that has been read, and that no decision changes meanwhile."""
+        meeting = self._meetings.get(group) or self._open(group)
+        async with meeting.deciding:
+            if meeting.revision is None:
+                await self._load(group, meeting)
+            yield meeting
 
     async def _hold(self, meeting: _Meeting, join: Join, brisk: bool) -> None:
         brisk_s = min(max(RESUME_POLL_S, self._held / POLLS_PER_S), POLL_S) * join.ready
@@ -390,15 +478,18 @@ class Rendezvous:
         if not self._quota.take(group):
             raise Unavailable("too many of this job's groups are forming at once")
         meeting = self._meetings[group] = _Meeting()
-        task = asyncio.create_task(self._chair(group, meeting))
+        self._start(self._chair(group, meeting))
+        return meeting
+
+    def _start(self, work: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
-        return meeting
 
     async def _chair(self, group: str, meeting: _Meeting) -> None:
         """Decide on a tick and not at each arrival, which would cost the square of their number."""
         try:
-            while meeting.arrivals or meeting.signs:
+            while meeting.arrivals or meeting.signs or meeting.deciding.locked():
                 meeting.has_news = False
                 try:
                     async with meeting.deciding:
@@ -449,7 +540,9 @@ class Rendezvous:
         )
         if meeting.is_new and meeting.waiting.missing:
             failed += self._cut_off_in_parents(group)
-        exits = await self._exits(group, record)
+        whole, epoch = await self._whole(group, record), await self._archive.epoch()
+        is_current = not record or restores.is_current(record, whole, epoch)
+        exits = self._exits(group, record, whole)
         exited = min(meeting.waiting.missing.intersection(exits), default=None)
         if failed:
             meeting.end_resuming(_failure(failed[0]), failed[0].departure)
@@ -465,6 +558,11 @@ class Rendezvous:
             for each in arrivals
             if not (each.join.resuming and meeting.broken) and each.join.ticket not in contested
         ]
+        if record and is_current:
+            asking = (j for j in joins if now < meeting.arrivals[j.ticket].last_s + RIVAL_LIFE_S)
+            meeting.replacements.offer(record, asking, now)
+            if meeting.replacements.offered:
+                self._offers.notify()
         if not joins:
             return
         came_s = [each.first_s for each in members] or [now]
@@ -475,18 +573,28 @@ class Rendezvous:
         if record and members and failed:
             contacts = meeting.contacts(record, joins, now)
             far = contacts.beyond if contacts else ()
-            alive = self._attendance.awaited(record, joins, signs, failed, meeting.is_new, far)
+            alive = self._attendance.awaited(
+                record, joins, signs, failed, meeting.is_new, far, quiet_s
+            )
             alive -= exits.keys()
             is_due = waited_s > ROOTS_TURN_S
             meeting.rootless = is_due and is_rootless(record, failed)
         elif record and not members:
             alive, running = self._attendance.still_running(record, joins, signs)
+        meeting.is_running = bool(members or alive) or any(join.running for join in joins)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts
         outcome = decide(record, joins, *facts)
+        if isinstance(outcome, Record):
+            if not record or outcome.membership.launch != record.membership.launch:
+                outcome = restores.in_epoch(outcome, epoch)
+            elif not is_current:
+                outcome = restores.objection(record, joins) or outcome
         if isinstance(outcome, Record) and any(join.questions for join in joins):
             steps = await settle_subgroups(self._archive, joins)
-            outcome = decide(record, with_routes_settled(joins, steps), *facts)
-            outcome = msgspec.structs.replace(cast(Record, outcome), subgroup_steps=steps)
+            again = cast(Record, decide(record, with_routes_settled(joins, steps), *facts))
+            outcome = msgspec.structs.replace(
+                outcome, subgroup_steps=steps, counted=again.counted, owed=again.owed
+            )
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
             if record and outcome.missing:
@@ -496,6 +604,8 @@ class Rendezvous:
         formed = outcome.membership
         self._attendance.note_forming(group)  # before the write, whose answer may be lost
         if await self._write(group, meeting, outcome):
+            if failed:
+                meeting.replacements.note_reform(outcome, joins, time.monotonic())
             details = {"group": formed.group, "generation": formed.generation}
             log.info("group formed", extra=details | {"hosts": len(formed.members)})
 
@@ -506,18 +616,21 @@ class Rendezvous:
         ranks = waiting.missing.intersection(r for each in chain(*listed) for r in each.ranks)
         return ranks.union(self.deaths.finished(group, waiting.missing))
 
-    async def _exits(self, group: str, record: Record | None) -> dict[int, str]:
+    async def _whole(self, group: str, record: Record | None) -> Record | None:
+        """The record of its launch."""
+        if record is None or (launch := launch_name(group)) == group:
+            return record
+        if launch not in self._launches:
+            self._launches[launch] = (await self._archive.read(launch))[0]
+        return self._launches.get(launch)
+
+    def _exits(self, group: str, record: Record | None, whole: Record | None) -> dict[int, str]:
         """The host of each rank whose process has ended, or been replaced since it was made.
 
         Only the launch's own record says which have been replaced.
         """
         if record is None:
             return {}
-        whole: Record | None = record
-        if (launch := launch_name(group)) != group:
-            if launch not in self._launches:
-                self._launches[launch] = (await self._archive.read(launch))[0]
-            whole = self._launches.get(launch)
         if whole is None:
             return self.deaths.exits(group, {})
         exits = self.deaths.exits(group, whole.entered, whole.membership)
@@ -551,30 +664,32 @@ def _failure(join: Join) -> str:
 
 
 def _contested(meeting: _Meeting, arrivals: list[_Arrival], now: float) -> set[str]:
-    """The tickets of new processes that must wait, because two of them claim one rank.
+    """The tickets of new processes that must wait, because two with one launch id claim one rank.
 
-    The earlier may have been killed and replaced. If it asks again, two launches share a name.
-    Nothing tells whose the other ranks are, so all are refused.
+    The earlier may have been killed and replaced. If it asks again, two launches share a name and
+    an id, or have none. Nothing tells whose the other ranks are, so all with that id are refused.
     """
     new = [each for each in arrivals if each.join.generation < 0]
-    holders: dict[tuple[int, int], _Arrival] = {}  # by the launch's size, and rank
-    contested = False
+    holders: dict[tuple[str, int, int], _Arrival] = {}  # by the launch's id and size, and rank
+    contested: set[str] = set()
     for later in new:
+        its_id = later.join.launch_id
         for rank in later.join.ranks:
-            earlier = holders.setdefault(place := (later.join.launch_size, rank), later)
+            earlier = holders.setdefault(place := (its_id, later.join.launch_size, rank), later)
             if earlier.join.process == later.join.process or now > earlier.last_s + RIVAL_LIFE_S:
                 holders[place] = later
                 continue
-            contested = True
+            contested.add(its_id)
             if earlier.last_s > later.first_s:
                 reason = (
                     f"two processes, on {earlier.join.host} and {later.join.host}, are both rank "
                     f"{rank} of one launch: give each launch a name of its own (TIMEWEAVE_LAUNCH)"
                 )
-                meeting.rivals = {each.join.ticket: reason for each in new}
+                meeting.rivals = {e.join.ticket: reason for e in new if e.join.launch_id == its_id}
                 meeting.changed.notify()
-                return set(meeting.rivals)
-    return {each.join.ticket for each in new if contested or each.join.ticket in meeting.rivals}
+                return {each.join.ticket for each in new}
+    joins = (each.join for each in new)
+    return {j.ticket for j in joins if j.launch_id in contested or j.ticket in meeting.rivals}
 
 
 def _decode(body: bytes) -> Join:
@@ -589,10 +704,13 @@ def _decode(body: bytes) -> Join:
         raise InputError(f"ranks {list(join.ranks)} on {join.host} are not among 0 to {size - 1}")
     if len(set(join.ranks)) < len(join.ranks):
         raise InputError(f"a process on {join.host} holds a rank twice")
-    if len(join.job + join.group + join.host + join.ticket + join.launch) > MAX_NAME_LENGTH:
+    names = join.job + join.group + join.host + join.ticket + join.launch
+    if max(len(names), len(join.launch_id)) > MAX_NAME_LENGTH:
         raise InputError(f"a launch's names have over {MAX_NAME_LENGTH} characters")
     progress = join.progress
+    numbers: tuple[int, ...]
     numbers = join.incarnation, join.generation, progress.committed, progress.held, join.protocol
+    numbers += (join.ends or 0,)
     first = [rank for ranks in join.first_members for rank in ranks]
     messages = chain(
         *join.messages, *join.doubts, *join.state_messages, [join.state_step], join.unused or ()
@@ -625,9 +743,11 @@ def _is_subgroup(its: Membership, parent: str) -> bool:
 def _other_size(meeting: _Meeting, join: Join) -> str:
     """Among new processes only. One with the size of the name's last launch may be its own."""
     own_size = meeting.record.launch_size if meeting.record else 0
+    if join.generation >= 0 or join.launch_size == own_size:
+        return ""
     new = (each.join for each in meeting.arrivals.values() if each.join.generation < 0)
-    other = next(new, join)
-    if join.generation >= 0 or join.launch_size in (own_size, other.launch_size):
+    other = next((each for each in new if each.launch_id == join.launch_id), join)
+    if join.launch_size == other.launch_size:
         return ""
     return (
         f"{name_ranks(join.ranks)} was launched as one of {join.launch_size} ranks, "

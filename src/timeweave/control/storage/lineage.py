@@ -65,6 +65,7 @@ class Copy(msgspec.Struct, frozen=True):
     has_files: bool = False
     rows: frozenset[tuple[int, int]] = frozenset()  # if it has no lineage: revisions and hashes
     revoked: dict[str, int] = {}  # as noted in its controller's folder, which outlives a restore
+    is_original: bool = False  # see `origin`
 
     @property
     def view(self) -> Position:

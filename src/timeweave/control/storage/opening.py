@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,9 +14,10 @@ from timeweave.control.storage.blobs import Blobs
 from timeweave.control.storage.disk import FILES_FOLDER, exclusive
 from timeweave.control.storage.files import LocalDisk
 from timeweave.control.storage.lineage import LINEAGE_KEY
+from timeweave.control.storage.origin import Origin
 from timeweave.control.storage.replicated.store import open_replica
 from timeweave.control.storage.sqlite_store import SqliteStore
-from timeweave.control.storage.store import FORMAT_KEY, Store, why_unreadable
+from timeweave.control.storage.store import FORMAT_KEY, Store, new_epoch, why_unreadable
 from timeweave.errors import TimeweaveError, Unavailable
 from timeweave.remote.statedir import StateDir
 
@@ -45,7 +46,7 @@ async def open_storage(
         disk = LocalDisk(data / FILES_FOLDER, local.watchdog)
         store: Store = local
         if count == 1:
-            await _begin_alone(local, state.identity)
+            await _begin_alone(local, state.identity, Origin(data, state.path, index))
             blobs = Blobs(store, disk)
         else:
             store, blobs = await open_replica(stack, state, index, data, listen, local, disk)
@@ -54,10 +55,17 @@ async def open_storage(
         yield Storage(store, blobs)
 
 
-async def _begin_alone(store: SqliteStore, cluster: str) -> None:
+async def _begin_alone(store: SqliteStore, cluster: str, origin: Origin) -> None:
     """Each start is an era, so that this disk's backups can be told apart if the cluster grows."""
     if refusal := why_unreadable(store.value(FORMAT_KEY)):
         raise TimeweaveError(refusal)
-    lineage = store.describe().position.continued(cluster)
-    with suppress(Unavailable):  # on a full disk it can still give agents their schedules
-        await store.commit({LINEAGE_KEY: msgspec.msgpack.encode(lineage)})
+    position = store.describe().position
+    epoch = {} if origin.is_original(position) else new_epoch()
+    try:
+        await store.commit(
+            {LINEAGE_KEY: msgspec.msgpack.encode(position.continued(cluster))} | epoch
+        )
+    except Unavailable:  # on a full disk it can still give agents their schedules
+        store.unsaved = epoch
+    else:
+        origin.renew(store.describe().position)

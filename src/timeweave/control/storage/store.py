@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import secrets
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -22,6 +23,7 @@ FORMAT_KEY = "format"
 # can lead and write records back without the fields that it does not know.
 BAR_KEY = "settings/"
 BLOB_PREFIX = "blobs/"
+EPOCH_KEY = "epoch"  # random, and new whenever the store may have lost commits, as in a restore
 LEADER_KEY = "leader"  # the index of a controller, which is named the leader while it is ready
 NOTED_PREFIX = "noted/"  # by cluster: the revocations in all controllers' folders at a recovery
 MAX_COMMIT_BYTES = 1 << 20  # etcd takes 1.5 MiB a request; anything larger belongs in a blob
@@ -59,6 +61,10 @@ def in_commits(
     yield commit
 
 
+def new_epoch() -> dict[str, bytes]:
+    return {EPOCH_KEY: secrets.token_hex(8).encode()}
+
+
 def format_in(stamp: bytes | None) -> int:
     return int(stamp or 1)
 
@@ -82,6 +88,7 @@ class Store(ABC):
         self._forgotten = 0  # changes up to this revision are no longer listed
         self._latest = 0
         self._changed = Signal()
+        self.unsaved: dict[str, bytes] = {}  # what a full disk refused, and no term may lack
 
     @abstractmethod
     async def get(self, key: str) -> Entry | None: ...
@@ -149,7 +156,7 @@ class Store(ABC):
             raise TimeweaveError(refusal)
         marks = {FORMAT_KEY: b"%d" % FORMAT_VERSION, BAR_KEY: b"0", LEADER_KEY: b"%d" % index}
         return await self.commit(
-            {**changes, **marks}, {FORMAT_KEY: stamp.revision if stamp else ABSENT}
+            {**changes, **self.unsaved, **marks}, {FORMAT_KEY: stamp.revision if stamp else ABSENT}
         )
 
     def note_callers(self, heard: int, stranded: int) -> None:  # noqa: B027

@@ -15,6 +15,7 @@ from timeweave.control.lifetimes import Work, race, stop
 from timeweave.control.storage.disk import STALL_S, write_durably
 from timeweave.control.storage.files import Fetcher
 from timeweave.control.storage.lineage import LINEAGE_KEY, Copy, Position
+from timeweave.control.storage.origin import Origin
 from timeweave.control.storage.replicated import admission, recovery
 from timeweave.control.storage.replicated.admission import (
     JOIN_WITHIN_S,
@@ -44,6 +45,7 @@ from timeweave.control.storage.store import (
     FORMAT_KEY,
     FORMAT_VERSION,
     NOTED_PREFIX,
+    new_epoch,
     why_unreadable,
 )
 from timeweave.errors import Unavailable
@@ -77,6 +79,7 @@ class Member:
         self._fetcher, self._state, self._cluster = fetcher, state, state.identity
         self._sponsors = Sponsors(neighbours, mirror)
         self._promise_file = promise_file
+        self._origin = Origin(promise_file.parent, state.path, self.index)
         self._promised = 0
         with contextlib.suppress(OSError, ValueError):  # damaged is no worse than empty
             self._promised = int(promise_file.read_bytes()) % MAX_GENERATION
@@ -153,7 +156,10 @@ class Member:
 
     async def describe(self, _: None) -> Copy:
         revoked = await asyncio.to_thread(self._state.revocations)
-        return msgspec.structs.replace(self._mirror.describe(), revoked=revoked)
+        copy, is_original = self._mirror.describe(), False
+        if not self._mirror.watchdog.stalled:
+            is_original = await asyncio.to_thread(self._origin.is_original, copy.position)
+        return msgspec.structs.replace(copy, revoked=revoked, is_original=is_original)
 
     async def promise(self, order: Order) -> bool:
         self._check_waiting(order)
@@ -229,6 +235,10 @@ class Member:
         with self._mirror.watchdog.timing():
             write_durably(self._promise_file, b"%d" % generation)
 
+    def _renew_origin(self) -> None:
+        with self._mirror.watchdog.timing():
+            self._origin.renew(self._mirror.describe().position)
+
     def _check_waiting(self, order: Order) -> None:
         self._check_life(order)
         if self._phase is not Phase.WAITING:
@@ -271,6 +281,8 @@ class Member:
             raise Unavailable("the copy to found from has changed")
         lineage = order.lineage or records.position.continued(self._cluster)
         values = records.values | {LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
+        if order.is_restore:
+            values |= new_epoch()
         if order.revoked:
             values[NOTED_PREFIX + self._cluster] = msgspec.msgpack.encode(order.revoked)
         url = member_url(self.index, self._etcd_address)
@@ -300,6 +312,7 @@ class Member:
 
     async def _vote(self, generation: Generation) -> None:
         await generation.replace_mirror()
+        await asyncio.to_thread(self._renew_origin)
         self._phase, self.generation = Phase.VOTING, generation
         self._quorum, self.trouble = True, ""
         self.changed.notify()

@@ -95,6 +95,7 @@ class Order(msgspec.Struct, frozen=True):
     source: int | None = None  # the controller whose copy to found from
     position: Position | None = None  # of that copy
     revoked: dict[str, int] = {}  # what any controller has noted
+    is_restore: bool = False  # that copy may lack commits that were acknowledged
 
 
 class Records(msgspec.Struct, frozen=True):

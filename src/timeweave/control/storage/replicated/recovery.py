@@ -55,15 +55,15 @@ async def survey(peers: Sequence[Peer]) -> list[Report]:
 
 
 async def recover(
-    peers: Sequence[Peer], reports: Sequence[Report], cluster: str, skip: int = 0
+    peers: Sequence[Peer], reports: Sequence[Report], cluster: str, lost: int = 0
 ) -> int:
-    """Found a generation among `peers`, whose survey gave `reports`.
+    """Found a generation among `peers`, whose survey gave `reports`, without `lost` others.
 
     Returns the controller whose copy it begins with.
     """
     if not any(report.is_earlier for report in reports):
         in_force(await _copies(peers, reports), cluster)  # so that a refusal uses up no numbers
-    generation = max(report.promised for report in reports) + 1 + skip
+    generation = max(report.promised for report in reports) + 1 + _SKIPPED_GENERATIONS * bool(lost)
     halted = await asyncio.gather(
         *(peer.halt(Order(r.life, generation)) for peer, r in zip(peers, reports, strict=True))
     )
@@ -84,9 +84,10 @@ async def recover(
         able = [peer for peer in peers if copies[peer.index].position == position]
     else:
         lineage = position.continued(cluster)
-        orders = {
-            r.index: Order(r.life, generation, lineage, source, position, noted) for r in final
-        }
+        # Every commit is on a majority of the disks, and so on one of any majority of originals.
+        originals = sum(c.is_original and c.position.leads_to(position) for c in copies.values())
+        terms = lineage, source, position, noted, 2 * originals <= len(peers) + lost
+        orders = {r.index: Order(r.life, generation, *terms) for r in final}
         answers = await asyncio.gather(*(_promise(peer, orders[peer.index]) for peer in peers))
         able = [peer for peer, has_room in zip(peers, answers, strict=True) if has_room]
         if 2 * len(able) <= len(peers):
@@ -158,7 +159,7 @@ async def recover_without(state: StateDir, lost: Collection[int], timeout_s: flo
             raise InputError(
                 "every remaining disk is empty. To start afresh, run all the controllers"
             )
-        source = await recover(peers, reports, state.identity, _SKIPPED_GENERATIONS)
+        source = await recover(peers, reports, state.identity, len(everyone) - len(peers))
         deadline_s = time.monotonic() + timeout_s
         while not all(report.ready or report.serving for report in await survey(peers)):
             if time.monotonic() > deadline_s:

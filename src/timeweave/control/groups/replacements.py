@@ -1,0 +1,37 @@
+"""Which waiting processes a running launch is told of, so that it reforms to admit them. No I/O."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+from timeweave.control.groups.generations import Record, ranks_of
+from timeweave.remote.rendezvous import Join
+
+# A reform stops the job, so one whose host is still cut off is not offered again at once.
+FIRST_REST_S, LONGEST_REST_S = 5.0, 60.0
+
+
+class Replacements:
+    def __init__(self) -> None:
+        self.offered: list[Join] = []
+        self._rests: dict[str, tuple[float, float]] = {}  # by process: its end, and its length
+
+    def offer(self, record: Record, joins: Iterable[Join], now_s: float) -> None:
+        """Those of these that ask for places which are free."""
+        taken = ranks_of(record.membership.members)
+        self.offered = [
+            join
+            for join in joins
+            if record.may_admit(join) and taken.isdisjoint(join.ranks)
+            if join.process not in self._rests or now_s > self._rests[join.process][0]
+        ]
+
+    def ranks_for(self, member: Join) -> tuple[int, ...]:
+        return tuple(sorted(ranks_of(j for j in self.offered if j.protocol == member.protocol)))
+
+    def note_reform(self, formed: Record, joins: Iterable[Join], now_s: float) -> None:
+        for join in joins:
+            _, rest_s = self._rests.pop(join.process, (0.0, 0.0))
+            if join.ticket not in formed.tickets and formed.may_admit(join):
+                rest_s = min(max(2 * rest_s, FIRST_REST_S), LONGEST_REST_S)
+                self._rests[join.process] = now_s + rest_s, rest_s

@@ -1,0 +1,69 @@
+"""Keeps a launch from going on twice after the controllers were restored from a backup.
+
+A restored record may lack later generations, whose ranks may be silent now. So each restore begins
+a new *epoch* of the store, and a launch's record is *current* only if it bears that epoch:
+
+1. A launch that starts in this epoch is current.
+2. So is one whose every rank is seen, by its agent, still to be in the recorded generation, if none
+   of them is in a generation of a subgroup that the store lacks.
+3. Until then its groups reform only with every member, and not under `run`: a member that missed
+   its last admission cannot know whether replacements have gone on without it.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from timeweave.control.groups.archive import Archive
+from timeweave.control.groups.generations import Record, Wait, ranks_of
+from timeweave.control.groups.presence import Sightings
+from timeweave.protocol.liveness.processes import parent_generation
+from timeweave.remote.rendezvous import Join, name_ranks
+
+
+def is_current(record: Record, whole: Record | None, epoch: str) -> bool:
+    """`whole` is the record of its launch. Ranks that it has lost may be in older subgroups."""
+    if whole is None:
+        return not epoch
+    made_in = parent_generation(record.membership)
+    return whole.epoch == epoch and (made_in is None or made_in >= whole.current_since)
+
+
+def in_epoch(record: Record, epoch: str) -> Record:
+    if record.epoch == epoch:
+        return record
+    generation = record.membership.generation - record.resumptions
+    return replace(record, epoch=epoch, current_since=generation)
+
+
+def objection(record: Record, joins: Sequence[Join]) -> Wait | None:
+    """Rule 3, for the next generation of a record that is not current."""
+    members = [join for join in joins if record.has_member(join)]
+    absent = ranks_of(record.membership.members) - ranks_of(members)
+    if not absent and all(join.resuming or not join.admit for join in members):
+        return None
+    who = name_ranks(absent) if absent else "replacements"
+    return Wait(
+        f"the controllers were restored from a backup, and {who} may have gone on since it was "
+        "made: start a new launch"
+    )
+
+
+async def is_confirmed(whole: Record, sightings: Sightings, archive: Archive) -> bool:
+    """Rule 2."""
+    its, latest = whole.membership, {}
+    for member in its.members:
+        holdings = sightings.holdings(member.host, its.group) or ()
+        held = {r for each in holdings if each.generation == its.generation for r in each.ranks}
+        if not held.issuperset(member.ranks):
+            return False
+        for each in sightings.holdings_below(member.host, its.group):
+            if each.generation > latest.get(each.group, 0):
+                latest[each.group] = each.generation
+    for group, generation in latest.items():
+        record, _ = await archive.read(group)
+        if record is None or record.membership.generation < generation:
+            return False
+    return bool(its.members)
