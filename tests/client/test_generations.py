@@ -22,7 +22,7 @@ _tickets = itertools.count()
 
 def join(host, generation=-1, *, hosts=4, incarnation=1, ranks=None, **fields):
     ranks = ranks or (2 * host, 2 * host + 1)
-    ticket = str(next(_tickets))
+    ticket, fields = str(next(_tickets)), {"launch_id": "id"} | fields
     return Join("job", "g", ticket, f"h{host}", incarnation, ranks, 2 * hosts, generation, **fields)
 
 
@@ -101,8 +101,8 @@ def test_ranks_with_other_state_enter_only_where_all_expect_it(
 ):
     record = formed(launched(5), [join(host, 0, hosts=5) for host in (0, 1, 2)], quiet_s=LONG_S)
     straggler = join(3, 0, hosts=5, progress=Progress(99, 99), admit=straggler_asks)
-    outsiders = [straggler, join(4, hosts=5, incarnation=2)]
-    assert "reform(admit=True)" in waiting(record, outsiders, (), LONG_S, LONG_S)
+    outsiders = [straggler, join(4, hosts=5, incarnation=2, admit=True)]
+    assert "timeweave.run" in waiting(record, outsiders, (), LONG_S, LONG_S)
     members = [
         join(host, 1, hosts=5, progress=Progress(7, 7), admit=admits == "1")
         for host, admits in enumerate(members_admit)
@@ -110,7 +110,7 @@ def test_ranks_with_other_state_enter_only_where_all_expect_it(
     record = formed(record, outsiders + members)
     assert hosts_of(record) == [0, 1, 2, *(rank // 2 for rank in newcomers[::2])]
     assert (record.membership.committed_step, record.settled) == (7, {0: -1, 1: 7})
-    assert record.newcomers == newcomers
+    assert record.entered == dict.fromkeys(newcomers, 2)
 
 
 def test_restarted_ranks_make_up_no_quorum_unasked():
@@ -124,10 +124,11 @@ def test_step_numbers_never_go_back_when_every_member_is_lost(straggler):
     steps = [record.membership.committed_step]
     for _ in range(3):
         last = join(3, 0, admit=True) if straggler else join(3)
-        record = formed(record, [join(0), join(1), join(2), last])
+        record = formed(record, [*(join(host, admit=straggler) for host in range(3)), last])
         steps.append(record.membership.committed_step)
     assert steps == [9, 10**12 - 1, 2 * 10**12 - 1, 3 * 10**12 - 1]
-    assert (record.newcomers, record.settled) == (tuple(range(8)), {0: 9})
+    assert (record.entered, record.settled) == (dict.fromkeys(range(8), 4), {0: 9})
+    assert record.first_generation == (0 if straggler else 4)
 
 
 def test_a_name_is_launched_again_only_once_its_last_launch_has_ended():
@@ -148,10 +149,10 @@ def test_a_group_resumes_only_whole_and_admits_nobody():
     restarted = join(3, admit=True)
     assert "ranks 6-7 did not" in waiting(launched(), [*arrivals[:3], restarted], (), LONG_S)
     record = formed(launched(), [*arrivals, restarted])
-    assert (record.membership.committed_step, record.resumptions, record.newcomers) == (5, 1, ())
+    assert (record.membership.committed_step, record.resumptions, record.entered) == (5, 1, {})
     # One gave up just as this was decided, so it reforms from the generation before.
     record = formed(record, [join(0, 0), *(join(host, 1) for host in (1, 2, 3))])
-    assert (hosts_of(record), record.newcomers, record.resumptions) == ([0, 1, 2, 3], (), 1)
+    assert (hosts_of(record), record.entered, record.resumptions) == ([0, 1, 2, 3], {}, 1)
     assert record.membership.committed_step == 5
 
 
@@ -265,7 +266,7 @@ def test_half_of_a_group_counts_only_a_commit_that_one_of_them_saw(survivors):
 
 def test_a_minority_that_cannot_know_goes_on_only_by_discarding_the_step():
     assert counted_by_minority([Progress(4, 5)], discard=True) == 4
-    restarted = [join(host, incarnation=2) for host in range(3)]
+    restarted = [join(host, incarnation=2, admit=True) for host in range(3)]
     arrivals = [*restarted, join(3, 0, progress=Progress(4, 5), admit=True)]
     assert "nobody can know whether step 5 counts" in waiting(launched(), arrivals, quiet_s=LONG_S)
 

@@ -96,10 +96,11 @@ def test_one_name_is_one_running_launch_whose_steps_never_go_back(bed, hosts, mo
     with first.groups() as groups:
         monkeypatch.setattr("timeweave.client.group._open_groups", set())  # as in a new process
         run_checked(groups, "all-gather", 0)
+        first_id = groups[0].launch_id
         for error in everywhere(second.connect, second.processes):
             assert isinstance(error, CollectiveError) and "still be running" in str(error)
         last = run_checked(groups, "all-gather", 1)
     second.settings = first.settings
     with second.groups() as groups:
-        assert (groups[0].generation, groups[0].newcomers) == (1, (0, 1))
+        assert groups[0].generation == 1 and groups[0].launch_id != first_id
         assert succeed(lambda group: group.barrier(), groups)[0].step > last.step

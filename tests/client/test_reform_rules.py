@@ -1,4 +1,4 @@
-"""Quorums, newcomers, verdicts and names, as pure functions and on a real store."""
+"""Quorums, outsiders, verdicts and names, as pure functions and on a real store."""
 
 import asyncio
 import contextlib
@@ -7,7 +7,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
 
 from tests.client.scripted import ScriptedAgent
@@ -17,7 +16,6 @@ from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import ipc
 from timeweave.client.environment import identify
 from timeweave.client.errors_met import ErrorsMet, Way
-from timeweave.client.newcomer import Newcomer
 from timeweave.control.groups import archive
 from timeweave.control.groups.generations import REMEMBERED_GENERATIONS
 from timeweave.control.groups.rendezvous import Rendezvous
@@ -52,25 +50,6 @@ def test_a_healthy_host_that_missed_such_a_verdict_stays():
 def test_the_quorum_is_counted_after_hosts_are_left_out(min_size, kept):
     thirds = ["3456"] * 3 + ["0"] * 2 + ["01"] * 2
     assert hosts_of(formed(launched(7), blaming(thirds, min_size=min_size))) == [*range(kept)]
-
-
-@pytest.mark.parametrize(("committed", "newcomers"), [(4, (2, 3)), (5, ())])
-def test_a_newcomer_is_judged_by_the_step_that_the_reform_counts(committed, newcomers):
-    arrivals = [
-        join(0, 0, hosts=2, progress=Progress(committed, 5)),
-        join(1, 0, hosts=2, progress=Progress(4, 5), state_step=5),
-    ]
-    assert formed(launched(2), arrivals).newcomers == newcomers
-
-
-@pytest.mark.parametrize(("seen", "newcomers"), [(2, (2, 3)), (3, ())])
-def test_a_newcomer_is_judged_by_the_message_that_the_reform_counts(seen, newcomers):
-    doubts = (Message(0, 0, 2, 3),)
-    arrivals = [
-        join(0, 0, hosts=2, messages=(Message(0, 0, 2, seen),)),
-        join(1, 0, hosts=2, doubts=doubts, state_messages=doubts),
-    ]
-    assert formed(launched(2), arrivals).newcomers == newcomers
 
 
 @pytest.mark.parametrize(
@@ -116,7 +95,7 @@ def test_a_process_of_an_earlier_launch_is_no_member_and_is_not_admitted():
 
 def test_one_hosts_needless_replacement_keeps_no_other_out():
     members = [join(host, 0, hosts=5, admit=True) for host in range(4)]
-    new = [join(7, hosts=5, ranks=(0, 1)), join(8, hosts=5, ranks=(8, 9))]
+    new = [join(7, hosts=5, ranks=(0, 1), admit=True), join(8, hosts=5, ranks=(8, 9), admit=True)]
     assert hosts_of(formed(launched(5), members + new, quiet_s=LONG_S)) == [0, 1, 2, 3, 8]
 
 
@@ -138,7 +117,7 @@ def test_a_name_whose_record_has_gone_is_still_known_in_a_later_term(monkeypatch
         return first, await launch(Rendezvous(store), "nightly", "f")
 
     first, again = asyncio.run(scenario())
-    assert (again.newcomers, again.membership.committed_step) == ((0,), 10**12 - 1)
+    assert (again.is_first, again.membership.committed_step) == (True, 10**12 - 1)
     assert again.membership.launch != first.membership.launch
 
 
@@ -265,50 +244,6 @@ def test_one_connection_that_has_found_the_leader_spares_its_siblings_the_wait(
     assert asked == [0, 1, 1]
 
 
-@pytest.mark.parametrize(
-    ("returned", "raised", "state_step"),
-    [
-        ("all_gather", "broadcast", None),
-        ("all_gather broadcast", "broadcast", None),
-        ("", "all_gather", None),
-        ("broadcast", "all_gather", 1),
-        ("all_gather broadcast", "barrier", -1),
-    ],
-)
-def test_a_call_that_raised_may_have_cut_the_sharing_short(agent, returned, raised, state_step):
-    group = agent.group
-    group._newcomers["g"] = Newcomer()
-    calls = {
-        "all_gather": lambda: group.start.all_gather(np.zeros(2), np.ones(1)),
-        "broadcast": lambda: group.start.broadcast(np.zeros(1), root=1),
-        "barrier": group.start.barrier,
-    }
-    for name in returned.split():
-        pending = calls[name]()
-        agent.commit()
-        pending.wait()
-    pending = calls[raised]()
-    agent.hold()
-    agent.send(ipc.Failed("a fault", certain=False))
-    with pytest.raises(OutcomeUnknown):
-        pending.wait()
-    request, _ = reform(agent, agent.step)
-    assert (None if request.lacks_state else request.state_step) == state_step
-
-
-def test_half_of_a_call_does_not_end_a_newcomers_standing(agent):
-    agent.group._newcomers["g"] = Newcomer()
-    state = np.zeros(1 << 20)
-    pending = agent.group.start.all_reduce(state, state, "max")
-    agent.commit()
-    agent.receive()
-    agent.send(ipc.Failed("a fault"))
-    with pytest.raises(CollectiveError):
-        pending.wait()
-    request, outcome = reform(agent, settled_step=0)
-    assert (request.progress.committed, request.lacks_state, outcome.counted) == (0, True, False)
-
-
 @pytest.mark.parametrize("take_seat", [lambda g: g.subgroup([0, 1]), lambda g: g.reform()])
 def test_a_forked_child_takes_no_seat(agent, take_seat, monkeypatch):
     with monkeypatch.context() as patch, pytest.raises(CollectiveError, match="forked"):
@@ -324,4 +259,5 @@ def test_a_rank_that_enters_a_new_launch_is_told_the_verdict_that_it_is_owed(see
     record = formed(launched(), others, quiet_s=LONG_S)
     own = (doubt._replace(number=5 - seen),)
     left_out = join(3, 0, admit=True, doubts=(doubt,), messages=own)
-    assert formed(record, [*map(join, range(3)), left_out]).counted == (doubt,) * (seen == 3)
+    new = [join(host, admit=True) for host in range(3)]
+    assert formed(record, [*new, left_out]).counted == (doubt,) * (seen == 3)

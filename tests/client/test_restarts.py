@@ -48,7 +48,7 @@ def test_a_subgroup_works_whichever_of_its_ranks_made_it_before_the_restart(bed,
         run_checked(subgroups, "all-to-all", 2)
         assert groups[0].generation == 0
         outcomes = succeed(lambda group: group.reform(), groups)
-        assert {(each.generation, each.newcomers) for each in outcomes} == {(1, ())}
+        assert {(each.generation, each.members) for each in outcomes} == {(1, (0, 1, 2))}
 
 
 def test_a_restart_outlasts_a_pause_of_the_root(bed):

@@ -41,6 +41,7 @@ COMMANDS = {
     "job": ("jobs", "Submit, reshape or remove a job."),
     "schedule": ("schedules", "List, fetch, publish, roll back or collect schedules."),
     "status": ("cluster", "Show hosts, links, late ranks, jobs, versions and the planning queue."),
+    "launches": ("launches", "List launches, with the ids that replacements must show."),
     "why": ("trace", "Say why a step was slow, naming the rank, host or link."),
     "trace": ("trace", "Write a Perfetto trace of a recent step."),
 }

@@ -15,12 +15,12 @@ def together(*plantings):
 
 
 def outsiders_oust_members(monkeypatch):
-    def admissible(record, members, outsiders, alive):
-        present = generations._ranks(members)
+    def admissible(record, members, outsiders):
+        present = generations.ranks_of(members)
         return generations._latest(j for j in outsiders if present.isdisjoint(j.ranks))
 
     def reform(record, members, outsiders, alive, quiet_s, *rest, real=generations._reform):
-        whole = generations._ranks(members + outsiders) >= generations._ranks(
+        whole = generations.ranks_of(members + outsiders) >= generations.ranks_of(
             record.membership.members
         )
         return real(record, members, outsiders, alive, inf if whole else quiet_s, *rest)
@@ -33,4 +33,5 @@ def nothing(*_, **__):
     return None
 
 
-no_holdings = planting(Sightings, "note_holdings", nothing)
+every_host_has_spoken = planting(Sightings, "heard_s", lambda *_: inf)
+no_holdings = together(planting(Sightings, "note_holdings", nothing), every_host_has_spoken)

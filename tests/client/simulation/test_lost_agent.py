@@ -280,7 +280,6 @@ def test_a_routine_reform_outlasts_a_pause_of_a_host(paused_s):
     assert reform_beside_a_frozen_host(paused_s) == (0, 1, 2, 3)
 
 
-@pytest.mark.xfail(strict=True, reason="no heartbeat has yet listed the new generation")
 def test_it_does_so_just_after_the_group_has_formed_too():
     assert reform_beside_a_frozen_host(8, at_s=1) == (0, 1, 2, 3)
 

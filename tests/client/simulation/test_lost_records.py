@@ -4,38 +4,99 @@ import pytest
 
 from tests.client.simulation.programs import staged
 from timeweave import CollectiveError
+from timeweave.control.storage.store import EPOCH_KEY, Entry, new_epoch
+
+
+def restore(cluster, backup):
+    """As a controller does that finds its data folder to be a copy."""
+    cluster.kill_leader()
+    cluster.entries.clear()
+    cluster.entries.update(backup | {EPOCH_KEY: Entry(EPOCH_KEY, new_epoch()[EPOCH_KEY], 1)})
+
+
+def freeze(stage, programs, ranks):
+    for rank in ranks:
+        for each in programs[rank], stage.cluster.agents[f"h{rank}"]:
+            each.freeze()
+            stage.cluster.world.after(60, each.thaw)
+
+
+@pytest.mark.parametrize("admit", [False, True], ids=["plain", "admitting"])
+@pytest.mark.parametrize("is_heard", [True, False], ids=["heard", "unheard"])
+def test_ranks_that_were_left_out_do_not_go_on_alone_after_a_restore(is_heard, admit):
+    assert restore_and_reform(is_heard, admit) == [[(0, 1)]] * 2 + [[]] * 2
 
 
 @pytest.mark.parametrize("is_heard", [True, False], ids=["heard", "unheard"])
-def test_two_generations_with_one_number_are_never_merged(is_heard):
-    assert restore_and_reform(is_heard) == [[(0, 1)]] * 2 + [[] if is_heard else [(2, 3)]] * 2
+def test_nor_do_those_of_a_subgroup_that_had_no_record(is_heard):
+    assert restore_and_reform(is_heard, in_subgroup=True) == [[(0, 1)]] * 2 + [[]] * 2
 
 
-def restore_and_reform(is_heard):
+def restore_and_reform(is_heard, admit=False, in_subgroup=False):
     """Ranks 0 and 1 go on while the others are frozen, and those wake after the restore."""
 
     def work(group):
+        group = group.subgroup(range(4)) if in_subgroup else group
+        group.barrier()
         stage.sleep(5)
         group.arrival_timeout_s, seen = 10, []
-        with pytest.raises(CollectiveError, match="no record of this group"):
-            seen.append(group.reform().members)
+        with pytest.raises(CollectiveError, match=r"no record of this group|restored from a back"):
+            seen.append(group._reform(admit=admit).members)
             stage.sleep(due_s - stage.kernel.now())
-            group.reform(admit=True)
+            group._reform(admit=admit)
         return seen
 
     with staged(4) as stage:
         cluster, due_s = stage.cluster, stage.kernel.now() + 150
-        programs = stage.launch(work, range(4))
-        hosts = [(each, cluster.agents[f"h{i}"]) for i, each in enumerate(programs)]
+        programs = stage.launch(work, range(4), admit=admit)
         stage.kernel.run(2)
         backup = dict(cluster.entries)
-        for each in *hosts[2], *hosts[3]:
-            each.freeze()
-            cluster.world.after(60, each.thaw)
+        freeze(stage, programs, (2, 3))
         stage.kernel.run(50)
-        cluster.kill_leader()
-        cluster.entries.update(backup)
-        for each in () if is_heard else (*hosts[0], *hosts[1]):
-            each.freeze()
-            cluster.world.after(60, each.thaw)
+        restore(cluster, backup)
+        freeze(stage, programs, () if is_heard else (0, 1))
         return stage.results(programs)
+
+
+def survivors_of(disturb, lost_after_s, in_subgroup=False):
+    """Half of the hosts are lost for good, so long after `disturb(cluster)`."""
+
+    def work(group):
+        group = group.subgroup(range(4)) if in_subgroup else group
+        group.barrier()
+        stage.sleep(5 + lost_after_s)
+        return group.reform().members
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4))
+        stage.kernel.run(4)
+        disturb(stage.cluster)
+        stage.kernel.run(lost_after_s)
+        for rank in 2, 3:
+            stage.kill(rank, programs[rank])
+        stage.cluster.kill_leader() if lost_after_s else None
+        return stage.results(programs[:2])
+
+
+@pytest.mark.parametrize("in_subgroup", [False, True], ids=["launch", "subgroup"])
+def test_a_launch_that_a_restore_has_not_touched_may_still_lose_half(in_subgroup):
+    def disturb(cluster):
+        restore(cluster, dict(cluster.entries))
+
+    assert survivors_of(disturb, 8, in_subgroup) == [(0, 1)] * 2
+
+
+def test_with_the_store_intact_half_go_on_under_a_leader_that_never_heard_the_rest():
+    assert survivors_of(lambda cluster: cluster.kill_leader(), 0) == [(0, 1)] * 2
+
+
+def test_all_members_may_reform_at_once_after_a_restore():
+    def work(group):
+        stage.sleep(5)
+        return group.reform().members
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4))
+        stage.kernel.run(4.9)
+        restore(stage.cluster, dict(stage.cluster.entries))
+        assert stage.results(programs, within_s=5) == [(0, 1, 2, 3)] * 4

@@ -7,7 +7,7 @@ import weakref
 import numpy as np
 import pytest
 
-from tests.client.simulation import test_lost_records, test_sharing
+from tests.client.simulation import test_sharing
 from tests.client.simulation.programs import Program, staged
 from tests.simulation.job import Violation, require
 from timeweave import CollectiveError
@@ -53,20 +53,6 @@ def test_a_rank_stays_a_newcomer_between_two_parts_of_the_state():
         require(stage.results(programs) == [(2,)] * 3, "it has half of the state")
 
 
-@still_open("it sends all that a replacement would")
-def test_the_first_rank_of_a_second_launch_is_not_taken_for_a_replacement():
-    def work(group):
-        stage.sleep(5)
-        return group.reform(admit=True).members
-
-    with staged(6) as stage:
-        first = stage.launch(work, range(3))
-        stage.kernel.run(1)
-        stage.kill(2, first[2])
-        Program(stage.cluster, lambda _: None, 2, 3, 5, 60, admit=True, launch_id="id 1")
-        require(stage.results(first[:2]) == [(0, 1)] * 2, "it was admitted")
-
-
 @still_open("no call follows that could fail, so there is only a warning")
 def test_a_late_read_of_counted_is_mended_though_it_is_the_last_step():
     def go_on(group, state, total, outcome):
@@ -78,12 +64,6 @@ def test_a_late_read_of_counted_is_mended_though_it_is_the_last_step():
 
     with staged(test_sharing.SIZE) as stage:
         require(len(set(test_sharing.run(stage, (1,), go_on))) == 1, "the ranks' states differ")
-
-
-@still_open("the restored record is all that anyone who answers knows")
-def test_ranks_that_were_left_out_do_not_go_on_alone_after_a_restore():
-    went_on = test_lost_records.restore_and_reform(is_heard=False)[2]
-    require(not went_on, "a second generation 1 was formed")
 
 
 @still_open("nothing makes the other end of that route, so it needs a controller until it is used")

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from tests.client.simulation.planting import (
+    every_host_has_spoken,
     no_holdings,
     nothing,
     outsiders_oust_members,
@@ -737,7 +738,7 @@ BUGS = {
         presence.Reporter, "holdings", heirs_hold_the_name
     ),
     a_rank_is_slow_to_hear_of_a_reform: no_holdings,
-    and_a_new_leader_is_slow_to_hear_of_it: planting(attendance, "HOLDING_LIFE_S", 0),
+    and_a_new_leader_is_slow_to_hear_of_it: every_host_has_spoken,
     the_smaller_side_comes_first: no_holdings,
     a_rank_has_yet_to_make_a_subgroup_that_reforms: no_holdings,
     a_rank_has_closed_a_subgroup_that_reforms: planting(

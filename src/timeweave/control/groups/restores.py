@@ -53,7 +53,8 @@ def objection(record: Record, joins: Sequence[Join]) -> Wait | None:
 
 async def is_confirmed(whole: Record, sightings: Sightings, archive: Archive) -> bool:
     """Rule 2."""
-    its, latest = whole.membership, {}
+    its = whole.membership
+    latest: dict[str, int] = {}  # by subgroup, if it has reformed
     for member in its.members:
         holdings = sightings.holdings(member.host, its.group) or ()
         held = {r for each in holdings if each.generation == its.generation for r in each.ranks}
