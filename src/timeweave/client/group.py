@@ -168,6 +168,7 @@ class Group:
     members: tuple[int, ...]  # the launch id of each rank
     hosts: tuple[str, ...]  # the host of each rank
     generation: int
+    launch_id: str  # what a replacement must show to join this launch
     newcomers: tuple[int, ...]  # the launch ids of those that may lack the others' state
     start: Calls  # the same collectives, returning at once
     awaited: Calls  # a little faster, for a caller that waits straight away
@@ -188,6 +189,7 @@ class Group:
         self._unread: deque[Unread] = kin._unread if kin else deque(maxlen=MAX_UNREAD)
         self._descendants: Descendants = kin._descendants if kin else Descendants()
         self._asker = 0  # the thread that reforms
+        self.launch_id = parent.launch_id if parent else admission[1].launch_id
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
         self._orphans: list[Pairs] = []  # the messages of closed subgroups that it asks about

@@ -438,6 +438,7 @@ BUGS = {
     a_host_reboots_twice_before_it_is_admitted: together(
         planting(rendezvous._Meeting, "_forget_rivals", nothing),
         planting(attendance, "PAUSE_S", 0),
+        planting(Sightings, "heard_s", lambda *_: inf),
         planting(attendance.Attendance, "_holders", lambda *_: ()),
         outsiders_oust_members,
     ),
