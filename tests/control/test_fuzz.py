@@ -42,6 +42,7 @@ def valid_bodies(service, version):
     return {
         "/v1/agents": [agent],
         "/v1/agents/heartbeat": [telemetry.Heartbeat(agent, counters, 5.0)],
+        "/v1/groups/members": [[membership]],
         "/v1/traces/{id}": [telemetry.TraceUpload("r0s0", [trace])],
         rendezvous.PATH: [rendezvous.Join("job", "group", "ticket", "r0s0", 1, (0,), 1)],
         "/v1/groups/sync": [report],

@@ -33,7 +33,7 @@ def waiting(rank, membership, waited_s=9.0, planned_s=None, held=False):
 
 
 def said(*calls):
-    return [describe_wait(wait).partition(" s for ")[2] for wait in find_waits(calls, {})]
+    return [describe_wait(wait).partition(" s for ")[2] for wait in find_waits(calls)]
 
 
 def test_ranks_that_wait_elsewhere_are_not_blamed():
@@ -51,6 +51,19 @@ def test_a_step_that_all_have_called_waits_for_its_schedule_or_data_once_it_is_o
     assert said(waiting(0, pair), waiting(1, pair)) == ["a schedule"]
     assert said(waiting(0, pair, 9, 1, held=True), waiting(1, pair, 9, 1)) == ["data to reach h1"]
     assert said(waiting(0, pair, 9, 8), waiting(1, pair, 9, 8)) == []
+
+
+def test_one_host_at_a_time_is_asked_for_the_members_of_a_group_that_no_root_has_reported():
+    whole, telemetry = group(0, 1, 2), gathered.Telemetry()
+    bare, asked = replace(whole, members=()), []
+    for host, call in waiting(0, bare), waiting(1, bare):
+        agent = Registration(host, 1, "127.0.0.1", 1)
+        telemetry.hear(Heartbeat(agent, Counters(), open_calls=[call]))
+        asked.append(telemetry.memberships.ask([call], {}))
+    assert asked == [[bare], []] and telemetry.waits({}) == []
+    telemetry.memberships.take([whole, unasked := group(5, 6)])
+    assert [(wait.ranks, wait.hosts) for wait in telemetry.waits({})] == [([2], ["h2"])]
+    assert not telemetry.memberships.whole(replace(unasked, members=()), {}).members
 
 
 def test_only_steps_that_ended_before_a_call_and_since_the_last_excuse_it():

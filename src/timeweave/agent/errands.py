@@ -21,7 +21,7 @@ from timeweave.model.membership import Membership
 from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.node import Node
 from timeweave.protocol.slices import Slice
-from timeweave.protocol.telemetry.open_calls import open_calls
+from timeweave.protocol.telemetry.open_calls import open_calls, with_members
 from timeweave.pump.pump import Lane
 from timeweave.remote.addressing import check_neighbour_table
 from timeweave.remote.admin import DEFAULT_JOB
@@ -298,6 +298,8 @@ class Errands:
                     self.on_revocations(revocations)
                 if answer.survey:
                     self._survey()
+                if answer.unknown:
+                    self._keep_running("members", partial(self._tell_members, answer.unknown))
                 for request in answer.traces:
                     self._keep_running(request.id, partial(self._upload_trace, request))
 
@@ -309,6 +311,11 @@ class Errands:
             await asyncio.sleep(STALL_S)
             if (late_s := now() - due_s) > STALL_S / 2:
                 counters.stalls = [*counters.stalls[1 - MAX_STALLS :], Stall(now(), late_s)]
+
+    async def _tell_members(self, unknown: list[Membership]) -> None:
+        with contextlib.suppress(TimeweaveError):  # then another host is asked
+            memberships = with_members(self.node.groups.values(), unknown)
+            await self._call("POST", "/v1/groups/members", memberships)
 
     async def _upload_trace(self, request: TraceRequest) -> None:
         site = self.node.site

@@ -77,7 +77,7 @@ class SlowStep(msgspec.Struct):
 class OpenCall(msgspec.Struct):
     """A step in which some of a host's ranks have been waiting."""
 
-    membership: Membership  # less its members, if the controllers have planned for them
+    membership: Membership  # less its members, which from all hosts would be their number squared
     step: int
     call: str  # empty until all of the host's ranks have called
     waited_s: float
@@ -149,6 +149,7 @@ class HeartbeatAnswer(msgspec.Struct):
     cluster_revision: int = 0
     revoked: tuple[str, dict[str, int]] | None = None  # a new tag, and its revocations
     file: str = ""  # as the cluster's
+    unknown: list[Membership] = []  # of its open calls: POST these whole to /v1/groups/members
 
 
 class HostStep(msgspec.Struct):

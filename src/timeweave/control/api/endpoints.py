@@ -20,6 +20,7 @@ from timeweave.control.state.changes import Change
 from timeweave.errors import InputError
 from timeweave.model.documents import require
 from timeweave.model.limits import MAX_TEXT_BYTES
+from timeweave.model.membership import Membership
 from timeweave.model.topology_file import decode_topology
 from timeweave.remote import admin, messages, rendezvous, survey, telemetry
 from timeweave.remote.changes import TICKET_PATH
@@ -129,10 +130,17 @@ async def hear_agent(leader: Leader, request: web.Request) -> object:
     settings = leader.cluster.settings
     answer = telemetry.HeartbeatAnswer(traces, leader.surveys.running, settings.revision)
     answer.file = leader.cluster.file
+    answer.unknown = leader.telemetry.memberships.ask(heartbeat.open_calls, leader.catalog.groups)
     if (revocations := leader.revocations).names and heartbeat.revoked != revocations.tag:
         answer.revoked = revocations.tag, revocations.names
         await leader.catalog.settle()
     return answer
+
+
+@endpoint("POST", "/v1/groups/members", settles=False)
+async def learn_members(leader: Leader, request: web.Request) -> object:
+    leader.telemetry.memberships.take(await _body(request, list[Membership]))
+    return {}
 
 
 @endpoint("GET", "/v1/surveys/ground")

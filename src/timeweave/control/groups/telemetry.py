@@ -7,10 +7,13 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import cache, partial
+
+from msgspec.structs import replace
 
 from timeweave.control.groups.slowness import Slowness
 from timeweave.control.groups.totals import Totals
-from timeweave.control.groups.waits import find_waits
+from timeweave.control.groups.waits import Memberships, find_waits
 from timeweave.control.state.records import Group
 from timeweave.control.waking import Signal
 from timeweave.remote.admin import LateRank
@@ -50,6 +53,7 @@ class Telemetry:
         self._latest: dict[str, Heartbeat] = {}
         self._heard_s: dict[str, float] = {}
         self.slowness, self.totals = Slowness(), Totals()
+        self.memberships = Memberships()
         self._gatherings: dict[str, Gathering] = {}
 
     def hear(self, heartbeat: Heartbeat) -> list[TraceRequest]:
@@ -72,8 +76,13 @@ class Telemetry:
         return dict(found)
 
     def waits(self, groups: Mapping[str, Group], job: str = "") -> list[Wait]:
-        calls = ((beat.agent.host, call) for beat, _ in self._current() for call in beat.open_calls)
-        return find_waits((it for it in calls if job in ("", it[1].membership.job)), groups)
+        whole = cache(partial(self.memberships.whole, groups=groups))
+        return find_waits(
+            (beat.agent.host, replace(call, membership=whole(call.membership)))
+            for beat, _ in self._current()
+            for call in beat.open_calls
+            if job in ("", call.membership.job)
+        )
 
     def late_ranks(self) -> list[LateRank]:
         """Those of running groups first, and the latest first. A rank stands once."""

@@ -5,27 +5,63 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
+from cachetools import TTLCache
 from msgspec.structs import replace
 
 from timeweave.control.state.records import Group
+from timeweave.model.membership import Membership
 from timeweave.remote.messages import GroupReport
 from timeweave.remote.rendezvous import launch_name
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S, OpenCall, Wait, name_members
 
 # By then every host that has called has said so, and the step has taken twice its planned time.
 STUCK_S, STUCK_STEPS = HEARTBEAT_EVERY_S + 1, 2
+KEPT_S = 3600.0  # the members that a host has told; a call that waits for longer asks again
+MAX_RANKS, MAX_ASKED = 1 << 20, 1 << 14  # in all of those; and the groups being asked for
 
 Reports = Mapping[str, OpenCall]  # of one step, by host
 
 
-def find_waits(calls: Iterable[tuple[str, OpenCall]], groups: Mapping[str, Group]) -> list[Wait]:
+class Memberships:
+    """Heartbeats list no members. A group's come from its root's report, or else from one host.
+
+    A root reports once the group needs a schedule, which for a large one is when all have called.
+    """
+
+    def __init__(self) -> None:
+        # By the same membership with no members.
+        self._told: TTLCache[Membership, Membership] = TTLCache(MAX_RANKS, KEPT_S, getsizeof=_size)
+        self._asked: TTLCache[Membership, None] = TTLCache(MAX_ASKED, HEARTBEAT_EVERY_S)
+
+    def whole(self, bare: Membership, groups: Mapping[str, Group]) -> Membership:
+        """`bare` itself, if its members are not known."""
+        known = groups.get(GroupReport(bare, [], []).name)
+        return known.membership if known else self._told.get(bare, bare)
+
+    def ask(self, calls: Iterable[OpenCall], groups: Mapping[str, Group]) -> list[Membership]:
+        """Those that this host is to send. Another host is asked if it does not."""
+        unasked = (call.membership for call in calls if call.membership not in self._asked)
+        unknown = [bare for bare in unasked if not self.whole(bare, groups).members]
+        self._asked.update(dict.fromkeys(unknown))
+        return unknown
+
+    def take(self, memberships: Iterable[Membership]) -> None:
+        for whole in memberships:
+            if (bare := replace(whole, members=())) in self._asked and _size(whole) <= MAX_RANKS:
+                self._told[bare] = whole
+
+
+def _size(membership: Membership) -> int:
+    return 1 + membership.size + len(membership.members)
+
+
+def find_waits(calls: Iterable[tuple[str, OpenCall]]) -> list[Wait]:
     """The longest first. A group that only waits for ranks which wait elsewhere is left out."""
     launches: dict[tuple[str, str], dict[tuple[str, int, int], dict[str, OpenCall]]] = {}
     for host, call in calls:
-        known = groups.get(GroupReport(call.membership, [], []).name)
-        its = known.membership if known else call.membership
+        its = call.membership
         steps = launches.setdefault((its.job, launch_name(its.group)), defaultdict(dict))
-        steps[its.group, its.generation, call.step][host] = replace(call, membership=its)
+        steps[its.group, its.generation, call.step][host] = call
     waits = [wait for steps in launches.values() for wait in _of_launch(list(steps.values()))]
     return sorted(waits, key=lambda wait: -wait.waited_s)
 

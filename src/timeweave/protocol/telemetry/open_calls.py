@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
+from timeweave.model.membership import Membership
 from timeweave.protocol.agree.group import Group
 from timeweave.protocol.agree.member import State
 from timeweave.remote.telemetry import OpenCall
@@ -20,11 +21,17 @@ def open_calls(groups: Iterable[Group], now: float) -> list[OpenCall]:
     return [_describe(group, waited_s) for waited_s, group in waits[:MAX_CALLS]]
 
 
+def with_members(groups: Iterable[Group], unknown: Collection[Membership]) -> list[Membership]:
+    """The whole of the memberships that the controllers have asked for."""
+    own = (group.context.roster.membership for group in groups)
+    return [membership for membership in own if replace(membership, members=()) in unknown]
+
+
 def _describe(group: Group, waited_s: float) -> OpenCall:
     member, membership = group.member, group.context.roster.membership
     record = member.history[-1] if member.state is not State.WAITING else None
     return OpenCall(
-        replace(membership, members=()) if member.table.active else membership,
+        replace(membership, members=()),
         member.number,
         record.title if record else "",
         waited_s,
