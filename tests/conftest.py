@@ -1,5 +1,6 @@
 """Keeps a run's outcome independent of chance and of how pytest was started, and orders it."""
 
+import gc
 import os
 import signal
 import sys
@@ -44,6 +45,16 @@ def pytest_make_collect_report(collector):
         # pytest keeps the half that ran. A file that imports from this one must skip as well.
         sys.modules.pop(collector.nodeid.removesuffix(".py").replace("/", "."), None)
     return _refuse_skip(report)
+
+
+def _fails_on_any_warning(item):
+    return item and any("error" in mark.args for mark in item.iter_markers("filterwarnings"))
+
+
+def pytest_runtest_teardown(item, nextitem):
+    """A file that an earlier test left open warns when it is freed, which must not fail another."""
+    if _fails_on_any_warning(nextitem) and not _fails_on_any_warning(item):
+        gc.collect()
 
 
 def _shares_a_fixture_with_its_file(item):
