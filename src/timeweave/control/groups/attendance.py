@@ -67,6 +67,7 @@ class Attendance:
         failed: Sequence[Join],
         is_new: bool,
         far: Collection[str] = (),
+        back: Collection[str] = (),
         quiet_s: float = inf,
     ) -> set[int]:
         """The ranks that a reform should wait for. `failed` are those that have seen a failure.
@@ -75,12 +76,12 @@ class Attendance:
         root, which tells every host that it can reach, has come. But those who came may be the
         smaller side of a split, and then they wait for all. `is_new` says that some ranks may have
         yet to make the subgroup. `far` are hosts that have come, and cannot reach the largest side.
-        The last member came `quiet_s` ago.
+        `back` are hosts that were blamed, and can. The last member came `quiet_s` ago.
         """
         old = record.membership
         failed = turn_round(old, failed)
-        beyond = cut_off(failed)
-        blamed = beyond.union(*(join.unreachable for join in failed))
+        beyond = cut_off(failed).difference(back)
+        blamed = beyond.union(*(join.unreachable for join in failed)).difference(back)
         heeded = (j for j in signs if j.host not in (blamed if j.stranded else beyond))
         alive = {rank for join in heeded for rank in join.ranks}
         # One that is busy may have yet to hear that it is in this generation.

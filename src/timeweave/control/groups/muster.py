@@ -8,6 +8,8 @@ settles it, however small. A host that gives no answer is judged by the blame.
 Hosts answer at different times, and the fault may be the anchor's. So an anchor that stops asking
 is replaced. And a host's failure stands only if those who reach the anchor still do so, promptly,
 in a further *round*.
+
+A blamed host whose ranks have yet to come is asked too, through its agent, since it may be back.
 """
 
 from __future__ import annotations
@@ -16,7 +18,7 @@ from collections.abc import Collection, Sequence
 from math import inf
 from typing import NamedTuple
 
-from timeweave.remote.rendezvous import POLL_S, Anchor, Join
+from timeweave.remote.rendezvous import POLL_S, Anchor, Join, Presence
 
 MAX_ANCHORS = 3
 MAX_DOUBTS = 6  # of anchors that came and went, after which nobody is judged
@@ -54,6 +56,17 @@ class Muster:
         self._doubts, self._failing_s = 0, inf  # the second since a new failure in this round
         self._failed: set[str] = set()  # the hosts that could not reach it, before this round
         self._reached: frozenset[str] = frozenset()  # in this round, at the last look
+        self.suspects: Collection[str] = ()  # whom most of those who have come blame
+        self.back: set[str] = set()  # suspects that reach the anchor, by their agents' word
+
+    def hear(self, presence: Presence) -> Anchor | None:
+        """From an agent whose ranks have seen the end. Returns what it should try to reach."""
+        if not self.anchor or presence.host not in self.suspects:
+            return None
+        for anchor, reached, _ in presence.contacts:
+            if anchor == self.anchor.incarnation and reached is not None:
+                (self.back.add if reached else self.back.discard)(presence.host)
+        return self.anchor
 
     def has_question_for(self, join: Join) -> bool:
         is_open = self._answer_of(join) is None or join.anchor != self.anchor

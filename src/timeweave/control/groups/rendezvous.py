@@ -244,7 +244,7 @@ class _Meeting:
         if not members or (all_came and is_calm):
             return Contacts()
         asked = self.muster.anchor
-        blamed = judge(record.membership, members, record.suspects)[0]
+        blamed, self.muster.suspects = judge(record.membership, members, record.suspects)
         contacts = self.muster.contacts(members, came, blamed, now)
         if self.muster.anchor != asked:
             self.changed.notify()
@@ -354,7 +354,10 @@ class Rendezvous:
             return abandoned
         now, meetings = time.monotonic(), self._meetings.values()
         anchors = (each.vigil.hear(presence, now) for each in meetings if not each.broken)
-        return PresenceAnswer(abandoned, merged(filter(None, anchors)))
+        ended = {seat.group for seat in presence.seats if seat.ended}
+        reforms = filter(None, map(self._meetings.get, sorted(ended)))
+        asked = chain(anchors, (each.muster.hear(presence) for each in reforms))
+        return PresenceAnswer(abandoned, merged(filter(None, asked)))
 
     async def join(self, body: bytes, owner: str = "", line: asyncio.Future | None = None) -> bytes:
         """Answer a `Join` once it is admitted, or after POLL_S with what is missing.
@@ -573,9 +576,8 @@ class Rendezvous:
         if record and members and failed:
             contacts = meeting.contacts(record, joins, now)
             far = contacts.beyond if contacts else ()
-            alive = self._attendance.awaited(
-                record, joins, signs, failed, meeting.is_new, far, quiet_s
-            )
+            known = meeting.is_new, far, meeting.muster.back, quiet_s
+            alive = self._attendance.awaited(record, joins, signs, failed, *known)
             alive -= exits.keys()
             is_due = waited_s > ROOTS_TURN_S
             meeting.rootless = is_due and is_rootless(record, failed)
