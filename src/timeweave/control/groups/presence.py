@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from cachetools import TTLCache
 
-from timeweave.remote.rendezvous import PAUSE_S, Holding, Seated, launch_name
+from timeweave.remote.rendezvous import PAUSE_S, Holding, Join, Seated, launch_name
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 MAX_GROUPS = 1 << 16
@@ -67,6 +67,9 @@ class Sightings:
         for table, name in tables[: 1 if seat.departed else 2]:
             ranks = table[name] = table.get(name, {})
             ranks.update(seen)
+
+    def note_resuming(self, join: Join) -> None:
+        self.note(join.host, Seated(join.group, join.generation, join.ranks, ended=True))
 
     def silent_s(self, group: str, ranks: Iterable[int], is_new: bool) -> float:
         """The longest silence among these. In a new subgroup, a place in any other will do."""

@@ -24,7 +24,7 @@ from collections.abc import (
 from dataclasses import dataclass, field
 from itertools import chain
 from math import inf
-from typing import cast
+from typing import NamedTuple, cast
 
 import msgspec
 from cachetools import LRUCache, TTLCache
@@ -39,15 +39,14 @@ from timeweave.control.groups.generations import Record, Wait, decide, first_rec
 from timeweave.control.groups.muster import Asking, Contacts, Muster
 from timeweave.control.groups.presence import Sightings
 from timeweave.control.groups.replacements import Replacements
+from timeweave.control.groups.requests import read_join
 from timeweave.control.groups.verdicts import with_routes_settled
 from timeweave.control.groups.vigil import Vigil, merged
 from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
-from timeweave.model.membership import Departure, Membership
+from timeweave.model.membership import Departure
 from timeweave.protocol.liveness.processes import parent_generation
-from timeweave.remote.connection import Refused
-from timeweave.remote.credentials import foreign
 from timeweave.remote.quota import Quota
 from timeweave.remote.rendezvous import (
     MAX_FAILURE_LENGTH,
@@ -62,16 +61,15 @@ from timeweave.remote.rendezvous import (
     LaunchInfo,
     Presence,
     PresenceAnswer,
-    Seated,
     family_of,
     launch_name,
     lineage,
     name_ranks,
 )
 
-MAX_RANKS = 1 << 16
 MAX_MEETINGS = 8192
 TICK_S = 0.02
+RANK_S = 1e-5  # for each that has come, between two looks at all of them
 MEETING_S = 0.002  # for each one that is open, between two ticks of one to which nobody has come
 POLLS_PER_S = 500  # of resumptions, in all, beyond which they are answered less briskly
 ARRIVAL_LIFE_S = 4 * POLL_S  # a process that has stopped asking is forgotten after this
@@ -81,7 +79,6 @@ ROOTS_TURN_S = 1.5  # in which a root that is well tells its hosts of a generati
 READ_EVERY_S = 0.25  # during a reform
 STALL_S = 1.0  # a tick that takes this long was deaf
 CONFIRM_AFTER_S = 0.25  # so that one look at a restored launch serves many heartbeats
-MAX_NAME_LENGTH = 900
 
 _UNREAD = Wait("the controllers' store did not answer")
 _NO_RECORD = "the controllers have no record of this group: launch it again"
@@ -97,6 +94,19 @@ class _Arrival:
     join: Join
     first_s: float
     last_s: float
+
+
+class _Outlook(NamedTuple):
+    """What ranks that wait to resume are told of the others. See `Answer`."""
+
+    until_s: float = -inf
+    silent_s: float | None = None
+    dead_agents: tuple[int, ...] = ()
+    contact_s: float | None = None
+    cut_off: tuple[str, ...] = ()
+
+
+_CLEAR = _Outlook()
 
 
 @dataclass
@@ -127,6 +137,9 @@ class _Meeting:
     stirred: Signal = field(default_factory=Signal)
     has_news: bool = False  # a request that its last tick did not see
     encoded: dict[int | None, bytes] = field(default_factory=dict)  # admissions, by settled step
+    last_delay: tuple[Answer, bytes] = (Answer(), b"{}")
+    outlook: _Outlook = _CLEAR
+    unused: tuple[float, dict[int, Collection[int]]] = (-inf, {})  # until when, and each rank's
 
     def adopt(self, record: Record | None, revision: int) -> None:
         if record != self.record:
@@ -136,7 +149,7 @@ class _Meeting:
             self.waiting = Wait("its group has yet to hear of it")
             members = record.membership.members if record else ()
             self.muster = Muster({member.incarnation for member in members})
-            self.vigil = Vigil()
+            self.vigil, self.outlook, self.unused = Vigil(), _CLEAR, (-inf, {})
             if record:  # one that was replaced must ask again, which a dead process cannot
                 self._forget_rivals(record)
             self.changed.notify()
@@ -177,34 +190,20 @@ class _Meeting:
             return self.waiting.reason
         return self.rivals.get(join.ticket, "")
 
-    def answer(self, join: Join, silent_s: float = inf, dead_agents: tuple[int, ...] = ()) -> bytes:
+    def _settled_step(self, join: Join) -> int | None:
         record = self.record
         known = record and (join.ticket in record.tickets or not record.has_outlived(join))
-        settled = record.settled.get(join.generation) if record and known else None
-        if record is None or not self.admits(join):
-            refusal = self.refusal(join)
-            answer = Answer(
-                settled_step=settled,
-                waiting=refusal or self.waiting.reason,
-                left_out=self.has_left_out(join),
-                final=bool(refusal),
-                in_doubt=self.waiting.in_doubt and refusal == self.waiting.reason,
-                silent_s=silent_s if silent_s < inf else None,
-                dead_agents=dead_agents,
-                departure=self.departure,
-                noted=self.revision is not None,
-                unmade=tuple(filter(None, map(self._unmade, join.awaited))),
-                anchor=None if join.resuming else self.muster.anchor,
-                contact_s=self.vigil.contact_s(time.monotonic()) if join.resuming else None,
-                cut_off=self.vigil.cut_off(time.monotonic()) if join.resuming else (),
-                running=bool(record and self.is_running and record.may_admit(join)),
-                ended=record.end_of(join) if record else None,
-            )
-            return msgspec.json.encode(answer)
+        return record.settled.get(join.generation) if record and known else None
+
+    def admission(self, join: Join) -> bytes:
+        record, settled = self.record, self._settled_step(join)
+        assert record
         if settled not in self.encoded:
-            answer = Answer(record.membership, settled, "", record.newcomers, record.resumptions)
-            answer = msgspec.structs.replace(
-                answer,
+            answer = Answer(
+                record.membership,
+                settled,
+                newcomers=record.newcomers,
+                resumptions=record.resumptions,
                 messages=record.counted,
                 begun=record.begun,
                 fallback=record.fallback,
@@ -215,12 +214,39 @@ class _Meeting:
             self.encoded[settled] = msgspec.json.encode(answer)
         return self.encoded[settled]
 
+    def delay(self, join: Join, outlook: _Outlook) -> bytes:
+        """The answer to a request that has not been admitted."""
+        record, refusal = self.record, self.refusal(join)
+        answer = Answer(
+            settled_step=self._settled_step(join),
+            waiting=refusal or self.waiting.reason,
+            left_out=self.has_left_out(join),
+            final=bool(refusal),
+            in_doubt=self.waiting.in_doubt and refusal == self.waiting.reason,
+            silent_s=outlook.silent_s,
+            dead_agents=outlook.dead_agents,
+            departure=self.departure,
+            noted=self.revision is not None,
+            unmade=tuple(filter(None, map(self._unmade, join.awaited))),
+            anchor=None if join.resuming else self.muster.anchor,
+            contact_s=outlook.contact_s,
+            cut_off=outlook.cut_off,
+            running=bool(record and self.is_running and record.may_admit(join)),
+            ended=record.end_of(join) if record else None,
+        )
+        if answer != self.last_delay[0]:
+            self.last_delay = answer, msgspec.json.encode(answer)
+        return self.last_delay[1]
+
     def _unmade(self, subgroup: Awaited) -> Awaited | None:
-        joins = (each.join for each in self.arrivals.values() if not each.join.resuming)
-        members = (join for join in joins if self.record and self.record.has_member(join))
-        without = (j for j in members if j.unused is not None and subgroup.key not in j.unused)
-        ranks = {rank for join in without for rank in join.ranks}.intersection(subgroup.ranks)
-        return Awaited(subgroup.key, tuple(sorted(ranks))) if ranks else None
+        if (now := time.monotonic()) >= self.unused[0]:
+            joins = (each.join for each in self.arrivals.values() if not each.join.resuming)
+            members = (join for join in joins if self.record and self.record.has_member(join))
+            listed = {r: j.unused for j in members if j.unused is not None for r in j.ranks}
+            self.unused = now + RANK_S * len(self.arrivals), dict(listed)
+        unused, key = self.unused[1], subgroup.key
+        ranks = {rank for rank in subgroup.ranks if rank in unused and key not in unused[rank]}
+        return Awaited(key, tuple(sorted(ranks))) if ranks else None
 
     def end_resuming(self, reason: str, departure: Departure) -> None:
         if not self.broken:
@@ -265,11 +291,12 @@ class _Meeting:
         return now
 
     def stir(self) -> None:
-        self.has_news = True
-        self.stirred.notify()
+        if not self.has_news:
+            self.has_news = True
+            self.stirred.notify()
 
     def wait(self, waiting: Wait) -> None:
-        self.waiting = waiting
+        self.waiting, self.outlook = waiting, _CLEAR
         if waiting.in_doubt:
             self.changed.notify()
 
@@ -364,51 +391,128 @@ class Rendezvous:
 
         `line` lasts as long as the caller's connection.
         """
-        join = _decode(body)
-        if refusal := foreign(owner, join.group):
-            raise Refused(refusal, 403)
-        if join.inquiry:
-            return msgspec.json.encode(Answer(restarting=self._is_restarting(join)))
-        if join.peeks:
-            await self._offers.until(lambda: bool(self._replacements(join)), POLL_S)
-            return msgspec.json.encode(Answer(replacements=self._replacements(join)))
-        if join.ends is not None:
-            return msgspec.json.encode(Answer(ended=await self._end(join)))
-        self.deaths.hear_rank(join, line)
-        meeting = self._meetings.get(join.group) or self._open(join.group)
-        if not meeting.admits(join):
-            if _other_size(meeting, join) and meeting.revision is None:
+        (answer,) = await self._serve([read_join(body, owner)], POLL_S, line)
+        if isinstance(answer, TimeweaveError):
+            raise answer
+        return answer
+
+    async def join_all(
+        self, bodies: Sequence[bytes], owner: str = "", hold_s: float = inf
+    ) -> list[bytes | TimeweaveError]:
+        """Answer one host's requests to one group together, as soon as there is news for any.
+
+        Equal answers are the same object.
+        """
+        answers: dict[int, bytes | TimeweaveError] = {}
+        joins: dict[int, Join] = {}
+        for index, body in enumerate(bodies):
+            try:
+                joins[index] = read_join(body, owner)
+            except TimeweaveError as error:
+                answers[index] = error
+        try:
+            if len({(join.group, _is_aside(join)) for join in joins.values()}) > 1:
+                raise InputError("requests that come together must be of one kind and one group")
+            if joins:
+                served = await self._serve(list(joins.values()), min(hold_s, POLL_S))
+                answers.update(zip(joins, served, strict=True))
+        except TimeweaveError as error:
+            answers |= dict.fromkeys(joins, error)
+        return [answers[index] for index in range(len(bodies))]
+
+    async def _serve(
+        self, joins: list[Join], hold_s: float, line: asyncio.Future | None = None
+    ) -> list[bytes | TimeweaveError]:
+        if _is_aside(joins[0]):
+            return await asyncio.gather(*(self._answer_aside(join, hold_s) for join in joins))
+        group = joins[0].group
+        meeting = self._meetings.get(group) or self._open(group)
+        refused: dict[str, InputError] = {}  # by ticket
+        waiting = []
+        for join in joins:
+            self.deaths.hear_rank(join, line)
+            if meeting.admits(join):
+                hold_s = 0.0
+                continue
+            if meeting.revision is None and _other_size(meeting, join):
                 async with meeting.deciding:
-                    await self._load(join.group, meeting)
+                    await self._load(group, meeting)
             if refusal := _other_size(meeting, join):
-                raise InputError(refusal)
-            now = time.monotonic()
-            if join.resuming and not (join.departs or join.stranded):
-                seat = Seated(join.group, join.generation, join.ranks, ended=True)
-                self._sightings.note(join.host, seat)
-            table = meeting.arrivals if join.ready else meeting.signs
-            if not join.withdrawn:
-                if join.ready and join.ticket not in table:  # it may know better
-                    meeting.waiting = dataclasses.replace(meeting.waiting, in_doubt=False)
-                if join.ticket not in table or table[join.ticket].join != join:
-                    meeting.stir()
-                arrival = table.setdefault(join.ticket, _Arrival(join, now, now))
-                arrival.join, arrival.last_s = join, now
-                brisk = join.resuming and (not join.ready or now < arrival.first_s + BRISK_S)
-                await self._hold(meeting, join, brisk)
-            if join.withdrawn or (join.ready and meeting.refusal(join)):
-                async with meeting.deciding:  # which may yet admit it
-                    table.pop(join.ticket, None)
-                    meeting.gave_up.update(join.ranks if join.withdrawn else ())
-                    if meeting.revision is None:
-                        await self._load(join.group, meeting)
-                    if join.departs:
-                        await self._break(meeting, join)
-        if not (join.resuming and (waiting := meeting.waiting).missing):
-            return meeting.answer(join)
-        silent_s = self._sightings.silent_s(join.group, waiting.missing, meeting.is_new)
-        dead = self.deaths.agents(self._sightings.host_silent_s)
-        return meeting.answer(join, silent_s, dead + self.deaths.replaced_agents(waiting.hosts))
+                refused[join.ticket], hold_s = InputError(refusal), 0.0
+            else:
+                waiting.append(join)
+                hold_s = min(hold_s, self._note_arrival(meeting, join))
+        if hold_s:
+            self._held += 1
+            try:
+                await meeting.changed.until(lambda: any(map(meeting.has_news_for, waiting)), hold_s)
+            finally:
+                self._held -= 1
+        for join in waiting:
+            if join.withdrawn or (
+                join.ready and not meeting.admits(join) and meeting.refusal(join)
+            ):
+                await self._see_off(meeting, join)
+        return [refused.get(join.ticket) or self._answer(meeting, join) for join in joins]
+
+    def _note_arrival(self, meeting: _Meeting, join: Join) -> float:
+        """Returns for how long its answer may be held."""
+        if join.resuming and not (join.departs or join.stranded):
+            self._sightings.note_resuming(join)
+        if join.withdrawn:
+            return 0.0
+        now, table = time.monotonic(), meeting.arrivals if join.ready else meeting.signs
+        arrival = table.get(join.ticket)
+        if not arrival and join.ready and meeting.waiting.in_doubt:  # it may know better
+            meeting.waiting = dataclasses.replace(meeting.waiting, in_doubt=False)
+        if not arrival or arrival.join != join:
+            meeting.stir()
+        arrival = table[join.ticket] = arrival or _Arrival(join, now, now)
+        arrival.join, arrival.last_s = join, now
+        if join.resuming and (not join.ready or now < arrival.first_s + BRISK_S):
+            return max(RESUME_POLL_S, self._held / POLLS_PER_S) * join.ready
+        return POLL_S
+
+    async def _see_off(self, meeting: _Meeting, join: Join) -> None:
+        async with meeting.deciding:  # which may yet admit it
+            (meeting.arrivals if join.ready else meeting.signs).pop(join.ticket, None)
+            meeting.gave_up.update(join.ranks if join.withdrawn else ())
+            if meeting.revision is None:
+                await self._load(join.group, meeting)
+            if join.departs:
+                await self._break(meeting, join)
+
+    def _answer(self, meeting: _Meeting, join: Join) -> bytes:
+        if meeting.admits(join):
+            return meeting.admission(join)
+        return meeting.delay(join, self._outlook(join.group, meeting) if join.resuming else _CLEAR)
+
+    def _outlook(self, group: str, meeting: _Meeting) -> _Outlook:
+        """It costs a look at every host, so a large group's serves many answers."""
+        now, waiting = time.monotonic(), meeting.waiting
+        if now < meeting.outlook.until_s:
+            return meeting.outlook
+        silent_s, dead = inf, tuple[int, ...]()
+        if waiting.missing:
+            silent_s = self._sightings.silent_s(group, waiting.missing, meeting.is_new)
+            dead = self.deaths.agents(self._sightings.host_silent_s)
+            dead += self.deaths.replaced_agents(waiting.hosts)
+        until_s = now + RANK_S * (len(meeting.arrivals) + len(waiting.missing))
+        contact_s, cut_off = meeting.vigil.contact_s(now), meeting.vigil.cut_off(now)
+        meeting.outlook = _Outlook(
+            until_s, silent_s if silent_s < inf else None, dead, contact_s, cut_off
+        )
+        return meeting.outlook
+
+    async def _answer_aside(self, join: Join, hold_s: float) -> bytes:
+        if join.inquiry:
+            answer = Answer(restarting=self._is_restarting(join))
+        elif join.peeks:
+            await self._offers.until(lambda: self._replacements(join), hold_s)
+            answer = Answer(replacements=self._replacements(join))
+        else:
+            answer = Answer(ended=await self._end(join))
+        return msgspec.json.encode(answer)
 
     def _replacements(self, member: Join) -> tuple[int, ...]:
         meeting = self._meetings.get(member.group)
@@ -435,16 +539,6 @@ class Rendezvous:
             if meeting.revision is None:
                 await self._load(group, meeting)
             yield meeting
-
-    async def _hold(self, meeting: _Meeting, join: Join, brisk: bool) -> None:
-        brisk_s = min(max(RESUME_POLL_S, self._held / POLLS_PER_S), POLL_S) * join.ready
-        self._held += 1
-        try:
-            await meeting.changed.until(
-                lambda: meeting.has_news_for(join), brisk_s if brisk else POLL_S
-            )
-        finally:
-            self._held -= 1
 
     def _is_restarting(self, join: Join) -> bool:
         """An earlier leader may have heard the agent stop, but then its ranks are resuming."""
@@ -501,7 +595,7 @@ class Rendezvous:
                     meeting.waiting, meeting.revision = Wait(str(error)), None
                     await asyncio.sleep(10 * TICK_S)
                     meeting.listening_s = time.monotonic()
-                await asyncio.sleep(TICK_S * (1 + len(meeting.arrivals) / 256))
+                await asyncio.sleep(TICK_S + RANK_S * len(meeting.arrivals))
                 if (idle_s := min(MEETING_S * len(self._meetings), POLL_S) - TICK_S) > 0:
                     await meeting.stirred.until(lambda: meeting.has_news, idle_s)
                 now = time.monotonic()
@@ -660,6 +754,11 @@ class Rendezvous:
         ][:1]
 
 
+def _is_aside(join: Join) -> bool:
+    """Whether it only asks or tells something, and wants no place."""
+    return bool(join.inquiry) or join.peeks or join.ends is not None
+
+
 def _failure(join: Join) -> str:
     reason = f"the group had failed for {name_ranks(join.ranks)}"
     return reason + (QUOTING + join.failure[:MAX_FAILURE_LENGTH]) * bool(join.failure)
@@ -692,54 +791,6 @@ def _contested(meeting: _Meeting, arrivals: list[_Arrival], now: float) -> set[s
                 return {each.join.ticket for each in new}
     joins = (each.join for each in new)
     return {j.ticket for j in joins if j.launch_id in contested or j.ticket in meeting.rivals}
-
-
-def _decode(body: bytes) -> Join:
-    try:
-        join = msgspec.json.decode(body, type=Join)
-    except (msgspec.DecodeError, RecursionError) as error:
-        raise InputError(f"not a request to join a group: {error}") from None
-    size = join.launch_size or MAX_RANKS
-    if not 0 < size <= MAX_RANKS:
-        raise InputError(f"a launch has 1 to {MAX_RANKS} ranks, not {size}")
-    if not join.ranks or not all(0 <= rank < size for rank in join.ranks):
-        raise InputError(f"ranks {list(join.ranks)} on {join.host} are not among 0 to {size - 1}")
-    if len(set(join.ranks)) < len(join.ranks):
-        raise InputError(f"a process on {join.host} holds a rank twice")
-    names = join.job + join.group + join.host + join.ticket + join.launch
-    if max(len(names), len(join.launch_id)) > MAX_NAME_LENGTH:
-        raise InputError(f"a launch's names have over {MAX_NAME_LENGTH} characters")
-    progress = join.progress
-    numbers: tuple[int, ...]
-    numbers = join.incarnation, join.generation, progress.committed, progress.held, join.protocol
-    numbers += (join.ends or 0,)
-    first = [rank for ranks in join.first_members for rank in ranks]
-    messages = chain(
-        *join.messages, *join.doubts, *join.state_messages, [join.state_step], join.unused or ()
-    )
-    reports = *join.subgroups, *(each.own for each in join.questions)
-    parts = chain(
-        *((each.key, each.progress.committed) for each in reports),
-        *(each.message or () for each in join.questions),
-    )
-    if not all(-1 <= number < 1 << 62 for number in (*numbers, *first, *messages, *parts)):
-        raise InputError("a number in the request to join a group is out of range")
-    if not join.launch_size and (not first or join.generation < 0):
-        raise InputError("a request to join names neither a launch nor a subgroup")
-    if not all(_is_subgroup(each.membership, join.group) for each in join.questions):
-        raise InputError("a request to join asks about a group that is not one of its subgroups")
-    if not all(join.first_members):
-        raise InputError("a subgroup's host has no ranks")
-    if join.first_hosts and len(join.first_hosts) != len(join.first_members):
-        raise InputError("a subgroup's hosts and members differ in number")
-    return join
-
-
-def _is_subgroup(its: Membership, parent: str) -> bool:
-    ranks = [rank for member in its.members for rank in member.ranks]
-    numbers = its.generation, its.committed_step, *ranks
-    is_named = its.group.startswith(f"{parent}/") and len(its.group) <= MAX_NAME_LENGTH
-    return is_named and 0 < len(ranks) <= MAX_RANKS and all(-1 <= n < 1 << 62 for n in numbers)
 
 
 def _other_size(meeting: _Meeting, join: Join) -> str:

@@ -1,0 +1,87 @@
+"""A store begins a new epoch if it may have lost commits, and only then."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from tests.storage.replicas import eventually
+from tests.storage.test_bad_disks import keep, power_cycle
+from timeweave.control.storage.opening import open_storage
+from timeweave.control.storage.sqlite_store import SqliteStore
+from timeweave.control.storage.store import EPOCH_KEY
+from timeweave.errors import Unavailable
+from timeweave.remote.statedir import StateDir
+
+
+@pytest.fixture
+def start(tmp_path):
+    """Runs a lone controller's store, up to a first term, and returns its epoch."""
+    state = StateDir.create(tmp_path / "state", ["127.0.0.1:7400"])
+
+    async def run(on_open):
+        async with open_storage(state, 0, tmp_path / "data") as storage:
+            on_open()
+            await storage.store.take_lead(0, {})
+            return (await storage.store.get(EPOCH_KEY)).value
+
+    return lambda on_open=lambda: None: asyncio.run(run(on_open))
+
+
+def copied_back(data, backup):
+    shutil.rmtree(data)
+    shutil.copytree(backup, data)
+
+
+def copied_back_on_a_new_machine(data, backup):
+    copied_back(data, backup)
+    (data.parent / "state/origin-0").unlink()
+
+
+def only_the_store(data, backup):
+    shutil.copy2(backup / "store.sqlite", data)
+
+
+@pytest.mark.parametrize("restore", [copied_back, copied_back_on_a_new_machine, only_the_store])
+def test_a_lone_controller_tells_a_restore_from_a_restart(start, tmp_path, restore):
+    first = start()
+    shutil.copytree(tmp_path / "data", tmp_path / "backup")
+    assert start() == first
+    restore(tmp_path / "data", tmp_path / "backup")
+    second = start()
+    assert first != second == start()
+
+
+def test_it_does_so_when_the_very_files_come_back_as_from_a_snapshot(start, tmp_path):
+    data, snapshot = tmp_path / "data", tmp_path / "snapshot"
+    first = start()
+    shutil.copytree(data.rename(snapshot), data)
+    start()
+    shutil.rmtree(data)
+    snapshot.rename(data)
+    assert start() != first
+
+
+def test_a_full_disk_at_the_start_hides_no_restore(start, tmp_path, monkeypatch):
+    async def refuse(*_):
+        raise Unavailable("no space")
+
+    first = start()
+    shutil.copytree(tmp_path / "data", tmp_path / "backup")
+    copied_back(tmp_path / "data", tmp_path / "backup")
+    monkeypatch.setattr(SqliteStore, "_commit", refuse)
+    assert start(on_open=monkeypatch.undo) != first
+
+
+@pytest.mark.cluster
+def test_replicas_begin_an_epoch_only_if_most_disks_are_not_the_originals(running, tmp_path):
+    def epoch_after(disks):
+        power_cycle(running, disks)
+        running.wait_ready()
+        return eventually(lambda: running.call(0, "get", EPOCH_KEY))["value"]
+
+    first = running.call(0, "get", EPOCH_KEY)["value"]
+    backups = {index: keep(running, index, tmp_path / f"backup{index}") for index in running.all}
+    assert epoch_after({}) == epoch_after({0: backups[0]}) == epoch_after({1: None}) == first
+    second = epoch_after({0: None, 1: None, 2: backups[2]})
+    assert len({first, second, epoch_after(backups)}) == 3
