@@ -81,6 +81,30 @@ def test_a_subnet_that_overfills_the_neighbour_table_is_refused(tmp_path, monkey
     addressing.check_neighbour_table("10.1.0.7", 2000)
 
 
+def test_every_rail_has_neighbours_of_its_own(tmp_path, monkeypatch):
+    (limit := tmp_path / "gc_thresh3").write_text("1024\n")
+    monkeypatch.setattr(addressing, "_NEIGHBOUR_LIMIT", limit)
+    own = {f"t{rail}": IPv4Interface(f"10.{rail}.0.1/16") for rail in range(9)}
+    monkeypatch.setattr(addressing, "interfaces", lambda: own)
+
+    def check(hosts):
+        ports = [f"10.{rail}.0.{host + 1}" for rail in range(8) for host in range(hosts)]
+        addressing.check_neighbour_table("10.0.0.1", hosts, [*ports, None])
+
+    check(128)
+    with pytest.raises(InputError, match=r"1,032 neighbours in 10\.0\.0\.0/16, 10\.1\."):
+        check(129)
+
+
+@pytest.mark.usefixtures("debian")
+def test_a_host_with_only_ipv6_is_refused_unless_it_is_alone(tmp_path, monkeypatch):
+    monkeypatch.setattr(addressing, "interfaces", dict)
+    with pytest.raises(InputError, match="no IPv4 address"):
+        addressing.agent_addresses(StateDir.create(tmp_path / "a", ["[fd00::1]:7400"]), None, None)
+    alone = StateDir.create(tmp_path / "b", ["me:7400"])
+    assert addressing.agent_addresses(alone, None, None) == ("0.0.0.0", "127.0.0.1")
+
+
 def test_a_burst_from_many_hosts_fits_the_default_socket_buffers(monkeypatch):
     set_option = socket.socket.setsockopt
 

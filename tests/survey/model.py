@@ -102,12 +102,16 @@ class Model:
         return wire.Trail(round_trip_s, hops, mtu, source in self.old)
 
     def share(self, flows):
-        crossing = np.zeros((len(self.truth.rate), len(flows)))
+        bond = self.truth.bond
+        capacity, first = np.repeat(self.truth.rate / bond, bond), np.cumsum(bond) - bond
+        crossing = np.zeros((len(capacity), len(flows)))
         for number, flow in enumerate(flows):
-            crossing[list(self.route(*flow)), number] = 1
+            for link in self.route(*flow):
+                cable = xxh32_intdigest(repr(flow).encode(), link) % bond[link]
+                crossing[first[link] + cable, number] = 1
         rate, growing = np.zeros(len(flows)), np.ones(len(flows), bool)
         while growing.any():
-            users, left = crossing @ growing, self.truth.rate - crossing @ rate
+            users, left = crossing @ growing, capacity - crossing @ rate
             room = np.where(users > 0, left / np.maximum(users, 1), np.inf)
             rate[growing] += min(room.min(), self.host_limit - rate[growing].max())
             growing &= ~crossing[room.argmin()].astype(bool) & (rate < self.host_limit)

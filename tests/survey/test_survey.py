@@ -86,6 +86,32 @@ def test_rates_above_and_below_the_file_are_found(answers):
     assert len(report.differences) == 4
 
 
+@pytest.mark.parametrize("bonds", [(2,) * 12, (1, 2, 1, 1) * 3, (4,) * 4 + (1,) * 8])
+@pytest.mark.parametrize("is_stated", [False, True])
+def test_bonds_are_found_and_keep_their_whole_rate(bonds, is_stated):
+    truth = changed(leaves(), **{f"c{k}": {"bond": bond} for k, bond in enumerate(bonds)})
+    found, report = Model(truth).survey(truth if is_stated else leaves())
+    assert cables(found) == cables(truth)
+    assert [link.bond for link in found.links[:12]] == list(bonds)
+    assert [each.bond for each in report.differences] == [b for b in bonds if b > 1 > is_stated]
+
+
+def test_a_port_at_half_of_its_rate_is_no_bond_and_makes_none_of_its_peers():
+    truth = changed(leaves(), c0={"gbps": 50})
+    found, _ = Model(truth).survey(changed(leaves(), c5={"bond": 2}))
+    assert cables(found) == cables(truth) and set(found.bond) == {1}
+
+
+def test_a_dead_switch_is_named_as_one_cause():
+    stated, _ = Model(three_tiers()).survey(three_tiers())  # with its switches' addresses
+    # Which twin got which name was the first survey's guess.
+    dead = [k for k, link in enumerate(stated.links) if "A10" in (link.tail, link.head)]
+    model = Model(three_tiers(), dead=dead)
+    address = model.address(2 * dead[0])
+    name = next(link.head for link in stated.links if link.head_address == address)
+    assert model.survey(stated)[1].notes == [f"Nothing crosses {name}: a whole switch seems dead."]
+
+
 def test_a_dead_cable_and_a_moved_one_are_named():
     stated = leaves()
     truth = changed(stated, c1={"head": "L2"})

@@ -72,6 +72,7 @@ class Surveyor:
     def __init__(self, ask: Ask, agent: Registration) -> None:
         self._ask, self._agent = ask, agent
         self.busy, self._datagrams = False, 0
+        self.shares_a_port: Callable[[], bool] = lambda: False
         self._room = threading.Semaphore(4 * survey.MAX_FLOWS)
 
     def on_connection(self, sock: socket.socket) -> None:
@@ -131,7 +132,8 @@ class Surveyor:
         addresses = [str(each.ip) for each in interfaces().values()]
         major, minor = map(int, re.findall(r"\d+", os.uname().release)[:2])
         agent = self._agent
-        return survey.Sight(agent.address, agent.port, addresses, (major, minor), self._datagrams)
+        seen = addresses, (major, minor), self._datagrams, self.shares_a_port()
+        return survey.Sight(agent.address, agent.port, *seen)
 
     def _discard(self, sock: socket.socket) -> None:
         nowhere = bytearray(len(_ZEROS))

@@ -122,7 +122,7 @@ def status(service: Service) -> None:
         if names:
             more = f" and {len(names) - 12} more" if len(names) > 12 else ""
             lines.append(f"{title}: {', '.join(names[:12])}{more}")
-    lines += [f"blind connections: {line}." for line in advice(now.obstacles)]
+    lines += [f"{line}." for line in advice(now.obstacles, "blind connections: ")]
     lines += map(describe_wait, now.waits[:NAMED])
     lines += map(_lateness, _notable(now.late_ranks)[:NAMED])
     lines += [

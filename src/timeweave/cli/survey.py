@@ -23,7 +23,10 @@ def _found(difference: Difference) -> str:
         return "carries nothing"
     back = f", and {difference.back_gbps:g} back" if difference.back_gbps else ""
     shared = ", as its share of the links that it is hashed with" * difference.shared
-    return f"{'at least ' * difference.at_least}{difference.gbps:g}{back}{shared}"
+    bond = {None: "", 1: ", on one cable"}.get(
+        difference.bond, f", as a bond of {difference.bond} cables"
+    )
+    return f"{'at least ' * difference.at_least}{difference.gbps:g}{back}{shared}{bond}"
 
 
 def _describe(report: Report, output: Path) -> str:
@@ -35,7 +38,7 @@ def _describe(report: Report, output: Path) -> str:
     for why, cables in ("No flow reached", report.unreached), ("Nothing filled", report.unfilled):
         if cables:
             lines.append(f"{why} these, so they are as stated: {listed(cables)}")
-    blind = (f"Connections will be blind: {line}." for line in advice(report.obstacles))
+    blind = (f"{line}." for line in advice(report.obstacles, "Connections will be blind: "))
     summary = (
         f"{output}: {report.hosts} hosts and {report.cables} cables, of which {report.filled} "
         f"could be filled. Differences: {len(rows)}."

@@ -9,8 +9,9 @@ from __future__ import annotations
 import fcntl
 import socket
 import struct
+from collections.abc import Iterable
 from contextlib import suppress
-from ipaddress import IPv4Interface
+from ipaddress import IPv4Address, IPv4Interface
 from pathlib import Path
 
 from timeweave.errors import InputError
@@ -57,15 +58,24 @@ def agent_addresses(state: StateDir, listen: str | None, advertise: str | None) 
     return bound, "127.0.0.1" if is_local else _outward_address(controllers)
 
 
-def check_neighbour_table(address: str, peers: int) -> None:
-    """Refuse a flat network on which an agent may need more ARP entries than Linux will keep."""
-    subnets = [each.network for each in interfaces().values() if str(each.ip) == address]
-    needed = min(peers, max((subnet.num_addresses - 2 for subnet in subnets), default=0))
+def check_neighbour_table(address: str, peers: int, ports: Iterable[str | None] = ()) -> None:
+    """Refuse a flat network on which an agent may need more ARP entries than Linux will keep.
+
+    `address` is the one that it registers, `peers` counts the hosts, and `ports` has the addresses
+    that the topology gives. Each interface keeps its own entries, and all share one limit.
+    """
+    given = {IPv4Address(each) for each in ports if each}
+    needed, subnets = 0, []
+    for own in interfaces().values():
+        if own.ip in given or str(own.ip) == address:
+            beside = sum(each in own.network for each in given) if own.ip in given else peers
+            needed += min(beside, max(own.network.num_addresses - 2, 1))
+            subnets.append(str(own.network))
     with suppress(FileNotFoundError):  # only the machine's own network namespace shows the limit
         if needed > (limit := int(_NEIGHBOUR_LIMIT.read_text())):
             raise InputError(
-                f"up to {needed:,} hosts share the subnet {subnets[0]}, but Linux drops packets "
-                f"beyond {limit:,} neighbours: run "
+                f"this host may have {needed:,} neighbours in {', '.join(dict.fromkeys(subnets))}, "
+                f"but Linux drops packets beyond {limit:,}: run "
                 f"`sysctl net.ipv4.neigh.default.gc_thresh3={2 * needed}`"
             )
 
@@ -87,6 +97,11 @@ def _outward_address(controllers: list[tuple[str, int]]) -> str:
             if not is_loopback(address := sock.getsockname()[0]):
                 return address
     own = interfaces()
+    if not own and not all(is_loopback(host) or is_own_alias(host) for host, _ in controllers):
+        raise InputError(
+            "this machine has no IPv4 address but loopback, which no peer can reach. Agents talk "
+            "to each other over IPv4 only, even if they reach the controllers over IPv6"
+        )
     routes = [line.split() for line in Path("/proc/net/route").read_text().splitlines()]
     default = [name for name, target, *_ in routes if target == "00000000" and name in own]
     if not default and len(own) > 1:

@@ -25,6 +25,7 @@ Kind = Literal[
     "old-kernel",
     "no-addresses",
     "shut-ports",
+    "shared-port",
 ]
 Fork = tuple[str, int, Hashable]  # a switch, the number of its ways on, and the one that it took
 MOST_NAMED = 12
@@ -49,6 +50,9 @@ _ADVICE: dict[Kind, str] = {
     "`survey --subnet` writes",
     "shut-ports": f"connections to {{}} fail from source ports {SOURCE_PORTS[0]} to "
     f"{SOURCE_PORTS[-1]}, but not from others. Let firewalls admit them",
+    "shared-port": "Linux sends or receives for several ports of {} by one interface. Give each "
+    "port's address a routing rule: run the commands in the agent's log, or give the agent "
+    "CAP_NET_ADMIN, with which it does that itself",
 }
 
 
@@ -62,12 +66,15 @@ def listed(names: Collection[str]) -> str:
     return ", ".join(list(names)[:MOST_NAMED]) + more
 
 
-def advice(obstacles: Iterable[Obstacle]) -> list[str]:
-    """A line for each kind."""
+def advice(obstacles: Iterable[Obstacle], blind: str = "") -> list[str]:
+    """A line for each kind. `blind` begins those that keep connections blind."""
     nodes: dict[Kind, list[str]] = defaultdict(list)
     for obstacle in sorted(set(obstacles)):
         nodes[obstacle.kind].append(obstacle.node)
-    return [_ADVICE[kind].format(listed(names)) for kind, names in nodes.items()]
+    return [
+        blind * (kind != "shared-port") + _ADVICE[kind].format(listed(names))
+        for kind, names in nodes.items()
+    ]
 
 
 class Choices:

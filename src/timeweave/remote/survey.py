@@ -39,6 +39,7 @@ class Sight(msgspec.Struct, tag=True):
     interfaces: list[str]  # the address of each
     kernel: tuple[int, int]
     datagrams: int  # of this survey, that have reached it
+    shares_a_port: bool = False  # Linux uses one interface for several of its ports
 
 
 class Trail(msgspec.Struct):

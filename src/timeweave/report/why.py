@@ -9,6 +9,7 @@ from timeweave.remote.telemetry import SlowStep, Wait, Why
 
 NOTABLE_SHARE, NOTABLE_S = 0.1, 0.001  # of the step, and at least
 NAMED = 4
+UNEVEN = "a hash may fill unevenly"
 
 
 class Cause(NamedTuple):
@@ -84,6 +85,7 @@ def _circumstances(why: Why) -> list[str]:
     stalls = sorted(why.stalls.items(), key=lambda stall: -stall[1])
     listed = {
         "agents that were paused or too busy to run": [f"{h} for {duration(s)}" for h, s in stalls],
+        "dead switches": why.dead_switches,
         "slow links": _rates(why, list(why.slow_links)),
         "jobs that share its links": why.rivals,
     }
@@ -101,13 +103,38 @@ def _slow_data(why: Why) -> str:
     host, stalled_s = max(why.stalls.items(), key=lambda stall: stall[1], default=("", 0.0))
     if stalled_s > over_s / 3 > 0:
         return f"the host {host} stood still"
+    if why.shared_ports:
+        hosts = _few(why.shared_ports)
+        return f"Linux uses one interface for several ports of {hosts}: `status` has the cure"
     if links := why.unplanned or [why.bottleneck] * bool(why.bottleneck):
-        return f"its data was held up by the link {_rates(why, links)[0]}"
+        return f"its data was held up by {_culprit(why, links)}"
     if why.rivals:
         return f"its data shared links with the job {why.rivals[0]}"
+    if why.bonds:
+        name, cables = next(iter(why.bonds.items()))
+        return f"it needs all of bonds such as {name}, whose {cables} cables {UNEVEN}"
+    if why.long_link:
+        name, round_trip_s = why.long_link
+        return (
+            f"its data crosses the long link {name}, whose round trip of "
+            f"{duration(round_trip_s)} may keep connections from filling it"
+        )
     if step.last_host_s > over_s / 3:
         return f"the host {step.last_host} got its data {duration(step.last_host_s)} after most"
-    return "all hosts got their data late, with no link known to be slow: processors may be busy"
+    late = "all hosts got their data late, with no link known to be slow"
+    if why.stalls:
+        return f"{late}: processors may be busy"
+    return f"{late} and no agent known to be busy: `survey` checks the network"
+
+
+def _culprit(why: Why, links: list[str]) -> str:
+    """The slowest of these, or the switch whose death it is a sign of."""
+    name = min(links, key=why.slow_links.__getitem__)
+    for switch in why.dead_switches:
+        if name.startswith(f"{switch}->") or name.endswith(f"->{switch}"):
+            return f"the dead switch {switch}"
+    bond = f", a bond whose {why.bonds[name]} cables {UNEVEN}" if name in why.bonds else ""
+    return f"the link {_rates(why, [name])[0]}{bond if why.slow_links[name] else ''}"
 
 
 def _rates(why: Why, names: list[str]) -> list[str]:

@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 from socket import inet_aton
+from typing import TypeVar
 
 from timeweave.remote.locations import Locations
 from timeweave.survey.courses import Course, Port, nameless_hosts
@@ -13,6 +14,7 @@ from timeweave.survey.switches import Switches, switch_at
 
 Bundle = tuple[int, ...]  # a link, or several among which a hash chooses unseen
 Way = tuple[Bundle, ...]
+T = TypeVar("T")
 
 DOUBT = 1e-3  # a cable is missing when luck would hide it less often than this
 LOST_BY_CHANCE = 0.1
@@ -51,11 +53,15 @@ class Cabling:
                     tuple(sorted(set(hop))) for hop in zip(*course.expected, strict=True)
                 )
         self.seen = {link >> 1 for way in self.ways.values() for hop in way for link in hop}
-        self.missing = self._missing(
-            [c for c in courses if c in self.ways or (c.trail and not c.is_alive)]
-        )
+        witnesses = [c for c in courses if c in self.ways or (c.trail and not c.is_alive)]
+        self.missing = self._unseen(witnesses, lambda cable: [cable])
+        self.dead_switches = self._unseen(witnesses, self.cables.__getitem__)
+        self.dead_switches &= {switch.name for switch in topology.switches}
+        self.dead_switches -= {name for cable in self.seen for name in self.cables[cable]}
         for course in (course for course in alive if course not in self.ways):
-            self.missing -= {link >> 1 for route in course.expected for link in route[1:-1]}
+            crossed = {link >> 1 for route in course.expected for link in route[1:-1]}
+            self.missing -= crossed
+            self.dead_switches -= {name for cable in crossed for name in self.cables[cable]}
 
     @property
     def unreached(self) -> set[int]:
@@ -143,18 +149,20 @@ class Cabling:
         self._between[head, tail].append(link + 1)
         return link
 
-    def _missing(self, courses: list[Course]) -> set[int]:
-        """A flow bears witness against a cable if the rest of a route through it is known to work.
+    def _unseen(self, courses: list[Course], parts: Callable[[int], Iterable[T]]) -> set[T]:
+        """A flow bears witness against a part if the rest of a route through it is known to work.
 
-        Among `n` routes it takes that one once in `n` times, and half as often gets back too.
+        `parts` gives those whose death would silence a cable: the cable, or its two ends.
+        Among `n` routes a flow takes that one once in `n` times, and half as often gets back too.
         """
-        unseen_by_luck: dict[int, float] = defaultdict(lambda: 1.0)
+        unseen_by_luck: dict[T, float] = defaultdict(lambda: 1.0)
         for course in courses:
             for route in course.expected:
-                if len(unseen := {link >> 1 for link in route} - self.seen) == 1:
+                unseen = [set(parts(link >> 1)) for link in route if link >> 1 not in self.seen]
+                for part in set.intersection(*unseen) if unseen else ():
                     ways = len(course.expected)
-                    unseen_by_luck[unseen.pop()] *= 1 - 0.5 / ways if ways > 1 else LOST_BY_CHANCE
-        return {cable for cable, chance in unseen_by_luck.items() if chance < DOUBT}
+                    unseen_by_luck[part] *= 1 - 0.5 / ways if ways > 1 else LOST_BY_CHANCE
+        return {part for part, chance in unseen_by_luck.items() if chance < DOUBT}
 
 
 def _is_direct(course: Course) -> bool:

@@ -17,7 +17,7 @@ from timeweave.survey.rates import differs
 
 
 class Difference(msgspec.Struct, omit_defaults=True):
-    kind: Literal["rate", "missing", "new"]
+    kind: Literal["rate", "missing", "new", "bond"]
     tail: str = msgspec.field(name="from")
     head: str = msgspec.field(name="to")
     stated_gbps: float | None = None
@@ -25,6 +25,7 @@ class Difference(msgspec.Struct, omit_defaults=True):
     back_gbps: float | None = None
     at_least: bool = False  # nothing could fill it
     shared: bool = False  # only the sum over some links, among which switches hash, is known
+    bond: int | None = None  # its cables, if they are not as many as stated
 
 
 class Report(msgspec.Struct):
@@ -48,11 +49,12 @@ class Outcome:
         stated: Topology,
         cabling: Cabling,
         findings: Mapping[Bundle, tuple[float, bool]],
+        bonds: Mapping[int, int],
         slowdown: float,
     ) -> None:
         """`stated` is at its nominal rates, and `findings` are as measured."""
         self._stated, self._cabling, self._slowdown = stated, cabling, slowdown
-        count = 2 * len(cabling.cables)
+        self._bonds, count = bonds, 2 * len(cabling.cables)
         self._old = np.zeros(count)
         self._old[: len(stated.wire_rate)] = stated.wire_rate / BYTES_PER_S_PER_GBPS
         self._found, self._exact, self._shared = np.zeros(count), *np.zeros((2, count), bool)
@@ -90,6 +92,15 @@ class Outcome:
         return check_topology(Topology(tuple(hosts), tuple(links), tuple(switches), stated.routing))
 
     def _measured(self, cable: int, link: Link) -> Link | None:
+        before, rated = len(self.differences), self._rated(cable, link)
+        if rated is None or (bond := self._bonds.get(cable, link.bond)) == link.bond:
+            return rated
+        if len(self.differences) == before:
+            self.differences.append(Difference("bond", link.tail, link.head, link.gbps, link.gbps))
+        self.differences[-1].bond = bond
+        return replace(rated, bond=bond)
+
+    def _rated(self, cable: int, link: Link) -> Link | None:
         both = slice(2 * cable, 2 * cable + 2)
         old, found, exact = self._old[both], self._found[both], self._exact[both]
         changed = np.array(

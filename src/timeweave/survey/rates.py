@@ -36,9 +36,15 @@ def differs(rate: float, stated: float) -> bool:
 
 
 class Rates:
-    def __init__(self, ways: Mapping[Course, Way], stated: Mapping[Bundle, float]) -> None:
-        """`stated` has the bytes a second of every bundle in `ways`; 0 for a new cable."""
+    def __init__(
+        self, ways: Mapping[Course, Way], stated: Mapping[Bundle, float], bonds: Mapping[int, int]
+    ) -> None:
+        """`stated` has the bytes a second of every bundle in `ways`; 0 for a new cable.
+
+        `bonds` has the number of cables that some links may be made of.
+        """
         self._ways, self._stated = ways, stated
+        self._cables = {b: sum(bonds.get(cable, 1) for cable in _cable(b)) for b in stated}
         self._through: dict[Bundle, list[Course]] = defaultdict(list)
         for course, way in ways.items():
             for bundle in way:
@@ -108,7 +114,7 @@ class Rates:
             # floods vote, and the stated rate breaks a tie.
             votes = floods if len(floods) % 2 else [*floods, stated or max(floods, default=0)]
             self.carried[bundle] = max(median(votes), OUTLIER * most) if floods[1:] else most
-            if len(bundle) > 1:  # an uneven hash understates it in any number of floods
+            if self._cables[bundle] > 1:  # an uneven hash understates it in any number of floods
                 self.carried[bundle] = max(self.carried[bundle], min(most, stated))
 
     def findings(self) -> dict[Bundle, tuple[float, bool]]:
@@ -178,7 +184,7 @@ class Rates:
             if used[_cable(target)] or len(targets) == self._width:
                 continue
             wanted = pressure * guess[target]
-            least = _least_flows(target, pressure)
+            least = _least_flows(self._cables[target], pressure)
             chosen, push, taken = self._flood(target, guess, used, flows, wanted, least)
             best, most, _ = self._flood(target, guess, Counter(), (), wanted, least)
             if push >= min(wanted, 0.9 * most) and len(chosen) >= min(len(best), least):
@@ -198,10 +204,15 @@ class Rates:
     ) -> tuple[list[Course], float, dict[Bundle, float]]:
         """Flows through a link, the rate that their other links allow, and the room taken."""
         taken: dict[Bundle, float] = defaultdict(float)
+        is_bond = self._cables[target] > len(target)
+
+        def whole_room(bundle: Bundle) -> float:
+            """A few flows may all share one of a bond's cables. A bond's own flood has many."""
+            return ROOM * guess[bundle] * (1 if is_bond else len(bundle) / self._cables[bundle])
 
         def room(course: Course) -> float:
             others = (bundle for bundle in self._ways[course] if bundle != target)
-            free = (ROOM * guess[b] * (1 - used[_cable(b)] - taken[_cable(b)]) for b in others)
+            free = (whole_room(b) * (1 - used[_cable(b)] - taken[_cable(b)]) for b in others)
             return min(free, default=inf)
 
         def crowding(course: Course) -> tuple[float, int]:
@@ -218,7 +229,7 @@ class Rates:
             chosen.append(course)
             push += share
             for bundle in self._ways[course]:
-                taken[_cable(bundle)] += share / (ROOM * guess[bundle])
+                taken[_cable(bundle)] += share / whole_room(bundle)
         return (
             chosen,
             push,
@@ -226,6 +237,6 @@ class Rates:
         )
 
 
-def _least_flows(bundle: Bundle, pressure: int) -> int:
+def _least_flows(cables: int, pressure: int) -> int:
     """A surprise on a bundle may be a hash's luck, so each retry has smaller and more flows."""
-    return FLOWS_PER_LINK if len(bundle) == 1 else FLOWS_PER_HASHED_LINK * len(bundle) * pressure**2
+    return FLOWS_PER_LINK if cables == 1 else FLOWS_PER_HASHED_LINK * cables * pressure**2

@@ -9,6 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from ipaddress import IPv4Network
 from itertools import count
+from math import inf
 from typing import TypeVar
 
 import msgspec
@@ -24,6 +25,7 @@ from timeweave.remote.messages import Cluster
 from timeweave.remote.obstacles import Obstacle, listed
 from timeweave.remote.statedir import is_loopback
 from timeweave.survey import checks
+from timeweave.survey.bonds import Bonds
 from timeweave.survey.cabling import Cabling
 from timeweave.survey.courses import Course, Courses, Port
 from timeweave.survey.outcome import Outcome, Report
@@ -88,8 +90,8 @@ class Survey:
         require(cabling.ways, " ".join(["No agent could reach another's port.", *self._notes]))
         if cabling.blindness:
             self._notes.append(f"Cables were taken to lead where stated: {cabling.blindness}.")
-        rates = self._measure(cabling, stated)
-        outcome = Outcome(stated, cabling, rates.findings(), self._cluster.slowdown)
+        rates, bonds = self._measure(cabling, stated)
+        outcome = Outcome(stated, cabling, rates.findings(), bonds, self._cluster.slowdown)
         topology = outcome.topology(hosts, with_addresses=not self._cluster.address_base)
         unreached, unfilled = (
             [":".join(cabling.cables[cable]) for cable in cables]
@@ -171,9 +173,13 @@ class Survey:
         untraced = {c.source.host for c in tried if c.is_alive and c not in cabling.ways}
         if untraced:
             self._notes.append(f"Some flows from {listed(sorted(untraced))} could not be followed.")
-        return cabling, obstacles if locations.topology.routing == "ecmp" else set()
+        if dead := sorted(cabling.dead_switches):
+            self._notes.append(f"Nothing crosses {listed(dead)}: a whole switch seems dead.")
+        shared = {Obstacle("shared-port", host) for host in sights if sights[host].shares_a_port}
+        return cabling, shared | obstacles if locations.topology.routing == "ecmp" else shared
 
-    def _measure(self, cabling: Cabling, stated: Topology) -> Rates:
+    def _measure(self, cabling: Cabling, stated: Topology) -> tuple[Rates, dict[int, int]]:
+        """Also the number of cables in each port, where that shows."""
         rate = (stated.wire_rate / self._cluster.slowdown).tolist()
         ways = {  # the absent half of a one-way link carries only acknowledgements
             course: way
@@ -183,28 +189,45 @@ class Survey:
             and all(link >= len(rate) or rate[link] for bundle in way for link in bundle)
         }
         bundles = {bundle for way in ways.values() for bundle in way}
-        rates = Rates(ways, {b: sum(rate[k] for k in b if k < len(rate)) for b in bundles})
-        for number, (flows, least_rate, care) in enumerate(rates.rounds(), 1):
-            self._say(f"Round {number}: flooding links with {len(flows):,} flows")
-            trips_s = sorted(c.trail.round_trip_s or 0 for c in flows if c.trail)
-            packets_s = COUNTED_PACKETS * self._cluster.mtu / least_rate
-            ramp_s = max(LEAST_RAMP_S, RAMP_TRIPS * trips_s[len(trips_s) // 2], packets_s)
-            count_s = min(care * max(LEAST_COUNT_S, ramp_s), LONGEST_S)
-            ramp_s = min(ramp_s, LONGEST_S)
-            senders = _by_host(flows)
-            orders = {
-                host: wire.Flood([course.flow for course in own], ramp_s, count_s)
-                for host, own in senders.items()
+        guesses = {b: sum(rate[k] for k in b if k < len(rate)) for b in bundles}
+        bonds, by_cable = Bonds(ways), dict(enumerate(rate[::2]))
+        for flows in bonds.rounds():
+            self._say(f"Flooding ports with one flow each, {len(flows):,} in all")
+            least_rate = min(guesses[b] or inf for course in flows for b in ways[course])
+            bonds.record(self._flood(flows, least_rate, 1))
+        # A bond is filled only by many flows. So is a port that may be one, or may just be slow.
+        sizes = {cable: link.bond for cable, link in enumerate(stated.links)}
+        sizes |= {cable: size for cable, size in bonds.sizes(by_cable).items() if size > 1}
+        while True:
+            rates = Rates(ways, guesses, sizes)
+            for number, (flows, least_rate, care) in enumerate(rates.rounds(), 1):
+                self._say(f"Round {number}: flooding links with {len(flows):,} flows")
+                rates.record(self._flood(flows, least_rate, care))
+            carried = {
+                k: max(rates.carried.get((2 * k + b,), 0) for b in (0, 1)) for k in bonds.ports
             }
-            found = self._order(orders, ramp_s + 2 * count_s, wire.Deliveries)
-            if found.keys() == senders.keys():  # or else some load went uncounted
-                rates.record(
-                    {c: d for h in found for c, d in zip(senders[h], found[h].flows, strict=False)}
-                )
-            else:
-                lost = ", ".join(sorted(senders.keys() - found.keys()))
-                raise TimeweaveError(" ".join([f"the survey lost {lost} midway.", *self._notes]))
-        return rates
+            found = bonds.sizes(carried)
+            if all(size <= sizes.get(cable, 1) for cable, size in found.items()):
+                return rates, found
+            sizes |= dict.fromkeys(bonds.ports, max(*found.values(), *sizes.values(), 1))
+
+    def _flood(
+        self, flows: list[Course], least_rate: float, care: int
+    ) -> dict[Course, wire.Delivery]:
+        trips_s = sorted(c.trail.round_trip_s or 0 for c in flows if c.trail)
+        packets_s = COUNTED_PACKETS * self._cluster.mtu / least_rate
+        ramp_s = max(LEAST_RAMP_S, RAMP_TRIPS * trips_s[len(trips_s) // 2], packets_s)
+        count_s = min(care * max(LEAST_COUNT_S, ramp_s), LONGEST_S)
+        ramp_s = min(ramp_s, LONGEST_S)
+        senders = _by_host(flows)
+        orders = {
+            host: wire.Flood([course.flow for course in own], ramp_s, count_s)
+            for host, own in senders.items()
+        }
+        found = self._order(orders, ramp_s + 2 * count_s, wire.Deliveries)
+        if lost := ", ".join(sorted(senders.keys() - found.keys())):  # some load went uncounted
+            raise TimeweaveError(" ".join([f"the survey lost {lost} midway.", *self._notes]))
+        return {c: d for h in found for c, d in zip(senders[h], found[h].flows, strict=False)}
 
     def _order(
         self, orders: Mapping[str, wire.Order], takes_s: float, kind: type[T]

@@ -23,6 +23,7 @@ from timeweave.agent.ecmp.leisure import Leisure
 from timeweave.agent.ecmp.race import Race
 from timeweave.agent.ecmp.service import Steering
 from timeweave.agent.lanes import unpack_lane
+from timeweave.agent.port_rules import separate_ports
 from timeweave.model.topology import PS_PER_S
 from timeweave.pump.pump import Lane, Pump
 from timeweave.remote.locations import SOURCE_PORTS, Locations
@@ -61,6 +62,8 @@ class Dialer:
         self._loop = asyncio.get_running_loop()
         self.is_paused: Callable[[], bool] = lambda: False  # while a survey probes
         self._steering: Steering | None = None
+        self._locations: Locations | None = None
+        self._shares_a_port = False
         self._told_to_hold: bool | None = None  # until a coordinator says
         self._connections: dict[Lane, Connection] = {}
         self._ends: dict[Lane, Ends | None] = {}
@@ -73,7 +76,9 @@ class Dialer:
 
     def use(self, locations: Locations) -> None:
         """Steer on this wiring from now on."""
-        topology = locations.topology
+        topology, before, self._locations = locations.topology, self._locations, locations
+        if not before or before.topology.address != topology.address:
+            self.check_ports()
         self._ends = {lane: ends for lane, ends in self._ends.items() if ends}
         if self._steering and self._steering.wiring == topology.wiring:
             self._steering.relocate(locations)
@@ -87,6 +92,13 @@ class Dialer:
             self._steering.on_change = self._on_change
             self._steering.tracer.is_paused = self.is_paused
 
+    def check_ports(self) -> bool:
+        """Whether Linux uses one interface for several ports, after this agent did what it may."""
+        if (known := self._locations) and self._host in known.topology.index:
+            host = known.topology.index[self._host]
+            self._shares_a_port = not separate_ports(known.topology, known.table, host)
+        return self._shares_a_port
+
     def close(self) -> None:
         if self._steering:
             self._steering.close()
@@ -97,10 +109,11 @@ class Dialer:
         self._shut.clear()
 
     def obstacles(self) -> list[Obstacle]:
+        shared = [Obstacle("shared-port", self._host)] * self._shares_a_port
         if not (steering := self._steering):
-            return []
+            return shared
         shut = (Obstacle("shut-ports", steering.host_at(ends)) for ends in self._shut)
-        return sorted({*steering.obstacles(), *shut})
+        return sorted({*steering.obstacles(), *shut, *shared})
 
     def on_datagram(self, data: bytes) -> None:
         if self._steering:

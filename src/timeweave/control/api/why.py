@@ -9,11 +9,13 @@ from msgspec.structs import asdict
 
 from timeweave.control.leader import Leader
 from timeweave.control.state.records import Plan
+from timeweave.model.topology import PS_PER_S, Topology
 from timeweave.remote.connection import Refused
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S, Why
 
 HEARTBEAT_SLACK_S = 0.5
 SLOW = 0.95
+LONG_ROUND_TRIP_S = 200e-6  # at 100 Gb/s, most of a default socket buffer is then in flight
 
 
 async def explain(leader: Leader, job: str, step: int | None) -> dict[str, object]:
@@ -37,6 +39,7 @@ def _add_circumstances(why: Why, leader: Leader) -> None:
     if plan := next((plan for plan in plans if plan.facts.wiring == wiring), None):
         _add_links(why, plan, leader)
         _add_bottleneck(why, plan, leader)
+        _add_wiring(why, plan, leader)
         why.fallback, why.rivals = plan.facts.fallback, _rivals(why, plan, leader)
     else:
         why.slow_links, why.unplanned = why.step.slow_links, list(why.step.slow_links)
@@ -50,6 +53,36 @@ def _add_bottleneck(why: Why, plan: Plan, leader: Leader) -> None:
         name = leader.cluster.topology.link_name(int(links[np.argmax(busy - repaired)]))
         if repaired.max() < SLOW * busy.max() and name in why.slow_links:
             why.bottleneck, why.bottleneck_share = name, float(1 - repaired.max() / busy.max())
+
+
+def _add_wiring(why: Why, plan: Plan, leader: Leader) -> None:
+    """What the topology and the agents' obstacles say of a step that no rate explains."""
+    topology, used = leader.cluster.topology, plan.facts.used
+    if not len(used):
+        return
+    links, busy = plan.facts.load
+    busiest = set(links[busy >= SLOW * busy.max(initial=0)].tolist())
+    for link in used[topology.bond[used] > 1].tolist():
+        if (name := topology.link_name(link)) in why.slow_links or link in busiest:
+            why.bonds[name] = int(topology.bond[link])
+    nodes = np.unique(topology.tail[used])
+    senders = (topology.names[node] for node in nodes[nodes < len(topology.hosts)].tolist())
+    obstacles = leader.telemetry.obstacles(senders)
+    why.shared_ports = [each.node for each in obstacles if each.kind == "shared-port"]
+    longest = int(used[topology.latency_ps[used].argmax()])
+    if (round_trip_s := 2 * int(topology.latency_ps[longest]) / PS_PER_S) >= LONG_ROUND_TRIP_S:
+        why.long_link = topology.link_name(longest), round_trip_s
+    dead = leader.cluster.factors == 0
+    dead[used] |= [why.slow_links.get(topology.link_name(link)) == 0 for link in used.tolist()]
+    why.dead_switches = dead_switches(topology, dead)
+
+
+def dead_switches(topology: Topology, dead: np.ndarray) -> list[str]:
+    """Those of which several cables are dead, one way or both, and more than are not."""
+    ends, count = topology.tail.reshape(-1, 2), len(topology.names)
+    lost = np.bincount(ends[dead.reshape(-1, 2).any(axis=1)].ravel(), minlength=count)
+    found = np.flatnonzero((lost > 1) & (2 * lost > np.bincount(topology.tail, minlength=count)))
+    return [topology.names[node] for node in found.tolist() if node >= len(topology.hosts)]
 
 
 def _add_links(why: Why, plan: Plan, leader: Leader) -> None:

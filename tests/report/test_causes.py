@@ -1,0 +1,47 @@
+"""What `why` blames for a step whose data came late."""
+
+import numpy as np
+import pytest
+
+from tests.testbed.meter import two_racks
+from timeweave.control.api.why import dead_switches
+from timeweave.remote.telemetry import SlowStep, Why
+from timeweave.report.why import causes
+
+STEP = SlowStep("job", "", 1, "", "v", 10, 2.0, 1.0, "h0", 0, 0, 0, "h0", 0, {})
+
+
+@pytest.mark.parametrize(
+    ("known", "words"),
+    [
+        ({"stalls": {"h1": 0.1}}, "processors may be busy"),
+        ({}, "no agent known to be busy"),
+        ({"shared_ports": ["h1"]}, "one interface for several ports of h1"),
+        ({"bonds": {"h0->s": 2}}, "bonds such as h0->s, whose 2 cables"),
+        ({"long_link": ("e->w", 0.02)}, "the long link e->w, whose round trip of 20 ms"),
+        (
+            {"slow_links": {"h0->s": 0.5}, "unplanned": ["h0->s"], "bonds": {"h0->s": 2}},
+            "the link h0->s at 50%, a bond",
+        ),
+        (
+            {"slow_links": {"l->s": 0.0}, "unplanned": ["l->s"], "dead_switches": ["r", "s"]},
+            "held up by the dead switch s",
+        ),
+    ],
+)
+def test_processors_are_blamed_only_when_an_agent_has_stalled(known, words):
+    (cause,) = causes(Why(STEP, 0, **{"stalls": {}} | known))
+    assert words in cause.words
+    assert ("processors" in cause.words) == ("stalls" in known)
+
+
+def test_a_switch_is_dead_once_most_of_its_cables_are():
+    topology = two_racks()
+
+    def found(*names):
+        dead = [topology.link_name(link) in names for link in range(len(topology.rate))]
+        return dead_switches(topology, np.array(dead))
+
+    assert found("L->S", "S->L") == found("a->L", "b->L") == []
+    assert found("L->S", "S->M") == ["S"]
+    assert found("a->L", "b->L", "S->L") == ["L"]
