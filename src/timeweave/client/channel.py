@@ -29,7 +29,7 @@ from timeweave.client.bell import Bell
 from timeweave.client.deadline import Deadline
 from timeweave.client.hazards import Hazards
 from timeweave.client.joining import GREETING_S, Admission, Seat
-from timeweave.client.ledger import Ledger
+from timeweave.client.ledger import Ledger, OpenCall
 from timeweave.client.nesting import is_nested
 from timeweave.client.operations import Operation, Programs
 from timeweave.client.pending import Pending
@@ -213,16 +213,27 @@ class Channel:
                 self._deadline.called_s = time.monotonic()
             call = self.ledger.add(operation, pending)
             self.hazards.calls[call] = self
-            if rate := self.seat.identity.rank_bytes_per_s:
-                start_s = max(self._clocks.link_free_s, time.monotonic())
-                duration_s = operation.program.moved_bytes / rate
-                call.not_before_s = self._clocks.link_free_s = start_s + duration_s
-            self._send_ready_steps()
+            self._release(call)
         if operation.own_blocks:
             operation.own_blocks.start()
         if not awaited:
             self._nudges.put(None)
         return pending
+
+    def fill(self, pending: Pending, operation: Operation) -> None:
+        """Give its step to a call that has only kept its place, unless the group has failed."""
+        with self._lock:
+            for call in [each for each in self.ledger.unsent if each.pending is pending]:
+                call.operation = operation
+                self._release(call)
+
+    def _release(self, call: OpenCall) -> None:
+        """With the lock held."""
+        if rate := self.seat.identity.rank_bytes_per_s:
+            start_s = max(self._clocks.link_free_s, time.monotonic())
+            duration_s = call.operation.program.moved_bytes / rate
+            call.not_before_s = self._clocks.link_free_s = start_s + duration_s
+        self._send_ready_steps()
 
     def set_arrival_timeout(self, timeout_s: float) -> None:
         with self._lock, ignoring_system_errors():
@@ -329,6 +340,8 @@ class Channel:
         try:
             while unsent and self.phase is RUNNING and (call := unsent[0]).sent == len(call.held):
                 steps = call.operation.program.steps
+                if not steps[0].packet:  # it waits for `fill`, and later calls wait behind it
+                    return
                 if call.sent and (then := steps[0].then):
                     then()
                 agent.share(call.operation.program.scratch + call.operation.lent)
