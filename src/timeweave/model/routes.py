@@ -10,31 +10,26 @@ from __future__ import annotations
 
 import heapq
 from collections.abc import Iterator
-from itertools import chain
-from math import prod
+from functools import cached_property
+from math import inf
 
+import numpy as np
+
+from timeweave.model.graph import NO_LINK, Graph, scramble
 from timeweave.model.part import Part
 from timeweave.model.topology import Topology
 
 Route = tuple[int, ...]
 Tree = dict[int, int]  # switch -> the link that it forwards on
 
-MAX_SHORTEST_CLASSES = 64
 MOST_SHARED_ENTRIES = 1 << 21  # about 100 MB
 DETOUR_CLASSES = ((24, 28), (128, 8))  # (up to this many switches, this many detour classes)
 
 
-def _scramble(*values: int) -> int:
-    state = 0
-    for value in values:
-        state = (state + value + 1) * 0x9E3779B97F4A7C15 % 2**64
-        state = (state ^ state >> 31) * 0xBF58476D1CE4E5B9 % 2**64
-        state ^= state >> 29
-    return state
-
-
 class RouteTable:
-    def __init__(self, topology: Topology) -> None:
+    def __init__(self, topology: Topology, kept_paths: float = inf) -> None:
+        """Past `kept_paths`, it forgets those that it has listed."""
+        self._topology, self._kept_paths, self._path_count = topology, kept_paths, 0
         self.host_count = len(topology.hosts)
         self.tail: list[int] = topology.tail.tolist()
         self.head: list[int] = topology.head.tolist()
@@ -43,18 +38,27 @@ class RouteTable:
         for link in topology.rate.nonzero()[0].tolist():
             self.links_out[self.tail[link]].append(link)
             self.links_in[self.head[link]].append(link)
-        self._trunks_in = [
-            [link for link in links if self.tail[link] >= self.host_count]
-            for links in self.links_in
-        ]
         size = len(topology.switches)
         detours = next((count for most, count in DETOUR_CLASSES if size <= most), 0)
         self._detours = detours if topology.routing == "static" else 0
         self.has_detours = self._detours > 0
         self._part = topology if isinstance(topology, Part) else None
+        self._needs_trees = self.has_detours or self._part is not None
         self.entries = 0  # in all the trees so far
         self._trees: dict[int, list[Tree]] = {}
         self._paths: dict[tuple[int, int], dict[Route, int]] = {}
+
+    @cached_property
+    def graph(self) -> Graph:
+        return Graph(self._topology)
+
+    @cached_property
+    def _numbers(self) -> np.ndarray:
+        """One object for each link's or node's number, so that paths and trees share them."""
+        return np.arange(max(len(self.tail), len(self.links_out))).astype(object)
+
+    def class_count(self, last: int) -> int:
+        return len(self.trees(last)) if self._needs_trees else self.graph.class_count(last)
 
     def trees(self, last: int) -> list[Tree]:
         """The classes that lead to switch `last`. A switch that cannot reach it is in no tree."""
@@ -69,7 +73,8 @@ class RouteTable:
                 for tree in shared_table(self._part.whole).trees(self._part.nodes[last])
             ]
         if last not in self._trees:
-            trees = self._shortest_trees(last)
+            switches, classes = (self._numbers[it].tolist() for it in self.graph.forwarding(last))
+            trees = [dict(zip(switches, links, strict=True)) for links in classes]
             for salt in range(self._detours):
                 tree = self._lightest_tree(last, salt)
                 if tree not in trees:
@@ -80,17 +85,18 @@ class RouteTable:
 
     def paths(self, first: int, last: int) -> dict[Route, int]:
         """Each distinct path between two switches, with the first class that takes it."""
-        if (first, last) not in self._paths:
-            found: dict[Route, int] = {}
-            for route_class, tree in enumerate(self.trees(last)):
-                path, switch = [], first
-                while switch in tree:
-                    path.append(tree[switch])
-                    switch = self.head[path[-1]]
-                if switch == last:
-                    found.setdefault(tuple(path), route_class)
+        if (found := self._paths.get((first, last))) is None:
+            if self._path_count > self._kept_paths:
+                self._paths, self._path_count = {}, 0
+            if self._needs_trees:
+                found = self._follow_trees(first, last)
+            else:
+                rows = self.graph.paths(first, last)
+                paths = map(tuple, self._numbers[rows[:, 1:]].tolist())
+                found = dict(zip(paths, rows[:, 0].tolist(), strict=True))
             self._paths[first, last] = found
-        return self._paths[first, last]
+            self._path_count += len(found)
+        return found
 
     def routes(self, source: int, target: int) -> Iterator[Route]:
         """Every route from one host to another."""
@@ -104,55 +110,51 @@ class RouteTable:
                         for path in self.paths(first, self.tail[entry]):
                             yield (port, *path, entry)
 
+    def route_rows(self, source: int, target: int) -> np.ndarray:
+        """The same routes in the same order, each a row that NO_LINK fills up."""
+        if not self._needs_trees:
+            return self.graph.routes(source, target)
+        routes = list(self.routes(source, target))
+        width = max(map(len, routes), default=1)
+        rows = [route + (NO_LINK,) * (width - len(route)) for route in routes]
+        return np.array(rows, np.int32).reshape(-1, width)
+
+    def route_of(self, row: np.ndarray) -> Route:
+        return tuple(self._numbers[row[row != NO_LINK]].tolist())
+
     def route_class(self, route: Route) -> int | None:
         """The class that carries a route, or None if the fabric does not offer it."""
         if len(route) == 1:
             return 0
-        return self.paths(self.head[route[0]], self.tail[route[-1]]).get(route[1:-1])
+        first, last = self.head[route[0]], self.tail[route[-1]]
+        if self._needs_trees or (first, last) in self._paths:
+            return self.paths(first, last).get(route[1:-1])
+        if min(first, last) < self.host_count:
+            return None
+        return self.graph.class_of(first, last, route[1:-1])
 
-    def _shortest_trees(self, last: int) -> list[Tree]:
-        """Class k picks each switch's link by one digit of k, a digit for each distance."""
-        levels: list[dict[int, list[int]]] = []
-        seen, frontier = {last}, [last]
-        while frontier:
-            level: dict[int, list[int]] = {}
-            for link in sorted(chain.from_iterable(self._trunks_in[node] for node in frontier)):
-                if self.tail[link] not in seen:
-                    level.setdefault(self.tail[link], []).append(link)
-            frontier = list(level)
-            seen.update(frontier)
-            levels.append(level)
-        radices = [max(map(len, level.values()), default=1) for level in levels]
-        complete = prod(radices) <= MAX_SHORTEST_CLASSES
-        classes = range(min(prod(radices), MAX_SHORTEST_CLASSES))
-        choices: dict[int, list[int]] = {}  # each switch's link in every class
-        place = 1
-        for level, radix in zip(levels, radices, strict=True):
-            digits = [k // place % radix for k in classes]
-            for switch, links in level.items():
-                if complete:
-                    choices[switch] = [links[digit % len(links)] for digit in digits]
-                elif len(links) == 1:
-                    choices[switch] = links * len(classes)
-                else:  # too many paths to list: take the links in turn, from a scrambled start
-                    choices[switch] = []
-                    for turn in range(-(-len(classes) // len(links))):
-                        start = _scramble(last, switch, turn) % len(links)
-                        choices[switch] += links[start:] + links[:start]
-            place *= radix
-        return [{switch: links[k] for switch, links in choices.items()} for k in classes]
+    def _follow_trees(self, first: int, last: int) -> dict[Route, int]:
+        found: dict[Route, int] = {}
+        for route_class, tree in enumerate(self.trees(last)):
+            path, switch = [], first
+            while switch in tree:
+                path.append(tree[switch])
+                switch = self.head[path[-1]]
+            if switch == last:
+                found.setdefault(tuple(path), route_class)
+        return found
 
     def _lightest_tree(self, last: int, salt: int) -> Tree:
         """Shortest paths under scrambled weights that differ enough to force detours."""
         tree: Tree = {}
         queue = [(0, last, -1)]
-        seed = _scramble(last, salt) | 1
+        seed = scramble(last, salt) | 1
         while queue:
             distance, switch, via = heapq.heappop(queue)
             if switch not in tree:
                 tree[switch] = via
-                for link in self._trunks_in[switch]:
-                    if self.tail[link] not in tree:
+                for link in self.links_in[switch]:
+                    if self.tail[link] >= self.host_count and self.tail[link] not in tree:
                         weight = 1 << (seed * (link + 1) ** 2 % 2**64 >> 32) % 10
                         heapq.heappush(queue, (distance + weight, self.tail[link], link))
         del tree[last]

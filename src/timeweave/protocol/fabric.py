@@ -2,17 +2,21 @@
 
 from __future__ import annotations
 
-import heapq
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import cached_property
 from itertools import pairwise
-from math import inf, prod
+from math import inf
 from random import Random
 from typing import NamedTuple
 
+import numpy as np
+
+from timeweave.model.graph import NO_LINK
 from timeweave.model.routes import Route, RouteTable
 from timeweave.model.topology import Topology
+from timeweave.protocol import tuning
+from timeweave.protocol.effort import Effort
 from timeweave.protocol.slices import Path
 from timeweave.pump.pump import Lane
 from timeweave.pump.tables import LANE_BYTES
@@ -29,6 +33,7 @@ FAR_RELAYS = 0.25  # of a detour's, since no pair of two small racks' addresses 
 TREE_VARIANTS = 8
 MAX_CACHED_NODES = 1 << 16
 MAX_CACHED_PATHS = 1 << 15
+KEPT_TRUNK_PATHS = 1 << 12
 
 
 def cables(links: Iterable[int]) -> set[int]:
@@ -60,14 +65,16 @@ class Description(NamedTuple):
 class Fabric:
     def __init__(self, topology: Topology, lane_of: Callable[[Route], Lane], mtu: int) -> None:
         self.topology, self.mtu = topology, mtu
-        self.table = RouteTable(topology)
+        self.table = RouteTable(topology, KEPT_TRUNK_PATHS)
+        self.effort = Effort()
         self.rate: list[float] = topology.rate.tolist()
         self.capped = frozenset((topology.ceiling < inf).nonzero()[0].tolist())
         self.efficiency = (mtu - TCP_IP_BYTES) / (mtu + ETHERNET_BYTES)
         self.latency_s: list[float] = (topology.latency_ps / 1e12).tolist()
         self._lane_of = lane_of
         self._descriptions: dict[Path, Description] = {}
-        self._trees: dict[object, dict[int, int]] = {}
+        self._trees: dict[object, np.ndarray] = {}
+        self._noise = np.random.RandomState()
 
     @cached_property
     def knows_routes(self) -> bool:
@@ -75,7 +82,7 @@ class Fabric:
         table = self.table
         lasts = {table.tail[k] for links in table.links_in[: table.host_count] for k in links}
         return self.topology.routing == "static" or all(
-            len(table.trees(last)) == 1 for last in lasts if last >= table.host_count
+            table.class_count(last) == 1 for last in lasts if last >= table.host_count
         )
 
     def legs(self, path: Path) -> list[Route]:
@@ -113,18 +120,19 @@ class Fabric:
         if source == target:
             return ()
         random = Random(salt * 65599 + source * 257 + target)
-        direct = self._route(source, target, penalties, random)
-        if direct is not None and not penalty(direct, penalties):
+        prices = self.prices(penalties)
+        direct = self._route(source, target, prices, random)
+        if direct is not None and penalty(direct, penalties) <= self._at_ends(direct, penalties):
             return direct
         tree = self._tree(source, penalties, salt % TREE_VARIANTS, no_relay)
-        if target not in tree:
+        if tree[target] == NO_LINK:
             return direct
         stops, node = [target], target
         while node != source:
             node = self.table.tail[tree[node]]
             if node < self.table.host_count:
                 stops.append(node)
-        legs = (self._route(a, b, penalties, random) or () for a, b in pairwise(reversed(stops)))
+        legs = (self._route(a, b, prices, random) or () for a, b in pairwise(reversed(stops)))
         relayed = tuple(link for leg in legs for link in leg)
         if direct is not None and penalty(direct, penalties) <= penalty(relayed, penalties):
             return direct
@@ -144,15 +152,20 @@ class Fabric:
             nodes = {table.head[link] for link in links} - barred
             return sorted(node for node in nodes if node < table.host_count)
 
-        anywhere = [host for host in range(table.host_count) if host not in barred]
+        def anywhere() -> int:
+            place = random.randrange(table.host_count - len(barred))
+            for host in sorted(barred):
+                place += host <= place
+            return place
+
         relays = [
-            random.choice(
-                anywhere if anywhere and random.random() < FAR_RELAYS else [end, *beside(end)]
-            )
+            anywhere()
+            if len(barred) < table.host_count and random.random() < FAR_RELAYS
+            else random.choice([end, *beside(end)])
             for end in (source, target)
         ]
         stops = dict.fromkeys([source, *relays, target])
-        legs = [self._route(a, b, {}, random) for a, b in pairwise(stops)]
+        legs = [self._route(a, b, None, random) for a, b in pairwise(stops)]
         return tuple(link for leg in legs for link in leg or ()) if all(legs) else None
 
     def quicker(self, path: Path, limit_s: float, find: Callable[[Penalties], Path | None]) -> Path:
@@ -181,39 +194,69 @@ class Fabric:
         ends = self.table.head[path[-1]], self.table.tail[path[0]]
         return self.find(*ends, penalties, salt)
 
-    def best_routes(self, source: int, target: int, penalties: Penalties) -> list[Route]:
-        """The routes of least penalty, and then of fewest links."""
-        costs = {r: (penalty(r, penalties), len(r)) for r in self.table.routes(source, target)}
-        least = min(costs.values(), default=None)
-        return [route for route, cost in costs.items() if cost == least]
-
-    def _route(self, source: int, target: int, bad: Penalties, random: Random) -> Route | None:
-        """One of the best routes, drawn so that each link's chance follows its rate."""
-        if not (best := self.best_routes(source, target, bad)):
+    def prices(self, penalties: Penalties) -> np.ndarray | None:
+        """By link, and then 0 for NO_LINK. None if there are none."""
+        if not penalties:
             return None
-        top = max(self.rate[link] for link in best[0])
-        return random.choices(best, [prod(self.rate[k] / top for k in route) for route in best])[0]
+        self.effort.spend(tuning.PRICED_LINK_US * len(penalties))
+        prices = np.zeros(len(self.rate) + 1)
+        prices[list(penalties)] = list(penalties.values())
+        return prices
+
+    def routes(self, source: int, target: int) -> np.ndarray:
+        """As rows of links."""
+        rows = self.table.route_rows(source, target)
+        self.effort.spend(tuning.ROUTES_US + tuning.LISTED_ROUTE_US * len(rows))
+        return rows
+
+    def best_routes(self, source: int, target: int, prices: np.ndarray | None = None) -> np.ndarray:
+        """The routes of least price, and then of fewest links."""
+        if not len(rows := self.routes(source, target)):
+            return rows
+        if prices is not None:
+            costs = prices[rows].sum(axis=1)
+            rows = rows[costs == costs.min()]
+        if rows[:, -1].min() != NO_LINK:
+            return rows
+        lengths = np.count_nonzero(rows != NO_LINK, axis=1)
+        return rows[lengths == (least := lengths.min()), :least]
+
+    def _at_ends(self, route: Route, penalties: Penalties) -> float:
+        """What no path between the same hosts can avoid, since it has to take a port of each."""
+        if not penalties:
+            return 0
+        table = self.table
+        ports = table.links_out[table.tail[route[0]]], table.links_in[table.head[route[-1]]]
+        least = [min(penalties.get(link, 0) for link in some) for some in ports]
+        return sum(least) if len(route) > 1 else max(least)
+
+    def _route(
+        self, source: int, target: int, prices: np.ndarray | None, random: Random
+    ) -> Route | None:
+        """One of the best routes, drawn so that each link's chance follows its rate."""
+        if not len(best := self.best_routes(source, target, prices)):
+            return None
+        rates = self.topology.rate[best]
+        chances = (rates / rates[0].max()).prod(axis=1).cumsum()
+        place = chances[:-1].searchsorted(random.random() * chances[-1], "right")
+        return self.table.route_of(best[place])
 
     def _tree(
         self, source: int, penalties: Penalties, variant: int, no_relay: Collection[int]
-    ) -> dict[int, int]:
+    ) -> np.ndarray:
         """Cheapest paths from a host over all nodes: the link by which each is reached."""
         key = source, frozenset(penalties.items()), variant, frozenset(no_relay)
+        self.effort.spend(tuning.PRICED_LINK_US * (len(penalties) + len(no_relay)))
         if key not in self._trees:
-            if len(self._trees) * len(self.table.links_out) > MAX_CACHED_NODES:
+            nodes, links = len(self.table.links_out), len(self.rate)
+            if len(self._trees) * max(nodes, len(penalties)) > MAX_CACHED_NODES:
                 self._trees.clear()
-            random, tree = Random(variant * 65599 + source), self._trees.setdefault(key, {})
-            queue = [(0.0, source, -1)]
-            while queue:
-                cost, node, via = heapq.heappop(queue)
-                if node in tree:
-                    continue
-                tree[node] = via
-                if node != source and node in no_relay:
-                    continue
-                cost += RELAY_COST * (node < self.table.host_count)
-                for link in self.table.links_out[node]:
-                    if self.table.head[link] not in tree:
-                        price = 1 + random.random() / 2 + PENALTY_COST * penalties.get(link, 0)
-                        heapq.heappush(queue, (cost + price, self.table.head[link], link))
+            costs = np.where(np.arange(nodes) < self.table.host_count, float(RELAY_COST), 0.0)
+            costs[list(no_relay)] = inf
+            costs[source] = RELAY_COST
+            self._noise.seed([variant * 65599 + source])
+            noise, prices = self._noise.random_sample(links), self.prices(penalties)
+            prices = np.zeros(links) if prices is None else prices
+            self._trees[key] = self.table.graph.cheapest(source, prices, PENALTY_COST, noise, costs)
+            self.effort.spend(tuning.SEARCH_US + tuning.SEARCHED_LINK_US * links)
         return self._trees[key]

@@ -50,7 +50,9 @@ class Loop:
         self._unsent: set[str] = set()  # wirings whose seed has changed
 
     def sender(self, wiring: str) -> Sender:
+        """For a callback that has yet to use it, and so has a whole turn."""
         sender, fabric = self._senders.get(wiring), self._fabrics[wiring]
+        fabric.effort.begin_turn()
         if not sender or sender.paths.fabric is not fabric:
             self._retired += [sender] if sender else []
             paths = Paths(self._world.pump, fabric, self._host)

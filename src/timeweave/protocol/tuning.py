@@ -180,6 +180,15 @@ EXPLORED = 0.03  # of the lanes through a bundle that has lost a link, that race
 SOONER_BY_NEIGHBOUR = 0.5  # of a path's lateness, for it to go by another address
 LATE_MEMORY_S = 10.0  # after which a late address is tried again
 
+# A callback's work, in microseconds of an idle core (effort.py; benchmarks.callbacks checks them)
+TURN_US = 12_000.0  # with the piece that passes it and a look's own work, well under 50 ms
+TURN_GAP_S = 0.004  # before a turn that only finishes the last, so that other callbacks run
+SEARCH_US, SEARCHED_LINK_US = 30.0, 0.03  # of the cheapest paths from a host
+ROUTES_US, LISTED_ROUTE_US = 60.0, 0.4  # of all routes to a host
+PRICED_LINK_US = 0.2  # each time that a link's penalty is copied or summed
+NEW_PATH_US = 40.0  # to describe a path, and tell the pump of it
+LATE_PATH_US, LATE_FRAME_US = 30.0, 3.0  # to decide whether a path's frames go again
+
 # Losses
 LEAST_HOLD_S, MOST_HOLD_S = 0.25, 3.0  # terms wait at relays for a step's time, within these
 HOLD_LAG = 1.25  # and until so many times their sum's planned end, since hosts fall behind

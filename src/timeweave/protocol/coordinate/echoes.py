@@ -21,7 +21,7 @@ ECHO_SHARE = 0.02  # of the slowest link on their way
 MOST_ECHOES = 16  # at one time
 LEAST_ECHO_BYTES = 2000  # on a very slow link; still more than a plain Ethernet packet
 ECHO_HEAD_BYTES = 200  # of a packet, for its lanes and headers
-PAIRS_TRIED = 24
+PAIRS_TRIED, ROUTES_TRIED = 24, 32  # the second for each pair
 _DUE = Struct("<d")  # at the start of the padding
 
 
@@ -44,7 +44,10 @@ class Echoes:
         doubted = np.flatnonzero(links.dead | unproven).tolist()
         if doubted and self._world.now() > self._echoed_s + ECHO_GAP_S:
             self._echoed_s, dead = self._world.now(), np.flatnonzero(links.dead).tolist()
+            self._fabric.effort.begin_turn()
             for link in self._random.sample(doubted, min(len(doubted), MOST_ECHOES)):
+                if self._fabric.effort.used_up:
+                    break
                 if not self._echo(link, hosts, both_ways([dead])):
                     links.unproven[link] = False
 
@@ -103,5 +106,7 @@ class Echoes:
             return None
         pick = self._random.choice
         pairs = dict.fromkeys((pick(sources), pick(targets)) for _ in range(PAIRS_TRIED))
-        routes = [r for a, b in pairs if a != b for r in table.routes(a, b) if link in r]
+        listed = (self._fabric.routes(a, b) for a, b in pairs if a != b)
+        rows = (row for some in listed for row in some[(some == link).any(axis=1)][:ROUTES_TRIED])
+        routes = map(table.route_of, rows)
         return min(routes, key=lambda route: (penalty(route, dead), len(route)), default=None)

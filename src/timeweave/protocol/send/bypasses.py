@@ -10,6 +10,7 @@ An agent may never learn how its switches hash, so this follows once other ports
 from __future__ import annotations
 
 from functools import partial
+from itertools import takewhile
 from math import inf
 from random import Random
 from typing import TYPE_CHECKING, NamedTuple
@@ -25,7 +26,7 @@ if TYPE_CHECKING:
     from timeweave.protocol.world import World
 
 SILENCE_S = 2.5  # of a peer, by when other ports have had their tries
-DRAWS = 32  # of detours, for one try
+LEAST_DRAWS, DRAWS = 4, 32  # of detours, for one try
 LINK_BLAME = (
     0.01  # beside 1 for a leg that has failed alone: of equals, the shortest is tried first
 )
@@ -64,7 +65,10 @@ class Bypasses:
         if known and self._hashed(paths.paths[known.number]) != legs:
             return
         barred = {*choices.part.summary.no_relay, *paths.silent_hosts}
-        drawn = (paths.fabric.detour(paths.me, host, self._random, barred) for _ in range(DRAWS))
+        draws = takewhile(
+            lambda n: n < LEAST_DRAWS or not paths.fabric.effort.used_up, range(DRAWS)
+        )
+        drawn = (paths.fabric.detour(paths.me, host, self._random, barred) for _ in draws)
         if allowed := [each for each in drawn if each and not penalty(each, choices.forbidden)]:
             best = min(allowed, key=lambda each: self._blame_of(each) + LINK_BLAME * len(each))
             self._of_host[host] = Bypass(

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property, partial
 from itertools import chain
 from math import inf
@@ -39,7 +39,10 @@ class Table(NamedTuple):
 
 
 class Choices:
-    """The first are the slice's own paths, in its order. More are added, and none removed."""
+    """The first are the slice's own paths, in its order. More are added, and none removed.
+
+    A large group's are found over several callbacks, during which it is `unfinished`.
+    """
 
     def __init__(self, paths: Paths, part: Slice) -> None:
         self.paths, self.fabric, self.part = paths, paths.fabric, part
@@ -57,7 +60,9 @@ class Choices:
         self._numbers = np.zeros(0, np.int32)
         self._numbered: set[int] = set()  # the choices that have one
         self._table: Table | None = None
-        self._widened: set[int] = set()  # peers
+        self._narrow = list(self._of_peer)[::-1]  # peers that have only their planned paths
+        self._unrounded: list[int] = []  # peers for which relays have yet to be sought
+        self._unspared: list[int] = []  # peers whose spares are out of date
         self._rounded: frozenset[int] = frozenset()  # the slow links for which relays were sought
 
         self.rate = self.fabric.topology.rate.copy()  # as planned for
@@ -88,6 +93,10 @@ class Choices:
             self.headroom = tuning.HEADROOM * bool(shallow and crowded)
         self._spares: tuple[frozenset[int], np.ndarray] | None = None
 
+    @property
+    def unfinished(self) -> bool:
+        return bool(self._unrounded or self._unspared or (self._narrow and self._table))
+
     @cached_property
     def outsiders(self) -> frozenset[int]:
         return frozenset(range(self.fabric.table.host_count)).difference(self.nodes)
@@ -102,6 +111,14 @@ class Choices:
             self._numbered.add(choice)
         return known.take(choices)
 
+    def numbered(self, choices: np.ndarray) -> np.ndarray:
+        """Which of these have their numbers, once as many have as this callback has time for."""
+        for choice in (new := sorted(set(choices.tolist()) - self._numbered)):
+            if self.fabric.effort.used_up:
+                return ~np.isin(choices, new[new.index(choice) :])
+            self.paths.number(self.listed[choice])
+        return np.ones(len(choices), bool)
+
     def limits(self, slow: Mapping[int, float], haste: int, excess: float) -> Limits:
         """`haste` is the step's speed over the planned one, and `excess` this host's load."""
         unusual = slow or haste > 1 or excess > 1
@@ -111,16 +128,24 @@ class Choices:
         """A route's. With few routes, they are further connections along the same ones."""
         if not self._reflexes:
             return None
-        if not self._spares or self._spares[0] != dead:
-            spares = np.full((self.fabric.table.host_count, SPARES), -1, np.int32)
-            for peer, known in self._of_peer.items():
-                # A link with a ceiling has no queue, so reflexes would only ever send it more.
-                paths = [*filter(self.capped.isdisjoint, self._routes(peer)), *known]
-                paths = list(dict.fromkeys(filter(dead.isdisjoint, paths)))
+        if not self._spares:
+            self._spares = dead, np.full((self.fabric.table.host_count, SPARES), -1, np.int32)
+            self._unspared = list(self._of_peer)[::-1]
+        elif self._spares[0] != dead:
+            self._spares, self._unspared = (dead, self._spares[1]), self._all_peers(self._unspared)
+        if self._unspared:
+            self._spares = dead, (spares := self._spares[1].copy())
+            # A link with a ceiling has no queue, so reflexes would only ever send it more.
+            avoided = {*self.capped, *self.forbidden, *dead}
+            for peer in self._in_turn(self._unspared):
+                routes = self.paths.diverse_routes(self.nodes[peer], SPARES, avoided)
+                paths = list(
+                    dict.fromkeys([*routes, *filter(dead.isdisjoint, self._of_peer[peer])])
+                )
+                spares[self.nodes[peer]] = -1
                 for place in range(SPARES * bool(paths)):
                     stripe, turn = divmod(place, len(paths))
                     spares[self.nodes[peer], place] = self.paths.number(paths[turn], stripe)
-            self._spares = dead, spares
         return self._spares[1]
 
     def any_for(self, peer: int) -> int:
@@ -131,6 +156,7 @@ class Choices:
                 raise CollectiveError(f"no path leads to host {self.part.summary.hosts[peer]}")
             find = partial(self.find, peer, peer)
             self._add(peer, self.fabric.quicker(path, tuning.SILENT_S, find))
+            self._narrow.insert(0, peer)
         return next(iter(self._of_peer[peer].values()))
 
     def find_within(self, peer: int, salt: int, penalties: Penalties) -> Path | None:
@@ -149,14 +175,16 @@ class Choices:
 
     def table(self, slow: Mapping[int, float]) -> Table:
         """With some of the shortest routes, and relays where all of a peer's paths are slow."""
-        for peer in self._of_peer.keys() - self._widened:
-            self._widened.add(peer)
-            for route in self._routes(peer)[: max(SPARES, LEAST_CHOICES // len(self._of_peer))]:
+        for peer in self._in_turn(self._narrow):
+            count = max(SPARES, LEAST_CHOICES // len(self._of_peer))
+            for route in self.paths.diverse_routes(self.nodes[peer], count, self.forbidden):
                 self._add(peer, route)
         short = frozenset(self.short(slow))
         if short - self._rounded:
-            self._go_round(dict.fromkeys(short, 1.0))
+            self._unrounded = self._all_peers(self._unrounded)
         self._rounded = short
+        for peer in self._in_turn(self._unrounded):
+            self._go_round(peer, dict.fromkeys(short, 1.0))
         self._table = self._table or self._tabulate()
         return self._table
 
@@ -171,9 +199,14 @@ class Choices:
         left = {k: share * self.fabric.rate[k] / (self.rate[k] or inf) for k, share in slow.items()}
         return {link: share for link, share in left.items() if share < tuning.SLOW}
 
-    def _routes(self, peer: int) -> list[Path]:
-        routes = self.paths.diverse_routes(self.nodes[peer])
-        return list(filter(self.forbidden.keys().isdisjoint, routes)) if self.forbidden else routes
+    def _in_turn(self, waiting: list[int]) -> Iterator[int]:
+        """Takes peers from the end, for as long as this callback has time."""
+        while waiting and not self.fabric.effort.used_up:
+            yield waiting.pop()
+
+    def _all_peers(self, waiting: list[int]) -> list[int]:
+        """Those that were waiting keep their places, so that frequent changes starve none."""
+        return list(dict.fromkeys([*waiting[::-1], *self._of_peer]))[::-1]
 
     def _add(self, peer: int, path: Path) -> None:
         known = self._of_peer.setdefault(peer, {})
@@ -184,16 +217,16 @@ class Choices:
             self._peers.append(peer)
             self._table = None
 
-    def _go_round(self, penalties: Penalties) -> None:
-        table = self.fabric.table
-        for peer, known in self._of_peer.items():
-            least = min(penalty(path, penalties) for path in known)
-            ends = table.links_out[self.paths.me], table.links_in[self.nodes[peer]]
-            if least > sum(all(link in penalties for link in ports) for ports in ends):
-                for salt in range(RELAYED_CHOICES):
-                    path = self.find(peer, peer + salt, penalties)
-                    if path and penalty(path, penalties) < least:
-                        self._add(peer, path)
+    def _go_round(self, peer: int, penalties: Penalties) -> None:
+        table, known = self.fabric.table, self._of_peer[peer]
+        self.fabric.effort.spend(tuning.PRICED_LINK_US * (len(penalties) + 8 * len(known)))
+        least = min(penalty(path, penalties) for path in known)
+        ends = table.links_out[self.paths.me], table.links_in[self.nodes[peer]]
+        if least > sum(all(link in penalties for link in ports) for ports in ends):
+            for salt in range(RELAYED_CHOICES):
+                path = self.find(peer, peer + salt, penalties)
+                if path and penalty(path, penalties) < least:
+                    self._add(peer, path)
 
     def _tabulate(self) -> Table:
         topology = self.fabric.topology

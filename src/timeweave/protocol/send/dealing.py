@@ -63,6 +63,7 @@ class Dealer:
         self._weights: np.ndarray | None = None  # until the coordinator first asks for a deal
         self._told = choices.notable_links  # those whose load it must hear of, if that changes
         self._basis: object = None  # of the route
+        self.unfinished = False  # a callback had no time for all of it
         self._load: bytes | None = None
         self.dealt = 0  # the round in which the weights were last reviewed
         self.moved = b""  # what the latest deal adds to those links
@@ -101,8 +102,8 @@ class Dealer:
         choices, neighbours = self.choices, self.choices.paths.neighbours
         bypasses = choices.paths.bypasses
         basis = slow, haste, choices.paths.bundled, neighbours.changes, bypasses.changes
-        if basis != self._basis:
-            self._basis = basis
+        if basis != self._basis or (self.unfinished and not choices.fabric.effort.used_up):
+            self._basis, self.unfinished = basis, False
             numbers, added = self._deal(slow)
             shares, windows = choices.limits(slow, haste, self.paced.excess)
             self.moved = b""
@@ -123,6 +124,7 @@ class Dealer:
                 bypasses.apply(numbers),
                 None if spares is None else bypasses.apply(spares),
             )
+            self.unfinished |= choices.unfinished
             most_turn_s = tuning.MOST_TURN * self.paced.span_s / haste
             self._route = Route(numbers, shares, windows, spares, most_turn_s)
         return self._route
@@ -206,9 +208,16 @@ class Dealer:
         peer, sizes = self.peers[moving], self.sizes[moving]
         place = np.cumsum(gains)[peer] - gains[peer] * np.clip(self._draws[1][moving], 1e-3, 0.999)
         target = table.by_peer[np.searchsorted(np.cumsum(gain), place)]
+        if not (ready := self.choices.numbered(target)).all():
+            moving, sizes, target, self.unfinished = (
+                moving[ready],
+                sizes[ready],
+                target[ready],
+                True,
+            )
         numbers = self._numbers.copy()
         numbers[moving] = self.choices.numbers(target)
-        added = np.bincount(target, sizes, len(weight))
+        added = np.bincount(target, sizes, len(weight)).astype(float)
         added -= np.bincount(self._planned[moving], sizes, len(weight))
         added = np.bincount(table.links, added[table.owners], len(self._told))
         return numbers, added * self.paced.density

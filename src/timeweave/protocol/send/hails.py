@@ -69,9 +69,9 @@ class Hails:
         waiting = [self._hailed.setdefault(nodes[peer], Hailed()) for peer in peers.tolist()]
         taken = set(frames["path"].tolist())
         self._next_s = max(self._next_s, now - GAP_S)
-        for place in sorted(range(len(peers)), key=lambda k: waiting[k].next_s):
+        for count, place in enumerate(sorted(range(len(peers)), key=lambda k: waiting[k].next_s)):
             hailed, frame = waiting[place], frames[smallest[place]]
-            if now < max(hailed.next_s, self._next_s):
+            if now < max(hailed.next_s, self._next_s) or (count and paths.fabric.effort.used_up):
                 return
             since_s = now - float(frame["unheard_s"])
             if hailed.next_s < since_s:  # it has answered in between

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import Counter
+from collections.abc import Collection
 from random import Random
 
 import numpy as np
@@ -34,7 +34,7 @@ class Paths:
         self.lanes: list[Lane] = []  # the first of each
         self.round_trips_s: list[float] = []
         self._numbers: dict[tuple[Path, int, bool], int] = {}
-        self._diverse: dict[int, list[Path]] = {}
+        self._diverse: dict[int, np.ndarray] = {}  # the order of the shortest routes to a host
 
     def number(self, path: Path, stripe: int = 0, throughout: bool = False) -> int:
         """Each stripe of a path has a connection of its own, named by its lane's last byte.
@@ -42,6 +42,7 @@ class Paths:
         Beyond a relay the stripes share theirs, unless this one is apart `throughout`.
         """
         if (number := self._numbers.get((path, stripe, throughout))) is None:
+            self.fabric.effort.spend(tuning.NEW_PATH_US)
             way, round_trip_s, rate, relays = self.fabric.describe(path)
             if stripe:
                 end = len(way) if throughout else LANE_BYTES
@@ -63,17 +64,25 @@ class Paths:
             self.round_trips_s.append(round_trip_s)
         return number
 
-    def diverse_routes(self, node: int) -> list[Path]:
-        """The shortest routes to a host. Each shares as few links as it can with those before it.
+    def diverse_routes(self, node: int, count: int, avoided: Collection[int] = ()) -> list[Path]:
+        """Some shortest routes to a host. Each shares as few links as it can with those before it.
 
         The order outlasts versions, and so do the connections along the first few.
         """
+        routes = self.fabric.best_routes(self.me, node)
         if node not in self._diverse:
-            routes, used = self.fabric.best_routes(self.me, node, {}), Counter[int]()
-            Random(self.me * 65599 + node).shuffle(routes)
-            for place in range(min(len(routes), SPARES)):
-                overlaps = [sum(map(used.__getitem__, route)) for route in routes[place:]]
-                routes.insert(place, routes.pop(place + overlaps.index(min(overlaps))))
-                used.update(routes[place])
-            self._diverse[node] = routes
-        return self._diverse[node]
+            self._diverse[node] = self._diverse_order(routes, Random(self.me * 65599 + node))
+        routes = routes[self._diverse[node]]
+        if (prices := self.fabric.prices(dict.fromkeys(avoided, 1))) is not None:
+            routes = routes[~prices[routes].any(axis=1)]
+        return list(map(self.fabric.table.route_of, routes[:count]))
+
+    def _diverse_order(self, routes: np.ndarray, random: Random) -> np.ndarray:
+        self.fabric.effort.spend(tuning.ROUTES_US + 2 * tuning.LISTED_ROUTE_US * len(routes))
+        order, used = list(range(len(routes))), np.zeros(self.link_count, np.uint8)
+        random.shuffle(order)
+        for place in range(min(len(order), SPARES)):
+            overlaps = used[routes].sum(axis=1)[order[place:]]
+            order.insert(place, order.pop(place + int(overlaps.argmin())))
+            used[routes[order[place]]] += 1
+        return np.array(order, np.min_scalar_type(len(order)))

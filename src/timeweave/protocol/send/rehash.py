@@ -15,7 +15,6 @@ from random import Random
 import numpy as np
 
 from timeweave.protocol import tuning
-from timeweave.protocol.fabric import penalty
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.world import World
@@ -87,8 +86,11 @@ class Rehash:
         if self._random.random() * len(peers) > TESTERS:
             return
         some = self._random.sample(peers, min(len(peers), PEERS_TRIED))
-        routes = [r for peer in some if peer != me for r in fabric.table.routes(me, peer)]
-        if across := [route for route in routes if penalty(route, dead) == 1]:
-            route = self._random.choice(across)
+        prices, across = fabric.prices(dead), []
+        assert prices is not None
+        for routes in (fabric.routes(me, peer) for peer in some if peer != me):
+            across += list(routes[prices[routes].sum(axis=1) == 1])
+        if across:
+            route = fabric.table.route_of(self._random.choice(across))
             link = next(link for link in route if link in dead)
             self._world.test_lane(fabric.describe(route).way, partial(self._revive, link))

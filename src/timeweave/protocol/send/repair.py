@@ -11,11 +11,12 @@ start with a little of a path's time, and grow with each answer.
 from __future__ import annotations
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
 from math import inf
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -97,6 +98,8 @@ class Repair:
         self._hails = Hails(paths)
         self._damaged_s = -inf  # when a frame or an answer last was
         self._salt, self._now_s = paths.me, -inf
+        # The paths that a step's latest look had no time for.
+        self.unseen: WeakKeyDictionary[Sending, np.ndarray] = WeakKeyDictionary()
 
     @property
     def suspects(self) -> list[int]:
@@ -119,19 +122,20 @@ class Repair:
         usual_s = self.usual_s or sending.dealer.choices.round_trip_s
         overdue_s = 1.5 * usual_s + 2 * tuning.JITTER_S
         frames = sending.run.unanswered(min(overdue_s, MOST_PATIENCE_S))
+        unseen = self.unseen.pop(sending, None)
         if not len(frames):
             return frames
-        lost, numbers = frames["lost"], frames["path"].tolist()
+        lost = frames["lost"]
         self._owing, self._overdue_s = set(frames["path"][lost == 0].tolist()), overdue_s
         for peer in sending.dealer.peers[frames["row"][lost == Loss.NO_ROOM]].tolist():
             sending.refused_s[peer] = now
         # Once the timetable has ended, other links are free for what waits on a slow one.
         ended = bool(slow) and sending.run.progress().position_s > 1
         dead = {link for link, left in slow.items() if ended or not left}
-        by_path = defaultdict(list)
-        for frame in frames[(lost > 0) | (frames["age_s"] > tuning.STALL_S) | bool(dead)].tolist():
-            by_path[frame[1]].append(Frame(*frame))
-        for number, some in by_path.items():
+        late = frames[(lost > 0) | (frames["age_s"] > tuning.STALL_S) | bool(dead)]
+        if unseen is not None:
+            late = late[np.isin(late["path"], unseen)]
+        for number, some in self._in_turn(sending, late):
             if missed := [frame for frame in some if frame.lost]:
                 self._after_loss(sending, number, missed, slow, now)
             if flying := [frame for frame in some if not frame.lost and frame.age_s]:
@@ -141,8 +145,23 @@ class Repair:
                 self._move_waiting(sending, number, waiting, slow, now)
         within = partial(self._within, sending.dealer.choices)
         self._hails.look(sending, frames, slow, partial(self._penalties, slow, now), within, now)
-        frames["age_s"] -= np.array([self._paths.round_trips_s[number] for number in numbers])
+        frames["age_s"] -= np.array(self._paths.round_trips_s)[frames["path"]]
         return frames[(lost == 0) & (frames["age_s"] > 0)]
+
+    def _in_turn(self, sending: Sending, frames: np.ndarray) -> Iterator[tuple[int, list[Frame]]]:
+        """Each path's frames, for as long as this callback has time. The next look goes on."""
+        if not len(frames):
+            return
+        effort, order = self._fabric.effort, np.argsort(frames["path"], kind="stable")
+        numbers, starts = np.unique(frames["path"][order], return_index=True)
+        bounds, places = [*starts.tolist(), len(order)], np.argsort(order[starts])
+        for count, place in enumerate(places.tolist()):
+            if count and effort.used_up:
+                self.unseen[sending] = numbers[places[count:]]
+                return
+            some = frames[order[bounds[place] : bounds[place + 1]]].tolist()
+            effort.spend(tuning.LATE_PATH_US + tuning.LATE_FRAME_US * len(some))
+            yield int(numbers[place]), [Frame(*frame) for frame in some]
 
     def _record(self, frame: Frame, now: float) -> Record:
         record = self._records[frame.path]
@@ -340,6 +359,7 @@ class Repair:
         def doubt(link: int) -> float:
             return min(0.1 + (now - self._crossed_s(link)) / FORGET_S, 1.0)
 
+        self._fabric.effort.spend(16 * tuning.PRICED_LINK_US * (len(self._strikes) + len(slow)))
         most = max(self._strikes.values(), default=0)
         struck = {
             link: 2.0 ** (strikes - most) * doubt(link) for link, strikes in self._strikes.items()

@@ -37,7 +37,7 @@ class Sender:
         self._world, self.now, self.paths, self._post = world, world.now, paths, post
         self.line = Line(paths.fabric, paths.me)
         self.debts = Debts(paths.fabric.table.host_count)
-        self._repair = Repair(paths)
+        self._repair, self._effort = Repair(paths), paths.fabric.effort
         self._rehash = None if paths.fabric.knows_routes else Rehash(world, paths, self._revive)
         self._choices: dict[str, Choices] = {}
         self._open: dict[Sending, tuple[float, bool]] = {}  # when it began, and if it is long
@@ -52,7 +52,7 @@ class Sender:
         self._round_s = 0.0
         self._alarm_s = inf
         self._moved_s = self._quiet_until_s = self._summed_s = self._slow_s = -inf
-        self._repairing = self._watching = False
+        self._repairing = self._watching = self._finishing = False
 
     @property
     def idle(self) -> bool:
@@ -79,6 +79,7 @@ class Sender:
         # The sooner a long step is known, the sooner it has its share of the links.
         long = not sending.brief and planned_s > tuning.MIN_ROUND_S
         self._open[sending] = now, long
+        self._finish_soon()
         self._wake_at(now if long or self._owes_sample(now) else now + self._gap_s(sending))
         if long and sending.flow.haste > 1:  # it waits for advice, so ask ahead of its frames
             self._look(self._alarm_s)
@@ -102,6 +103,7 @@ class Sender:
     def on_advice(self, advice: Advice) -> None:
         if not self.line.heard(advice.coordinator, advice.heard):
             return
+        self._effort.begin_turn()
         self._advised, self._round_s, self._watched = advice.slow, advice.round_s, advice.watched
         self._slow_s = self.now() if advice.slow else self._slow_s
         if self._rehash:
@@ -134,9 +136,11 @@ class Sender:
 
     def _repair_now(self) -> None:
         self._repairing = False
+        self._effort.begin_turn()
         for sending in self._open:
             self._repair.look(sending, self.shunned, self.now())
             self._wake_at(self.now() + self._gap_s(sending))
+        self._finish_soon()
 
     def _reroute(self) -> None:
         dead = dict.fromkeys([*self._repair.suspects, *self._closed], 0.0)
@@ -145,6 +149,24 @@ class Sender:
             self.shunned = shunned
         for sending in self._open:
             sending.reroute(self.shunned)
+        self._finish_soon()
+
+    def _finish_soon(self) -> None:
+        """What one callback had no time for is done by the next, once others have had a turn."""
+        unseen = self._repair.unseen
+        if not self._finishing and any(s.dealer.unfinished or s in unseen for s in self._open):
+            self._finishing = True
+            self._world.after(tuning.TURN_GAP_S, self._finish)
+
+    def _finish(self) -> None:
+        self._finishing = False
+        self._effort.begin_turn()
+        if any(sending.dealer.unfinished for sending in self._open):
+            self._reroute()
+        for sending in self._open:
+            if sending in self._repair.unseen:
+                self._repair.look(sending, self.shunned, self.now())
+        self._finish_soon()
 
     def _owes_sample(self, now: float) -> bool:
         """However short the steps, only their frames can clear a slow link."""
@@ -168,8 +190,10 @@ class Sender:
 
     def _watch(self) -> None:
         self._watching = False
+        self._effort.begin_turn()
         for sending in self._open:
             self._repair.look(sending, self.shunned, self.now())
+        self._finish_soon()
         self._watch_until_alarm()
 
     def _look(self, alarm_s: float) -> None:
@@ -196,6 +220,7 @@ class Sender:
         stall_s = max(now - alarm_s - tuning.JITTER_S, 0)
         self._repair.hear(usual_s, longest_s, now)
         self._moved_s = now if usual_s else max(self._moved_s, self._newest_s)
+        self._effort.begin_turn()
         overdue = [self._repair.look(sending, self.shunned, now) for sending in steered]
         if self._rehash:
             self._rehash.look(steered, overdue, self._round_s, self.shunned)

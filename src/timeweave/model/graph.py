@@ -1,0 +1,110 @@
+"""A topology's links as arrays, and the walks over them that are made in C (native/graph.c).
+
+It keeps only each switch's distance from those that were asked about. Python's lock is held
+throughout a walk, so threads may share a graph.
+"""
+
+from __future__ import annotations
+
+import ctypes
+from ctypes import byref, c_bool, c_double, c_int, c_int32, c_int64, c_uint64, c_void_p
+from functools import reduce
+from pathlib import Path
+
+import numpy as np
+
+from timeweave.model.topology import Topology
+
+NO_LINK = -1  # fills a row of links after its end
+KEPT_DISTANCES = 1 << 21  # of two bytes each
+_REACH_HEAD_BYTES = 42
+
+_native = ctypes.PyDLL(str(Path(__file__).with_name("native.so")))
+for _name, _result, _arguments in (
+    ("classes", c_int, [c_int]),
+    ("hops", c_int, [c_int, c_int]),
+    ("forwarding", None, [c_int, c_void_p]),
+    ("paths", c_int, [c_int, c_int, c_void_p, c_int]),
+    ("class_of", c_int, [c_int, c_int, c_void_p, c_int]),
+    ("routes", c_int64, [c_int, c_int, c_void_p, c_void_p]),
+    ("cheapest", c_bool, [c_int, c_void_p, c_double, c_void_p, c_void_p, c_void_p]),
+):
+    _function = getattr(_native, f"graph_{_name}")
+    _function.restype, _function.argtypes = _result, [c_void_p, *_arguments]
+_native.graph_scramble.restype, _native.graph_scramble.argtypes = c_uint64, [c_uint64] * 2
+
+
+def scramble(*values: int) -> int:
+    return reduce(_native.graph_scramble, values, 0)
+
+
+class Graph:
+    """Only links with a rate count. `first` and `last` are switches, and the other ends hosts."""
+
+    def __init__(self, topology: Topology) -> None:
+        self._hosts, self._nodes = hosts, nodes = len(topology.hosts), len(topology.names)
+        tail, head = topology.tail, topology.head
+        links = topology.rate.nonzero()[0]
+        trunks = links[np.minimum(tail, head)[links] >= hosts]
+        arrays = [tail, head]
+        for some, ends in (links, tail), (links, head), (trunks, tail), (trunks, head):
+            ordered = some[np.argsort(ends[some], kind="stable")]
+            arrays += [np.searchsorted(ends[ordered], np.arange(nodes + 1)), ordered]
+        switches = max(nodes - hosts, 1)
+        slots = min(switches, KEPT_DISTANCES // switches)
+        slot_bytes = _REACH_HEAD_BYTES + 2 * switches
+        self._arrays = [array.astype(np.int32) for array in arrays]
+        self._arrays += [np.zeros(slots * slot_bytes, np.uint8), np.zeros(2 * nodes, np.int32)]
+        addresses = (array.ctypes.data for array in self._arrays)
+        self._fields = np.array([hosts, nodes, slots, slot_bytes, *addresses], np.uint64)
+        self._own = self._fields.ctypes.data
+
+    def class_count(self, last: int) -> int:
+        """Of the classes of fewest hops that lead to a switch."""
+        return int(_native.graph_classes(self._own, last))
+
+    def forwarding(self, last: int) -> tuple[np.ndarray, np.ndarray]:
+        """The other switches that reach `last`, the nearest first, and their links by class."""
+        rows = np.zeros((self._nodes - self._hosts, 2 + self.class_count(last)), np.int32)
+        _native.graph_forwarding(self._own, last, rows.ctypes.data)
+        order = np.lexsort((rows[:, 1], rows[:, 0]))
+        order = order[rows[order, 0] > 0]
+        return order + self._hosts, rows[order, 2:].T
+
+    def paths(self, first: int, last: int) -> np.ndarray:
+        """A row for each distinct path of those classes: the first that takes it, and its links."""
+        width = max(_native.graph_hops(self._own, first, last), 0) + 1
+        rows = np.empty((self.class_count(last), width), np.int32)
+        return rows[: _native.graph_paths(self._own, first, last, rows.ctypes.data, width)]
+
+    def class_of(self, first: int, last: int, path: tuple[int, ...]) -> int | None:
+        links = (c_int32 * len(path))(*path)
+        found = _native.graph_class_of(self._own, first, last, links, len(path))
+        return None if found < 0 else int(found)
+
+    def routes(self, source: int, target: int) -> np.ndarray:
+        """A row of links for each route of those classes, by port and then by entry."""
+        width = c_int32(1)
+        most = _native.graph_routes(self._own, source, target, None, byref(width))
+        rows = np.full((most + 1, width.value), NO_LINK, np.int32)
+        count = _native.graph_routes(self._own, source, target, rows.ctypes.data, byref(width))
+        return rows[:count]
+
+    def cheapest(
+        self,
+        source: int,
+        prices: np.ndarray,
+        price_cost: float,
+        noise: np.ndarray,
+        node_costs: np.ndarray,
+    ) -> np.ndarray:
+        """The link by which each node is reached most cheaply, or NO_LINK. All arrays are float64.
+
+        A link costs 1, `price_cost` times its price, and half of the next number of `noise`, which
+        has one for each link. No path leaves a node whose cost is infinite.
+        """
+        via = np.empty(self._nodes, np.int32)
+        arrays = noise.ctypes.data, node_costs.ctypes.data, via.ctypes.data
+        if not _native.graph_cheapest(self._own, source, prices.ctypes.data, price_cost, *arrays):
+            raise MemoryError
+        return via
