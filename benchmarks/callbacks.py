@@ -94,7 +94,7 @@ class Alone:
     def __init__(self, meter: Meter) -> None:
         self._meter, self._now_s, self._order = meter, 1.0, count()
         self._events: list[tuple[float, int, Callable[[], object]]] = []
-        self.pump, self.dialled = Pump(1, threads=0), set[bytes]()
+        self.pump = Pump(1, threads=0)
 
     def __getattr__(self, name: str) -> Any:
         return lambda *_: 0
@@ -110,17 +110,20 @@ class Alone:
             raise RuntimeError(fields["error"])
 
     def dial(self, lane: bytes) -> None:
-        self.dialled.add(lane)
         self.pump.attach(lane)
 
     def output(self, handle: int) -> None:
         while self.pump.pull(handle):
             pass
 
+    def pause(self, for_s: float) -> None:
+        self._now_s += for_s
+
     def run(self, kind: str, for_s: float) -> None:
         until_s = self._now_s + for_s
         while self._events and self._events[0][0] <= until_s:
-            self._now_s, _, action = heapq.heappop(self._events)
+            due_s, _, action = heapq.heappop(self._events)
+            self._now_s = max(self._now_s, due_s)
             self.pump.advance(self._now_s)
             with self._meter(kind):
                 action()
@@ -153,6 +156,7 @@ class Scene:
             exchange.steer(Steering((self.names[1],), wiring=wiring))
             self.step = exchange.start(0, call, "v", lambda: None)
             self.step.confirm()
+            (self.sending,) = self.node.site.steer.sender(wiring)._open
 
         def load() -> None:
             self.node.services.shelf.want(partial(self.world.after, 0, start), ["v"])
@@ -165,19 +169,18 @@ class Scene:
     def advise(self, kind: str, slow: dict[int, float], for_s: float) -> None:
         """With these links slow, and a new deal in every round."""
         wiring = self.fabric.topology.wiring
-        (sending,) = self.node.site.steer.sender(wiring)._open
         use = pack(np.array(list(slow)), np.full(len(slow), 1.5))
         for _ in range(round(for_s / ROUND_S)):
-            paces = [Pace(sending.flow.id, 0, 0.1, 0, 0, Deal.BY_USE)]
+            paces = [Pace(self.sending.flow.id, 0, 0.1, 0, 0, Deal.BY_USE)]
             head = wiring, self.nodes[1], next(self._rounds), ROUND_S, True
             advice = Advice(*head, slow, b"", use, True, self.world.now(), True, paces)
             self.world.after(0, partial(self.node.site.steer.on_message, advice, 0.0))
             self.world.run(kind, ROUND_S)
 
-    def watch_members(self) -> None:
+    def watch_members(self, most: int) -> None:
         """As their root does."""
         watcher = Watcher(1, len(self.names), self.names, lambda: None)
-        for name in self.names[1:]:
+        for name in self.names[1 : 1 + most]:
             self.node.services.peers.watch((name, 1), watcher)
 
     def links_of(self, *switches: str) -> list[int]:
@@ -185,14 +188,16 @@ class Scene:
         ends = table.links_in, table.links_out
         return [link for name in switches for links in ends for link in links[index[name]]]
 
+    def own_uplinks(self) -> list[int]:
+        table, links = self.fabric.table, self.links_of("p0r0a", "p0r0b")
+        return [k for k in links if min(table.tail[k], table.head[k]) >= table.host_count]
+
     def play(self, buffers: np.ndarray, late_s: float) -> None:
         self.start_step(buffers)
         self.advise("a dead spine", dict.fromkeys(self.links_of("p0spine3"), 0.0), 1)
-        uplinks = self.links_of("p0r0a", "p0r0b")
-        trunks = [k for k in uplinks if min(self.fabric.topology.tail[[k, k ^ 1]]) > self.nodes[-1]]
-        self.advise("slow uplinks, with no way round", dict.fromkeys(trunks, 0.2), 1)
+        self.advise("slow uplinks, with no way round", dict.fromkeys(self.own_uplinks(), 0.2), 1)
         self.advise("late peers", {}, late_s)
-        self.watch_members()
+        self.watch_members(len(self.names))
         self.world.run("late peers, and silent members", late_s)
 
 
