@@ -40,8 +40,9 @@ while time.monotonic() < end:
 world.barrier()
 """
 HOG_ONCE_ADMITTED = """
-import ctypes
-from timeweave.client.group import Group
+import ctypes, timeweave
+from timeweave.client.group import Group, join_launch
+timeweave.connect = lambda **given: join_launch(admit=True, **given)  # as `run` does
 def enter(*arguments, real=Group._enter):
     ctypes.PyDLL(None).sleep(24)  # which keeps Python's lock
     real(*arguments)
@@ -108,12 +109,13 @@ def test_a_replacement_that_hogs_its_interpreter_once_admitted_is_late(bed):
     def admit(group):
         while group.size < 3:
             time.sleep(0.2)
-            group.reform(admit=True)
+            group._reform(admit=True)
         group.barrier()
 
     with subprocess.Popen(command(job, 2, "")):
         groups = succeed(job.connect, job.processes[:2])
     assert succeed(lambda group: group.reform(), groups)[0].members == (0, 1)
+    job.settings["launch_id"] = groups[0].launch_id
     with subprocess.Popen(command(job, 2, "world.barrier()", HOG_ONCE_ADMITTED)) as process:
         try:
             succeed(admit, groups)

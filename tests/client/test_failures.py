@@ -15,6 +15,7 @@ import pytest
 from tests.client.ranks import Job, everywhere, run_checked, star, succeed
 from tests.waiting import eventually
 from timeweave import CollectiveError, InputError
+from timeweave.client.group import join_launch
 from timeweave.control.storage.replicated.etcd_process import find_etcd
 from timeweave.model.faults import Fault
 from timeweave.testbed import api
@@ -44,8 +45,9 @@ def barrier(group):
     return group.barrier()
 
 
-def reform(groups, **options):
-    outcomes = succeed(lambda group: group.reform(**options), groups)
+def reform(groups, admit=False):
+    """`admit` is what `run` asks for."""
+    outcomes = succeed(lambda it: it._reform(admit=True) if admit else it.reform(), groups)
     assert len({(each.members, each.generation, each.committed_step) for each in outcomes}) == 1
     return outcomes
 
@@ -74,7 +76,7 @@ def test_a_rank_whose_call_differs_is_named_to_all(bed, difference, odd):
         all_fail(work, groups, f"rank {odd}")
         assert all(np.isnan(out).all() for rank, out in enumerate(outs) if rank != odd)
         all_fail(barrier, groups, "reform()")
-        assert [(each.counted, each.rejoined) for each in reform(groups)] == [(False, False)] * 5
+        assert [each.counted for each in reform(groups)] == [False] * 5
         run_checked(groups, "reduce-scatter", 1)
 
 
@@ -124,6 +126,7 @@ def test_a_late_rank_is_named_and_is_not_left_out_of_the_reform(bed):
 @pytest.mark.parametrize("victim", [0, 2])
 def test_survivors_of_a_dead_host_go_on_and_it_joins_again(bed, victim):
     job = Job(bed, [2, 1, 1, 1], per_host=True)
+    host, ranks = job.processes[victim]
     with job.groups() as groups, ThreadPoolExecutor(1) as thread:
         last = run_checked(groups, "all-gather", 0)
         survivors = groups[:victim] + groups[victim + 1 :]
@@ -137,14 +140,15 @@ def test_survivors_of_a_dead_host_go_on_and_it_joins_again(bed, victim):
 
         bed.heal()
         groups[victim].close()  # a restarted process would not have the old group open
-        returning = thread.submit(job.connect, job.processes[victim])
+        settings = job.settings | {"launch_id": survivors[0].launch_id}
+        returning = thread.submit(join_launch, admit=True, host=host, ranks=ranks, **settings)
         time.sleep(3)
         run_checked(survivors, "all-gather", 2)  # a rank that waits to join disturbs nobody
-        assert reform(survivors)[0].newcomers == ()  # nor does it get in unasked
+        assert set(ranks).isdisjoint(reform(survivors)[0].members)  # nor does it get in unasked
         outcome = reform(survivors, admit=True)[0]
         assert outcome.members == (0, 1, 2, 3, 4)
         with returning.result() as newcomer:
-            assert outcome.newcomers == newcomer.newcomers == tuple(job.processes[victim][1])
+            assert (newcomer.members, newcomer._is_first) == (outcome.members, False)
             run_checked([*survivors, newcomer], "all-gather", 3)
 
 
@@ -158,13 +162,13 @@ def test_a_woken_host_cannot_oust_the_group_that_went_on(bed):
         bed.heal()
         all_fail(barrier, groups[1:2], within_s=30)
         all_fail(lambda group: group.reform(), groups[1:2], "went on without it")
-        straggler = thread.submit(groups[1].reform, admit=True)
+        straggler = thread.submit(groups[1]._reform, admit=True)
         for step in range(6):
             run_checked(survivors, "all-to-all", step)
             time.sleep(1)
         assert not straggler.done()
         reform(survivors, admit=True)
-        assert (straggler.result().rejoined, straggler.result().counted) == (True, False)
+        assert (straggler.result().generation, straggler.result().counted) == (2, False)
         run_checked(groups, "all-to-all", 7)
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -133,12 +132,12 @@ def test_a_launch_of_one_process_has_the_name_that_it_was_given(
     assert (identify(state.path, "h", None, None, [0, 1], 2).launch == "train") == named
 
 
-def test_the_plainest_error_is_the_one_that_counted_is_about():
+def test_counted_is_about_the_first_error_of_each_kind_and_one_that_raised_hides_the_rest():
     met, book = ErrorsMet(("g",)), SimpleNamespace()
-    for way in reversed(Way):
+    for way, meant in zip(reversed(Way), [[3], [3, 2], [1], [1, 0]], strict=True):
         met.note(way, book, way.value)
         met.note(way, book, -1)
-        assert [each.number for each in met.in_question(0)] == [way.value]
+        assert [each.number for each in met.in_question()] == meant
 
 
 def test_another_threads_calls_do_not_make_an_error_old():
@@ -147,7 +146,7 @@ def test_another_threads_calls_do_not_make_an_error_old():
     with ThreadPoolExecutor(1) as other:
         other.submit(parent.note_start).result()
         other.submit(parent.note, Way.MESSAGE_RAISED, book, 2).result()
-    assert [each.number for each in parent.in_question(threading.get_ident())] == [1]
+    assert [each.number for each in parent.in_question()] == [1, 2]
 
 
 def test_a_settled_error_of_another_thread_is_forgotten_once_this_one_has_gone_on():
@@ -157,7 +156,7 @@ def test_a_settled_error_of_another_thread_is_forgotten_once_this_one_has_gone_o
         other.submit(side.note, Way.CALL_RAISED, SimpleNamespace(), 1).result()
     side.close(by_reform=True)
     parent.note_start()
-    assert not parent.in_question(threading.get_ident())
+    assert not parent.in_question()
 
 
 @pytest.fixture
@@ -209,7 +208,9 @@ def test_an_error_has_its_own_verdict_though_another_call_raised_first(agent, se
 
 
 @pytest.mark.parametrize("in_callback", [True, False], ids=["callback", "thread"])
-def test_a_background_call_that_raises_first_elsewhere_is_not_in_question(agent, in_callback):
+def test_a_background_call_that_raises_first_elsewhere_is_not_taken_for_the_step(
+    agent, in_callback
+):
     def wait(pending):
         with contextlib.suppress(OutcomeUnknown):
             pending.wait()
@@ -225,7 +226,9 @@ def test_a_background_call_that_raises_first_elsewhere_is_not_in_question(agent,
             thread.submit(wait, background)
     with pytest.raises(CollectiveError):
         step.wait()
-    assert reform(agent, settled_step=0)[1].counted is False
+    counted = reform(agent, settled_step=0)[1].counted
+    with contextlib.nullcontext() if in_callback else pytest.raises(OutcomeUnknown, match="severa"):
+        assert not counted
 
 
 def test_one_connection_that_has_found_the_leader_spares_its_siblings_the_wait(

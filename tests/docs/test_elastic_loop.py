@@ -1,5 +1,6 @@
-"""`run` on real agents and controllers."""
+"""`run`, and the two loops of docs/client.md as printed, on real agents and controllers."""
 
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,7 +8,8 @@ import numpy as np
 import pytest
 
 import timeweave
-from tests.client.ranks import Job, star
+from tests.client.ranks import Job, star, succeed
+from tests.docs.pages import ROOT, printed
 from timeweave.model.faults import Fault
 from timeweave.testbed import api
 
@@ -59,3 +61,30 @@ def test_all_end_with_one_state_though_a_rank_is_replaced_and_an_agent_restarts(
             first, *others = (each.result() for each in ends)
     assert others == [first, first]
     assert first[:2] == ([0, 1, 2], 40)
+
+
+@pytest.mark.cluster
+def test_the_manuals_loops_run_as_printed(tmp_path):
+    example = ROOT / "examples" / "elastic.py"
+    assert example.read_text().strip().endswith(printed("docs/client.md", "elastic.py").strip())
+
+    def shrink(group):
+        def apply(total):
+            sums.append(int(total[0]))
+            if group.rank == 2 and len(sums) == 2:
+                group.close()
+                names["steps"] = 0
+
+        sums, arrays = [], {"total": np.zeros(1), "gradient": np.ones(1)}
+        names = {"timeweave": timeweave, "group": group, "apply": apply, "step": 0, "steps": 4}
+        names |= arrays
+        exec(printed("docs/client.md", "shrinking.py"), names)
+        return sums
+
+    with api.up(star(1, 1, 1), tmp_path / "state", shaped=False, workers=1) as bed:
+        with open(tmp_path / "out", "w") as out:
+            codes = bed.launch([sys.executable, str(example)], stdout=out).wait()
+        assert set(codes.values()) == {0}
+        assert (tmp_path / "out").read_text().count("[3. 1.]") == 3
+        with Job(bed, [1, 1, 1]).groups() as groups:
+            assert succeed(shrink, groups) == [[3, 3, 2, 2]] * 2 + [[3, 3]]

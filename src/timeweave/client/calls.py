@@ -20,7 +20,6 @@ from timeweave.client.arguments import (
 from timeweave.client.channel import Channel
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.family import Family
-from timeweave.client.newcomer import Standing
 from timeweave.client.pending import Pending
 from timeweave.client.programs import Compiler
 from timeweave.errors import CollectiveError, InputError
@@ -50,17 +49,15 @@ def _noted(method: F) -> F:
 class Calls:
     """Each method is `Group`'s of the same name, but returns a Pending. Calls run in order."""
 
-    def __init__(
-        self, channel: Channel, family: Family, standing: Standing, awaited: bool = False
-    ) -> None:
+    def __init__(self, channel: Channel, family: Family, awaited: bool = False) -> None:
         """`awaited` promises a wait for each call at once, so no other thread is woken for it."""
         self._family, self._awaited = family, awaited
         self.label = ""  # for a layer above: its own words for the call, which must match too
-        self.follow(channel, standing)
+        self.follow(channel)
 
-    def follow(self, channel: Channel, standing: Standing) -> None:
+    def follow(self, channel: Channel) -> None:
         """For the group's own use. A program may keep this object, or a method, across reforms."""
-        self._channel, self._standing = channel, standing
+        self._channel = channel
         self._size, self._ranks = channel.seat.membership.size, channel.seat.ranks
 
     @_noted
@@ -121,22 +118,10 @@ class Calls:
             pending = channel.submit(operation, self._awaited)
             if channel.ledger.met.errors:
                 channel.ledger.met.note_start()
-            if self._standing.newcomers:
-                self._note_standing(kind, pending.step, options)
-            if self._standing.unread and kind is not Compiler.barrier:
-                self._standing.note_data(may_share=kind is Compiler.broadcast)
             return pending
         except BaseException as error:
             channel.ledger.note_raised(step := channel.ledger.step_since(before), not self._awaited)
-            self._note_standing(kind, step, options)
             self.refuse(kind.__name__, error, outs if step == inf else [], datas or views_of(data))
-
-    def _note_standing(self, kind: Callable[..., None], step: float, options: Any) -> None:
-        gives, gets = kind is not Compiler.barrier, False
-        if kind is Compiler.broadcast:
-            gives = type(options[0]) is int and options[0] in self._ranks
-            gets = not gives or len(self._ranks) > 1
-        self._standing.note(self._channel.ledger, step, gives, gets, is_message=False)
 
     def refuse(
         self, name: str, error: BaseException, outs: list[np.ndarray], datas: list[np.ndarray]

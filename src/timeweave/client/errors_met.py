@@ -1,20 +1,14 @@
-"""Which call the `counted` of a reform is about: the one whose error the program met. No I/O.
+"""Which calls the `counted` of a reform is about: those whose errors the program saw. No I/O.
 
 A failure ends every open call, also some that the program has not looked at. So each error that
-reaches the program is noted, for the next reform of its group and of each parent. There is one
-rule, for collectives and messages, in a group and below it:
+reaches the program is noted, for the next reform of its group and of each parent. `counted` is
+about the first call that raised. Where that could be more than one, all of them must agree:
 
-1. Only the plainest errors are looked at: those that raised on the thread that reforms, else on any
-   thread, else those that were polled, else old ones, else those seen in a callback. Of these, the
-   group's own. A subgroup's is old once that has reformed, or once the thread that met it, or the
-   one that reforms, has started a call in the group.
-2. Each group's first is meant, and a collective that raised comes before a message.
-3. A start that is refused raises ahead of its turn: had the fault come later, the program might
-   have waited for another call first. So each group's first collective and first message may be
-   meant too, if they raised after it.
-4. A thread that has gone on may have done with an old error. One that a reform has answered is
-   forgotten. Beside any other, that subgroup's latest may be meant, or none at all.
-5. If the verdicts of all that may be meant differ, the answer is unknown.
+1. Each thread's first collective and first message that raised, in each group.
+2. After a start that was refused, also the next that raised, since that may have begun earlier.
+3. If none raised, the first failures that were polled, or seen in a callback.
+4. If a call has begun here since a subgroup's error, the program may have done with that error.
+   So the subgroup's next error may be meant too, or none at all.
 """
 
 from __future__ import annotations
@@ -30,7 +24,7 @@ from timeweave.remote.rendezvous import without_numbers
 
 MAX_ELSEWHERE = 256  # errors in subgroups that the program has left behind
 
-_order = itertools.count()
+_order = itertools.count(1)
 
 
 class Way(IntEnum):
@@ -57,16 +51,10 @@ class Entry(NamedTuple):
     book: Book
     number: float  # infinite for one that never began
     order: int = 0  # in which errors were met
-    is_refusal: bool = False  # of a call that would have returned a handle
 
     @property
     def verdict(self) -> bool | None:
         return self.book.verdict(self.number)
-
-    @property
-    def has_returned(self) -> bool:
-        """To the program, which an exception may have prevented."""
-        return self.book.has_returned(self.number) and not self.book.met.has_raised_for(self)
 
 
 class _NoCalls:
@@ -104,7 +92,8 @@ class _Meeting(NamedTuple):
     source: ErrorsMet
     way: Way
     thread: int
-    is_refusal: bool
+    is_refusal: bool  # of a call that would have returned a handle
+    past: int = 0  # set by rule 4: a number of its own, so that it stands for no later error
 
     @property
     def has_raised(self) -> bool:
@@ -129,15 +118,10 @@ class ErrorsMet:
         self._raised: set[tuple[int, float]] = set()
         self.failure = ""  # why the generation has ended
         self._reformed = -1  # when it did, in the order of the errors
-        self._started: dict[int, int] = {}  # likewise, each thread's last call
-        self._latest: Entry | None = None
 
     @property
     def has_raised(self) -> bool:
         return bool(self._raised)
-
-    def has_raised_for(self, entry: Entry) -> bool:
-        return (id(entry.book), entry.number) in self._raised
 
     @property
     def has_seen(self) -> bool:
@@ -157,14 +141,14 @@ class ErrorsMet:
         return cause and f", after this error: {without_numbers(cause)}"
 
     def note(self, way: Way, book: Book, number: float, is_refusal: bool = False) -> None:
-        entry, thread = Entry(book, number, next(_order), is_refusal), threading.get_ident()
-        self._latest = entry
+        entry, thread = Entry(book, number, next(_order)), threading.get_ident()
         if has_raised := way < Way.POLLED:
             self._raised.add((id(book), number))
         if not self.is_over:
             self._forget_earlier_generations()
         for asker in self._lineage if has_raised or not self.is_over else self._lineage[:-1]:
-            self.errors.setdefault(_Meeting(asker, self, way, thread, is_refusal), entry)
+            if (first := _Meeting(asker, self, way, thread, False)) not in self.errors:
+                self.errors.setdefault(first._replace(is_refusal=is_refusal), entry)
         if len(self.errors) > MAX_ELSEWHERE:
             others = (each for each in self.errors.copy() if not each.is_own)
             for each in sorted(others, key=lambda each: each.has_raised)[:-MAX_ELSEWHERE]:
@@ -175,11 +159,19 @@ class ErrorsMet:
 
         def is_done(each: _Meeting, entry: Entry) -> bool:
             has_succeeded = each.source is self and entry.book.has_returned(entry.number)
-            return each.thread == thread and (has_succeeded or entry.order < each.source._reformed)
+            is_answered = entry.order < each.source._reformed
+            return (is_answered and each.asker == self.name) or (
+                each.thread == thread and (has_succeeded or is_answered)
+            )
 
-        self._started[thread := threading.get_ident()] = next(_order)
+        thread = threading.get_ident()
         self._forget_earlier_generations()
         self._drop(is_done)
+        for each, entry in self.errors.copy().items():
+            is_ahead = each.asker == self.name and not (each.is_own or each.past)
+            if is_ahead and (each.thread == thread or not each.has_raised):
+                self.errors[each._replace(past=entry.order)] = entry
+                self.errors.pop(each, None)
 
     def _forget_earlier_generations(self) -> None:
         self._drop(lambda each, _: each.source.name == self.name and each.source.is_over)
@@ -189,35 +181,13 @@ class ErrorsMet:
         self._raised.discard((id(book), number))
         self._drop(lambda _, entry: entry.book is book and entry.number == number)
 
-    def in_question(self, thread: int) -> list[Entry]:
-        """Rules 1 to 4."""
-
-        def has_gone_on(each: _Meeting) -> bool:
-            started = max(self._started.get(it, -1) for it in (thread, each.thread))
-            return not each.is_own and met[each].order < started
-
-        def plainness(each: _Meeting) -> tuple[bool, ...]:
-            is_old = has_gone_on(each) or met[each].order < each.source._reformed
-            is_here = each.has_raised and each.thread == thread
-            unseen = each.way is Way.IN_CALLBACK
-            return unseen, is_old, not each.has_raised, not is_here, not each.is_own
-
+    def in_question(self) -> list[Entry]:
+        """Rules 1 to 4. An error that a subgroup's reform has answered yields to any other."""
         met = {each: entry for each, entry in self.errors.copy().items() if each.asker == self.name}
-        for each in [it for it in met if has_gone_on(it) and met[it].order < it.source._reformed]:
-            del met[each]
-        plainest = min(map(plainness, met), default=None)
-        firsts: dict[ErrorsMet, _Meeting] = {}
-        for each in sorted(met, key=lambda each: each.way):
-            if plainness(each) == plainest:
-                firsts.setdefault(each.source, each)
-        refusals = [each for each in firsts.values() if each.is_refusal]
-        old = [each.source._latest or NO_CALL for each in firsts.values() if has_gone_on(each)]
-        return [*(met[each] for each in firsts.values()), *old, *[NO_CALL] * bool(old)] + [
-            entry
-            for each, entry in met.items()
-            if each.has_raised
-            if any(each.thread == it.thread and entry.order > met[it].order for it in refusals)
-        ]
+        met = {each: it for each, it in met.items() if it.order > each.source._reformed} or met
+        if any(each.has_raised and not each.past for each in met):
+            return [entry for each, entry in met.items() if each.has_raised]
+        return [*met.values(), *[NO_CALL] * all(each.past for each in met)] if met else []
 
     def close(self, by_reform: bool = False) -> None:
         """The next generation may have begun."""

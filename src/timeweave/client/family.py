@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+from timeweave.client.descendants import Descendants
+from timeweave.client.errors_met import Errors
 from timeweave.errors import InputError
 
 
 class Family:
     def __init__(self) -> None:
+        self.errors: Errors = {}  # that the program has seen
+        self.descendants = Descendants()
         self.is_under_run = False  # so the program may not reform
         self.is_applying = False  # `run` has called `apply`
         self.closed_after: str | None = None  # the failure of a call in a group that is now closed

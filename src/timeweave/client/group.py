@@ -5,15 +5,13 @@ from __future__ import annotations
 import functools
 import hashlib
 import itertools
-import logging
 import os
-import threading
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from math import inf
 from types import TracebackType
-from typing import Any, Concatenate, ParamSpec, TypeVar, cast
+from typing import Any, Concatenate, Literal, NoReturn, ParamSpec, TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -25,10 +23,10 @@ from timeweave.client.arguments import Arrays, dtype_name, read_rank
 from timeweave.client.bell import Shielded
 from timeweave.client.calls import Calls
 from timeweave.client.channel import Channel
-from timeweave.client.descendants import Descendant, Descendants
+from timeweave.client.descendants import Descendant
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.environment import Identity, identify
-from timeweave.client.errors_met import NO_CALL, Book, Errors, ErrorsMet, Unknown
+from timeweave.client.errors_met import Book, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.family import Family
@@ -36,10 +34,9 @@ from timeweave.client.hazards import CLOSED, Hazards, own_calls
 from timeweave.client.joining import Admission, Joiner, Seat
 from timeweave.client.ledger import Ledger
 from timeweave.client.memory import allocate
-from timeweave.client.newcomer import Newcomer, Standing
 from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
-from timeweave.client.reformed import MAX_UNREAD, READ_LATE, Reformed, Unread
+from timeweave.client.reformed import Reformed, Removed
 from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError
 from timeweave.model.membership import Departure, Member, Membership
@@ -56,11 +53,9 @@ from timeweave.remote.rendezvous import (
 P = ParamSpec("P")
 T = TypeVar("T")
 
-AFTER_REFUSAL = "a start was refused, and then an earlier call raised: ask that one's error"
+DIFFERING = "the program may mean several calls, and only some count: ask each one's error"
 BUFFER_CHANGED = "it does for the others, but its buffer here has changed, and was left alone"
-GONE_ON = "it was a subgroup's, and calls have been made here since: ask its own error"
-
-log = logging.getLogger(__name__)
+UNSETTLED = "it is a subgroup's, whose own reform() settles it"
 
 _open_groups: set[Group] = set()
 
@@ -83,8 +78,7 @@ def _one_verdict(
         except BaseException as error:
             steps_before, messages_before = _before
             if call.__name__.endswith(("send", "recv")):
-                incoming, is_start = call.__name__.endswith("recv"), call.__name__.startswith("i")
-                group._pairs.note_raised(messages_before, incoming, is_start)
+                group._pairs.note_raised(messages_before, is_start=call.__name__.startswith("i"))
             else:
                 ledger = group._channel.ledger
                 ledger.note_raised(ledger.step_since(steps_before))
@@ -113,12 +107,12 @@ def connect(
     size: int | None = None,
     launch_id: str | None = None,
     can_reform: bool = True,
-    _join: Callable[[Joiner, Join], Admission] | None = None,
+    _join: Callable[[Identity, Join], Group] | None = None,
 ) -> Group:
     """Block until every rank of the launch has connected. Keywords default to the environment.
 
     A rank that is later than `arrival_timeout_s`, here or at any call, raises CollectiveError on
-    the others. A restarted rank waits here for the running group's next `reform(admit=True)`.
+    the others. A rank that has restarted can join its launch again only through `timeweave.run`.
     A program that never calls `reform()` may say so, which shortens short calls.
     """
     patience_s = _read_timeout(arrival_timeout_s)
@@ -136,21 +130,20 @@ def connect(
     name = next(name for name in names if name not in taken)
     request = Join(identity.job, name, "", identity.host, 0, identity.ranks, identity.size)
     request = msgspec.structs.replace(request, patience_s=patience_s, launch_id=identity.launch_id)
-    group = Group(identity, request, (_join or Joiner.join)(Joiner(identity), request))
+    if _join:  # for `run`
+        group = _join(identity, request)
+    else:
+        group = Group(identity, request, Joiner(identity).join(request))
     _open_groups.add(group)
     return group
 
 
-def join_launch(
-    *arguments: Any,
-    admit: bool,
-    persist: Callable[[Joiner, Callable[[], Admission]], Admission] = lambda _, ask: ask(),
-    **keywords: Any,
-) -> Group:
-    """`connect` for `run`. With `admit`, the process may enter a launch that has begun."""
+def join_launch(*arguments: Any, admit: bool, **keywords: Any) -> Group:
+    """`connect`, but with `admit` the process may enter a launch that has begun."""
 
-    def join(joiner: Joiner, request: Join) -> Admission:
-        return persist(joiner, lambda: joiner.join(msgspec.structs.replace(request, admit=admit)))
+    def join(identity: Identity, request: Join) -> Group:
+        asked = msgspec.structs.replace(request, admit=admit)
+        return Group(identity, request, Joiner(identity).join(asked))
 
     return connect(*arguments, _join=join, **keywords)
 
@@ -165,11 +158,10 @@ class Group:
     rank: int  # the first of `ranks`
     ranks: tuple[int, ...]  # those that this process holds
     size: int
-    members: tuple[int, ...]  # the launch id of each rank
+    members: tuple[int, ...]  # the id of each rank: the number that it was launched with
     hosts: tuple[str, ...]  # the host of each rank
     generation: int
     launch_id: str  # what a replacement must show to join this launch
-    newcomers: tuple[int, ...]  # the launch ids of those that may lack the others' state
     start: Calls  # the same collectives, returning at once
     awaited: Calls  # a little faster, for a caller that waits straight away
 
@@ -184,12 +176,9 @@ class Group:
         # A route's calls are not the program's, which sees only their messages.
         kin = None if family_of(request.group) else parent
         self._family: Family = kin._family if kin else Family()
-        self._errors: Errors = kin._errors if kin else {}
-        self._newcomers: dict[str, Newcomer] = kin._newcomers if kin else {}
-        self._unread: deque[Unread] = kin._unread if kin else deque(maxlen=MAX_UNREAD)
-        self._descendants: Descendants = kin._descendants if kin else Descendants()
-        self._asker = 0  # the thread that reforms
+        self._descendants = self._family.descendants
         self.launch_id = parent.launch_id if parent else admission[1].launch_id
+        self._is_first = admission[1].is_first  # it entered in its launch's first generation
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
         self._orphans: list[Pairs] = []  # the messages of closed subgroups that it asks about
@@ -204,31 +193,27 @@ class Group:
         seat.arrival_timeout_s = timeout_s
         self._joiner.enter(agent)
         self._subgroup_counts: Counter[str] = Counter()
-        self._has_read_late = False
-        self._is_first = answer.membership is not None and (
-            not answer.membership.generation or len(answer.newcomers) == len(seat.members)
-        )
         self.generation = seat.first.generation - answer.resumptions
-        self.members, self.ranks, self.newcomers = seat.members, seat.ranks, answer.newcomers
+        self.members, self.ranks = seat.members, seat.ranks
         self.hosts = tuple(member.host for member in seat.first.members for _ in member.ranks)
         self.size, self.rank = len(self.members), self.ranks[0]
         self._channel: Channel = Channel(agent, seat, self._hazards, parent)
         names = tuple(lineage(self._request.group))
-        self._channel.ledger.met = ErrorsMet(names, self._errors)
+        self._channel.ledger.met = ErrorsMet(names, self._family.errors)
         if names[1:] and self.can_reform:
             self._descendants.add(Descendant(seat.first, len(self.ranks), self._channel.ledger))
-        self._newcomers.pop(names[-1], None)
-        if seat.is_newcomer and self.can_reform:
-            self._newcomers[names[-1]] = Newcomer(len(answer.newcomers) < self.size)
-        standing = Standing(names, self.generation, self._newcomers, self._unread)
         if hasattr(self, "start"):
-            self.start.follow(self._channel, standing)
-            self.awaited.follow(self._channel, standing)
+            self.start.follow(self._channel)
+            self.awaited.follow(self._channel)
         else:
-            self.start = Calls(self._channel, self._family, standing)
-            self.awaited = Calls(self._channel, self._family, standing, awaited=True)
-        self._pairs = Pairs(self, self._channel, standing)
+            self.start = Calls(self._channel, self._family)
+            self.awaited = Calls(self._channel, self._family, awaited=True)
+        self._pairs = Pairs(self, self._channel)
         self._tokens = TokenCalls(self.awaited, self.hosts, self.ranks)
+
+    @property
+    def newcomers(self) -> NoReturn:
+        raise Removed("group.newcomers")
 
     @property
     def agent_pid(self) -> int:
@@ -448,47 +433,37 @@ class Group:
         self,
         min_size: int = 0,
         *,
-        admit: bool = False,
         discard: bool = False,
-        has_state: bool | None = None,
+        admit: Literal[False] = False,
+        has_state: None = None,
     ) -> Reformed:
         """Agree with the other survivors on the members and on the last step that counts.
 
-        Call it after an error, or on all ranks at any time. `rank` and `size` may change. Raises
-        CollectiveError, and may be called again, if this rank does not get in. Each keyword lifts
-        a restriction, if all who come give it:
+        Call it after an error, or on all ranks at any time. `rank` and `size` may change, and the
+        group never grows. Raises CollectiveError, and may be called again, if this rank does not
+        get in. Two keywords each lift a restriction, if all who come give them:
 
         - `min_size`: fewer than half of the group may go on, if they number at least so many.
-        - `admit`: ranks that restarted or were left out may enter. They are the `newcomers`, and
-          the program must give them its state. One that was left out must pass it too.
         - `discard`: a minority that cannot know whether its last step counts goes on without it,
           though lost ranks may have returned from it. Otherwise this raises OutcomeUnknown.
-
-        A newcomer stays one until it has the others' state. `has_state` says whether it has, in
-        place of the rule in docs/client.md.
         """
+        if admit or has_state is not None:
+            raise Removed("reform(admit=True)" if admit else "reform(has_state=...)")
         if self._family.is_under_run:
             raise InputError("timeweave.run reforms by itself: let the error leave compute()")
-        return self._reform(min_size, admit=admit, discard=discard, has_state=has_state)
+        return self._reform(min_size, discard=discard)
 
-    def _reform(
-        self,
-        min_size: int = 0,
-        *,
-        admit: bool = False,
-        discard: bool = False,
-        has_state: bool | None = True,
-    ) -> Reformed:
+    def _reform(self, min_size: int = 0, *, admit: bool = False, discard: bool = False) -> Reformed:
         """With `admit`, which is for `run`, processes that lack the state may enter."""
         self._channel.check_process()
         if self._closed:
             raise CollectiveError("the group is closed")
         if not self.can_reform:
             raise CollectiveError("the group was connected with can_reform=False")
-        entering, self._asker = self._entering, threading.get_ident()
+        entering = self._entering
         if entering is None or entering.error or (not self._admission and self._has_been_used):
             self._admission = self._admission or self._ask_to_reform(
-                has_state, min_size=min_size, admit=admit, discard=discard
+                min_size=min_size, admit=admit, discard=discard
             )
             entering = self._entering = Shielded(self._enter_reformed)
         try:
@@ -503,15 +478,13 @@ class Group:
         called = self._channel.ledger.numbered > self._channel.seat.first.committed_step
         return called or self._pairs.numbered > 0 or self._channel.ledger.met.has_raised
 
-    def _ask_to_reform(self, has_state: bool | None, **options: object) -> Admission:
+    def _ask_to_reform(self, **options: object) -> Admission:
         old, pairs = self._channel, self._pairs
         departure = old.departure if old.failure else Departure.EXITED  # of its own accord
         pairs.close()
         old.close()
         self._complete_closes()
-        blames = (
-            each.book.unreachable for each in reversed(old.ledger.met.in_question(self._asker))
-        )
+        blames = (each.book.unreachable for each in reversed(old.ledger.met.in_question()))
         self._doubted = self._descendants.doubted(self._request.group, self._books_in_doubt())
         questions = tuple(each.question() for each in self._doubted)
         self._orphans = self._descendants.closed_below(self._request.group)
@@ -527,8 +500,6 @@ class Group:
             unused=old.seat.offspring.usable(),
             subgroups=self._descendants.reports(self._request.group),
             questions=questions + pairs.questions(),
-            shares_again=self._has_read_late,
-            **self._claim_to_state(has_state),
             **options,
         )
         return self._joiner.join(request)
@@ -540,19 +511,8 @@ class Group:
             subgroup._complete_closes()
 
     def _books_in_doubt(self) -> list[Book]:
-        entries = self._channel.ledger.met.in_question(self._asker)
+        entries = self._channel.ledger.met.in_question()
         return [each.book for each in entries if each.verdict is None]
-
-    def _claim_to_state(self, has_state: bool | None) -> dict[str, Any]:
-        """Fields of the request, from which the reform learns whether this is a newcomer."""
-        ledger, pairs = self._channel.ledger, self._pairs
-        if has_state is not None or not (newcomer := self._newcomers.get(self._request.group)):
-            return {"lacks_state": not (has_state is None or has_state)}
-        if (needed := newcomer.conditions(lambda book: book in (ledger, pairs))) is None:
-            return {"lacks_state": True}
-        steps = (int(each.number) for each in needed if each.book is ledger)
-        messages = (pairs.doubt_of(each.number) for each in needed if each.book is pairs)
-        return {"state_step": max(steps, default=-1), "state_messages": tuple(messages)}
 
     def _enter_reformed(self) -> Reformed:
         assert self._admission
@@ -567,56 +527,32 @@ class Group:
         unreceived = self._pairs.unreceived(answer.messages)
         theirs = tuple(m for each in self._orphans for m in each.settle_by(answer.subgroup_steps))
         counted, result = self._counted(), self._result(settled_step)
-        has_raised = bool(old.ledger.met.in_question(self._asker))
         self._forget_failures()
         self._enter(agent, answer, old.seat.arrival_timeout_s)
         old.ledger.met.close(by_reform=True)
         self._descendants.forget(self._orphans)
         self._orphans, self._doubted = [], []
-        self._admission, seat = None, self._channel.seat
-        step, rejoined = seat.first.committed_step, seat.is_newcomer
-        settled = self.members, self.generation, step, counted, rejoined, answer.newcomers
-        outcome = Reformed(*settled, result, unreceived, theirs)
-        if has_raised and counted is True:
-            self._unread.append(unread := Unread(self._request.group))
-            outcome.watch(functools.partial(self._note_read, unread))
-        return outcome
-
-    def _note_read(self, unread: Unread) -> None:
-        """If it is too late, no step follows until the newcomers have been sent the state again.
-
-        Where all are newcomers, that would roll them back to a checkpoint.
-        """
-        try:
-            self._unread.remove(unread)
-        except ValueError:  # it has been read before
-            return
-        if unread.follows_sharing and 0 < len(self.newcomers) < self.size:
-            log.warning("%s %s", self._channel.seat.who, READ_LATE)
-            self._has_read_late = True
-            self.abort(READ_LATE)
+        self._admission, step = None, self._channel.seat.first.committed_step
+        return Reformed(self.members, self.generation, step, counted, result, unreceived, theirs)
 
     def _counted(self) -> bool:
         ledger = self._channel.ledger
-        entries = ledger.met.in_question(self._asker)
+        entries = ledger.met.in_question()
         if any(isinstance(it.book, Ledger) and it.book.lacks_result(it.number) for it in entries):
             return cast(bool, Unknown(BUFFER_CHANGED))
         verdicts = {each.verdict for each in entries}
         if verdicts <= {True} or verdicts == {False}:
             return False not in verdicts
-        if any(each.is_refusal for each in entries):
-            return cast(bool, Unknown(AFTER_REFUSAL))
-        if NO_CALL in entries:
-            return cast(bool, Unknown(GONE_ON))
-        if entries[0].book in (ledger, self._pairs):
+        unsettled = [each.book for each in entries if each.verdict is None]
+        if {ledger, self._pairs}.intersection(unsettled):
             return cast(bool, Unknown("the controllers no longer know how its generation ended"))
-        return cast(bool, Unknown("it is a subgroup's, whose own reform() settles it"))
+        return cast(bool, Unknown(UNSETTLED if unsettled else DIFFERING))
 
     def _result(self, settled_step: int | None) -> Any:
         """Of a dispatch or combine that raised and counts, here or else in a subgroup."""
         ledger = self._channel.ledger
         results = [ledger.result_up_to(-1 if settled_step is None else settled_step)]
-        for each in ledger.met.in_question(self._asker):
+        for each in ledger.met.in_question():
             if isinstance(each.book, Ledger) and each.verdict:
                 results.append(each.book.result_up_to(each.number))
         return next((each for each in results if each is not None), None)
@@ -626,11 +562,11 @@ class Group:
 
         One that has met none would read a failed output as a result.
         """
-        met = self._channel.ledger.met
+        repeats = self._channel.ledger.met.has_seen or self._family.is_under_run
         self._hazards.close(self._channel)
-        if met.has_seen:
+        if repeats:
             self._hazards.forget(CLOSED)
-        self._forget_failures_below(met.has_seen)
+        self._forget_failures_below(repeats)
 
     def _forget_failures_below(self, repeats: bool) -> None:
         for subgroup in self._subgroups:
@@ -673,20 +609,20 @@ class Group:
         self._closed = True
         _open_groups.discard(self)
         has_failed = self._pairs.is_stopping or self._channel.is_near_a_failure
-        has_failed |= bool(self._errors)  # as in a sibling
+        has_failed |= bool(self._family.errors)  # as in a sibling
         self._pairs.close()
         if not self._has_bequeathed and self.can_reform and "/" in self._request.group:
             self._descendants.bequeath(self._request.group, self._pairs, has_failed)
-        self._has_bequeathed = True
+        is_first_close, self._has_bequeathed = not self._has_bequeathed, True
         for subgroup in self._subgroups:
             subgroup.close()
         self._channel.close()
         self._hazards.close(self._channel)
-        self._family.closed_after = self._family.closed_after or self._failure_of_a_call
+        if is_first_close and (failure := self._failure_of_a_call):
+            self._family.closed_after = failure
         if not _open_groups and "/" not in self._request.group:  # no call can follow
             self._hazards.forget(CLOSED)
         self._channel.ledger.met.close()
-        self._newcomers.pop(self._request.group, None)
         self._joiner.close()
 
     def __enter__(self) -> Group:

@@ -179,10 +179,14 @@ class Joiner:
 
     def inquire(self, request: Join) -> bool:
         """Whether a restart explains the loss of an agent. False if no controller can say."""
+        return self.ask_once(request, GREETING_S).restarting
+
+    def ask_once(self, request: Join, timeout_s: float) -> Answer:
+        """For a request that joins nothing. The answer is empty if no controller gives one."""
         try:
-            return self._ask(request, GREETING_S).restarting
+            return self._ask(request, timeout_s)
         except TimeweaveError:
-            return False
+            return Answer()
         finally:
             self._asker.rest()
 
@@ -264,7 +268,6 @@ class Seat:
         self.members = tuple(rank for member in self.first.members for rank in member.ranks)
         self.ranks = tuple(map(self.members.index, identity.ranks))
         self.resumptions = answer.resumptions  # before `first`
-        self.is_newcomer = identity.ranks[0] in answer.newcomers
         self.is_left_out = False  # of a later generation, as far as it has heard
         self.offspring = Offspring(self.first)
         self.who = f"{name_ranks(self.ranks)} on {identity.host}"
@@ -295,6 +298,15 @@ class Seat:
     def has_missed_a_restart(self) -> bool:
         agents = tuple(member.incarnation for member in self.membership.members)
         return self._joiner.inquire(self.request(ready=False, inquiry=agents))
+
+    def somebody_waits(self) -> bool:
+        """Whether a reform would now admit a process. It may block for some seconds."""
+        peek = self.request(peeks=True, protocol=ipc.PROTOCOL)
+        return bool(self.new_joiner().ask_once(peek, 5 * POLL_S).replacements)
+
+    def announce_end(self, generation: int, timeout_s: float) -> None:
+        """Tell the controllers that the job is finished, so that they tell any who come back."""
+        self._joiner.ask_once(self.request(ends=generation), timeout_s)
 
     def new_joiner(self) -> Joiner:
         """For another thread."""

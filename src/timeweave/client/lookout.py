@@ -17,9 +17,9 @@ class Lookout:
         self.has_seen = False
         self._is_closed, self._bell = False, Bell()
 
-    def start(self, somebody_waits: Callable[[], bool], delay_s: float) -> None:
+    def start(self, somebody_waits: Callable[[], bool]) -> None:
         def look() -> None:
-            pause_s = delay_s
+            pause_s = 0.0
             while not (self.has_seen or self._bell.until(lambda: self._is_closed, pause_s)):
                 self.has_seen, pause_s = somebody_waits(), ASK_EVERY_S
 

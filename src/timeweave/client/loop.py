@@ -11,29 +11,45 @@
 
 from __future__ import annotations
 
+import logging
+import os
 import time
+from collections import Counter
 from collections.abc import Callable
+from functools import cache, partial
 from math import inf
 from typing import Any, Generic, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
-from timeweave.client.group import Group, join_launch
+from timeweave.client.environment import Identity
+from timeweave.client.group import Group, connect
 from timeweave.client.joining import Joiner
 from timeweave.client.lookout import Lookout
-from timeweave.client.recovery import AgreedInDoubt, Restore, compare, load, recover
+from timeweave.client.recovery import Restore, compare, load, recover
 from timeweave.client.reformed import Reformed
 from timeweave.client.state import NOT_HELD, Number, State
-from timeweave.errors import CollectiveError, InputError, OutcomeUnknown, StateError
-from timeweave.remote.rendezvous import Answer
+from timeweave.errors import CollectiveError, InputError, JobEnded, OutcomeUnknown, StateError
+from timeweave.remote.rendezvous import Answer, Join
 
 T = TypeVar("T")
 Update = TypeVar("Update")
 
 MAX_FAILURES = 20  # in a row with no step between, which no passing fault explains
-FIRST_DELAY_S = 1.0  # before looking again for a rank that a reform did not admit; it then doubles
-LONGEST_DELAY_S = 30.0  # since each try for a host that is cut off stops the job for 4 s
 RETRY_S = 0.1  # before asking to join again
+ANNOUNCE_S = 10.0  # for telling the controllers of the end, which may need a new leader
+
+log = logging.getLogger(__name__)
+
+
+@cache
+def own_endings() -> Counter[tuple[str, tuple[int, ...]]]:
+    """How many runs this process has seen end, by launch and ranks. Each has a group's name."""
+    return Counter()
+
+
+os.register_at_fork(after_in_child=own_endings.cache_clear)
 
 
 def run(
@@ -72,13 +88,23 @@ def run(
     if not keywords.get("can_reform", True):
         raise InputError("run() reforms after a failure, so it cannot take can_reform=False")
 
-    def persist(joiner: Joiner, ask: Callable[[], T]) -> T:
-        return _persist(joiner, ask, rejoin_timeout_s, has_launch=False)
+    key: tuple[str, tuple[int, ...]] = "", ()
 
-    with join_launch(admit=True, persist=persist, **keywords) as group:
-        group._family.is_under_run = True
-        loop = _Loop(group, state, compute, apply, restore, min_size, rejoin_timeout_s)
-        loop.run(inf if steps is None else steps, on_failure or (lambda _: None))
+    def join(identity: Identity, request: Join) -> Group:
+        nonlocal key
+        key, joiner = (stem := request.group.rpartition(":")[0], request.ranks), Joiner(identity)
+        request = replace(request, group=f"{stem}:run{own_endings()[key]}")
+        ask = partial(joiner.join, replace(request, admit=True))
+        return Group(identity, request, _persist(joiner, ask, rejoin_timeout_s, has_launch=False))
+
+    try:
+        with connect(_join=join, **keywords) as group:
+            loop = _Loop(group, state, compute, apply, restore, min_size, rejoin_timeout_s)
+            loop.run(inf if steps is None else steps, on_failure or (lambda _: None))
+    except JobEnded:
+        own_endings()[key] += 1
+        raise
+    own_endings()[key] += 1
 
 
 def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch: bool) -> T:
@@ -88,8 +114,10 @@ def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch:
         joiner.answer = Answer()
         try:
             return ask()
-        except CollectiveError:
-            if "formed without it" in joiner.answer.waiting:
+        except CollectiveError as error:
+            if joiner.answer.ended is not None:
+                raise JobEnded(str(error)) from None
+            if joiner.answer.running:
                 due_s = time.monotonic() + timeout_s
             if joiner.answer.final or time.monotonic() > due_s:
                 raise
@@ -112,10 +140,12 @@ class _Loop(Generic[Update]):
         self._min_size, self._rejoin_timeout_s = min_size, rejoin_timeout_s
         self._uncommitted: tuple[float, Update] | None = None  # with the step of its commit
         self._failures = 0  # since the last step
-        self._delay_s = 0.0  # of the next lookout
 
     def run(self, steps: float, on_failure: Callable[[CollectiveError], object]) -> None:
         group, state = self._group, self._state
+        group._family.is_under_run = True
+        if group._is_first and group.rank == 0:
+            log.info("a replacement for a rank needs TIMEWEAVE_LAUNCH_ID=%s", group.launch_id)
         state.mark(NOT_HELD)
         if group._is_first and not load(state, self._restore, group.generation):
             state.mark(Number(group.generation, 0))
@@ -134,12 +164,12 @@ class _Loop(Generic[Update]):
                     ) from error
                 group.abort(str(error))
                 on_failure(failure := error)
-            # Others may have seen the digests agree and left, and then nobody needs this rank.
-            may_leave = isinstance(failure, AgreedInDoubt) and state.number.step == steps
             try:
-                self._next_generation(failure, 0 if may_leave else self._rejoin_timeout_s)
-            except CollectiveError:
-                if may_leave:
+                self._next_generation(failure)
+            except JobEnded:
+                # Others have seen this rank's digest agree with theirs, and have left.
+                ended = group._joiner.answer.ended
+                if ended is not None and ended <= group.generation and state.number.step == steps:
                     return
                 raise
 
@@ -152,7 +182,7 @@ class _Loop(Generic[Update]):
         news = [np.zeros(1, np.uint8) for _ in group.ranks]
         try:
             if group.rank == 0 and group.size < group._identity.size:
-                lookout.start(lambda: True, max(self._delay_s, 1))
+                lookout.start(group._channel.seat.somebody_waits)
             while state.step < steps:
                 if news[0][0]:
                     return False
@@ -160,6 +190,8 @@ class _Loop(Generic[Update]):
         finally:
             lookout.close()
         compare(group, state)
+        if group.hosts.index(group._identity.host) == group.rank:
+            group._channel.seat.announce_end(group.generation, ANNOUNCE_S)
         return True
 
     def _step(self, news: list[np.ndarray], lookout: Lookout) -> None:
@@ -172,7 +204,7 @@ class _Loop(Generic[Update]):
         finally:
             state.unlock()
         news[0][0] = lookout.has_seen
-        group.awaited.label = f"the commit of step {state.step}"
+        group.awaited.label = "the commit of a step of run()"  # so that it pairs with no other call
         try:
             commit = group.awaited.broadcast(news)
         finally:
@@ -190,8 +222,8 @@ class _Loop(Generic[Update]):
         state.mark(Number(origin, step + 1))
         family.is_applying = False
 
-    def _next_generation(self, failure: CollectiveError | None, timeout_s: float) -> None:
-        group, (generation, size) = self._group, (self._group.generation, self._group.size)
+    def _next_generation(self, failure: CollectiveError | None) -> None:
+        group, generation = self._group, self._group.generation
         group._close_subgroups(str(failure or "its generation has ended"))
         is_unknowable = False
 
@@ -208,13 +240,9 @@ class _Loop(Generic[Update]):
                     is_unknowable = True
             return group._reform(self._min_size, admit=True, discard=True)
 
-        outcome = _persist(group._joiner, reform, timeout_s, has_launch=True)
+        outcome = _persist(group._joiner, reform, self._rejoin_timeout_s, has_launch=True)
         uncommitted, self._uncommitted = self._uncommitted, None
         if outcome.generation != generation + 1:
             self._state.mark(NOT_HELD)
         elif uncommitted and uncommitted[0] <= outcome.committed_step + is_unknowable:
             self._advance(uncommitted[1])
-        if failure or group.size > size:
-            self._delay_s = 0.0
-        else:
-            self._delay_s = min(max(2 * self._delay_s, FIRST_DELAY_S), LONGEST_DELAY_S)

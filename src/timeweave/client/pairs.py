@@ -44,7 +44,6 @@ from timeweave.client.copying import copy
 from timeweave.client.descendants import Descendant
 from timeweave.client.errors_met import Way
 from timeweave.client.joining import GREETING_S
-from timeweave.client.newcomer import Standing
 from timeweave.client.pending import Receipt
 from timeweave.client.route import ABORTED, Failure, Route, like
 from timeweave.client.transfer import CHECK_S, Transfer, Unreceived
@@ -70,7 +69,7 @@ class _Exit(NamedTuple):
 class Pairs:
     """One process's messages in one generation of a group."""
 
-    def __init__(self, group: Group, channel: Channel, standing: Standing) -> None:
+    def __init__(self, group: Group, channel: Channel) -> None:
         self.group, self._channel = group, channel
         self._lock = threading.Lock()
         self._later: list[Callable[[], object]] = []
@@ -83,7 +82,7 @@ class Pairs:
         self.unreachable: tuple[str, ...] = ()  # the hosts that it is blamed on
         self.numbered = self._posted = 0  # of the transfers
         self.numbers = itertools.count(1)
-        self.met, self._standing = channel.ledger.met, standing
+        self.met = channel.ledger.met
         self._settled = self._was_ended = False
         self._lost: set[int] = set()  # those that failed and do not count
         self._unfinished: set[int] = set()
@@ -131,10 +130,6 @@ class Pairs:
         self._hand_over(lambda: self._post(transfer), even_if_failed=True)
         if self.met.errors:
             self.met.note_start()
-        if self._standing.newcomers:
-            self._standing.note(self, transfer.number, not incoming, incoming, is_message=True)
-        if self._standing.unread:
-            self._standing.note_data(may_share=True)
         return transfer
 
     def let_end(self) -> None:
@@ -177,11 +172,10 @@ class Pairs:
         """For a route's own group, whose end its agent need not remember."""
         self.failure = "a route has no messages of its own"
 
-    def note_raised(self, numbered_before: int, incoming: bool, is_start: bool) -> None:
+    def note_raised(self, numbered_before: int, is_start: bool) -> None:
         """A call has raised, which began when `numbered` was this."""
         number = self.numbered if self.numbered > numbered_before else math.inf
         self.met.note(Way.MESSAGE_RAISED, self, number, is_start and number == math.inf)
-        self._standing.note(self, number, not incoming, incoming, is_message=True)
 
     def note_raised_at(self, number: float) -> None:
         self.met.note(Way.MESSAGE_RAISED, self, number)

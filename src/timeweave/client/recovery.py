@@ -11,6 +11,7 @@ Any call here may fail. The next generation starts again at 1, with the parts th
 
 from __future__ import annotations
 
+import logging
 import operator
 from collections.abc import Callable
 from typing import NamedTuple
@@ -20,10 +21,12 @@ from xxhash import xxh3_64_intdigest
 
 from timeweave.client.group import Group
 from timeweave.client.state import NOT_HELD, Number, Part, State
-from timeweave.errors import InputError, OutcomeUnknown, StateError
+from timeweave.errors import InputError, StateError
 from timeweave.remote.rendezvous import name_ranks
 
 Restore = Callable[[State], int | None]
+
+log = logging.getLogger(__name__)
 
 
 class Holdings(NamedTuple):
@@ -36,10 +39,6 @@ class Holdings(NamedTuple):
     @property
     def is_lost(self) -> bool:
         return self.number == NOT_HELD or not all(self.holders)
-
-
-class AgreedInDoubt(OutcomeUnknown):
-    """All ranks hold the same state, but some of them may not have learned that."""
 
 
 def load(state: State, restore: Restore | None, generation: int) -> bool:
@@ -61,6 +60,8 @@ def recover(group: Group, state: State, restore: Restore | None) -> None:
         if (holdings := compare(group, state)).is_lost:
             why = "no rank has a checkpoint" if restore else "run() was given no restore function"
             raise StateError(f"every rank that held the whole state has been lost, and {why}")
+        if group.rank == 0:
+            log.warning("the state was lost: going on from step %d", holdings.number.step)
     for part, holders in zip(state.parts, holdings.holders, strict=True):
         lacking = sorted(set(holdings.processes).difference(holders))
         while lacking:  # the holders double in each round
@@ -76,12 +77,7 @@ def compare(group: Group, state: State) -> Holdings:
     layout = "\n".join(part.layout for part in state.parts).encode()
     summary = [group.rank, xxh3_64_intdigest(layout) >> 1, xxh3_64_intdigest(table.data) >> 1]
     summaries = np.empty((len(group.ranks), group.size, len(summary)), np.int64)
-    try:
-        _gather(group, summaries, np.array(summary, np.int64))
-    except OutcomeUnknown as error:  # whose result is exact
-        if (summaries[0, :, 1:] == summary[1:]).all():
-            raise AgreedInDoubt(*error.args) from None
-        raise
+    _gather(group, summaries, np.array(summary, np.int64))
     firsts, layouts, contents = summaries[0].T
     processes = np.unique(firsts).tolist()
     if odd := _odd_ones(group, processes, layouts[processes]):
@@ -114,7 +110,7 @@ def _gather(group: Group, outs: np.ndarray, data: np.ndarray) -> None:
 
 
 def _odd_ones(group: Group, ranks: list[int], values: np.ndarray) -> str:
-    """Names, by their launch ids, the ranks whose value is not the commonest. Empty if none."""
+    """Names, by their ids, the ranks whose value is not the commonest. Empty if none."""
     kinds, firsts, counts = np.unique(values, return_index=True, return_counts=True)
     if len(kinds) < 2:
         return ""

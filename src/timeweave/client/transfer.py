@@ -23,7 +23,7 @@ CHECK_S = 0.25
 
 
 class _Message(NamedTuple):
-    source: int  # a launch id
+    source: int  # a rank id
     tag: int
     data: bytes
 

@@ -7,6 +7,7 @@ import contextlib
 import os
 import socket
 import tempfile
+from collections import Counter
 from math import inf
 from pathlib import Path
 from types import SimpleNamespace
@@ -296,6 +297,7 @@ def simulated(seed: object, hosts: int):
             (asking, "Controllers", lambda _: Controllers(cluster)),
             (joining, "os", SimpleNamespace(getpid=lambda: OWNER.get().pid)),
             (group, "own_calls", lambda: vars(OWNER.get()).setdefault("calls", {})),
+            (loop, "own_endings", lambda: vars(OWNER.get()).setdefault("endings", Counter())),
             (presence, "Watch", lambda _, name: Beacon(kernel.processes[int(name) - 1])),
             (group, "_open_groups", SimpleNamespace(copy=set, add=id, discard=id)),
         ]:

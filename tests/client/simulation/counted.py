@@ -54,17 +54,14 @@ def expected(order: tuple[Event, ...], end: str) -> bool | None:
     """None for unknown."""
     fresh = [each for each in order if each.group == "own" or end != "reformed"] or list(order)
     met = [each for each in fresh if each.way == "raises"] or fresh
-    raised = [each for each in order if each.way == "raises"]
-    waits = (each for each in reversed(raised) if not each.is_refused_start)
-    firsts, meant = {(each.group, each.is_message): each for each in waits}, []
-    for group in ["own"] if any(each.group == "own" for each in met) else GROUPS:
-        if its := [each for each in met if each.group == group]:
-            first = min(its, key=lambda each: each.way == "raises" and each.is_message)
-            later = (each for each in firsts.values() if order.index(each) > order.index(first))
-            meant += [first, *later] if first.is_refused_start else [first]
+    firsts: dict[tuple, Event] = {}
+    for each in met:
+        place = each.group, each.is_message and each.way == "raises"
+        if (*place, False) not in firsts:  # after a refused start, the next may be meant too
+            firsts.setdefault((*place, each.is_refused_start), each)
     verdicts = {
         None if each.call == "receive" and each.group != "own" and end == "open" else each.counts
-        for each in meant
+        for each in firsts.values()
     }
     return None if len(verdicts) > 1 else next(iter(verdicts), True)
 

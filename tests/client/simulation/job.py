@@ -1,4 +1,8 @@
-"""The manual's training loop on a simulated cluster, and the promises that it checks as it goes."""
+"""A training loop on a simulated cluster, and the promises that it checks as it goes.
+
+It reforms by itself, so that it can outlive Ctrl-C and read `counted`, and it admits ranks as `run`
+does. elastic.py has the stories of `run` itself.
+"""
 
 from __future__ import annotations
 
@@ -108,6 +112,7 @@ class Rank(Freezable):
         self.doing, self._waiting = "", None
         self._state = np.zeros((2, 1), np.int64)  # the step, and a digest of every sum so far
         self._raised: tuple | None = None
+        self.has_state = False
         self.spawn(self._main)
 
     @property
@@ -135,7 +140,7 @@ class Rank(Freezable):
                     ARRIVAL_TIMEOUT_S, ranks=[self.id], size=self.job.size, job="job", **where
                 )
                 break
-        total = np.zeros(3, np.int64)
+        total, self.has_state = np.zeros(3, np.int64), self.group._is_first
         while True:
             try:
                 self._enter()
@@ -150,13 +155,15 @@ class Rank(Freezable):
 
     def _enter(self) -> None:
         group = self.group
-        if self.id in group.newcomers and not self.excused:
+        if not self.has_state and not self.excused:
             self.job.lost_s.pop(self.id, None)
         self._half = group.subgroup(r for r in range(group.size) if r % 2 == group.rank % 2)
-        keepers = [rank for rank, each in enumerate(group.members) if each not in group.newcomers]
-        require(keepers, "no rank is known to have the state")
-        for part in self._state if group.newcomers else ():
-            self._call("broadcast", group.members, None, group.broadcast, part, keepers[0])
+        holds, own = np.zeros(group.size, bool), np.array([self.has_state])
+        self._call("all_gather", group.members, None, group.all_gather, holds, own)
+        require(holds.any(), "no rank is known to have the state")
+        for part in () if holds.all() else self._state:
+            self._call("broadcast", group.members, None, group.broadcast, part, holds.argmax())
+        self.has_state = True
 
     def _train(self, total: np.ndarray) -> None:
         """Returns when it is time to admit ranks."""
@@ -243,13 +250,13 @@ class Rank(Freezable):
         while not outcome:
             try:
                 with self._fuse("reform"):
-                    outcome = group.reform(admit=True)
+                    outcome = group._reform(admit=True)
             except FAILURES as error:
                 self.job.log.append((round(self.kernel.now(), 3), self.id, "reform", repr(error)))
         self.job.log.append((round(self.kernel.now(), 3), self.id, outcome))
         if outcome.generation > generation + 1:
             require(self.excused, f"id {self.id} was left out, though nothing ailed it")
-            self._raised = None
+            self._raised, self.has_state = None, False
         elif self._raised:
             self._judge(outcome.counted)
             if outcome.counted and failed == "all_reduce":

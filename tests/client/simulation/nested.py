@@ -54,7 +54,7 @@ class Doubt:
         for at_s, depth in self.turns[me]:
             self._sleep_until(at_s)
             with contextlib.suppress(CollectiveError):
-                groups[depth].reform(**self.options)
+                groups[depth]._reform(**self.options)
             if (counted := getattr(error, "counted", None)) is not None:
                 self.verdicts.append((me, depth, counted))
                 require(buffer[0] == len(self.turns) or not counted, "its result is missing")

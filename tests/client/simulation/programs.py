@@ -11,29 +11,37 @@ from tests.simulation.job import require
 from timeweave.client.group import join_launch
 
 
-class Program(Freezable):
-    """`work(group)` runs once it has connected. What that returns or raises is its `result`.
+class Script(Freezable):
+    """What `main()` returns or raises is its `result`."""
 
-    It has the id of the stage's first launch. With `admit` it is a replacement, as under `run`.
-    """
+    def __init__(self, cluster: Cluster, main) -> None:
+        super().__init__(cluster.kernel)
+        self.ended, self.result = False, None
+        self.spawn(self._run, main)
+
+    def _run(self, main) -> None:
+        try:
+            self.result = main()
+        except timeweave.TimeweaveError as error:
+            self.result = error
+        self.ended = True
+
+
+def keywords(cluster: Cluster, rank, size: int, host: int) -> dict:
+    """For `connect` or `run`, with the id of the stage's first launch."""
+    where = {"state_dir": cluster.state.path, "host": f"h{host}", "job": "default"}
+    ranks = rank if isinstance(rank, tuple) else [rank]
+    return where | {"launch": "launch", "launch_id": "id 0", "ranks": ranks, "size": size}
+
+
+class Program(Script):
+    """`work(group)` runs once it has connected. With `admit` it may be a replacement."""
 
     def __init__(
         self, cluster: Cluster, work, rank, size: int, host: int, timeout_s: float, **options
     ):
-        super().__init__(cluster.kernel)
-        self.ended, self.result = False, None
-        where = {"state_dir": cluster.state.path, "host": f"h{host}", "launch": "launch"}
-        where |= {"job": "default", "launch_id": "id 0", "admit": False} | options
-        ranks = rank if isinstance(rank, tuple) else [rank]
-
-        def main() -> None:
-            try:
-                self.result = work(join_launch(timeout_s, ranks=ranks, size=size, **where))
-            except timeweave.TimeweaveError as error:
-                self.result = error
-            self.ended = True
-
-        self.spawn(main)
+        options = keywords(cluster, rank, size, host) | {"admit": False} | options
+        super().__init__(cluster, lambda: work(join_launch(timeout_s, **options)))
 
 
 class Stage:

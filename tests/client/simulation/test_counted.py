@@ -106,7 +106,8 @@ def test_a_closed_subgroups_call_is_settled_though_the_parents_has_raised(met, m
         part.close()
         return verdict(group.reform()), getattr(error, "counted", None), total[0]
 
-    assert run(work, monkeypatch) == (False, True, 7 if met == "reused" else 2)
+    told = False if met == "polled" else "unknown"  # two calls have raised, and one counts
+    assert run(work, monkeypatch) == (told, True, 7 if met == "reused" else 2)
 
 
 def test_a_message_is_kept_though_a_parent_makes_a_call_before_it_reforms():
@@ -202,7 +203,7 @@ def test_an_old_error_in_a_subgroup_does_not_answer_for_a_failure_that_is_polled
             sleep(5)
         return verdict(group.reform())
 
-    assert run(work, monkeypatch) is False
+    assert run(work, monkeypatch) == "unknown"
 
 
 @pytest.mark.parametrize("reforms_too", [False, True])

@@ -1,13 +1,13 @@
-"""The manual's elastic loop under faults: all ranks' states stay equal, unless a bug is planted."""
+"""`run` and the shrinking loop under faults: states stay equal, unless a bug is planted."""
 
+import numpy as np
 import pytest
 
 from tests.client.simulation import elastic
 from tests.client.simulation.elastic import training
 from tests.client.simulation.planting import nothing, planting
-from tests.docs.pages import printed
 from tests.simulation.job import Violation, require
-from timeweave.client import calls, group, ledger, newcomer
+from timeweave.client import calls, group, joining, ledger, loop, recovery
 
 TRIES = 25  # a crash falls between two ranks' returns only now and then
 
@@ -28,8 +28,16 @@ def agents_crash_as_steps_commit(shape="plain", away_s=0.0, **options):
         job.settle()
 
 
-def a_background_call_counts_and_the_next_does_not():
-    with training("metrics") as job:
+def so_they_do_in_a_loop_that_only_shrinks():
+    agents_crash_as_steps_commit(shrinks=True)
+
+
+def so_it_does_in_a_loop_that_only_shrinks():
+    a_background_call_counts_and_the_next_does_not(shrinks=True)
+
+
+def a_background_call_counts_and_the_next_does_not(**options):
+    with training("metrics", **options) as job:
         for _ in range(2 * TRIES):
             job.make_steps(1)
             job.run(elastic.STEP_S + 0.05 * job.kernel.random.random() - 0.05)
@@ -48,7 +56,7 @@ def a_rank_is_left_out_with_a_step_that_counts():
 
 
 def a_rank_returns_after_many_reforms():
-    with training(admit_every=1) as job, pytest.MonkeyPatch.context() as patch:
+    with training() as job, pytest.MonkeyPatch.context() as patch:
         patch.setattr("timeweave.control.groups.generations.REMEMBERED_GENERATIONS", 3)
         for _ in range(TRIES // 2):
             crash_a_host_that_is_behind(job, away_s=6)
@@ -56,11 +64,28 @@ def a_rank_returns_after_many_reforms():
 
 
 def a_second_host_fails_while_a_newcomer_gets_the_state():
-    with training() as job:
-        job.kill("h0", back_after_s=0.1)
-        job.on_connect = lambda: job.crash_agent("h3", 0)
-        job.make_steps(4)
+    for seed in range(6):
+        with training(seed=seed) as job:
+            job.kill("h0", back_after_s=0.1)
+            job.on_copy = lambda job=job: job.crash_agent("h3", 0)
+            job.make_steps(4)
+            job.settle()
+            assert not job.on_copy
+
+
+def a_subgroup_is_kept_for_a_generation():
+    with training("subgroup") as job:
+        job.kill("h2", back_after_s=5)
         job.settle()
+        kept = (each for rank in job.ranks for each in rank.group._subgroups)
+        require(len([each for each in kept if not each._closed]) <= job.size, "old ones are open")
+
+
+def a_host_comes_back_after_the_end():
+    with training(steps=3) as job:
+        job.kill("h1", back_after_s=30)
+        job.run(31)
+        job.finish()
 
 
 def a_launch_starts_again_and_then_reforms():
@@ -87,30 +112,51 @@ def calls_stay_in_their_generation(monkeypatch):
     monkeypatch.setattr(calls.Calls, "follow", follow)
 
 
-def the_state_is_shared_first(monkeypatch):
-    loop = printed("docs/client.md", "elastic.py")
-    loop = loop.replace("            share_state(group, model)\n", "")
-    loop = loop.replace("admit=True)\n", "admit=True)\n        share_state(group, model)\n")
-    monkeypatch.setattr(elastic, "printed", lambda *_: loop)
+def settling(change):
+    def next_generation(self, failure, real=loop._Loop._next_generation):
+        self._uncommitted = self._uncommitted and change(*self._uncommitted)
+        real(self, failure)
+
+    return planting(loop._Loop, "_next_generation", next_generation)
 
 
-def old_generations_are_forgotten(monkeypatch):
-    monkeypatch.setattr("timeweave.control.groups.generations._unheard", lambda *_: {})
-    monkeypatch.setattr(group, "Unknown", lambda _: require(False, "a verdict was forgotten"))
+def parts_are_numbered_first(monkeypatch):
+    def copy(group, part, number, source_of, real=recovery._copy):
+        try:
+            real(group, part, number, source_of)
+        finally:
+            part.number = number if group.rank in source_of else part.number
+
+    monkeypatch.setattr(recovery, "_copy", copy)
 
 
+def any_call_that_counts_commits(monkeypatch):
+    def step(self, *arguments, real=loop._Loop._step):
+        self._uncommitted = self._group._channel.ledger.numbered + 1, np.zeros(4)
+        real(self, *arguments)
+
+    monkeypatch.setattr(loop._Loop, "_step", step)
+
+
+def a_replacements_arrays_count(monkeypatch):
+    monkeypatch.setattr(group.Group, "_is_first", property(lambda _: True, nothing), raising=False)
+
+
+never_applied = settling(nothing)
 BUGS = {
-    agents_crash_as_steps_commit: planting(
+    agents_crash_as_steps_commit: never_applied,
+    so_they_do_in_a_loop_that_only_shrinks: planting(
         ledger.Ledger, "settle", lambda self, _: self.fail([], True, True)
     ),
-    a_background_call_counts_and_the_next_does_not: first_open_call_is_taken_for_raised,
+    a_background_call_counts_and_the_next_does_not: any_call_that_counts_commits,
+    so_it_does_in_a_loop_that_only_shrinks: first_open_call_is_taken_for_raised,
     a_kept_start_is_used_after_a_reform: calls_stay_in_their_generation,
-    a_rank_is_left_out_with_a_step_that_counts: the_state_is_shared_first,
-    a_rank_returns_after_many_reforms: old_generations_are_forgotten,
-    a_second_host_fails_while_a_newcomer_gets_the_state: planting(
-        newcomer.Newcomer, "conditions", lambda *_: []
-    ),
-    a_launch_starts_again_and_then_reforms: planting(newcomer.Standing, "note", nothing),
+    a_rank_is_left_out_with_a_step_that_counts: planting(recovery, "_copy", nothing),
+    a_rank_returns_after_many_reforms: planting(joining.Seat, "somebody_waits", lambda _: False),
+    a_second_host_fails_while_a_newcomer_gets_the_state: parts_are_numbered_first,
+    a_subgroup_is_kept_for_a_generation: planting(group.Group, "_close_subgroups", nothing),
+    a_host_comes_back_after_the_end: planting(joining.Seat, "announce_end", nothing),
+    a_launch_starts_again_and_then_reforms: planting(loop, "load", nothing),
 }
 
 
@@ -129,3 +175,16 @@ def test_its_planted_bug_is_caught(scenario, monkeypatch):
 @pytest.mark.parametrize("seed", range(8))
 def test_a_random_story_keeps_the_states_equal(seed):
     elastic.run_story(seed)
+
+
+@pytest.mark.parametrize("bug", [never_applied, a_replacements_arrays_count])
+def test_random_stories_catch_a_planted_bug(bug, monkeypatch):
+    bug(monkeypatch)
+    with pytest.raises(Violation):
+        for seed in range(40):
+            elastic.run_story(seed)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_fault_at_the_end_leaves_one_state(seed):
+    elastic.end_story(seed)

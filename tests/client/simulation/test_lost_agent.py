@@ -113,7 +113,7 @@ def test_a_replacement_does_not_hide_a_death_once_its_agent_has_died_too(call):
         part = group.subgroup(range(3))
         part.barrier()
         stage.sleep(10)
-        group.reform(admit=True)
+        group._reform(admit=True)
         stage.sleep(1000 * group.rank)
         part.send(np.zeros(1), 2) if call == "message" else part.subgroup([0, 2]).barrier()
 
@@ -239,9 +239,10 @@ def test_a_replaced_process_that_lives_on_is_only_late_in_its_old_subgroup(then)
         if part.rank < 2:
             stage.sleep(5)
             group.arrival_timeout_s = 5
-            group.reform()
+            assert group.reform().members == (0, 1)
             stage.sleep(3)
-            assert group.reform(admit=True).newcomers == (2,)
+            group._reform(admit=True)
+            assert group.hosts == ("h0", "h1", "h3")
         stage.sleep(due_s + 10 * (part.rank == 2) - stage.kernel.now())
         part.barrier() if then == "a restart" else part.reform()
         return part.members

@@ -22,7 +22,7 @@ PROMISE_S = 30
 
 
 class Streams:
-    """Rank i sends 0, 1, 2... to rank i + 2, in the manual's loop. Ranks 4 on only reform."""
+    """Rank i sends 0, 1, 2... to rank i + 2, going by `counted`. Ranks 4 on only reform."""
 
     def __init__(self, stage, size: int, listens: bool = False) -> None:
         self.stage, self.size, self.listens = stage, size, listens
@@ -44,9 +44,9 @@ class Streams:
                         group.recv(number, 0, tag=9)
                     self._count(me, number)
                 self.stage.sleep(1)
-                group.reform(admit=True)
+                group._reform(admit=True)
             except CollectiveError:
-                if group.reform(admit=True).counted:
+                if group._reform(admit=True).counted:
                     self._count(me, number)
 
     def _count(self, me: int, number: np.ndarray) -> None:

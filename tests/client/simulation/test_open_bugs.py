@@ -1,69 +1,17 @@
 """Stories that still go wrong."""
 
-import contextlib
 import gc
 import weakref
 
 import numpy as np
 import pytest
 
-from tests.client.simulation import test_sharing
 from tests.client.simulation.programs import Program, staged
 from tests.simulation.job import Violation, require
-from timeweave import CollectiveError
 
 
 def still_open(reason: str):
     return pytest.mark.xfail(strict=True, raises=Violation, reason=reason)
-
-
-@still_open("the client cannot see what a program applies")
-def test_a_program_may_read_counted_first_and_apply_the_call_after_it_shares():
-    def go_on(group, state, total, outcome):
-        counted = outcome and outcome.counted
-        group.broadcast(state)
-        if counted:
-            state += total[0], 1
-        return tuple(state)
-
-    with staged(test_sharing.SIZE) as stage:
-        require(len(set(test_sharing.run(stage, (1,), go_on))) == 1, "the ranks' states differ")
-
-
-@still_open("those calls look like steps that follow the sharing")
-def test_a_rank_stays_a_newcomer_between_two_parts_of_the_state():
-    def work(group):
-        while not group.newcomers:
-            stage.sleep(5)
-            group.reform(admit=True)
-        with contextlib.suppress(CollectiveError):
-            group.broadcast(np.zeros(1))
-            group.all_reduce(np.zeros(1), np.ones(1))
-            if not group.rank:
-                group.abort()
-            group.all_reduce(np.zeros(1), np.ones(1))
-            group.broadcast(np.zeros(1))
-        return group.reform().newcomers
-
-    with staged(3) as stage:
-        programs = stage.launch(work, range(3))
-        stage.kernel.run(1)
-        programs[2].die()
-        programs[2] = Program(stage.cluster, work, 2, 3, 2, 60, admit=True)
-        require(stage.results(programs) == [(2,)] * 3, "it has half of the state")
-
-
-@still_open("no call follows that could fail, so there is only a warning")
-def test_a_late_read_of_counted_is_mended_though_it_is_the_last_step():
-    def go_on(group, state, total, outcome):
-        group.broadcast(state)
-        if outcome and outcome.counted:
-            state += total[0], 1
-        group.close()
-        return tuple(state)
-
-    with staged(test_sharing.SIZE) as stage:
-        require(len(set(test_sharing.run(stage, (1,), go_on))) == 1, "the ranks' states differ")
 
 
 @still_open("nothing makes the other end of that route, so it needs a controller until it is used")

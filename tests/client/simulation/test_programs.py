@@ -24,7 +24,6 @@ from timeweave.client import (
     errors_met,
     group,
     joining,
-    newcomer,
     offspring,
     resuming,
 )
@@ -47,95 +46,6 @@ def add_up(group):
     total = np.zeros(1, np.int64)
     group.all_reduce(total, np.ones(1, np.int64))
     return int(total[0])
-
-
-def is_still_a_newcomer(first_calls):
-    """All are newcomers, in a launch that has started again."""
-
-    def work(group):
-        first_calls(group)
-        return group.reform().rejoined
-
-    with staged(3) as stage:
-        stage.results(stage.launch(lambda group: group.close(), range(3)))
-        return stage.results(stage.launch(work, range(3)))
-
-
-def a_barrier_brings_no_state():
-    expect(is_still_a_newcomer(lambda group: group.barrier()), True, True, True)
-
-
-def a_subgroups_broadcast_fails():
-    def calls(group):
-        add_up(group)
-        part = group.subgroup(range(3))
-        part.abort() if group.rank == 0 else fails(part.broadcast, np.zeros(1))
-
-    expect(is_still_a_newcomer(calls), False, True, True)
-
-
-def a_subgroups_receive_fails():
-    def calls(group):
-        add_up(group)
-        part = group.subgroup(range(3))
-        fails(part.recv, np.zeros(1), 0) if group.rank == 2 else part.abort()
-
-    expect(is_still_a_newcomer(calls), False, False, True)
-
-
-def a_receive_stays_open_beside_the_steps():
-    def calls(group):
-        add_up(group)
-        group.subgroup(range(3)).irecv(np.zeros(1), (group.rank + 1) % 3)
-
-    expect(is_still_a_newcomer(calls), False, False, False)
-
-
-def a_later_step_fails_in_its_broadcast():
-    def calls(group):
-        group.broadcast(np.zeros(1))
-        add_up(group)
-        fails(group.broadcast, np.zeros(1)) if group.rank else group.abort()
-
-    expect(is_still_a_newcomer(calls), False, False, False)
-
-
-def the_only_calls_are_in_subgroups():
-    def calls(group):
-        for _ in range(3 * newcomer.LEAST_KEPT):
-            with group.subgroup(range(3)) as part:
-                part.broadcast(np.zeros(1))
-                add_up(part)
-
-    expect(is_still_a_newcomer(calls), False, False, False)
-
-
-def a_newcomers_first_call_raises_and_counts():
-    def work(group):
-        try:
-            add_up(group)
-            raised = False
-        except CollectiveError:
-            raised = True
-        outcome = group.reform()
-        require(outcome.counted != outcome.rejoined, f"it was told {outcome}")
-        return raised and outcome.counted
-
-    def crash_once_committed(cluster):
-        steps = (each._committed for each in cluster.generations.values())
-        if not any(steps):
-            return cluster.world.after(1e-4, crash_once_committed, cluster)
-        cluster.agents["h2"].die()
-        cluster.start_agent("h2")
-
-    doubts = 0
-    for seed in range(6):
-        with staged(3, seed) as stage:
-            stage.results(stage.launch(lambda group: group.close(), range(3)))
-            programs = stage.launch(work, range(3))
-            crash_once_committed(stage.cluster)
-            doubts += sum(stage.results(programs))
-    assert doubts
 
 
 def a_subgroups_call_raises_and_its_parent_reforms():
@@ -533,9 +443,9 @@ def a_host_is_killed_while_its_agent_is_away():
 
 def a_replaced_process_ends_long_after():
     def work(group):
-        while not group.newcomers:
+        while not group.generation or group.size < 3:
             stage.sleep(5)
-            group.reform(admit=True)
+            group._reform(admit=True)
         group.barrier()
         stage.sleep(50)
         return add_up(group)
@@ -572,7 +482,7 @@ def a_second_launch_waits(hosts, disturb):
 
 def a_second_launch_waits_while_the_first_admits():
     for hosts in (3, 4, 5), (0, 1, 2), (3, 4):
-        a_second_launch_waits(hosts, lambda group, _: group.reform(admit=True))
+        a_second_launch_waits(hosts, lambda group, _: group._reform(admit=True))
 
 
 def a_second_launch_waits_while_an_agent_restarts():
@@ -587,7 +497,7 @@ def a_second_launch_waits_while_an_agent_restarts():
 def a_second_launch_waits_while_the_first_loses_a_host():
     def running(group):
         stage.sleep(5)
-        return group.reform(admit=True).members
+        return group._reform(admit=True).members
 
     with staged(6) as stage:
         first = stage.launch(running, range(3))
@@ -624,35 +534,10 @@ def a_launch_whose_hosts_all_died_starts_elsewhere():
     a_launch_whose_first_host_died_starts_elsewhere(dead=range(3))
 
 
-def barriers_give(monkeypatch):
-    def note(self, book, number, gives, gets, is_message, real=newcomer.Standing.note):
-        real(self, book, number, True, gets, is_message)
-
-    monkeypatch.setattr(newcomer.Standing, "note", note)
-
-
-def subgroups_are_not_looked_at(monkeypatch):
-    def start(self, lineage, *rest, real=newcomer.Standing.__init__):
-        real(self, lineage[-1:], *rest)
-
-    monkeypatch.setattr(newcomer.Standing, "__init__", start)
-
-
-def keepers_are_assumed(monkeypatch):
-    monkeypatch.setattr(group, "Newcomer", lambda _: newcomer.Newcomer(has_keepers=True))
-
-
-def judged_before_the_settlement(monkeypatch):
-    def conditions(self, _, real=newcomer.Newcomer.conditions):
-        return real(self, lambda _: False)
-
-    monkeypatch.setattr(newcomer.Newcomer, "conditions", conditions)
-
-
 def errors_elsewhere_are_ignored(monkeypatch):
-    def in_question(self, thread, real=errors_met.ErrorsMet.in_question):
+    def in_question(self, real=errors_met.ErrorsMet.in_question):
         self._drop(lambda each, _: not each.is_own)
-        return real(self, thread)
+        return real(self)
 
     monkeypatch.setattr(errors_met.ErrorsMet, "in_question", in_question)
 
@@ -703,13 +588,6 @@ def new_agents_for_all(self, resumed, _):
 
 
 BUGS = {
-    a_barrier_brings_no_state: barriers_give,
-    a_subgroups_broadcast_fails: subgroups_are_not_looked_at,
-    a_subgroups_receive_fails: subgroups_are_not_looked_at,
-    a_receive_stays_open_beside_the_steps: keepers_are_assumed,
-    a_later_step_fails_in_its_broadcast: keepers_are_assumed,
-    the_only_calls_are_in_subgroups: subgroups_are_not_looked_at,
-    a_newcomers_first_call_raises_and_counts: judged_before_the_settlement,
     a_subgroups_call_raises_and_its_parent_reforms: errors_elsewhere_are_ignored,
     a_subgroups_step_is_in_doubt_and_its_parent_reforms: planting(endings, "sure_step", nothing),
     a_call_from_before_the_reform_raises: errors_elsewhere_are_ignored,

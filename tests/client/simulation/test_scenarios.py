@@ -27,7 +27,6 @@ from timeweave.client import (
     group,
     joining,
     ledger,
-    newcomer,
     offspring,
     pairs,
     resuming,
@@ -244,7 +243,7 @@ def a_second_fault_strikes_while_a_newcomer_gets_the_state():
         job.run(5.1)
         job.make_steps(8)
         assert job.ranks[3].interrupt is None
-        until(job, lambda: not job.ranks[0].group.newcomers)
+        until(job, lambda: job.ranks[0].has_state)
 
 
 def a_host_reboots_twice_before_it_is_admitted():
@@ -396,6 +395,10 @@ def _ignore_farewells(monkeypatch):
     monkeypatch.setattr(deaths.Deaths, "hear_agent", hear)
 
 
+def _replacements_have_the_state(monkeypatch):
+    monkeypatch.setattr(group.Group, "_is_first", property(lambda _: True, nothing), raising=False)
+
+
 no_reports = planting(presence.Reporter, "_send", lambda *_: PresenceAnswer())
 no_stand_in = planting(clients.Connection, "stand_in", nothing)
 endless_patience = planting(Sightings, "silent_s", lambda *_: 0.0)
@@ -432,9 +435,7 @@ BUGS = {
         planting(Vigil, "keep", nothing),
     ),
     a_frozen_ranks_agent_restarts_too: planting(presence.Heir, "silent_s", lambda _: 0.0),
-    a_second_fault_strikes_while_a_newcomer_gets_the_state: planting(
-        newcomer.Newcomer, "conditions", lambda *_: []
-    ),
+    a_second_fault_strikes_while_a_newcomer_gets_the_state: _replacements_have_the_state,
     a_host_reboots_twice_before_it_is_admitted: together(
         planting(rendezvous._Meeting, "_forget_rivals", nothing),
         planting(attendance, "PAUSE_S", 0),

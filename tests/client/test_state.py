@@ -1,0 +1,59 @@
+"""`State`, and the arguments of `run` that are refused before it connects."""
+
+import ml_dtypes
+import numpy as np
+import pytest
+
+import timeweave
+from timeweave import InputError, State
+
+
+def test_a_part_is_the_array_that_was_passed_and_is_changed_in_place():
+    weights = np.zeros(3)
+    state = State(replicated={"weights": weights})
+    state["weights"] += 1
+    state["weights"] = 2 * state["weights"]
+    assert state["weights"] is weights and weights.tolist() == [2] * 3
+    assert (state.step, list(state), "other" in state) == (0, ["weights"], False)
+
+
+@pytest.mark.parametrize(
+    ("array", "words"),
+    [
+        ([1.0], "must be a numpy array, not list"),
+        (np.broadcast_to(1.0, 3), "is read-only"),
+        (np.array([None]), "does not hold its values"),
+        (np.zeros(1, np.dtype("u1,f8", align=True)), "has padding"),
+    ],
+)
+def test_an_array_that_cannot_be_shared_is_refused_by_its_name(array, words):
+    with pytest.raises(InputError, match=rf"state\['odd'\].*{words}"):
+        State({"odd": array})
+
+
+def test_views_and_foreign_memory_are_locked_and_unlocked():
+    torch = pytest.importorskip("torch")
+    whole = np.zeros(4)
+    arrays = {"view": whole[:2], "whole": whole, "tensor": torch.zeros(2).numpy()}
+    state = State(arrays | {"shared": timeweave.Group.empty(2)})
+    state.lock()
+    assert not any(each.flags.writeable for each in state.values())
+    state.unlock()
+    assert all(each.flags.writeable for each in state.values())
+    assert all(state[name] is array for name, array in arrays.items())
+
+
+@pytest.mark.parametrize("dtype", [np.float64, ml_dtypes.bfloat16, "M8[s]", "U3"])
+def test_a_digest_depends_on_the_values_and_not_on_the_strides(dtype):
+    values = np.arange(12).reshape(3, 4).astype(dtype)
+    arrays = values, np.asfortranarray(values), values[::-1], values[:1, :1].reshape(())
+    digests = [State({"part": each}).parts[0].digest() for each in arrays]
+    assert digests[0] == digests[1] and len(set(digests)) == 3
+
+
+@pytest.mark.parametrize(
+    "wrong", [{"state": {}}, {"steps": -1}, {"steps": 1.5}, {"can_reform": False}], ids=str
+)
+def test_a_wrong_argument_of_run_is_named(wrong):
+    with pytest.raises(InputError, match=next(iter(wrong))):
+        timeweave.run(**{"state": State(), "compute": print, "apply": print} | wrong)
