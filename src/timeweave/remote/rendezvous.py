@@ -104,10 +104,6 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True):
     running: bool = False  # its host's agent serves a working generation of this group
     protocol: int = 1  # that it and its agent speak
     failure: str = ""  # its error, for those who are still waiting to resume
-    lacks_state: bool = False  # it is a newcomer, and stays one whatever counts
-    state_step: int = -1  # or it stays one unless this step counts
-    state_messages: tuple[Message, ...] = ()  # and these
-    shares_again: bool = False  # every newcomer stays one, whatever it says itself
     messages: tuple[Message, ...] = ()  # the last that it saw commit, on each route in question
     doubts: tuple[Message, ...] = ()  # that it holds, but could not return from
     launch: str = ""  # as in the membership that it was last in
@@ -135,7 +131,6 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     membership: Membership | None = None  # the generation that admitted the ticket
     settled_step: int | None = None  # the last step that counts of the caller's old generation
     waiting: str = ""  # what is missing, for a person
-    newcomers: tuple[int, ...] = ()  # the ranks that may lack the others' state
     resumptions: int = 0  # how many of the group's generations its program has not seen form
     left_out: bool = False  # the group has reformed without the caller
     final: bool = False  # the same request would wait for ever

@@ -145,7 +145,7 @@ class Deaths:
     def exits(
         self, group: str, entered: Mapping[int, int], latest: Membership | None = None
     ) -> dict[int, str]:
-        """The host of each launch id whose process has ended, and has not been replaced.
+        """The host of each rank whose process has ended, and has not been replaced.
 
         The launch's record gives the last two. A process may end long after its replacement came.
         """

@@ -55,7 +55,6 @@ class Record(msgspec.Struct, frozen=True):
     settled: dict[int, int] = {}  # an earlier generation's last step that counts
     suspects: frozenset[str] = frozenset()  # blamed by most when this generation formed
     format: Literal[1] = 1
-    newcomers: tuple[int, ...] = ()  # its ranks that may lack the others' state
     resumptions: int = 0  # of all generations so far
     resumed: int = 0  # of the latest ones, without a reform between
     broken: str = ""  # why this generation cannot resume
@@ -350,16 +349,8 @@ def _next(
     membership = Membership(first.job, first.group, generation, members, step, launch)
     if record is None:
         return Record(membership, tickets, launch_size=first.launch_size)
-    stayed = [join for join in arrivals if record.has_member(join)]
-    counted, owed = settle_messages(record.owed, arrivals, ranks_of(stayed))
-    staying_new = set(record.newcomers if any(join.shares_again for join in stayed) else ())
-    with_state = (
-        join
-        for join in stayed
-        if staying_new.isdisjoint(join.ranks)
-        if not join.lacks_state and join.state_step <= step
-        if all(each in counted for each in join.state_messages)
-    )
+    stayed = ranks_of(join for join in arrivals if record.has_member(join))
+    counted, owed = settle_messages(record.owed, arrivals, stayed)
     unheard, new = _unheard(record, arrivals), ranks_of(j for j in arrivals if j.generation < 0)
     asked, oldest = set(chain(*unheard.values())), generation - REMEMBERED_GENERATIONS
     ends = {old: last for old, last in record.settled.items() if old >= oldest or old in asked}
@@ -370,12 +361,11 @@ def _next(
         tickets,
         ends,
         suspects,
-        newcomers=tuple(sorted(ranks_of(arrivals) - ranks_of(with_state))),
         resumptions=record.resumptions,
         counted=counted,
         owed=owed,
         unheard=unheard,
-        entered=record.entered | dict.fromkeys(ranks_of(arrivals) - ranks_of(stayed), generation),
+        entered=record.entered | dict.fromkeys(ranks_of(arrivals) - stayed, generation),
         replaced=record.replaced | dict.fromkeys(new, generation - record.resumptions),
         launch_size=first.launch_size,
         launch_id=record.launch_id,

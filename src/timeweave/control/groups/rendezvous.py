@@ -202,7 +202,6 @@ class _Meeting:
             answer = Answer(
                 record.membership,
                 settled,
-                newcomers=record.newcomers,
                 resumptions=record.resumptions,
                 messages=record.counted,
                 begun=record.begun,

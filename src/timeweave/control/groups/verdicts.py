@@ -19,7 +19,7 @@ from timeweave.remote.rendezvous import Join, Message, SubgroupProgress
 class Owed(NamedTuple):
     """A route's verdict, kept for one of its ends until that has entered a later generation."""
 
-    rank: int  # a launch id
+    rank: int  # a rank id
     last: Message  # that counts
 
 
