@@ -125,9 +125,24 @@ class LocalService(Service):
                 AgentSocket(self.state, host, timeout_s=120).close()
             yield
 
-    def processor_s(self) -> float:
+    def wait_for_agents(self, count: int, timeout_s: float) -> None:
+        deadline = time.monotonic() + timeout_s
+        while (live := sum(host.state == "live" for host in self.status().hosts)) < count:
+            if time.monotonic() > deadline:
+                raise Unavailable(f"only {live} of {count} agents have registered")
+            time.sleep(0.2)
+
+    def requests(self, route: str) -> int:
+        """How many the running controllers have had, by their metrics."""
+        pages = (self.call("GET", "/metrics", into=bytes, only=index) for index in self.processes)
+        name = f'timeweave_requests_total{{route="{route}",'
+        lines = (line for page in pages for line in page.decode().splitlines())
+        return round(sum(float(line.split()[-1]) for line in lines if line.startswith(name)))
+
+    def processor_s(self, only: int | None = None) -> float:
         """Of the controllers themselves, without their workers."""
-        stats = (Path(f"/proc/{it.pid}/stat").read_text() for it in self.processes.values())
+        pids = (it.pid for index, it in self.processes.items() if only in (None, index))
+        stats = (Path(f"/proc/{pid}/stat").read_text() for pid in pids)
         ticks = sum(
             int(field) for stat in stats for field in stat.rpartition(")")[2].split()[11:13]
         )

@@ -135,7 +135,7 @@ def test_spoiled_conversations(bed):
             messages = conversation(agent)
             messages += [ipc.Call("all-to-all", "uint8", "", [ipc.Buffers(*spans)]), messages[2]]
             messages += rng.sample(
-                [ipc.SetTimeout(5), ipc.SharePulse(), ipc.Dial(0), ipc.Unshare(1), ipc.Abort("no")],
+                [ipc.SetTimeout(5), ipc.SharePulse(), ipc.Unshare(1), ipc.Abort("no")],
                 2,
             )
             messages = msgspec.msgpack.decode(msgspec.msgpack.encode(messages))

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 
 import msgspec
 
-from timeweave.agent import errands as module
 from timeweave.agent.errands import Errands
 from timeweave.errors import Unavailable
 from timeweave.model.membership import Member, Membership
@@ -102,7 +101,7 @@ def test_a_link_report_that_comes_as_the_last_one_ends_is_sent():
     asyncio.run(run())
 
 
-def test_another_topology_is_fetched_though_a_restore_has_used_its_revision_again(monkeypatch):
+def test_another_topology_is_fetched_though_a_restore_has_used_its_revision_again():
     async def run():
         errands, refreshed = errands_calling(None), asyncio.Event()
 
@@ -114,9 +113,9 @@ def test_another_topology_is_fetched_though_a_restore_has_used_its_revision_agai
         async def refresh():
             refreshed.set()
 
+        errands._line = SimpleNamespace(until_next_heartbeat=asyncio.Event().wait)
         errands._send_heartbeat, errands._refresh = beat, refresh
         errands._keep_running("heartbeat", errands._beat)
         await asyncio.wait_for(refreshed.wait(), 3)
 
-    monkeypatch.setattr(module, "HEARTBEAT_EVERY_S", 0.01)
     asyncio.run(run())

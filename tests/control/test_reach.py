@@ -1,6 +1,5 @@
 """A leader that its clients cannot reach gives way, but not for one client among many."""
 
-import socket
 from types import SimpleNamespace
 
 import pytest
@@ -56,10 +55,10 @@ def test_a_client_that_reaches_only_followers_is_served(tmp_path):
     with LocalService(tmp_path, leaf_spine(1, 2, 1), "--workers=1", count=3) as service:
         cut_off, client = service.status().leader, Controllers(service.state)
 
-        def dial(index, timeout_s):
+        def connect(index, timeout_s, real=client._connect):
             if index == cut_off:
                 raise ConnectionRefusedError
-            return socket.create_connection(service.state.address_of(index), timeout_s)
+            return real(index, timeout_s)
 
-        client.dial = dial
+        client._connect = connect
         assert client.call("GET", "/v1/status", timeout_s=60)["leader"] != cut_off

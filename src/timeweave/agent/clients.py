@@ -312,8 +312,6 @@ class Connection:
                 self._welcome(message)
             case _ if not (self.joining or self._member):
                 raise InputError("the client does not know the cluster's secret")
-            case ipc.Dial() if self.joining:
-                self._hold_messages_during(self._dial(message.controller))
             case ipc.Attach() if self.joining:
                 self._hold_messages_during(self._attach(message))
             case ipc.SetTimeout() if self._member:
@@ -431,15 +429,6 @@ class Connection:
 
         self._loop.remove_reader(self._socket.fileno())
         self._errand = self._loop.create_task(run())
-
-    async def _dial(self, controller: int) -> None:
-        try:
-            connection = await self._door.dial(controller)
-        except OSError as error:
-            self._send(ipc.Dialed(error.strerror or "no answer"))
-        else:
-            with connection:
-                socket.send_fds(self._socket, [_encode(ipc.Dialed())], [connection.fileno()])
 
     async def _attach(self, attach: ipc.Attach) -> None:
         membership = attach.membership

@@ -14,24 +14,28 @@ from functools import partial
 from math import inf
 from pathlib import Path
 
+import msgspec
+
 from timeweave.agent.clients import BUSY_S, Connection
+from timeweave.agent.line import Line
 from timeweave.agent.presence import Reporter
+from timeweave.agent.relay import Relay
 from timeweave.agent.sockets import accept_forever
 from timeweave.agent.sounding import Soundings
-from timeweave.agent.threads import crew
-from timeweave.errors import TimeweaveError
+from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.model.membership import Membership
 from timeweave.protocol.agree.limits import RETIRE_WAIT_S
 from timeweave.protocol.node import Node
-from timeweave.remote.connection import SILENCE_S, Controllers
-from timeweave.remote.credentials import Revocations
+from timeweave.remote.connection import MAX_PAUSE_S, Refused, read_answer
+from timeweave.remote.credentials import Revocations, revoked
 from timeweave.remote.quota import Quota
-from timeweave.remote.rendezvous import PATH, POLL_S, Answer, Join
+from timeweave.remote.rendezvous import POLL_S, Join
 from timeweave.remote.statedir import AGENT_SOCKETS, StateDir
 
 log = logging.getLogger(__name__)
 
 BACKLOG = 4096
+ASKING_S = 3 * POLL_S  # in a client's place
 SEATS_SHARE = 0.75  # of the descriptors; the rest are for other hosts, pulses and the controllers
 FAREWELL_S = 8.0  # the longest that a stopping agent waits for its groups and clients
 PAUSED_ROOT_S = 16.0  # or for a root, whose pause of 15 s must pass
@@ -42,10 +46,9 @@ NEW_ROOT_WAIT_S = 0.5  # where the root's ranks may have yet to make their subgr
 TELLING_S = 1.0  # for other hosts to hear, unless they too have yet to make it
 
 
-def _listen(name: str) -> socket.socket:
+def _listen(name: str, kind: int = socket.SOCK_SEQPACKET) -> socket.socket:
     with contextlib.ExitStack() as stack:
-        kind = socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK
-        listener = stack.enter_context(socket.socket(socket.AF_UNIX, kind))
+        listener = stack.enter_context(socket.socket(socket.AF_UNIX, kind | socket.SOCK_NONBLOCK))
         listener.bind(name)
         listener.listen(BACKLOG)
         stack.pop_all()
@@ -58,28 +61,35 @@ class Door:
     node: Node
     prepare: Callable[[Membership], Awaitable[None]]
 
-    def __init__(self, state: StateDir, host: str, cache: Path) -> None:
-        self._state, self._host = state, host
+    def __init__(self, state: StateDir, host: str, cache: Path, line: Line) -> None:
+        self._host = host
         self.holder = partial(state.holder, "ipc")
         self.revocations: Revocations = {}
         self.seats = Quota(int(SEATS_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]))
         self.connections: set[Connection] = set()
         heirs = cache / f"clients-{state.key(f'clients of {host}').hex()[:16]}"
-        self.controllers = Controllers(state)
-        self.reporter = Reporter(host, self.controllers, heirs, self.connections)
+        self.relay = Relay(line, self._granted_token)
+        self._questions: set[asyncio.Task[None]] = set()  # the loop keeps no task alive
+        self.reporter = Reporter(host, line, heirs, self.connections)
         self._interrupted_s = -inf
         self.stopping = ""  # why, once it is
         try:
             self._listeners = [_listen(state.agent_socket(host, it)) for it in (False, True)]
+            self._listeners.append(_listen(state.relay_socket(host), socket.SOCK_STREAM))
         except OSError as error:
             raise TimeweaveError(f"an agent for host {host} is already running here") from error
+        files = (
+            (state.agent_socket_file(host), socket.SOCK_SEQPACKET),
+            (state.relay_socket_file(host), socket.SOCK_STREAM),
+        )
         try:
             (state.path / AGENT_SOCKETS).mkdir(exist_ok=True)
-            with state.agent_socket_file(host) as name:
-                with contextlib.suppress(FileNotFoundError):
-                    os.unlink(name)
-                self._listeners.append(_listen(name))
-                os.chmod(name, 0o666)  # as with the abstract one, the secret decides who is served
+            for file, kind in files:
+                with file as name:
+                    with contextlib.suppress(FileNotFoundError):
+                        os.unlink(name)
+                    self._listeners.append(_listen(name, kind))
+                    os.chmod(name, 0o666)  # as with the abstract ones, the secret decides
         except OSError as error:
             details = {"folder": str(state.path), "error": error.strerror}
             log.warning("no socket for ranks in other network namespaces", extra=details)
@@ -88,7 +98,11 @@ class Door:
         self.node, self.prepare = node, prepare
         self.reporter.start(node.services.processes, Soundings(self))
         for listener in self._listeners:
-            accept_forever(listener, lambda sock: self.connections.add(Connection(sock, self)))
+            is_relay = listener.type == socket.SOCK_STREAM
+            accept_forever(listener, self.relay.serve if is_relay else self._welcome)
+
+    def _welcome(self, sock: socket.socket) -> None:
+        self.connections.add(Connection(sock, self))
 
     def note_interruption(self) -> None:
         """A client has been told to resume."""
@@ -102,22 +116,30 @@ class Door:
     def serves(self, group: str) -> bool:
         return bool(group) and bool(self.reporter.holdings(group))
 
-    async def dial(self, controller: int) -> socket.socket:
-        address = self._state.address_of(controller)
-        return await crew.run(socket.create_connection, address, SILENCE_S)
-
     def ask(self, request: Join, then: Callable[[Membership | None], None]) -> None:
         """In a client's place. Returns at once; `then` gets the generation that has admitted it."""
 
-        def ask() -> Answer:
-            with (
-                contextlib.suppress(TimeweaveError, OSError, MemoryError),
-                contextlib.closing(Controllers(self._state)) as controllers,
-            ):
-                return controllers.call("POST", PATH, request, into=Answer, timeout_s=3 * POLL_S)
-            return Answer()
+        async def ask() -> None:
+            until_s, membership = time.monotonic() + ASKING_S, None
+            while (left_s := until_s - time.monotonic()) > 0:
+                with contextlib.suppress(Unavailable, MemoryError):
+                    with contextlib.suppress(Refused, InputError):
+                        reply = await self.relay.ask(msgspec.json.encode(request), left_s)
+                        membership = read_answer(reply.status, reply.body).membership
+                    break
+                await asyncio.sleep(MAX_PAUSE_S)
+            then(membership)
 
-        crew.run(ask).add_done_callback(lambda asked: then(asked.result().membership))
+        self._questions.add(task := asyncio.create_task(ask()))
+        task.add_done_callback(self._questions.discard)
+
+    def _granted_token(self, secret: str) -> str:
+        """Empty for the administrator's."""
+        if (owner := self.holder(secret)) is None:
+            raise Refused("the secret is missing, or is not this cluster's", 401)
+        if refusal := revoked(secret, self.revocations):
+            raise Refused(refusal, 403)
+        return owner and secret
 
     async def _let_groups_recover(self) -> None:
         """Or restarts in a row make one long pause, in which no step can finish or prove slow."""

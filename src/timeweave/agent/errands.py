@@ -14,6 +14,7 @@ from urllib.parse import quote
 import msgspec
 
 from timeweave.agent.lanes import Directory, unpack_lane
+from timeweave.agent.line import Line
 from timeweave.agent.surveyor import Surveyor
 from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
@@ -25,8 +26,9 @@ from timeweave.protocol.telemetry.open_calls import open_calls, with_members
 from timeweave.pump.pump import Lane
 from timeweave.remote.addressing import check_neighbour_table
 from timeweave.remote.admin import DEFAULT_JOB
-from timeweave.remote.connection import Controllers
+from timeweave.remote.connection import Controllers, Refused
 from timeweave.remote.credentials import Revocations
+from timeweave.remote.line import Kind
 from timeweave.remote.locations import Locations
 from timeweave.remote.messages import (
     Cluster,
@@ -84,12 +86,9 @@ async def _despite_shortage(errand: Callable[[], Coroutine[None, None, None]]) -
 class Errands:
     node: Node
 
-    def __init__(
-        self, controllers: Controllers, lifeline: Controllers, registration: Registration
-    ) -> None:
-        """`lifeline` carries only signs of life, so that its connection ends with this process."""
+    def __init__(self, controllers: Controllers, line: Line, registration: Registration) -> None:
         self._controllers, self._registration = controllers, registration
-        self._lifeline, self._stopping = lifeline, False
+        self._line, self._stopping = line, False
         self.directory = Directory(registration.port)
         self.on_locations: Callable[[Locations], None] = lambda newest: None
         self.obstacles: Callable[[], list[Obstacle]] = list
@@ -112,7 +111,9 @@ class Errands:
         while True:
             try:
                 fabric = await self._load_fabric()
-                await self._call("POST", "/v1/agents", self._registration, through=self._lifeline)
+                # The leader watches this connection for the agent's death. It becomes the line.
+                through = self._line.controllers
+                await self._call("POST", "/v1/agents", self._registration, through=through)
             except TimeweaveError as error:
                 await self._pause(error)
             else:
@@ -279,19 +280,17 @@ class Errands:
         beat = Heartbeat(
             self._registration, site.recent.report(now_s), now_s, *details, self.holdings()
         )
-        return await self._call(
-            "POST", "/v1/agents/heartbeat", beat, into=HeartbeatAnswer, through=self._lifeline
-        )
+        return await self._line.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, CALL_TIMEOUT_S)
 
     async def _beat(self) -> None:
         revoked = ""
         while True:
-            await asyncio.sleep(HEARTBEAT_EVERY_S)
             try:
                 answer = await self._send_heartbeat(revoked)
                 await self._catch_up(answer.cluster_revision, file=answer.file)
             except TimeweaveError as error:
                 await self._pause(error)
+                await asyncio.sleep(HEARTBEAT_EVERY_S * isinstance(error, Refused))
             else:
                 if answer.revoked:
                     revoked, revocations = answer.revoked
@@ -302,6 +301,7 @@ class Errands:
                     self._keep_running("members", partial(self._tell_members, answer.unknown))
                 for request in answer.traces:
                     self._keep_running(request.id, partial(self._upload_trace, request))
+                await self._line.until_next_heartbeat()
 
     async def _watch_for_stalls(self) -> None:
         """Only this agent can tell afterwards that it stood still, and not its links."""

@@ -70,18 +70,6 @@ class Welcome(msgspec.Struct, tag=True):
     reaches_anchor: bool | None = None  # that of Hello's request; None if that is not known yet
 
 
-class Dial(msgspec.Struct, tag=True):
-    """From a client with no network of its own: ask for a Dialed."""
-
-    controller: Size
-
-
-class Dialed(msgspec.Struct, tag=True):
-    """Comes with a TCP connection to that controller (SCM_RIGHTS), or says why not."""
-
-    problem: str = ""
-
-
 class Attach(msgspec.Struct, tag=True):
     """Take part in a group's generation as these ranks. Once on a connection, with no answer."""
 
@@ -190,7 +178,5 @@ class Beat(msgspec.Struct, tag=True):
     planned_s: float = 0.0  # likewise, from a root
 
 
-ToAgent = (
-    Hello | Dial | SharePulse | Attach | SetTimeout | Share | Unshare | Call | Abort | EndMessages
-)
-ToClient = Welcome | Dialed | AllCalled | Held | Decided | Committed | Failed | Beat
+ToAgent = Hello | SharePulse | Attach | SetTimeout | Share | Unshare | Call | Abort | EndMessages
+ToClient = Welcome | AllCalled | Held | Decided | Committed | Failed | Beat

@@ -21,16 +21,15 @@ from cachetools import TTLCache
 
 from timeweave.agent.beacon import Beacon, Watch
 from timeweave.agent.farewells import Farewells
+from timeweave.agent.line import Line
 from timeweave.agent.sounding import Soundings
-from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Membership
 from timeweave.protocol.liveness.processes import Processes, launch_of
 from timeweave.protocol.liveness.timing import WARN_S
-from timeweave.remote.connection import Controllers
+from timeweave.remote.line import Kind
 from timeweave.remote.rendezvous import (
     PAUSE_S,
-    PRESENCE_PATH,
     Holding,
     Presence,
     PresenceAnswer,
@@ -86,10 +85,8 @@ class Heir:
 
 
 class Reporter:
-    def __init__(
-        self, host: str, controllers: Controllers, folder: Path, clients: Collection[Holder]
-    ) -> None:
-        self._host, self._controllers, self._clients = host, controllers, clients
+    def __init__(self, host: str, line: Line, folder: Path, clients: Collection[Holder]) -> None:
+        self._host, self._line, self._clients = host, line, clients
         self._folder, self._file = folder, folder / "list"
         self._heirs: list[Heir] = []
         self._disturbed: set[str] = set()  # launches
@@ -99,7 +96,7 @@ class Reporter:
         self._farewells = Farewells(folder.with_name(f"{folder.name}-left"))
         self._unused: TTLCache[Holding, None] = TTLCache(UNUSED_GROUPS, UNUSED_S, time.monotonic)
         self._started_s = self._reported_s = -inf
-        self._sending = False
+        self._sending: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
 
     def start(self, processes: Processes, soundings: Soundings) -> None:
@@ -214,7 +211,7 @@ class Reporter:
         ]
         due_s = self._reported_s + (URGENT_REPORT_S if urgent else REPORT_S) - LOOK_S / 2
         if (has_news or (seats and now_s > due_s)) and not self._sending:
-            self._reported_s, self._sending = now_s, True
+            self._reported_s = now_s
             exits = [
                 Seated(e.membership.group, e.membership.generation, e.ranks) for e in self._exits
             ]
@@ -222,7 +219,7 @@ class Reporter:
             news = soundings.incarnation, soundings.look(), list(self._finished)
             report, self._has_farewell = Presence(self._host, seats, exits, *news), False
             self._finished.clear()
-            crew.run(self._send, report).add_done_callback(lambda sent: self._tell(sent.result()))
+            self._sending = asyncio.create_task(self._send(report))
         elif not seats:
             self._soundings.follow([])
 
@@ -242,15 +239,13 @@ class Reporter:
         self._heirs.remove(heir)
         self._processes.detach(heir)  # type: ignore[arg-type]
 
-    def _send(self, report: Presence) -> PresenceAnswer:
+    async def _send(self, report: Presence) -> None:
         try:
-            return self._controllers.call(
-                "POST", PRESENCE_PATH, report, into=PresenceAnswer, timeout_s=2 * REPORT_S
-            )
+            answer = await self._line.call(Kind.PRESENCE, report, PresenceAnswer, 2 * REPORT_S)
         except (TimeweaveError, MemoryError, msgspec.DecodeError):
-            return PresenceAnswer()
-        finally:
-            self._sending = False
+            answer = PresenceAnswer()
+        self._sending = None
+        self._tell(answer)
 
     def _tell(self, answer: PresenceAnswer) -> None:
         self._soundings.follow(answer.anchors if self._disturbed else [])

@@ -19,6 +19,7 @@ from timeweave.agent.door import Door
 from timeweave.agent.ecmp.dialer import Dialer
 from timeweave.agent.ecmp.messages import PREFIX as STEERING_PREFIX
 from timeweave.agent.errands import Errands
+from timeweave.agent.line import Line
 from timeweave.agent.packets import Packets
 from timeweave.agent.threads import crew
 from timeweave.agent.thrift import give_back_forever
@@ -28,6 +29,7 @@ from timeweave.machine import allow_many_files, cores
 from timeweave.protocol.node import Node
 from timeweave.protocol.world import T
 from timeweave.pump.pump import Pump
+from timeweave.remote.connection import Controllers
 from timeweave.remote.messages import Registration
 from timeweave.remote.statedir import StateDir
 
@@ -93,11 +95,13 @@ async def _serve(
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, asyncio.current_task().cancel)  # type: ignore[union-attr]
 
-    door = Door(state, host, cache)
+    controllers = Controllers(state)
+    line = Line(controllers.sibling())
+    door = Door(state, host, cache, line)
     tcp, udp = _bind(listen, port)
     incarnation, key = secrets.randbits(53), state.key("data")[:32]
     registration = Registration(host, incarnation, advertise, tcp.getsockname()[1])
-    errands = Errands(door.controllers.sibling(), door.controllers.sibling(), registration)
+    errands = Errands(controllers, line, registration)
     seed = int.from_bytes(state.key("checksum")[:8])
     pump, packets = Pump(seed, min(cores(), PUMP_THREADS)), Packets(udp)
     port_book = cache / f"ports-{state.key(f'port book {host}').hex()[:16]}"

@@ -18,6 +18,7 @@ from timeweave.agent.beacon import own_beacon
 from timeweave.agent.pulse import own_pulse, peer_pid
 from timeweave.client.memory import MemoryFile, Region
 from timeweave.errors import CollectiveError
+from timeweave.remote.line import Frame, Frames
 from timeweave.remote.rendezvous import Join
 from timeweave.remote.statedir import AGENT_SOCKETS, StateDir
 from timeweave.signals import ignoring_system_errors, is_handlers, raise_if_handlers
@@ -60,7 +61,6 @@ class AgentSocket:
         self.host = host
         self.inbox: deque[bytes] = deque()  # packets yet to be acted on; an empty one is the end
         self.last_words = ""  # the agent's, if it stops with no verdict
-        self.in_other_network = False  # than the agent, as in a container
         self._secret = state.token("ipc")
         self._shared: dict[int, weakref.ref[MemoryFile]] = {}
         self._freed: list[int] = []
@@ -111,7 +111,6 @@ class AgentSocket:
         except ConnectionRefusedError:
             with state.agent_socket_file(self.host) as name:
                 sock.connect(name)
-            self.in_other_network = True
         self.pid = peer_pid(sock)
         poller = select.poll()
         poller.register(sock, select.POLLIN)
@@ -145,17 +144,6 @@ class AgentSocket:
         if answer.protocol != ipc.PROTOCOL:
             raise CollectiveError(ipc.protocol_mismatch(self.host, answer.protocol, ipc.PROTOCOL))
         return answer
-
-    def dial(self, controller: int, timeout_s: float) -> socket.socket:
-        """A connection to a controller from the agent's network. Raises OSError."""
-        self.send(ipc.Dial(controller))
-        if not self._poll(timeout_s * 1000):
-            raise TimeoutError
-        packet, descriptors, _, _ = socket.recv_fds(self._socket, ipc.MAX_ANSWER_BYTES, 1)
-        if not descriptors:
-            raise OSError(0, getattr(packet and decode(packet), "problem", "the agent is stopping"))
-        os.set_inheritable(descriptors[0], False)
-        return socket.socket(fileno=descriptors[0])
 
     def attach(self, attachment: ipc.Attach) -> None:
         self._share_pulse()
@@ -238,6 +226,51 @@ class AgentSocket:
         """From now on the agent's sends fail; those that it has made can still be received."""
         with ignoring_system_errors():
             self._socket.shutdown(socket.SHUT_RDWR)
+
+    def close(self) -> None:
+        self._socket.close()
+
+
+class RelaySocket:
+    """Carries one request to join to the agent, and its answer back. May raise OSError."""
+
+    def __init__(self, state: StateDir, host: str) -> None:
+        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        weakref.finalize(self, self._socket.close)
+        self._frames, self._received = Frames(), deque[Frame]()
+        _sockets.add(self._socket)
+        self._connect(state, host)
+
+    def _connect(self, state: StateDir, host: str) -> None:
+        try:
+            self._socket.connect(state.relay_socket(host))
+        except ConnectionRefusedError:
+            with state.relay_socket_file(host) as name:
+                self._socket.connect(name)
+        poller = select.poll()
+        poller.register(self._socket, select.POLLIN)
+        self._poll = poller.poll
+
+    def send(self, frame: Frame, timeout_s: float) -> None:
+        self._socket.settimeout(timeout_s)
+        self._socket.sendall(frame.pack(), socket.MSG_NOSIGNAL)
+
+    def receive(self, timeout_s: float) -> Frame | None:
+        """None after so long a silence. Raises EOFError once the agent has closed it."""
+        while not self._received:
+            if not self._poll(timeout_s * 1000):
+                return None
+            if not (data := self._socket.recv(1 << 16)):
+                raise EOFError
+            self._received += self._frames.feed(data)
+        return self._received.popleft()
+
+    def give_up(self) -> None:
+        """The agent will drop the request, and close its end once it runs again."""
+        self._socket.shutdown(socket.SHUT_WR)
+
+    def has_news(self) -> bool:
+        return bool(self._poll(0))
 
     def close(self) -> None:
         self._socket.close()

@@ -156,7 +156,6 @@ class Joiner:
     def enter(self, agent: AgentSocket) -> None:
         """The admission is being used, so a later attempt is for the generation after it."""
         self._attempt = ("", 0)
-        self._asker.use_network_of(agent)
 
     def depart(self, farewell: Join, timeout_s: float) -> Admission | None:
         """Returns the generation, if one has formed that counts on this process."""
@@ -233,7 +232,6 @@ class Joiner:
             self.has_agent = False
             return None
         self.has_agent, self._silent_s = True, math.inf
-        self._asker.use_network_of(agent)
         return agent
 
     def _with_ticket(self, request: Join, agent: AgentSocket) -> Join:

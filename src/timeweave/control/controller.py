@@ -62,13 +62,16 @@ class Controller:
             raise Unavailable("the planner is starting")
         return await self.slices.get(version, host)
 
+    def note_caller(self, address: str) -> None:
+        if self._store_status.leader == self.index:
+            self._callers.hear(address)
+        elif self._store_status.leader is not None:
+            self._callers.turn_away(address)
+
     @contextlib.asynccontextmanager
     async def leading(self, caller: str) -> AsyncIterator[Leader]:
         """The present term. If it ends, the block is interrupted and raises Unavailable."""
-        if self._store_status.leader == self.index:
-            self._callers.hear(caller)
-        elif self._store_status.leader is not None:
-            self._callers.turn_away(caller)
+        self.note_caller(caller)
         if self.leader is None:
             health = self.health()
             raise Unavailable(health.detail or f"controller {health.leader} leads")

@@ -222,6 +222,13 @@ class StateDir:
         """The same for ranks in other network namespaces, which see no abstract socket of its."""
         return socket_file(self.path, f"{AGENT_SOCKETS}/{self._socket_name(host)}.sock")
 
+    def relay_socket(self, host: str) -> str:
+        """An abstract Unix socket on which an agent takes its ranks' requests to the leader."""
+        return f"\0timeweave-{self._socket_name(host)}-relay"
+
+    def relay_socket_file(self, host: str) -> AbstractContextManager[str]:
+        return socket_file(self.path, f"{AGENT_SOCKETS}/{self._socket_name(host)}-relay.sock")
+
     def controller_socket(self, index: int) -> AbstractContextManager[str]:
         return socket_file(self.path, f"controller-{index}.sock")
 

@@ -34,17 +34,18 @@ from timeweave.client import (
     transfer,
     turns,
 )
+from timeweave.control.api.agents import hear_joins
 from timeweave.control.groups import attendance, deaths, rendezvous
 from timeweave.control.groups import presence as sightings
 from timeweave.control.storage.store import Entry
 from timeweave.errors import Unavailable
 from timeweave.remote.connection import SILENCE_S
-from timeweave.remote.rendezvous import PATH
+from timeweave.remote.line import Kind
 from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer, turns
-CLIENT += lookout, loop
+CLIENT += asking, lookout, loop
 SERVICE = attendance, deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 
@@ -83,7 +84,7 @@ class Agent(Freezable):
         super().__init__(cluster.kernel)
         self.cluster, self.host, self.cut_s = cluster, host, inf
         self.node = Node(self)
-        self.door = door.Door(cluster.state, host, cluster.folder)
+        self.door = door.Door(cluster.state, host, cluster.folder, Line(cluster))
         self.sockets += self.door._listeners
         self.after(0, self.door.open, self.node, lambda _: asyncio.sleep(0))
         self.after(0, self._beat)
@@ -102,6 +103,7 @@ class Agent(Freezable):
         term = self.cluster.term
         term.after(0, term.rendezvous.deaths.note_closed, self.host, self.pid, self)
         self.sockets += [connection._socket for connection in self.door.connections]
+        self.sockets += [caller.wire.socket for caller in self.door.relay.callers]
         for connection in self.door.connections:
             connection._memory.clear()
         super().die()
@@ -115,16 +117,6 @@ class Connections(dict):
 
     def discard(self, connection) -> None:
         self.pop(connection, None)
-
-
-class Crew:
-    def __init__(self, kernel: Kernel) -> None:
-        self._kernel = kernel
-
-    def run(self, work, *arguments) -> asyncio.Future:
-        result = self._kernel.loop.create_future()
-        OWNER.get().spawn(lambda: result.set_result(work(*arguments)))
-        return result
 
 
 class Beacon:
@@ -152,6 +144,13 @@ class Term(Process):
         self._entries, self.cut_off = cluster.entries, False
         self._entries["term"] = Entry("term", b"", self.pid)
         self.rendezvous = rendezvous.Rendezvous(self, cluster.listed.copy, {"term": self.pid})
+        self.revocations = SimpleNamespace(names={})
+        self.catalog = SimpleNamespace(settle=self._travel)
+
+    def start(self, work) -> asyncio.Task:
+        task = self.kernel.loop.create_task(work, context=self.context.copy())
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        return task
 
     async def _travel(self) -> None:
         await asyncio.sleep(self.kernel.random.random() * 0.01)
@@ -178,9 +177,39 @@ class Term(Process):
         return won
 
 
-class Controllers:
+class Line:
+    """An agent's."""
+
     def __init__(self, cluster: Cluster) -> None:
-        self._cluster, self.dial, self._line = cluster, None, None
+        self._cluster = cluster
+
+    async def call(self, kind, body, into, timeout_s):
+        kernel = self._cluster.kernel
+        due_s = kernel.now() + timeout_s
+        while kernel.now() < due_s:
+            await asyncio.sleep(kernel.random.random() * 0.005)
+            term = self._cluster.term
+            if term.stopped or term.cut_off:
+                pause_s = 0.2 if term.dead else SILENCE_S
+                await asyncio.sleep(min(pause_s, max(due_s - kernel.now(), 0)))
+            elif kind is Kind.PRESENCE:
+                return term.rendezvous.note_presence(body)
+            elif (task := await self._exchange(term, body, due_s)).done() and not term.cut_off:
+                return task.result()
+        raise Unavailable(f"no controller answered within {timeout_s:.3g} s")
+
+    async def _exchange(self, term: Term, joins, due_s: float) -> asyncio.Task:
+        task = term.start(hear_joins(term, joins))
+        while not task.done() and term.kernel.now() < due_s and not (term.stopped or term.cut_off):
+            await asyncio.wait([task], timeout=min(0.5, due_s - term.kernel.now()))
+        return task
+
+
+class Controllers:
+    """A rank's, while its agent is gone or silent."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster, self._line = cluster, None
 
     def sibling(self, keeps_unanswered: bool) -> Controllers:
         return Controllers(self._cluster)
@@ -197,9 +226,7 @@ class Controllers:
             term = self._cluster.term
             if term.stopped or term.cut_off:
                 kernel.block(min(0.2 if term.dead else SILENCE_S, max(due_s - kernel.now(), 0)))
-            elif path != PATH:
-                return term.rendezvous.note_presence(body)
-            elif answer := self._exchange(term, msgspec.json.encode(body), due_s):
+            elif answer := self._exchange(term, body, due_s):
                 return msgspec.json.decode(answer, type=into)
         raise Unavailable(f"no controller answered within {timeout_s:.3g} s")
 
@@ -208,9 +235,7 @@ class Controllers:
         if not self._line or self._line.done():
             self._line = kernel.loop.create_future()
             OWNER.get().lines.append(self._line)
-        joining = term.rendezvous.join(body, line=self._line)
-        task = kernel.loop.create_task(joining, context=term.context.copy())
-        task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        task = term.start(term.rendezvous.join(body, line=self._line))
         while not task.done() and kernel.now() < due_s and not (term.stopped or term.cut_off):
             kernel.block(0.5, lambda wake: task.add_done_callback(lambda _: wake()))
         if term.cut_off or not task.done():
@@ -274,27 +299,28 @@ class Cluster:
 
 @contextlib.contextmanager
 def simulated(seed: object, hosts: int):
-    kernel, connect = Kernel(seed), agent_socket.AgentSocket._connect
+    kernel = Kernel(seed)
 
-    def connect_without_blocking(self, state) -> None:
-        OWNER.get().sockets.append(sock := self._socket)
-        connect(self, state)
-        self._poll = lambda timeout_ms: kernel.poll(sock, timeout_ms)
+    def without_blocking(kind: type):
+        def connect(self, *where, real=kind._connect) -> None:
+            OWNER.get().sockets.append(sock := self._socket)
+            real(self, *where)
+            self._poll = lambda timeout_ms: kernel.poll(sock, timeout_ms)
+
+        return kind, "_connect", connect
 
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as patches:
         cluster = Cluster(kernel, Path(folder), hosts)
         for owner, name, stand_in in [
-            (agent_socket.AgentSocket, "_connect", connect_without_blocking),
+            without_blocking(agent_socket.AgentSocket),
+            without_blocking(agent_socket.RelaySocket),
             (agent_socket.AgentSocket, "_spin", lambda _: False),
             (agent_socket, "own_pulse", cluster.own_pulse),
             (clients, "Pulse", SimpleNamespace(of=cluster.pulse_of)),
             (agent_socket, "own_beacon", cluster.own_pulse),
             (clients, "Beacon", SimpleNamespace(of=lambda fd: Beacon(cluster.pulse_of(fd)))),
             (door, "set", Connections),
-            (door, "crew", Crew(kernel)),
-            (presence, "crew", Crew(kernel)),
-            (door, "Controllers", lambda _: Controllers(cluster)),
-            (asking, "Controllers", lambda _: Controllers(cluster)),
+            (asking, "Controllers", lambda *_, **__: Controllers(cluster)),
             (joining, "os", SimpleNamespace(getpid=lambda: OWNER.get().pid)),
             (group, "own_calls", lambda: vars(OWNER.get()).setdefault("calls", {})),
             (loop, "own_endings", lambda: vars(OWNER.get()).setdefault("endings", Counter())),

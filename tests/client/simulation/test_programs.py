@@ -358,8 +358,14 @@ def a_group_is_closed_while_an_agent_is_away():
 
 
 def an_agent_pauses_as_its_rank_is_admitted():
+    """First while that rank asks the controllers itself, and then while it greets the agent."""
+    for late_s in (6.5, 8):
+        _pause_an_agent_and_admit_its_rank(late_s)
+
+
+def _pause_an_agent_and_admit_its_rank(late_s: float):
     def work(group):
-        stage.sleep(5 + 6.5 * (group.rank == 2))
+        stage.sleep(5 + late_s * (group.rank == 2))
         group.reform()
         return add_up(group)
 

@@ -399,7 +399,7 @@ def _replacements_have_the_state(monkeypatch):
     monkeypatch.setattr(group.Group, "_is_first", property(lambda _: True, nothing), raising=False)
 
 
-no_reports = planting(presence.Reporter, "_send", lambda *_: PresenceAnswer())
+no_reports = planting(rendezvous.Rendezvous, "note_presence", lambda *_: PresenceAnswer())
 no_stand_in = planting(clients.Connection, "stand_in", nothing)
 endless_patience = planting(Sightings, "silent_s", lambda *_: 0.0)
 calls_never_start = planting(ledger.Ledger, "step_since", lambda *_: inf)

@@ -12,6 +12,7 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
+from timeweave.control.api.agents import hear_heartbeat, watch
 from timeweave.control.api.why import explain
 from timeweave.control.groups.telemetry import MAX_UPLOAD_BYTES
 from timeweave.control.leader import Leader
@@ -89,14 +90,6 @@ async def _body(request: web.Request, into: type[T], limit_bytes: int = MAX_BODY
     return body
 
 
-def _watch(
-    leader: Leader, request: web.Request, agent: messages.Registration, stopping: bool = False
-) -> None:
-    deaths, line = leader.rendezvous.deaths, (agent.host, agent.incarnation, request.task)
-    if deaths.hear_agent(*line, stopping):  # that task lasts as long as the connection
-        request.task.add_done_callback(lambda _: deaths.note_closed(*line))
-
-
 @endpoint("GET", TICKET_PATH, settles=False)
 async def get_ticket(leader: Leader, request: web.Request) -> object:
     return leader.changes.ticket()
@@ -107,7 +100,7 @@ async def register_agent(leader: Leader, request: web.Request) -> object:
     agent = await _body(request, messages.Registration)
 
     def register() -> object:
-        _watch(leader, request, agent)
+        watch(leader, request.task, agent)
         leader.cluster.register(agent)
         leader.planning.poke()
         return {"revision": leader.cluster.settings.revision}
@@ -117,22 +110,10 @@ async def register_agent(leader: Leader, request: web.Request) -> object:
 
 @endpoint("POST", "/v1/agents/heartbeat", settles=False)
 async def hear_agent(leader: Leader, request: web.Request) -> object:
+    """From an agent of the release before lines, during an upgrade."""
     heartbeat = await _body(request, telemetry.Heartbeat)
-    _watch(leader, request, heartbeat.agent, heartbeat.stopping)
-    if leader.cluster.is_replaced(heartbeat.agent):  # it was held up on its way
-        return telemetry.HeartbeatAnswer([], False, leader.cluster.settings.revision)
-    if leader.cluster.register(heartbeat.agent):
-        leader.planning.poke()
-        await leader.catalog.settle()
-    leader.groups.note_launches(heartbeat.agent.host, heartbeat.launches)
-    leader.rendezvous.note_holdings(heartbeat.agent.host, heartbeat.holdings)
-    traces = leader.telemetry.hear(heartbeat)
-    settings = leader.cluster.settings
-    answer = telemetry.HeartbeatAnswer(traces, leader.surveys.running, settings.revision)
-    answer.file = leader.cluster.file
-    answer.unknown = leader.telemetry.memberships.ask(heartbeat.open_calls, leader.catalog.groups)
-    if (revocations := leader.revocations).names and heartbeat.revoked != revocations.tag:
-        answer.revoked = revocations.tag, revocations.names
+    answer, must_settle = hear_heartbeat(leader, request.task, heartbeat)
+    if must_settle:
         await leader.catalog.settle()
     return answer
 
@@ -187,8 +168,14 @@ async def get_cluster(leader: Leader, request: web.Request) -> object:
 
 @endpoint("POST", rendezvous.PATH, settles=False, for_launches=True)
 async def join_group(leader: Leader, request: web.Request) -> object:
+    """From a rank whose agent is gone or silent. All others ask through its line."""
     owner = named_in(token_of(request))
     return msgspec.Raw(await leader.rendezvous.join(await _read(request), owner, request.task))
+
+
+@endpoint("GET", rendezvous.LAUNCHES_PATH, settles=False)
+async def list_launches(leader: Leader, request: web.Request) -> object:
+    return await leader.rendezvous.launches()
 
 
 @endpoint("POST", rendezvous.PRESENCE_PATH, settles=False)

@@ -7,7 +7,6 @@ import contextlib
 import hmac
 import logging
 import os
-import select
 import socket
 import ssl
 from collections.abc import Iterator, Sequence
@@ -22,7 +21,9 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from timeweave.control.api import metrics
+from timeweave.control.api.admission import BACKLOG, Admission, Appointments
 from timeweave.control.api.endpoints import CHANGE, ENDPOINTS, Endpoint, token_of
+from timeweave.control.api.lines import serve_line
 from timeweave.control.controller import Controller
 from timeweave.control.leader import Leader
 from timeweave.control.lifetimes import run_until_closed
@@ -33,15 +34,23 @@ from timeweave.control.storage.opening import open_storage
 from timeweave.control.workers.pool import WORKER_COMMAND, OverLimit, Pool
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.remote.addressing import ANY, is_own_alias
-from timeweave.remote.changes import TRY_HEADER, is_change
-from timeweave.remote.connection import HEARTBEAT_S, LEADER_HEADER, PATIENCE_HEADER, Refused
+from timeweave.remote.changes import STALE, TRY_HEADER, is_change
+from timeweave.remote.connection import (
+    HEARTBEAT_S,
+    LEADER_HEADER,
+    NOT_NOW,
+    PATIENCE_HEADER,
+    RETRY_HEADER,
+    Refused,
+    has_hung_up,
+    status_of,
+)
 from timeweave.remote.credentials import revoked
+from timeweave.remote.line import LINE_PATH
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
 from timeweave.remote.statedir import StateDir, is_loopback, split_address
 
 log = logging.getLogger(__name__)
-
-BACKLOG = 8192  # every rank of a launch connects at once
 
 
 @dataclass(frozen=True)
@@ -65,10 +74,8 @@ def _respond(answer: object, status: int = 200) -> web.Response:
 
 
 def _status_of(error: TimeweaveError) -> int:
-    if isinstance(error, Refused):
-        return error.status
-    kinds = ((Unavailable, 503), (NoSuchBlob, 404), (InputError, 400), (OverLimit, 422))
-    return next((status for kind, status in kinds if isinstance(error, kind)), 500)
+    kinds = ((NoSuchBlob, 404), (OverLimit, 422))
+    return next((status for kind, status in kinds if isinstance(error, kind)), status_of(error))
 
 
 @contextlib.contextmanager
@@ -99,12 +106,12 @@ def _has_hung_up(request: web.Request) -> bool:
     """A request that its caller gave up on arrives with the end of its connection behind it."""
     if request.transport is None or request.transport.is_closing():
         return True
-    poller = select.poll()
-    poller.register(request.transport.get_extra_info("socket").fileno(), select.POLLRDHUP)
-    return bool(poller.poll(0))
+    return has_hung_up(request.transport.get_extra_info("socket").fileno())
 
 
 async def _answer(entry: Endpoint, leader: Leader, request: web.Request) -> object:
+    if entry.method == "GET" and _has_hung_up(request):
+        raise Refused("its caller has hung up", STALE)
     if not is_change(entry.method, entry.path):
         return await entry.handler(leader, request)
     change = leader.changes.begin(request.headers.get(TRY_HEADER), partial(_has_hung_up, request))
@@ -123,6 +130,7 @@ class _Api:
         self._controller = controller
         self._state, self._metrics_token = state, state.key("metrics").hex()
         self._for_launches: set[web.AbstractRoute] = set()
+        self._appointments = Appointments()
 
     def application(self) -> web.Application:
         app = web.Application(middlewares=[web.middleware(partial(self._guard))])
@@ -130,6 +138,7 @@ class _Api:
         app.router.add_get("/v1/ready", self._health)
         app.router.add_get("/metrics", self._metrics)
         app.router.add_get("/v1/schedules/{version}/slices/{host:.+}", self._slice)
+        app.router.add_get(LINE_PATH, self._line, allow_head=False)
         for entry in ENDPOINTS:
             route = app.router.add_route(entry.method, entry.path, partial(self._as_leader, entry))
             if entry.for_launches:
@@ -139,7 +148,7 @@ class _Api:
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
             self._authenticate(request)
-            with _heartbeats(request):
+            with contextlib.nullcontext() if request.path == LINE_PATH else _heartbeats(request):
                 response = await handler(request)
         except web.HTTPException as error:
             response = _respond({"error": error.reason}, error.status)
@@ -148,6 +157,8 @@ class _Api:
             response = _respond({"error": cause}, _status_of(error))
             if (leader := self._controller.health().leader) is not None:
                 response.headers[LEADER_HEADER] = str(leader)
+            if response.status == NOT_NOW:
+                response.headers[RETRY_HEADER] = f"{self._appointments.retry_s():.3f}"
         except Exception:
             log.exception("request failed", extra={"path": request.path})
             response = _respond({"error": "an internal error; see the controller's log"}, 500)
@@ -180,6 +191,12 @@ class _Api:
             if entry.settles:
                 await leader.catalog.settle()
         return _respond(answer)
+
+    async def _line(self, request: web.Request) -> web.Response:
+        caller = request.remote or ""
+        async with self._controller.leading(caller) as leader:
+            await serve_line(request, leader, partial(self._controller.note_caller, caller))
+        return _respond({})  # which nobody gets
 
     async def _health(self, request: web.Request) -> web.Response:
         health = self._controller.health()
@@ -253,7 +270,9 @@ async def serve(config: Config) -> None:
         )
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        await web.TCPSite(runner, host, port, ssl_context=tls, backlog=BACKLOG).start()
+        assert runner.server
+        admission = stack.enter_context(contextlib.closing(Admission(runner.server, tls)))
+        admission.listen(host, port)
         if state.sockets:
             await web.SockSite(
                 runner, _unix_socket(config), ssl_context=tls, backlog=BACKLOG

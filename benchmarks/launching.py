@@ -1,0 +1,167 @@
+"""A job's start and its first loss of a host, deployed as the manual says.
+
+Everything is real: three controllers with TLS, an agent for each host and a process for each rank.
+All run on this machine's loopback, and the controllers have a quarter of its cores to themselves.
+A host takes about 150 MB.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import gc
+import os
+import select
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NoReturn
+
+import click
+import msgspec
+
+os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
+import numpy as np
+
+import timeweave
+from benchmarks.clusters import leaf_spine
+from benchmarks.service import LocalService
+
+LIMIT_S = 120.0  # for each stage
+TRIES = 3  # of the step after the kill
+
+
+class Outcome(msgspec.Struct):
+    """Times are until the last rank has got there."""
+
+    connected_s: float
+    first_step_s: float
+    good_step_s: float  # after the kill
+    leader_s: float  # the controllers' processor time, in all
+    messages: int  # in which agents asked for their ranks
+    lone_requests: int  # that ranks made of a controller themselves
+
+
+def _rank(number: int, size: int, host: str, state: Path, gates: list[int], news: int) -> NoReturn:
+    def say(event: str, error: str = "") -> None:
+        os.write(news, msgspec.json.encode([event, time.monotonic(), error[:300]]) + b"\n")
+
+    def step() -> None:
+        total = np.zeros(1, np.int64)
+        group.all_reduce(total, np.ones(1, np.int64))
+        if total[0] != group.size:
+            raise ValueError(f"the sum is {total[0]}, and not {group.size}")
+
+    try:
+        say("started")
+        os.read(gates[0], 1)
+        group = timeweave.connect(state_dir=state, host=host, launch="1", ranks=[number], size=size)
+        say("connected")
+        step()
+        say("first step")
+        os.read(gates[1], 1)
+        for _ in range(TRIES - 1):
+            with contextlib.suppress(timeweave.CollectiveError):
+                step()
+                break
+            group.reform()
+        else:
+            step()
+        say("good step")
+    except Exception as error:
+        say("failed", f"rank {number}: {error}")
+    finally:
+        time.sleep(10 * LIMIT_S)
+        os._exit(0)
+
+
+class _News:
+    def __init__(self) -> None:
+        self._reading, self.writing = os.pipe()
+        self._unread, self._times_s = b"", dict[str, list[float]]()
+
+    def last_s(self, event: str, count: int) -> float:
+        """When the last of so many ranks said this."""
+        until_s = time.monotonic() + LIMIT_S
+        while len(times_s := self._times_s.get(event, [])) < count:
+            if not select.select([self._reading], [], [], max(until_s - time.monotonic(), 0))[0]:
+                raise click.ClickException(f"only {len(times_s)} ranks got to '{event}'")
+            *lines, self._unread = (self._unread + os.read(self._reading, 1 << 16)).split(b"\n")
+            for said, at_s, error in map(msgspec.json.decode, lines):
+                if error:
+                    raise click.ClickException(f"before '{event}': {error}")
+                self._times_s.setdefault(said, []).append(at_s)
+        return max(times_s)
+
+
+@contextlib.contextmanager
+def _processes() -> Iterator[list[int]]:
+    started: list[int] = []
+    try:
+        yield started
+    finally:
+        for pid in started:
+            os.kill(pid, signal.SIGKILL)
+        for pid in started:
+            with contextlib.suppress(ChildProcessError):
+                os.waitpid(pid, 0)
+
+
+def run(folder: Path, hosts: int, ranks: int) -> Outcome:
+    servers = min(hosts, 16)
+    topology = leaf_spine(hosts // servers, servers, ranks=ranks)
+    names, cores = [host.name for host in topology.hosts], sorted(os.sched_getaffinity(0))
+    size, apart = len(names) * ranks, len(cores) // 4
+    os.sched_setaffinity(0, cores[:apart] or cores)
+    with (
+        LocalService(folder, topology, count=3, tls=True) as service,
+        open(folder / "agents.log", "ab") as log,
+        _processes() as pids,
+    ):
+        os.sched_setaffinity(0, cores[apart:])
+        state, network = service.state.path, service.state.address_of(0)[0].split(".")[1]
+        agents = []
+        for index, name in enumerate(names):
+            address = f"127.{network}.{index // 200}.{1 + index % 200}"
+            words = ["--dir", state, "--host", name, "--listen", address, "--cache", folder / name]
+            command = [sys.executable, "-m", "timeweave", "agent", "--port=0", *words]
+            agents.append(subprocess.Popen(command, stderr=log))
+            pids.append(agents[-1].pid)
+        service.wait_for_agents(len(names), 2 * LIMIT_S)
+
+        news, (gates, openers) = _News(), zip(os.pipe(), os.pipe(), strict=True)
+        gc.freeze()
+        for number in range(size):
+            if not (pid := os.fork()):
+                _rank(number, size, names[number // ranks], state, list(gates), news.writing)
+            pids.append(pid)
+        news.last_s("started", size)
+
+        start_s, processor_s = time.monotonic(), service.processor_s()
+        os.write(openers[0], bytes(size))
+        times_s = [news.last_s(event, size) - start_s for event in ("connected", "first step")]
+        for pid in (agents[-1].pid, *pids[-ranks:]):
+            os.kill(pid, signal.SIGKILL)
+        start_s = time.monotonic()
+        os.write(openers[1], bytes(size))
+        times_s.append(news.last_s("good step", size - ranks) - start_s)
+        times_s.append(service.processor_s() - processor_s)
+        routes = "/v1/agents/line joins", "/v1/groups/join"
+        return Outcome(*(round(each, 2) for each in times_s), *map(service.requests, routes))
+
+
+@click.command(help=__doc__)
+@click.option("--hosts", default=256, show_default=True)
+@click.option("--ranks", default=8, show_default=True, help="On each host.")
+@click.option("--keep", type=click.Path(path_type=Path), help="A new folder, for the logs.")
+def main(hosts: int, ranks: int, keep: Path | None) -> None:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
+        click.echo(msgspec.json.encode(run(keep or Path(scratch), hosts, ranks)))
+
+
+if __name__ == "__main__":
+    main()

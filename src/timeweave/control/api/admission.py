@@ -1,0 +1,142 @@
+"""Decides which new connections get a handshake, when more come than a controller can serve.
+
+A handshake costs about ten times what turning a caller away does. So a caller who has left gets
+none, and one who has waited too long is told when to come back. The package's own callers can read
+that before any TLS. They say who they are in their first bytes: among the protocols that they offer
+for TLS, or else as their `User-Agent`. Anybody else simply waits.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import socket
+import ssl
+import time
+from collections import deque
+from collections.abc import Callable
+
+from timeweave.agent.sockets import accept_forever
+from timeweave.control.api import metrics
+from timeweave.remote.connection import (
+    CALLER,
+    CROWDED,
+    LONE_RANK,
+    MAX_RETRY_S,
+    RETRY_HEADER,
+    TOO_MANY,
+    has_hung_up,
+)
+from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
+
+BACKLOG = 8192  # every agent connects at once after a failover
+HANDSHAKES_A_TURN = 32  # about 20 ms, for which those who are connected wait
+MAX_WAIT_S = 0.5  # well within a caller's patience, which the handshake must fit too
+RETURNS_PER_S = 1000  # of callers that were sent away; about what one core gives handshakes to
+MAX_LONE_RANKS = 512  # connected at once. Each asks every second: a sixth of a core in all
+FIRST_BYTES = 4096
+
+
+class Appointments:
+    """Spreads out those who are told to come back, so that they do not all return together."""
+
+    def __init__(self) -> None:
+        self._free_s = 0.0
+
+    def retry_s(self) -> float:
+        now_s = time.monotonic()
+        self._free_s = min(max(self._free_s, now_s) + 1 / RETURNS_PER_S, now_s + MAX_RETRY_S)
+        return self._free_s - now_s
+
+
+class Admission:
+    def __init__(self, serve: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None) -> None:
+        self._serve, self._tls, self._loop = serve, tls, asyncio.get_running_loop()
+        self._listeners: list[socket.socket] = []
+        self._waiting: deque[tuple[float, socket.socket]] = deque()  # and since when
+        self._turn: asyncio.Handle | None = None
+        self._handshakes: set[asyncio.Task[asyncio.BaseTransport | None]] = set()
+        self._lone_ranks: list[asyncio.Task[asyncio.BaseTransport | None]] = []
+        self._appointments = {CALLER: Appointments(), LONE_RANK: Appointments()}
+
+    def listen(self, host: str, port: int) -> None:
+        """On each of the host's addresses. Raises OSError."""
+        places = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
+        for family, address in {(place[0], place[4]) for place in places}:
+            listener = socket.create_server(address, family=family, backlog=BACKLOG)
+            self._listeners.append(listener)
+            listener.setblocking(False)
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)  # its first bytes
+            accept_forever(listener, self._queue)
+
+    def close(self) -> None:
+        for listener in self._listeners:
+            self._loop.remove_reader(listener.fileno())
+            listener.close()
+        while self._waiting:
+            self._waiting.pop()[1].close()
+        for task in self._handshakes:
+            task.cancel()
+
+    def _queue(self, sock: socket.socket) -> None:
+        self._waiting.append((time.monotonic(), sock))
+        self._turn = self._turn or self._loop.call_soon(self._take_turn)
+
+    def _take_turn(self) -> None:
+        """Lone ranks give way to all who are still waiting once this turn is over."""
+        waiting, room, overdue_s = self._waiting, HANDSHAKES_A_TURN, time.monotonic() - MAX_WAIT_S
+        self._lone_ranks = list(filter(_is_connected, self._lone_ranks))
+        while waiting and (room > 0 or waiting[0][0] < overdue_s):
+            sock = waiting.popleft()[1]
+            if (caller := _caller_of(sock)) is None:
+                sock.close()
+            elif (
+                caller == LONE_RANK
+                and (len(waiting) >= room or len(self._lone_ranks) >= MAX_LONE_RANKS)
+            ) or (caller and room <= 0):
+                self._turn_away(sock, caller)
+            else:
+                room -= 1
+                self._handshakes.add(task := self._loop.create_task(self._shake_hands(sock)))
+                task.add_done_callback(self._handshakes.discard)
+                if caller == LONE_RANK:
+                    self._lone_ranks.append(task)
+        self._turn = self._loop.call_soon(self._take_turn) if waiting else None
+
+    async def _shake_hands(self, sock: socket.socket) -> asyncio.BaseTransport | None:
+        try:
+            return (await self._loop.connect_accepted_socket(self._serve, sock, ssl=self._tls))[0]
+        except OSError:
+            return None
+
+    def _turn_away(self, sock: socket.socket, caller: str) -> None:
+        metrics.REQUESTS.labels("", TOO_MANY).inc()
+        retry_s = max(self._appointments[caller].retry_s(), MAX_WAIT_S)
+        body = f'{{"error": "{CROWDED}"}}'
+        refusal = (
+            f"HTTP/1.1 {TOO_MANY} Too Many Requests\r\n{RETRY_HEADER}: {retry_s:.3f}\r\n"
+            f"{PROTOCOL_HEADER}: {PROTOCOL}\r\nConnection: close\r\n"
+            f"Content-Length: {len(body)}\r\n\r\n{body}"
+        )
+        with sock, contextlib.suppress(OSError):
+            sock.recv(1 << 16, socket.MSG_DONTWAIT)  # or closing resets it, and the refusal is lost
+            sock.send(refusal.encode(), socket.MSG_DONTWAIT)
+
+
+def _caller_of(sock: socket.socket) -> str | None:
+    """Empty if it does not say, and None if it has left."""
+    try:
+        first = sock.recv(FIRST_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+    except BlockingIOError:
+        return ""
+    except OSError:
+        return None
+    caller = next((name for name in (LONE_RANK, CALLER) if name.encode() in first), "")
+    return None if caller and has_hung_up(sock.fileno()) else caller
+
+
+def _is_connected(handshake: asyncio.Task[asyncio.BaseTransport | None]) -> bool:
+    if not handshake.done():
+        return True
+    transport = None if handshake.cancelled() else handshake.result()
+    return transport is not None and not transport.is_closing()

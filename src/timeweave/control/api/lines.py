@@ -1,0 +1,155 @@
+"""The leader's end of the agents' lines.
+
+A request that can be answered at once costs no task and no timer, since an idle leader gets one
+from every agent every three seconds.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine
+from functools import cache
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from timeweave.control.api import metrics
+from timeweave.control.api.agents import hear_heartbeat, hear_joins
+from timeweave.control.leader import Leader
+from timeweave.errors import InputError, TimeweaveError
+from timeweave.remote.connection import HEARTBEAT_S, refusal_of
+from timeweave.remote.line import LINE_PATH, OK, STILL_AT_WORK, Frame, Frames, Joins, Kind
+from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
+from timeweave.remote.rendezvous import Presence
+from timeweave.remote.telemetry import Heartbeat
+
+log = logging.getLogger(__name__)
+
+_SWITCH = (
+    "HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: timeweave\r\n"
+    f"{PROTOCOL_HEADER}: {PROTOCOL}\r\n\r\n"
+).encode()
+_DECODERS: dict[int, Callable[[bytes], Any]] = {
+    kind: msgspec.msgpack.Decoder(body).decode
+    for kind, body in ((Kind.HEARTBEAT, Heartbeat), (Kind.PRESENCE, Presence), (Kind.JOINS, Joins))
+}
+_encode = msgspec.msgpack.Encoder().encode
+
+
+@cache
+def _counter(kind: int, status: int) -> Callable[[], None]:
+    name = Kind(kind).name.lower() if kind in _DECODERS else ""
+    return metrics.REQUESTS.labels(f"{LINE_PATH} {name}", status).inc
+
+
+async def serve_line(request: web.Request, leader: Leader, note_caller: Callable[[], None]) -> None:
+    """Take over a request's connection, until it closes or this is cancelled."""
+    if (transport := request.transport) is None:
+        return
+    line = _Line(transport, request.task, leader, note_caller)
+    try:
+        transport.write(_SWITCH)
+        await line.closed.wait()
+    finally:
+        transport.abort()
+
+
+class _Line(asyncio.Protocol):
+    def __init__(
+        self,
+        transport: asyncio.Transport,
+        connection: asyncio.Task,
+        leader: Leader,
+        note_caller: Callable[[], None],
+    ) -> None:
+        self._transport, self._http = transport, transport.get_protocol()
+        self._connection, self._leader, self._note_caller = connection, leader, note_caller
+        self._frames, self.closed = Frames(), asyncio.Event()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._timer: asyncio.TimerHandle | None = None
+        transport.set_protocol(self)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        """Nothing more is done for an agent that has left."""
+        for task in self._tasks:
+            task.cancel()
+        if self._timer:
+            self._timer.cancel()
+        self.closed.set()
+        self._http.connection_lost(error)
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            requests = self._frames.feed(data)
+        except InputError:
+            self._transport.abort()
+            return
+        for request in requests:
+            try:
+                self._handle(request)
+            except Exception as error:
+                self._answer_later(request, self._fail(error))
+
+    def _handle(self, request: Frame) -> None:
+        try:
+            body = _DECODERS[request.code](request.body)
+        except (KeyError, msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            raise InputError(f"bad request of kind {request.code}: {error}") from None
+        if request.code == Kind.HEARTBEAT:
+            self._note_caller()
+            answer, must_settle = hear_heartbeat(self._leader, self._connection, body)
+            if must_settle:
+                self._answer_later(request, self._once_settled(answer))
+            else:
+                self._answer(request, OK, _encode(answer))
+        elif request.code == Kind.PRESENCE:
+            self._answer(request, OK, _encode(self._leader.rendezvous.note_presence(body)))
+        else:
+            self._answer_later(request, hear_joins(self._leader, body))
+
+    async def _once_settled(self, answer: object) -> object:
+        await self._leader.catalog.settle()
+        return answer
+
+    @staticmethod
+    async def _fail(error: Exception) -> object:
+        raise error
+
+    def _answer_later(self, request: Frame, work: Coroutine[None, None, object]) -> None:
+        async def finish() -> None:
+            try:
+                self._answer(request, OK, _encode(await work))
+            except TimeweaveError as error:
+                await self._leader.catalog.settle()  # a deposed leader's refusal may be out of date
+                self._answer(request, *refusal_of(error))
+            except Exception:
+                log.exception("request failed", extra={"path": LINE_PATH})
+                self._answer(request, 500, b"an internal error; see the controller's log")
+
+        def forget(task: asyncio.Task[None]) -> None:
+            self._tasks.discard(task)
+            work.close()  # in case it never began
+
+        task = asyncio.create_task(finish())
+        self._tasks.add(task)
+        task.add_done_callback(forget)
+        self._keep_showing_life()
+
+    def _keep_showing_life(self) -> None:
+        def show_life() -> None:
+            self._timer = None
+            if self._tasks:
+                self._send(STILL_AT_WORK)
+                self._keep_showing_life()
+
+        self._timer = self._timer or asyncio.get_running_loop().call_later(HEARTBEAT_S, show_life)
+
+    def _answer(self, request: Frame, status: int, body: bytes) -> None:
+        _counter(request.code, status)()
+        self._send(Frame(request.number, status, body))
+
+    def _send(self, frame: Frame) -> None:
+        if not self._transport.is_closing():
+            self._transport.write(frame.pack())
