@@ -120,7 +120,8 @@ class Errands:
                 break
         self._tasks["waiting"].cancel()
         if self._cluster and not self._cluster.address_base:
-            check_neighbour_table(self._registration.address, len(fabric.topology.hosts))
+            topology = fabric.topology
+            check_neighbour_table(self._registration.address, len(topology.hosts), topology.address)
         return fabric
 
     def start(self, node: Node) -> None:

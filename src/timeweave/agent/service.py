@@ -108,6 +108,7 @@ async def _serve(
     transport = Transport(pump, tcp, host, incarnation, key, port_book)
     dialer = transport.hashed
     dialer.is_paused = lambda: errands.surveyor.busy
+    errands.surveyor.shares_a_port = dialer.check_ports
     errands.on_locations, errands.obstacles = dialer.use, dialer.obstacles
     errands.on_revocations, errands.holdings = door.revoke, door.reporter.holdings
     transport.on_survey = errands.surveyor.on_connection
