@@ -48,6 +48,8 @@ def main() -> None:
 @click.option("--restarts", is_flag=True, help="Restart agents in order, and reboot hosts.")
 @click.option("--directed", is_flag=True, help="Aim the faults at the timeouts and quorums.")
 @click.option("--edges", is_flag=True, help="Aim them at verdicts, reforms and restarts.")
+@click.option("--processes", is_flag=True, help="Hit agents and ranks, each without the other.")
+@click.option("--subgroups", is_flag=True, help="Steps under `run` also gather in subgroups.")
 @click.option("--messages", is_flag=True, help="Ranks also send and receive, beside their calls.")
 @click.option("--siblings", is_flag=True, help="Add a job of two groups that share hosts.")
 @click.option("--local", is_flag=True, help="Add a PyTorch job inside one host, and hit its ranks.")

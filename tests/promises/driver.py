@@ -19,10 +19,12 @@ import msgspec
 from benchmarks.clusters import leaf_spine, torus
 from tests.promises import episodes, record
 from tests.promises.elastic import DUE_FILE
-from tests.promises.episodes import LOCAL_HOST, LOCAL_RANKS, Blow, Episodes, RankFault
+from tests.promises.episodes import LOCAL_HOST, LOCAL_RANKS, Blow, Episodes, ProcessFault, RankFault
 from tests.promises.publisher import Publisher
 from tests.promises.workload import OPENING
+from tests.waiting import eventually
 from timeweave.errors import InputError
+from timeweave.model.faults import Fault
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.testbed import api
 
@@ -32,6 +34,8 @@ SETTLE_LIMIT_S = 90.0
 TORCH_HOSTS = 3
 STEPS_A_FAULT = 4  # of `run`. A job that gets ahead of this makes its steps longer
 SPARE_STEPS = 40  # more than it can get ahead
+SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "stop": signal.SIGTERM}
+SUPERVISOR = "sh", "-c", 'while :; do "$@"; sleep 0.5; export TIMEWEAVE_RESTARTED=1; done', "sh"
 REFORMING = ("run", "shrink")  # the programs that outlive an error
 
 
@@ -49,6 +53,8 @@ class Settings:
     restarts: bool = False  # another deck of faults, like the next
     directed: bool = False
     edges: bool = False
+    processes: bool = False
+    subgroups: bool = False
     messages: bool = False
     siblings: bool = False
     local: bool = False
@@ -114,6 +120,7 @@ class Job:
     starts: dict[tuple[int, int], float] = field(default_factory=dict)  # each step's first call
     commits: set[tuple[int, int]] = field(default_factory=set)
     members: list[int] = field(default_factory=list)  # of its smallest generation
+    pids: dict[int, int] = field(default_factory=dict)  # of the last process of each launch id
     refused_at: dict[int, float] = field(default_factory=dict)  # by launch id
     ended: set[int] = field(default_factory=set)  # the ranks on which `run` has
 
@@ -169,7 +176,7 @@ class Driver:
         self._log = (folder / "ranks.log").open("w")
         self._versions: set[str] = set()
         self._undo_at: dict[int, float] = {}
-        self._rank_faults: dict[int, int | None] = {}  # by number, below 0: the pid, until undone
+        self._remedies: dict[int, Callable[[], object]] = {}  # of its own faults, numbered below 0
 
     def run(self) -> None:
         try:
@@ -177,6 +184,7 @@ class Driver:
             for job in self._jobs:
                 self._launch(job)
             settled = self._settle(len(OPENING)) and self._run_twins()
+            self._launch(self._intruder)
             self._publisher.start()
             drawn, injected = itertools.islice(self._draw(), self._settings.skip, None), 0
             while settled and injected < self._settings.faults:
@@ -206,17 +214,25 @@ class Driver:
         for job in self._jobs:
             if job.program != "run":
                 self._stop(job)
+        host = jobs[0].hosts[-1]
+        number = self._inject(Blow(Fault("kill-host", host=host.name), 0, None, (host.name,)))
         for job in jobs:
-            self._write(record.Ending(job.group, self._steps, ""))
+            self._write(record.Ending(job.group, self._steps, host.name))
         self._set_due(self._steps)
-        limit_s = SETTLE_LIMIT_S + self._steps
-        self._wait(lambda: all(len(job.ended) == job.ranks for job in jobs), limit_s)
+
+        def ended(but_for: int) -> bool:
+            return all(len(j.ended) == j.ranks - but_for * (host in j.hosts) for j in jobs)
+
+        self._wait(lambda: ended(host.ranks), SETTLE_LIMIT_S + self._steps)
+        self._undo(number)
+        self._wait(lambda: ended(0), HOLD_LIMIT_S)
 
     def _draw(self) -> Episodes:
         given = self._settings
         decks = (
             (given.directed, episodes.DIRECTED_DECK),
             (given.edges, episodes.EDGES_DECK),
+            (given.processes, episodes.PROCESSES_DECK),
             (given.restarts, episodes.RESTARTS_DECK),
             (given.local, episodes.LOCAL_DECK),
             (given.gateways, episodes.GATEWAYS_DECK),
@@ -248,8 +264,9 @@ class Driver:
         reforms, rival = job.program in REFORMING, self._jobs[0]
         self._write(record.Launched(job.group, job.ranks, [host.name for host in job.hosts]))
         arguments = [str(self._folder), job.group, str(self._settings.seed), job.program]
+        supervisor = SUPERVISOR if self._settings.processes and job.program == "run" else ()
         job.launch = self._bed.launch(
-            [sys.executable, "-m", "tests.promises.programs", *arguments],
+            [*supervisor, sys.executable, "-m", "tests.promises.programs", *arguments],
             job=job.part_of or job.name,
             hosts=[host.name for host in job.hosts],
             rejoin=job.program in ("run", "intruder"),
@@ -259,6 +276,7 @@ class Driver:
                 "LATE_S": str(self._settings.late_s if job.launches == 1 else 0),
                 "MESSAGES": "1" * (self._settings.messages and reforms),
                 "EXPERTS": "1" * (self._settings.experts and reforms),
+                "SUBGROUPS": "1" * self._settings.subgroups,
                 "STEPS": str(self._steps),
                 "OPENBLAS_NUM_THREADS": "1",
                 "HOSTS": job.host_of_each_rank,
@@ -305,6 +323,8 @@ class Driver:
     def _inject(self, blow: Blow) -> int:
         if isinstance(blow.fault, RankFault):
             return self._hit_rank(blow.fault)
+        if isinstance(blow.fault, ProcessFault):
+            return self._hit_process(blow.fault, [*blow.victims])
         for job in self._jobs:  # with no survivor, nobody would write down an error
             if blow.fault.kind == "kill-host" and [h.name for h in job.hosts] == [*blow.victims]:
                 job.broken = job.program not in REFORMING
@@ -324,16 +344,40 @@ class Driver:
 
     def _hit_rank(self, fault: RankFault) -> int:
         job = next(job for job in self._jobs if job.name == "local")
-        number, pid = -1 - len(self._rank_faults), job.launch.pids().get(fault.rank)
-        self._rank_faults[number] = pid
+        number, pid = -1 - len(self._remedies), job.launch.pids().get(fault.rank)
+        self._remedies[number] = lambda: _signal(pid, signal.SIGCONT)
         details = {"kind": fault.kind, "group": job.group, "rank": fault.rank}
         self._write(record.Injected(number, details, []))
         _signal(pid, signal.SIGKILL if fault.kind == "kill-rank" else signal.SIGSTOP)
         return number
 
+    def _hit_process(self, fault: ProcessFault, victims: list[str]) -> int:
+        verb, _, target = fault.kind.partition("-")
+        number, pids = -1 - len(self._remedies), []
+        if target == "agent":
+            pids.append(self._bed.describe().pids[fault.host])
+        for job in self._jobs if target == "process" else ():
+            own = [r for r, host in enumerate(job.host_of_each_rank.split()) if host == fault.host]
+            if own and job.program in REFORMING:
+                pids.append(job.pids[own[fault.slot % len(own)]])
+
+        def remedy() -> None:
+            if verb == "pause":
+                for pid in pids:
+                    _signal(pid, signal.SIGCONT)
+            elif target == "agent":
+                eventually(lambda: self._bed.describe().pids.get(fault.host) not in pids)
+                self._bed.fault(Fault("restart-agent", host=fault.host))
+
+        self._remedies[number] = remedy
+        self._write(record.Injected(number, {"kind": fault.kind, "host": fault.host}, victims))
+        for pid in pids:
+            _signal(pid, SIGNALS[verb])
+        return number
+
     def _undo(self, number: int) -> None:
         if number < 0:
-            _signal(self._rank_faults[number], signal.SIGCONT)
+            self._remedies[number]()
         else:
             self._bed.undo(number)
         self._write(record.Undone(number))
@@ -380,6 +424,7 @@ class Driver:
         for event in self._reader.new_events():
             if not isinstance(event, record.RankEvent) or not (job := jobs.get(event.group)):
                 continue
+            job.pids[event.rank] = event.pid
             match event:
                 case record.Joined():
                     job.sizes[event.generation] = len(event.members)

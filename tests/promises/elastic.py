@@ -50,6 +50,7 @@ class Trainer:
         self._rank, self._due_file = rank, folder / DUE_FILE
         self._generation: int | None = None
         self._batches: Iterator[None] = iter(())
+        self._subgroups: dict[int, timeweave.Group] = {}  # by the number of them
         self._steps = 0
 
     def run(self, steps: int) -> None:
@@ -72,14 +73,30 @@ class Trainer:
         rank, due = self._rank, int(state["counts"][1])
         if group.generation != self._generation:
             self._generation, self._batches = group.generation, rank.batches(group)
+            self._subgroups.clear()
             rank.note_joined(group)
         rank.note(record.Began, group.generation, _seen(state))
+        if os.environ.get("SUBGROUPS"):
+            self._gather_in_subgroup(group, state.step)
         if due < self._steps:
             for _ in range(1 << max(state.step - due, 0) // STEPS_TO_DOUBLE):
                 next(self._batches)
         update = self._gather_update(group)
         rank.note(record.Computed, group.generation, state.step, update.value)
         return update
+
+    def _gather_in_subgroup(self, group: timeweave.Group, step: int) -> None:
+        """The record has no place for a subgroup's calls, so a wrong one is a crash."""
+        parts = 2 + step % 2
+        ranks = range(group.rank % parts, group.size, parts)
+        if step % 3 == 0 and parts in self._subgroups:
+            self._subgroups.pop(parts).close()
+        if parts not in self._subgroups:
+            self._subgroups[parts] = group.subgroup(ranks)
+        due = np.array([(group.generation, step, group.members[rank]) for rank in ranks])
+        out = np.zeros_like(due)
+        self._subgroups[parts].all_gather(out, due[ranks.index(group.rank)])
+        assert (out == due).all(), f"a subgroup gathered {out.tolist()}, not {due.tolist()}"
 
     def _gather_update(self, group: timeweave.Group) -> Update:
         due = int(self._due_file.read_text()) if self._due_file.exists() else self._steps - 1

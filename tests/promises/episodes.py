@@ -23,8 +23,18 @@ class RankFault:
 
 
 @dataclass(frozen=True)
+class ProcessFault:
+    """It hits only a host's agent, or only one of its ranks in each job that reforms."""
+
+    kind: str  # kill-, pause- or stop-agent, which is in order; kill- or pause-process
+    host: str
+    slot: int = 0  # which of the host's ranks, modulo their number
+    controller: None = None
+
+
+@dataclass(frozen=True)
 class Blow:
-    fault: Fault | RankFault
+    fault: Fault | RankFault | ProcessFault
     gap_s: float  # since the one before
     lasts_s: float | None  # None: until the survivors have gone on, so the system must act alone
     victims: tuple[str, ...] = ()
@@ -123,6 +133,43 @@ GATEWAYS_DECK = (
     "kill-gateway freeze-gateway",
     "reboot-gateway restart",
 )
+
+# An agent is lost and its ranks live on, or the reverse.
+PROCESSES_DECK = (
+    "kill-process",
+    "kill-agent",
+    "kill controller",
+    "slow-restart links",
+    "pause-agent",
+    "cut-off",
+    "restart-many",
+    "restart kill-process",
+    "pause-process restart",
+    "kill-agent restart",
+    "freeze-agent",
+    "blip restart",
+    "kill kill links",
+    "restart controller",
+    "freeze-process",
+    "unplug",
+    "slow-restart kill",
+    "agent-near-verdict",
+    "pause control-partition links",
+    "kill-agent kill-process controller",
+    "freeze restart",
+    "kill-process kill-process",
+    "slow-restart kill-agent",
+    "kill-agent kill-agent",
+    "restart control-partition",
+    "pause-agent restart",
+    "slow-restart slow-restart",
+    "slow-restart pause-process",
+    "cut-off kill-process",
+    "unplug restart",
+    "freeze-agent kill",
+    "freeze-process slow-restart",
+    "unplug controller",
+)
 STAGGERS_S = (1.9, 2.9, 14.9, 17.9, 19.0, 19.9, 22.9)
 LONGEST_HARMLESS_S = 14.5
 
@@ -163,7 +210,9 @@ class Episodes:
         self._among = {"gateway": self._gateways, "local": [self._hosts[LOCAL_HOST]]}.get(aim, [])
         return getattr(self, f"_{kind if self._among else word}")()
 
-    def _blow(self, fault: Fault, lasts_s: float | None, *victims: str) -> Blow:
+    def _blow(
+        self, fault: Fault | RankFault | ProcessFault, lasts_s: float | None, *victims: str
+    ) -> Blow:
         # Half follow at once, to land in the same step, and the rest may land in the reform.
         gap_s = self._random.uniform(0, self._random.choice([0.1, 1.5]))
         return Blow(fault, gap_s, lasts_s, victims)
@@ -233,6 +282,35 @@ class Episodes:
 
     def _long_pause_rank(self) -> list[Blow]:
         return self._rank_blow("pause-rank", LONGEST_HARMLESS_S)
+
+    def _process_blow(self, kind: str, lasts_s: float | None) -> list[Blow]:
+        host = self._victim()
+        return [self._blow(ProcessFault(kind, host, self._random.randrange(4)), lasts_s, host)]
+
+    def _kill_process(self) -> list[Blow]:
+        return self._process_blow("kill-process", 0.0)
+
+    def _pause_process(self) -> list[Blow]:
+        return self._process_blow("pause-process", self._brief_s())
+
+    def _freeze_process(self) -> list[Blow]:
+        return self._process_blow("pause-process", None)
+
+    def _kill_agent(self) -> list[Blow]:
+        return self._process_blow("kill-agent", self._random.choice([None, 0.0, self._brief_s()]))
+
+    def _pause_agent(self) -> list[Blow]:
+        return self._process_blow("pause-agent", self._brief_s())
+
+    def _freeze_agent(self) -> list[Blow]:
+        return self._process_blow("pause-agent", None)
+
+    def _agent_near_verdict(self) -> list[Blow]:
+        return self._process_blow("pause-agent", self._random.uniform(19.5, 24))
+
+    def _slow_restart(self) -> list[Blow]:
+        """Like any orderly restart, it has no victim."""
+        return [self._blow(ProcessFault("stop-agent", self._victim()), self._random.uniform(1, 12))]
 
     def _stutter(self) -> list[Blow]:
         pauses_s = [self._random.uniform(0.05, 0.15) for _ in range(4)]

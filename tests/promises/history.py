@@ -175,7 +175,7 @@ class History:
         in_flight: deque[Call] = deque()
         subject = None  # of the next reform: the first call that raised, or else the last
         for before, event, after in zip([None, *events], events, [*events[1:], None], strict=False):
-            if isinstance(event, record.Joining | record.Computed):
+            if isinstance(event, record.Joining | record.Began | record.Computed):
                 self.waits.append((event, after.at if after else self._death_of(event)))
             elif isinstance(event, record.Called):
                 call = Call(event, queued=bool(in_flight))

@@ -12,7 +12,7 @@ from tests.promises.history import Generation, History, Outage
 REPORT_LIMIT_S = 30.0
 GO_ON_LIMIT_S = 10.0
 SHORT_PAUSE_S = 15.0
-PAUSES = ("pause-host", "pause-rank")
+PAUSES = ("pause-host", "pause-rank", "pause-agent", "pause-process")
 HANG_LIMIT_S = 60.0  # 30 s for the other ranks to arrive, and 30 s to run
 
 
@@ -89,7 +89,7 @@ def rank_named(history: History) -> Iterator[str]:
 def report_times(history: History) -> Iterator[tuple[float, str, str]]:
     """For each call or commit that met a needed host down: the wait, the fault's kind, and who."""
     for called, end in history.waits:
-        if not isinstance(called, record.Called | record.Computed):
+        if not isinstance(called, record.Called | record.Began | record.Computed):
             continue
         generation = history.generations[called.group, called.generation]
         for outage in history.outages:

@@ -37,7 +37,7 @@ def test_no_promise_is_broken(tmp_path, settings):
     assert len(history.outages) >= settings.faults
     assert {"returned", "failed"} <= {call.outcome for call in history.calls}
     assert any(asked.version for asked in history.all(record.Asked))
-    assert history.all(record.Finished)
+    assert all(map(history.all, (record.Finished, record.TooLate, record.Intruded)))
     assert any(join.counted is not None for join in history.all(record.Joined))
 
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import timeweave
-from tests.recovery.counting import add_up, train
+from tests.recovery.counting import add_up, assert_one_state, train
 from tests.recovery.scene import star
 
 pytestmark = pytest.mark.cluster
@@ -101,4 +101,27 @@ def test_a_launch_that_waits_for_its_name_leaves_the_running_one_alone(tmp_path)
         time.sleep(3)
         scene.put("now")
         assert scene.each("hosts", range(3)) == [["h0", "h1", "h2"]] * 3
+        assert not scene.has("intruded")
+
+
+def trains_under_one_name(rank, is_second):
+    options = {"state_dir": rank.folder / "state", "job": "job", "launch": "train"}
+    if is_second:
+        rank.put("second")
+        options |= {"ranks": [2], "size": 3}
+        train(rank, lambda group, _: rank.put("intruded", group.hosts), **options)
+    train(rank, applied=lambda _: rank.say("back" if rank.has_restarted else "up"), **options)
+
+
+def test_a_second_launchs_rank_is_not_taken_for_the_replacement_of_a_lost_one(tmp_path):
+    with star(tmp_path, 4, shaped=False) as scene:
+        scene.launch(trains_under_one_name, False, hosts="h[0-2]", rejoin=True)
+        scene.each("up", range(3))
+        kill = scene.fault("kill-host", host="h2")
+        scene.launch(trains_under_one_name, True, hosts="h3")
+        scene.get("second")
+        time.sleep(5)  # in which the others reform, and would admit it
+        scene.bed.undo(kill)
+        scene.get("back2")
+        assert_one_state(scene, range(3))
         assert not scene.has("intruded")
