@@ -96,7 +96,7 @@ class Rank:
         room = 8 * workload.BLOCK_BYTES * self._full_size + 4 * workload.HEAVY_BYTES
         self._shared = self._unused = timeweave.Group.empty(room, np.uint8)
         self._flights: list[Flight] = []
-        self._calls = 0  # in this generation
+        self._calls, self._message_raised = 0, False  # in this generation
         self._before: list[list[int]] = []  # the hashes of the last calls' buffers, as they ended
 
     def note(self, event: type[record.RankEvent], *fields: object, **more: object) -> None:
@@ -112,7 +112,7 @@ class Rank:
             try:
                 counted = bool(outcome.counted)
             except timeweave.OutcomeUnknown:
-                counted = None
+                counted = self._own_verdict()
             self.note_joined(
                 group,
                 committed_step=outcome.committed_step,
@@ -120,8 +120,16 @@ class Rank:
                 unreceived=[xxhash.xxh3_64_intdigest(each.data) for each in outcome.unreceived],
             )
 
+    def _own_verdict(self) -> bool | None:
+        """The first error's, where the manual says that `counted` may not know which is meant."""
+        raised = [flight for flight in self._flights if flight.error]
+        if not raised or not (self._message_raised or any(not each.pending for each in raised)):
+            return None
+        first = raised[0].error
+        return first.counted if isinstance(first, timeweave.OutcomeUnknown) else False
+
     def note_joined(self, group: timeweave.Group, **settled: object) -> None:
-        in_place, self._calls = self._raised_in_place(), 0
+        in_place, self._calls, self._message_raised = self._raised_in_place(), 0, False
         self.note(
             record.Joined,
             group.generation,
@@ -228,8 +236,10 @@ class Rank:
             if self._flights[-1].error:
                 break
         if os.environ["MESSAGES"] and orders[0].index and group.size > 1:
-            with suppress(timeweave.CollectiveError):  # it breaks the group, so a call will raise
+            try:
                 self._pass_messages(group, orders[0])
+            except timeweave.CollectiveError:  # it breaks the group, so a call will raise
+                self._message_raised = True
         for flight in self._flights:
             self._finish(group, flight)
 
