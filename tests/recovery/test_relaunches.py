@@ -76,7 +76,8 @@ def runs_under_one_name(rank, is_second):
     options = {"state_dir": rank.folder / "state", "job": "job", "launch": "train"}
     if is_second:
         rank.say("second")
-        train(rank, lambda group, _: rank.put("intruded", group.hosts), **options)
+        rank.put("intruded", timeweave.connect(60, **options).hosts)
+        return
     group, flag = timeweave.connect(**options), np.zeros(1, int)
     while not flag[0]:
         group.all_reduce(flag, np.array([int(rank.has("now"))]))
@@ -108,17 +109,18 @@ def trains_under_one_name(rank, is_second):
     options = {"state_dir": rank.folder / "state", "job": "job", "launch": "train"}
     if is_second:
         rank.put("second")
-        options |= {"ranks": [2], "size": 3}
+        options |= {"ranks": [(rank.id + 2) % 3], "size": 3}
         train(rank, lambda group, _: rank.put("intruded", group.hosts), **options)
     train(rank, applied=lambda _: rank.say("back" if rank.has_restarted else "up"), **options)
 
 
-def test_a_second_launchs_rank_is_not_taken_for_the_replacement_of_a_lost_one(tmp_path):
-    with star(tmp_path, 4, shaped=False) as scene:
+@pytest.mark.parametrize("hosts", ["h3", "h[3-5]"], ids=["only that rank", "all ranks"])
+def test_a_second_launchs_rank_is_not_taken_for_the_replacement_of_a_lost_one(tmp_path, hosts):
+    with star(tmp_path, 6, shaped=False) as scene:
         scene.launch(trains_under_one_name, False, hosts="h[0-2]", rejoin=True)
         scene.each("up", range(3))
         kill = scene.fault("kill-host", host="h2")
-        scene.launch(trains_under_one_name, True, hosts="h3")
+        scene.launch(trains_under_one_name, True, hosts=hosts)
         scene.get("second")
         time.sleep(5)  # in which the others reform, and would admit it
         scene.bed.undo(kill)
