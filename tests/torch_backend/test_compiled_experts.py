@@ -105,5 +105,5 @@ def test_the_shapes_of_a_dispatch_depend_on_its_arguments_alone():
 
     with torch._subclasses.FakeTensorMode(shape_env=ShapeEnv()):
         x, ids = torch.ones(3, 1), torch.zeros(3, 1, dtype=torch.int64)
-        results = operators.dispatch(x, ids, x, None, 8, 2, None, True, 0, "no such group", None)
+        results = operators.dispatch(x, ids, x, None, 8, 2, None, True, 1, 0, "no such group", None)
     assert results[3].shape == (2,)

@@ -14,6 +14,13 @@ def test_gradients_are_those_of_one_process(bed, tmp_path, ranks):  # noqa: F811
     run(bed, tmp_path, [sys.executable, HERE / "expert_gradients.py", *ranks])
 
 
+@pytest.mark.parametrize(
+    "ranks, hosts", [("0312", None), ("01", ["a"])], ids=["shuffled", "one host"]
+)
+def test_calls_in_flight_and_their_other_keywords(bed, tmp_path, ranks, hosts):  # noqa: F811
+    run(bed, tmp_path, [sys.executable, HERE / "experts_in_flight.py", *ranks], hosts=hosts)
+
+
 def test_random_programs_give_the_plain_result(bed, tmp_path):  # noqa: F811
     command = [sys.executable, HERE / "random_experts.py", "aot_eager_decomp_partition", *range(8)]
     run(bed, tmp_path, command, hosts=["b", "c"])

@@ -29,6 +29,7 @@ from timeweave.client.environment import Identity, identify
 from timeweave.client.errors_met import Book, ErrorsMet, Unknown
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
+from timeweave.client.experts.starting import Starts
 from timeweave.client.family import Family
 from timeweave.client.hazards import CLOSED, Hazards, own_calls
 from timeweave.client.joining import Admission, Joiner, Seat
@@ -162,7 +163,7 @@ class Group:
     hosts: tuple[str, ...]  # the host of each rank
     generation: int
     launch_id: str  # what a replacement must show to join this launch
-    start: Calls  # the same collectives, returning at once
+    start: Starts  # the same collectives, returning at once
     awaited: Calls  # a little faster, for a caller that waits straight away
 
     def __init__(
@@ -206,10 +207,10 @@ class Group:
             self.start.follow(self._channel)
             self.awaited.follow(self._channel)
         else:
-            self.start = Calls(self._channel, self._family)
+            self.start = Starts(self._channel, self._family)
             self.awaited = Calls(self._channel, self._family, awaited=True)
         self._pairs = Pairs(self, self._channel)
-        self._tokens = TokenCalls(self.awaited, self.hosts, self.ranks)
+        self._tokens = self.start.tokens = TokenCalls(self.awaited, self.hosts, self.ranks)
 
     @property
     def newcomers(self) -> NoReturn:

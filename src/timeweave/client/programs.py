@@ -40,7 +40,7 @@ def sum_order(reproducible: object) -> Sequence[int]:
 
 
 class Step(NamedTuple):
-    packet: bytes  # an ipc.Call
+    packet: bytes  # an ipc.Call, or empty if the step only keeps a place
     then: Callable[[], None] | None = None  # local work on scratch memory, once its result is held
 
 
@@ -238,6 +238,11 @@ class Compiler:
         self._step(
             "all-to-all", self._inputs(), self._outputs(), self._counts(in_counts, out_counts)
         )
+
+    def keep_place(self, preliminary: bool) -> None:
+        """For a step that depends on an earlier one's result. `Channel.fill` replaces it."""
+        self.program.preliminary, self.program.reusable = preliminary, False
+        self.program.steps.append(Step(b""))
 
     def move_tokens(self, step: TokenStep) -> None:
         self._label, self.program.reusable = step.label, False

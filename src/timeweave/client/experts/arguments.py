@@ -17,6 +17,8 @@ from timeweave.model.documents import require
 from timeweave.model.experts import MAX_EXPERTS, MAX_TOP_K
 from timeweave.model.routing import MAX_RANKS, TARGET
 
+MAX_ALIGNMENT = 1 << 16
+
 
 @dataclass(frozen=True, eq=False)
 class Placement:
@@ -69,6 +71,16 @@ def _read_count(value: Any) -> int:
         raise InputError(f"num_experts is {value!r}, not an integer") from None
     require(0 < count <= MAX_EXPERTS, f"num_experts is {count}, not from 1 to {MAX_EXPERTS:,}")
     return count
+
+
+def read_alignment(value: Any) -> int:
+    try:
+        alignment = operator.index(value)
+    except TypeError:
+        raise InputError(f"expert_alignment is {value!r}, not an integer") from None
+    problem = f"expert_alignment is {alignment}, not from 1 to {MAX_ALIGNMENT:,}"
+    require(0 < alignment <= MAX_ALIGNMENT, problem)
+    return alignment
 
 
 @lru_cache(16)

@@ -1,12 +1,17 @@
-"""`dispatch` and `combine`: their checks, their buffers, and the step that moves the rows."""
+"""`dispatch` and `combine`: their checks, their buffers, and the step that moves the rows.
+
+Each is a generator that yields its routing steps and returns its last one, so that the same code
+serves a call that blocks and one in flight.
+"""
 
 from __future__ import annotations
 
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
+from dataclasses import dataclass, field
 from functools import partial, reduce
 from itertools import chain
-from typing import Any, TypeVar
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -17,10 +22,10 @@ from timeweave.client.experts import arguments
 from timeweave.client.experts.arguments import describe
 from timeweave.client.experts.handle import Handle
 from timeweave.client.experts.leases import Leases
-from timeweave.client.experts.routing import Router
-from timeweave.client.experts.rows import Packing, as_rows, contribute, sum_type
+from timeweave.client.experts.routing import Request, Router
+from timeweave.client.experts.rows import Grouping, Packing, as_rows, contribute, sum_type
 from timeweave.client.memory import locate
-from timeweave.client.pending import Receipt
+from timeweave.client.pending import Pending, Receipt
 from timeweave.client.programs import Compiler, TermStep, TokenStep, sum_order
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.documents import require
@@ -30,45 +35,118 @@ from timeweave.protocol.sums import StandardFloats
 MAX_LABEL = 100  # characters for the rows; the agents take 200 in all
 _NO_SIDES = np.zeros((0, 0), np.uint8)
 
-T = TypeVar("T")
 Arrays = list[np.ndarray]
-MakeStep = Callable[
-    [str, Callable[[], None]], TokenStep | TermStep
-]  # given its label and its `then`
-Take = Callable[[np.ndarray, np.ndarray | None], Any]  # makes a result of all rows, or of some
 
 
-def _taken(rows: np.ndarray, chosen: np.ndarray | None) -> np.ndarray:
+def _taken(name: str, rows: np.ndarray, by: Grouping | None) -> np.ndarray:
     """A rank with one expert usually wants its rows as they came."""
-    if chosen is None or (len(chosen) == len(rows) and (chosen[1:] > chosen[:-1]).all()):
+    if by is None or (len(by.row) == len(rows) and (by.row[1:] > by.row[:-1]).all()):
         return rows
-    return rows.take(chosen, axis=0, mode="clip")
+    return rows.take(by.row, axis=0, mode="clip")
+
+
+@dataclass(frozen=True, slots=True)
+class Layer:
+    """What a layer above asks of a dispatch."""
+
+    # It makes the result of the received "rows" or "scales", and zeroes any padding.
+    take: Callable[[str, np.ndarray, Grouping | None], Any] = _taken
+    flags: int = 0  # the handle gets those that any rank passes
+    purpose: str = ""  # calls that differ in it never pair
+    source_order: Sequence[int] = ()
+    alignment: int = 1
+
+
+@dataclass(slots=True)
+class Outcome:
+    """What a call makes as it goes."""
+
+    in_flight: bool
+    made: list[Any] = field(default_factory=list)  # its result is the last, once the rows are held
+    inputs: Arrays = field(default_factory=list)  # those that it reads after its first step
+    handle: Handle | None = None
+    receipts: list[Receipt] = field(default_factory=list)  # of its routing steps
+
+    def result(self, receipt: Receipt) -> Any:
+        """Given the receipt of its last step."""
+        assert self.handle
+        self.handle.receipt = reduce(_joined, [*self.receipts, receipt])
+        return self.made[-1]
+
+    def add_to(self, error: BaseException | None) -> None:
+        if isinstance(error, OutcomeUnknown):
+            error.result = self.made[-1] if self.made else None
+
+
+class Next(NamedTuple):
+    request: Request
+    is_last: bool
+
+
+Steps = Generator[Request, Receipt, Request]
+
+
+def advance(steps: Steps, receipt: Any = None) -> Next:
+    try:
+        return Next(steps.send(receipt), False)
+    except StopIteration as end:
+        return Next(end.value, True)
+
+
+def start_step(calls: Calls, request: Request) -> Pending:
+    return calls._start(request.kind, request.outs, request.datas, *request.options)
+
+
+def guarded(calls: Calls, name: str, given: Sequence[Any], call: Callable[[], Any]) -> Any:
+    """Whatever stops this rank between two steps breaks the group, as it does in a step."""
+    if (hazards := calls._channel.hazards).calls:  # they may write what this one reads
+        lists = (each if isinstance(each, list | tuple) else [each] for each in given)
+        try:
+            hazards.wait([], [each for each in chain(*lists) if isinstance(each, np.ndarray)])
+        except BaseException as error:
+            calls.refuse(name, error, [], [])
+    try:
+        return call()
+    except CollectiveError:
+        raise
+    except BaseException as error:
+        calls.refuse(name, error, [], [])
 
 
 class TokenCalls:
-    """One generation's. Its `dispatch` and `combine` are `Group`'s, and are made through `call`."""
+    """One generation's. Its `dispatch` and `combine` are `Group`'s, and block through `call`."""
 
     def __init__(self, calls: Calls, hosts: tuple[str, ...], ranks: tuple[int, ...]) -> None:
         self._calls, self._size, self._ranks = calls, len(hosts), ranks
-        self._router, self._leases = Router(calls, hosts, ranks), Leases()
+        self._router, self._leases = Router(hosts, ranks), Leases()
 
-    def call(self, method: Callable[..., T], *arguments: Any) -> T:
-        """Whatever stops this rank between two steps breaks the group, as it does in a step."""
-        if (hazards := self._calls._channel.hazards).calls:  # they may write what this one reads
-            given = (each if isinstance(each, list | tuple) else [each] for each in arguments)
-            try:
-                hazards.wait([], [each for each in chain(*given) if isinstance(each, np.ndarray)])
-            except BaseException as error:
-                self._calls.refuse(method.__name__, error, [], [])
+    def call(self, method: Callable[..., Steps], *arguments: Any) -> Any:
+        return guarded(
+            self._calls, method.__name__, arguments, partial(self._run, method, arguments)
+        )
+
+    def _run(self, method: Callable[..., Steps], arguments: Sequence[Any]) -> Any:
+        outcome, channel = Outcome(in_flight=False), self._calls._channel
+        steps = method(self, outcome, *arguments)
         try:
-            return method(self, *arguments)
-        except CollectiveError:
+            step = advance(steps)
+            while not step.is_last:
+                step = advance(steps, start_step(self._calls, step.request).wait())
+        except OutcomeUnknown as unknown:  # it does not matter, since no row has moved
+            raise CollectiveError(str(unknown).rpartition("; ")[0]) from None
+        finally:  # else an error would keep it, and its buffers, until a garbage collection
+            steps.close()
+        if channel.seat.identity.can_reform:
+            channel.ledger.unreturned[channel.ledger.numbered + 1] = outcome.made
+        try:
+            return outcome.result(start_step(self._calls, step.request).wait())
+        except OutcomeUnknown as unknown:
+            outcome.add_to(unknown)
             raise
-        except BaseException as error:
-            self._calls.refuse(method.__name__, error, [], [])
 
     def dispatch(
         self,
+        outcome: Outcome,
         x: Any,
         expert_ids: Any,
         weights: Any,
@@ -77,12 +155,8 @@ class TokenCalls:
         scales: Any,
         by_expert: bool,
         handle: Handle | None,
-        take: Take = _taken,
-        flags: int = 0,
-        purpose: str = "",
-        source_order: Sequence[int] = (),
-    ) -> tuple[Any, Any, Any, Handle]:
-        """The last four are for a layer above. Calls that differ in `purpose` never pair."""
+        layer: Layer = Layer(),
+    ) -> Steps:
         count = len(self._ranks)
         if handle is not None:
             self._check(handle)
@@ -110,36 +184,54 @@ class TokenCalls:
         _check_row(packing.whole_bytes)
         rows = xs if all(map(locate, xs)) else self._lease_rows(lengths, xs[0])
         staging = Copy([] if rows is xs else list(zip(rows, xs, strict=True)))
-        staging.start(first=1)  # it goes on while the routing travels
-        earlier: list[Receipt] = []
+        staging.start(first=0 if outcome.in_flight else 1)  # it goes on while the routing travels
+        packed, outcome.inputs = packing.sides(), xs
         if handle is None:
             routed = f"dispatch: {label}, to {describe(ids[0])} of {table.name}"
             routed += ", by expert" if by_expert else ""
-            found = self._router.route(sides["ids"], table, routed, flags)
-            routing, row_counts, earlier, flags = found[:4]
             # The rows' own ids will replace these, in the type that the caller uses.
             blank = np.empty((0, top_k), ids[0].dtype if ids[0].dtype.kind == "i" else int)
-            form = self._ranks, isinstance(x, list | tuple), bool(by_expert), lengths, row_counts
-            rest = [blank] * count, flags, found.targets, found.count_sources, source_order
-            handle = Handle(earlier[0], self, earlier[0].step, routing, table, *form, *rest)
-        packed, datas = packing.sides(), [each.reshape(-1).view(np.uint8) for each in rows]
+            found = yield from self._router.route(
+                sides["ids"], table, routed, layer.flags, outcome.in_flight
+            )
+            outcome.receipts = found.receipts
+            handle = Handle(
+                receipt=found.receipts[0],
+                maker=self,
+                step=found.receipts[0].step,
+                routing=found.routing,
+                placement=table,
+                ranks=self._ranks,
+                in_lists=isinstance(x, list | tuple),
+                by_expert=bool(by_expert),
+                token_counts=lengths,
+                row_counts=found.row_counts,
+                ids=[blank] * count,
+                flags=found.flags,
+                targets=found.targets,
+                count_sources=found.count_sources,
+                source_order=layer.source_order,
+                alignment=layer.alignment,
+            )
+        datas = [each.reshape(-1).view(np.uint8) for each in rows]
         staging.finish()
         outs = self._leases.take([each * packing.whole_bytes for each in handle.row_counts])
-        finish = partial(_received, handle, packing, outs, take)
-        step = partial(_token_step, handle, "dispatch", packing.row_bytes, packed)
-        result = self._move(handle, Compiler.move_tokens, outs, datas, step, label, purpose, finish)
-        handle.receipt = reduce(_joined, [*earlier, handle.receipt])
-        return result
+        finish = partial(_received, handle, packing, outs, layer)
+        ending = _ending(outcome, handle, label, layer.purpose, finish)
+        step = _token_step(handle, "dispatch", packing.row_bytes, packed, *ending)
+        return Request(Compiler.move_tokens, outs, datas, (step,))
 
     def combine(
         self,
+        outcome: Outcome,
         results: Any,
         handle: Handle,
         weights: Any,
         wide: bool,
-        reproducible: Any = False,
+        reproducible: Any,
         purpose: str = "",
-    ) -> Any:
+    ) -> Steps:
+        yield from ()  # it has no routing steps
         self._check(handle)
         count = len(self._ranks)
         rows = arguments.read_rows("results", results, count, handle.result_counts)
@@ -156,27 +248,18 @@ class TokenCalls:
                 contribute(term, own, factors[index] if factors else None, handle.groupings[index])
         manner = "wide " * (like.dtype != dtype) + "weighted " * (factors is not None)
         label = f"{manner}rows of {describe(rows[0])}"
-        kind: Callable[..., None] = Compiler.move_tokens
-        step: MakeStep = partial(_token_step, handle, "combine", row_bytes, [_NO_SIDES] * count)
-        lengths = handle.token_counts
-        if ordered := bool(reproducible) and dtype.kind not in "iu":  # integers agree in any order
+
+        if reproducible and dtype.kind not in "iu":  # integers agree in any order
             expected = np.array([each.counts for each in handle.terms])
-            kind, label = Compiler.return_terms, f"reproducible combine of {label}"
-            step = partial(TermStep, handle.source_counts * width, expected * width)
-            lengths = expected.sum(axis=1).tolist()
-        outs = self._lease_rows(lengths, like)
-
-        def finish() -> Any:
-            sums = outs
-            if ordered:
-                parts = zip(handle.terms, outs, handle.token_counts, strict=True)
-                sums = [
-                    each.sum(out, tokens, sum_order(reproducible)) for each, out, tokens in parts
-                ]
-            with StandardFloats():
-                return handle.given([each.astype(dtype, copy=False) for each in sums])
-
-        return self._move(handle, kind, outs, terms, step, label, purpose, finish)
+            outs = self._lease_rows(expected.sum(axis=1).tolist(), like)
+            finish = partial(_summed_in_order, handle, outs, dtype, sum_order(reproducible))
+            ending = _ending(outcome, handle, f"reproducible combine of {label}", purpose, finish)
+            back = TermStep(handle.source_counts * width, expected * width, *ending)
+            return Request(Compiler.return_terms, outs, terms, (back,))
+        outs = self._lease_rows(handle.token_counts, like)
+        ending = _ending(outcome, handle, label, purpose, partial(_rounded, handle, outs, dtype))
+        step = _token_step(handle, "combine", row_bytes, [_NO_SIDES] * count, *ending)
+        return Request(Compiler.move_tokens, outs, terms, (step,))
 
     def _check(self, handle: Any) -> None:
         if not isinstance(handle, Handle):
@@ -184,33 +267,28 @@ class TokenCalls:
         if handle.maker is not self:
             raise InputError("the handle is stale: it is another group's, or from before reform()")
 
-    def _move(
-        self,
-        handle: Handle,
-        kind: Callable[..., None],
-        outs: Arrays,
-        datas: Arrays,
-        make_step: MakeStep,
-        label: str,
-        purpose: str,
-        finish: Callable[[], T],
-    ) -> T:
-        """`finish` makes the result as soon as the rows are held, while the hosts commit."""
-        made: list[T] = []
-        if (channel := self._calls._channel).seat.identity.can_reform:
-            self._calls._channel.ledger.unreturned[channel.ledger.numbered + 1] = made
-        label += f"{ROUTED_AT}{handle.step}{purpose and ', '}{purpose}"
-        step = make_step(label, lambda: made.append(finish()))
-        try:
-            handle.receipt = self._calls._start(kind, outs, datas, step).wait()
-        except OutcomeUnknown as unknown:
-            unknown.result = made[-1] if made else None
-            raise
-        return made[-1]
-
     def _lease_rows(self, counts: Sequence[int], like: np.ndarray) -> Arrays:
         flats = self._leases.take([count * like.shape[1] * like.itemsize for count in counts])
         return [as_rows(flat, count, like) for flat, count in zip(flats, counts, strict=True)]
+
+
+def _ending(
+    outcome: Outcome, handle: Handle, label: str, purpose: str, finish: Callable[[], Any]
+) -> tuple[str, Callable[[], None]]:
+    """The last step's label, and what makes the result once the rows are held, as hosts commit."""
+    outcome.handle, made = handle, outcome.made
+    label += f"{ROUTED_AT}{handle.step}{purpose and ', '}{purpose}"
+    return label, lambda: made.append(finish())
+
+
+def _summed_in_order(handle: Handle, outs: Arrays, dtype: np.dtype, order: Sequence[int]) -> Any:
+    parts = zip(handle.terms, outs, handle.token_counts, strict=True)
+    return _rounded(handle, [terms.sum(out, tokens, order) for terms, out, tokens in parts], dtype)
+
+
+def _rounded(handle: Handle, sums: Arrays, dtype: np.dtype) -> Any:
+    with StandardFloats():
+        return handle.given([each.astype(dtype, copy=False) for each in sums])
 
 
 def _token_step(
@@ -222,7 +300,7 @@ def _token_step(
 
 
 def _received(
-    handle: Handle, packing: Packing, outs: Arrays, take: Take
+    handle: Handle, packing: Packing, outs: Arrays, layer: Layer
 ) -> tuple[Any, Any, Any, Handle]:
     parts = [packing.unpack(*each) for each in zip(outs, handle.row_counts, strict=True)]
     for index, (got, rank) in enumerate(zip(parts, handle.ranks, strict=True)):
@@ -232,9 +310,9 @@ def _received(
     for got, by in zip(parts, handle.groupings, strict=True):
         for name, each in got.items():
             if name in ("rows", "scales"):
-                got[name] = take(each, by.row if by else None)
+                got[name] = layer.take(name, each, by)
             elif by:
-                got[name] = each[by]
+                got[name] = by.pick(each, -1 if name == "ids" else 0)
     rows, scales, ids, weights = (
         handle.given([got[name] for got in parts]) if name in parts[0] else None
         for name in ("rows", "scales", "ids", "weights")

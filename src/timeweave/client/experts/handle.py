@@ -38,6 +38,7 @@ class Handle:
     targets: list[np.ndarray]  # the rank of each choice of each own token
     count_sources: Callable[[], np.ndarray]
     source_order: Sequence[int]  # of the rows, if a layer above numbers the ranks in its own way
+    alignment: int  # each expert's rows are padded to a multiple of it
 
     def __repr__(self) -> str:
         return f"<Handle of the dispatch at step {self.step}>"
@@ -53,20 +54,12 @@ class Handle:
     @property
     def expert_counts(self) -> Any:
         """How many tokens chose each of them."""
-        counts = (np.bincount(ids[ids >= 0], minlength=self.placement.count) for ids in self.ids)
-        pairs = zip(counts, self.ranks, strict=True)
-        return self.given([each[self.placement.experts_of(rank)] for each, rank in pairs])
+        return self.given(self._count_tokens())
 
     @cached_property
     def groupings(self) -> list[Grouping | None]:
         """How the caller's rows are made from those that arrive; None if they are the same."""
-        if not self.source_order:
-            return [Grouping.of(ids) if self.by_expert else None for ids in self.ids]
-        orders = [reordered(counts, self.source_order) for counts in self.source_counts]
-        if not self.by_expert:
-            return [Grouping(rows) for rows in orders]
-        grouped = (Grouping.of(ids[rows]) for ids, rows in zip(self.ids, orders, strict=True))
-        return [Grouping(rows[by.row], by.choice) for rows, by in zip(orders, grouped, strict=True)]
+        return [self._grouping(index) for index in range(len(self.ranks))]
 
     @cached_property
     def source_counts(self) -> np.ndarray:
@@ -85,3 +78,19 @@ class Handle:
     def given(self, values: list[Any]) -> Any:
         """In the form that the dispatch's arguments had."""
         return values if self.in_lists else values[0]
+
+    def _count_tokens(self) -> list[np.ndarray]:
+        counts = (np.bincount(ids[ids >= 0], minlength=self.placement.count) for ids in self.ids)
+        pairs = zip(counts, self.ranks, strict=True)
+        return [each[self.placement.experts_of(rank)] for each, rank in pairs]
+
+    def _grouping(self, index: int) -> Grouping | None:
+        ids = self.ids[index]
+        rows = (
+            reordered(self.source_counts[index], self.source_order) if self.source_order else None
+        )
+        if not self.by_expert:
+            return None if rows is None else Grouping(rows)
+        by = Grouping.of(ids if rows is None else ids[rows])
+        by = by if rows is None else by._replace(row=rows[by.row])
+        return by if self.alignment == 1 else by.padded(self._count_tokens()[index], self.alignment)

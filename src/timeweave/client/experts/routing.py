@@ -3,13 +3,16 @@
 An all-gather tells every rank how many tokens each has for each host. Its blocks also have room
 for a few tokens' targets, as much as the last calls needed, and if all fit then that is all.
 Otherwise an all-to-all takes each token's record to the first rank of each host that wants it.
+
+A dispatch that returns at once must know its number of steps beforehand, since later calls are
+numbered behind it. If any rank's does, all take the all-to-all.
 """
 
 from __future__ import annotations
 
 import ctypes
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from functools import partial
 from itertools import accumulate, groupby
 from pathlib import Path
@@ -17,11 +20,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from timeweave.client.calls import Calls
 from timeweave.client.experts.arguments import Placement
 from timeweave.client.pending import Receipt
 from timeweave.client.programs import Compiler
-from timeweave.errors import CollectiveError, OutcomeUnknown
 from timeweave.model.documents import require
 from timeweave.model.routing import MAX_TOKENS, NO_TOKEN, TARGET, Routing, busiest_host, record_type
 
@@ -35,6 +36,15 @@ _P, _N = ctypes.c_void_p, ctypes.c_int64
 _native.count_wants.argtypes = _P, _N, _N, _P, _N, _P
 _native.list_wants.argtypes = _P, _N, _N, _P, _N, _N, ctypes.c_uint32, _P, _P
 _native.count_wants.restype = _native.list_wants.restype = None
+
+
+class Request(NamedTuple):
+    """A step to take, as `Calls._start` wants it."""
+
+    kind: Callable[..., None]
+    outs: list[np.ndarray]
+    datas: list[np.ndarray]
+    options: tuple[Any, ...]
 
 
 class Routed(NamedTuple):
@@ -63,8 +73,8 @@ class _Owners:
 
 
 class Router:
-    def __init__(self, calls: Calls, hosts: tuple[str, ...], ranks: tuple[int, ...]) -> None:
-        self._calls, self._size, self._own = calls, len(hosts), ranks
+    def __init__(self, hosts: tuple[str, ...], ranks: tuple[int, ...]) -> None:
+        self._size, self._own = len(hosts), ranks
         sizes = [len(list(same)) for _, same in groupby(hosts)]
         self._hosts, self._ranks = _Owners(sizes), _Owners([1] * len(hosts))
         self._firsts = [0, *accumulate(sizes)]
@@ -72,10 +82,18 @@ class Router:
         self._leads_host = ranks[0] == self._firsts[self._me]
         self._needs_bytes = deque([LEAST_ROOM_BYTES], maxlen=REMEMBERED_CALLS)
 
-    def route(self, ids: list[np.ndarray], table: Placement, label: str, flags: int) -> Routed:
+    def route(
+        self, ids: list[np.ndarray], table: Placement, label: str, flags: int, in_flight: bool
+    ) -> Generator[Request, Receipt, Routed]:
+        """Yields each step, and is sent its receipt."""
         own = [np.ascontiguousarray(table.ranks[each]) for each in ids]
         top_k, room_bytes = ids[0].shape[1], max(self._needs_bytes)
-        wants, gathered, receipt = self._gather(own, room_bytes, label, flags)
+        blocks = [self._block(targets, room_bytes, flags, in_flight) for targets in own]
+        gathers = [np.empty((self._size, len(block)), np.int32) for block in blocks]
+        receipt = yield Request(Compiler.gather_routing, gathers, blocks, (label,))
+        hosts = self._hosts.count
+        wants, in_flight = gathers[0][:, :hosts], bool(gathers[0][:, hosts].any())
+        gathered = gathers[0].view(TARGET)[:, 2 * hosts + 2 :]
         at_home = np.arange(self._size), self._hosts.of_rank[:-1]
         tokens = wants[at_home]
         if flags := int(np.bitwise_or.reduce(tokens.view(np.uint32))) >> FLAGS_SHIFT:
@@ -85,10 +103,11 @@ class Router:
         most = max(counts)
         need_bytes = room_for(most, top_k)
         is_small = need_bytes * self._size <= GATHERED_BYTES
-        self._needs_bytes.append(need_bytes if is_small else LEAST_ROOM_BYTES)
+        if not in_flight:  # else some rank may have sized its next block already
+            self._needs_bytes.append(need_bytes if is_small else LEAST_ROOM_BYTES)
 
         routing = None
-        if need_bytes <= room_bytes:
+        if need_bytes <= room_bytes and not in_flight:
             padded = gathered[:, : most * top_k].reshape(self._size, most, top_k)
             even = min(counts) == most
             targets = padded.copy() if even else padded[np.arange(most) < tokens[:, None]]
@@ -111,28 +130,25 @@ class Router:
             self._records(targets, sum(counts[:rank]), sent)
             for targets, rank, sent in zip(own, self._own, lengths[1], strict=True)
         ]
-        flat = ([each.view(np.uint8) for each in side] for side in (outs, datas))
-        later = self._step(Compiler.send_routing, *flat, label, *(lengths * kind.itemsize))
+        gets, sends = ([each.view(np.uint8) for each in side] for side in (outs, datas))
+        later = yield Request(Compiler.send_routing, gets, sends, (label, *lengths * kind.itemsize))
         heads = zip(outs, lengths[0].cumsum(axis=1) - lengths[0], strict=True)
         sources = np.array([out["number"][starts] - NO_TOKEN for out, starts in heads], np.int64)
         row_counts = sources.sum(axis=1).tolist()
         return Routed(routing, row_counts, [receipt, later], flags, own, lambda: sources)
 
-    def _gather(
-        self, own: list[np.ndarray], room_bytes: int, label: str, flags: int
-    ) -> tuple[np.ndarray, np.ndarray, Receipt]:
-        """Each rank's tokens for each host, where its own gets all, and the targets that fit."""
+    def _block(
+        self, targets: np.ndarray, room_bytes: int, flags: int, in_flight: bool
+    ) -> np.ndarray:
+        """Its tokens for each host, where its own gets all; `in_flight`; any targets that fit."""
+        require(len(targets) <= MAX_TOKENS, f"the limit is {MAX_TOKENS:,} tokens in all")
         hosts = self._hosts.count
-        datas = [np.zeros(hosts + room_bytes // 4, np.int32) for _ in own]
-        for data, targets in zip(datas, own, strict=True):
-            require(len(targets) <= MAX_TOKENS, f"the limit is {MAX_TOKENS:,} tokens in all")
-            data[:hosts] = self._hosts.wants(targets)
-            data.view(np.uint32)[self._me] = len(targets) | flags << FLAGS_SHIFT
-            if targets.nbytes <= room_bytes:
-                data[hosts:].view(TARGET)[: targets.size] = targets.reshape(-1)
-        outs = [np.empty((self._size, len(data)), np.int32) for data in datas]
-        receipt = self._step(Compiler.gather_routing, outs, datas, label)
-        return outs[0][:, :hosts], outs[0].view(TARGET)[:, 2 * hosts :], receipt
+        block = np.zeros(hosts + 1 + room_bytes // 4, np.int32)
+        block[:hosts], block[hosts] = self._hosts.wants(targets), in_flight
+        block.view(np.uint32)[self._me] = len(targets) | flags << FLAGS_SHIFT
+        if targets.nbytes <= room_bytes:
+            block[hosts + 1 :].view(TARGET)[: targets.size] = targets.reshape(-1)
+        return block
 
     def _records(self, targets: np.ndarray, first_number: int, lengths: np.ndarray) -> np.ndarray:
         starts, hosts = lengths.cumsum() - lengths, self._hosts
@@ -145,13 +161,6 @@ class Router:
         made = places.ctypes.data, records.ctypes.data
         _native.list_wants(targets.ctypes.data, *targets.shape, *where, *made)
         return records
-
-    def _step(self, *arguments: Any) -> Receipt:
-        """Whether it counts does not matter, since the call has not moved its rows."""
-        try:
-            return self._calls._start(*arguments).wait()
-        except OutcomeUnknown as unknown:
-            raise CollectiveError(str(unknown).rpartition("; ")[0]) from None
 
 
 def _count_sources(targets: np.ndarray, tokens: list[int], ranks: tuple[int, ...]) -> np.ndarray:

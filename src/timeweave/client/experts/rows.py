@@ -21,6 +21,7 @@ class Grouping(NamedTuple):
 
     row: np.ndarray
     choice: np.ndarray | slice = slice(None)
+    padding: np.ndarray | None = None  # the rows that only fill up an expert's; they repeat row 0
 
     @staticmethod
     def of(ids: np.ndarray) -> Grouping:
@@ -28,6 +29,19 @@ class Grouping(NamedTuple):
         experts = ids.reshape(-1)[chosen]
         experts = experts.astype(np.min_scalar_type(experts.max(initial=0)))  # for a radix sort
         return Grouping(*np.divmod(chosen[experts.argsort(kind="stable")], ids.shape[1]))
+
+    def padded(self, counts: np.ndarray, alignment: int) -> Grouping:
+        """With a multiple of `alignment` rows for each expert, given how many each has now."""
+        ends = counts.cumsum().repeat(-counts % alignment)
+        row, choice = (np.insert(np.asarray(each), ends, 0) for each in (self.row, self.choice))
+        return Grouping(row, choice, ends + np.arange(len(ends)))
+
+    def pick(self, sides: np.ndarray, blank: int) -> np.ndarray:
+        """Each row's own id or weight, of those that came with the received rows."""
+        picked = sides[self.row, self.choice]
+        if self.padding is not None:
+            picked[self.padding] = blank
+        return picked
 
 
 class Terms(NamedTuple):
@@ -108,6 +122,8 @@ def contribute(
         places = np.arange(0, 2 * len(results), 2, dtype=np.uint32)
     else:
         order = grouping.row.argsort(kind="stable")
+        if grouping.padding is not None:
+            order = order[np.isin(order, grouping.padding, invert=True)]
         places = _places(order, grouping.row[order])
     _weigh(out, results, weights, places)
 

@@ -40,6 +40,7 @@ class Part:
 
     pending: InFlight
     deliver: Callable[[], object] | None = None
+    places: int = 1  # that it takes among its group's open calls
 
     def then(self, action: Callable[[], object]) -> Part:
         first = self.deliver or (lambda: None)

@@ -150,7 +150,7 @@ class Order:
     def _in_the_way(self) -> Work | None:
         """The oldest open collective, if there is no room for another."""
         started = list(self._open)
-        parts = sum(len(work.parts) for work in started)
+        parts = sum(part.places for work in started for part in work.parts)
         return started[0] if parts >= self._most_open else None
 
     def _begin(self, work: Work, start: Start, lane: Hashable) -> None:

@@ -4,19 +4,20 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor
 
-from timeweave.client.experts.arguments import read_placement
-from timeweave.client.experts.handle import Handle
-from timeweave.client.torch.experts import operators, patches
-from timeweave.client.torch.experts.keys import find
-from timeweave.client.torch.experts.operators import RECORDING
+from timeweave.client.experts.arguments import read_alignment, read_placement
+from timeweave.client.torch.experts import in_flight, operators, patches
+from timeweave.client.torch.experts.gradients import ANCHOR, RECORDING, flags_for
+from timeweave.client.torch.experts.in_flight import TokenWork
+from timeweave.client.torch.experts.keys import Route, find
 from timeweave.client.torch.experts.ordering import kept
+from timeweave.client.torch.experts.sending import Routing, check_tensors, given, runner_of
 from timeweave.client.torch.experts.tracing import (
     eager_form,
     hides_values,
@@ -29,45 +30,48 @@ from timeweave.errors import InputError
 
 patches.install()
 
-# It puts a call in the graph of a rank that needs no gradient, for the sake of those that do.
-with torch.inference_mode(False):
-    _ANCHOR = torch.empty(0, device="cpu", requires_grad=True)
-
-
-class Route(NamedTuple):
-    """One dispatch's routing, for its combine and for the backward pass of both."""
-
-    expert_counts: Tensor  # how many tokens chose each of this rank's experts
-    key: Tensor
-    # It joins a combine to its dispatch in autograd's graph. Without it, a rank whose experts got
-    # no token would skip a backward step that the others wait for. It has a row for each token.
-    link: Tensor
-
-    @property
-    def handle(self) -> Handle:
-        return find(self.key).handle
+__all__ = ["Route", "TokenDispatcher", "TokenWork", "combine", "dispatch"]
 
 
 def dispatch(
     x: Tensor,
-    expert_ids: Tensor,
-    weights: Tensor,
+    expert_ids: Tensor | None = None,
+    weights: Tensor | None = None,
     *,
     num_experts: int | None = None,
     placement: Any = None,
     by_expert: bool = False,
+    expert_alignment: int = 1,
+    scales: Tensor | None = None,
+    handle: Route | None = None,
     group: dist.ProcessGroup | None = None,
-) -> tuple[Tensor, Tensor, Tensor, Route]:
-    """As `Group.dispatch`. Gradients reach `x` and `weights`."""
-    outputs = _dispatch(x, expert_ids, weights, num_experts, placement, by_expert, group)
-    rows, ids, row_weights, *route = outputs
+    async_op: bool = False,
+) -> Any:
+    """As `Group.dispatch`, with a Route for a handle. Gradients reach `x` and `weights`.
+
+    Returns rows, ids, weights and the Route, or with `async_op` a TokenWork that gives them.
+    """
+    where = num_experts, placement, by_expert, group, expert_alignment
+    if async_op or weights is None or scales is not None or handle is not None:
+        work = _start_dispatch(x, expert_ids, weights, scales, handle, *where)
+        return work if async_op else work.wait()
+    rows, ids, row_weights, *route = _dispatch(x, expert_ids, weights, *where)
     return rows, ids, row_weights, Route(*route)
 
 
 def combine(
-    results: Tensor, route: Route, weights: Tensor | None = None, wide: bool = False
-) -> Tensor:
-    """As `Group.combine`. Gradients reach `results` and `weights`."""
+    results: Tensor,
+    route: Route,
+    weights: Tensor | None = None,
+    wide: bool = False,
+    async_op: bool = False,
+) -> Any:
+    """As `Group.combine`. Gradients reach `results` and `weights`.
+
+    Returns the sums, or with `async_op` a TokenWork that gives them.
+    """
+    if async_op:
+        return _start_combine(results, route, weights, wide)
     return _combine(results, route, weights, wide)
 
 
@@ -118,25 +122,25 @@ def _dispatch(
     placement: Any,
     by_expert: bool,
     group: dist.ProcessGroup | None,
+    alignment: Any = 1,
 ) -> tuple[Tensor, ...]:
     """An operator refuses arguments of a wrong type before it runs, and so tells no other rank."""
     group = dist.group.WORLD if group is None else group
     if eager := not is_traced():
-        with operators.runner_of(group).refusing():
-            _check_tensors(x=x, expert_ids=ids, weights=weights)
-            table = read_placement(num_experts, placement, group.size())
-        num_experts, placement = (
-            table.count,
-            None if placement is None else table.ranks[:-1].tolist(),
-        )
+        with runner_of(group).refusing():
+            check_tensors(x=x, expert_ids=ids, weights=weights)
+            layout = _read_layout(num_experts, placement, by_expert, alignment, group.size())
+        num_experts, placement, by_expert, alignment = layout
+    elif alignment != 1 and not (by_expert and alignment > 1):
+        raise InputError("expert_alignment must be positive, and needs by_expert=True")
     if leaves_graph(asks := must_ask(x, weights)) or hides_values(num_experts, placement):
-        return _eager_dispatch(x, ids, weights, num_experts, placement, by_expert, group)
+        return _eager_dispatch(x, ids, weights, num_experts, placement, by_expert, group, alignment)
     count = len(placement) if num_experts is None else num_experts
     own = count // group.size() if placement is None else list(placement).count(group.rank())
     joins = eager and asks
-    options = count, own, placement, bool(by_expert), 0, group.group_name, None
+    options = count, own, placement, bool(by_expert), alignment, 0, group.group_name, None
     rows, row_ids, row_weights, *route = kept(
-        operators.dispatch(x, ids, weights, _ANCHOR if joins else None, *options)
+        operators.dispatch(x, ids, weights, ANCHOR if joins else None, *options)
     )
     if joins and find(route[1]).handle.flags == RECORDING:
         rows, row_weights = rows.detach(), row_weights.detach()
@@ -147,13 +151,13 @@ def _combine(results: Tensor, route: Route, weights: Tensor | None, wide: bool) 
     eager, link = not is_traced(), route.link
     if eager:
         with find(route.key).runner.refusing():
-            _check_tensors(results=results, weights=results if weights is None else weights)
+            check_tensors(results=results, **given(weights=weights))
     if leaves_graph(asks := must_ask(results, weights)):
         return _eager_combine(results, route, weights, wide)
     # Between two graphs a rank may have left its experts out. A graph cannot wait to hear whether
     # others train, so there all ranks suppose so.
     if asks and not link.requires_grad and (eager or is_graph_input(route.key)):
-        link = link + _ANCHOR
+        link = link + ANCHOR
     sums, ticket = kept(
         operators.combine(results, weights, route.key, link, bool(wide), False, None)
     )
@@ -163,7 +167,62 @@ def _combine(results: Tensor, route: Route, weights: Tensor | None, wide: bool) 
 _eager_dispatch, _eager_combine = eager_form(_dispatch), eager_form(_combine)
 
 
-def _check_tensors(**given: object) -> None:
-    for name, value in given.items():
-        if not isinstance(value, Tensor):
-            raise InputError(f"{name} must be a tensor, not {type(value).__name__}")
+@eager_form
+def _start_dispatch(
+    x: Tensor,
+    ids: Any,
+    weights: Tensor | None,
+    scales: Tensor | None,
+    handle: Route | None,
+    num_experts: Any,
+    placement: Any,
+    by_expert: bool,
+    group: dist.ProcessGroup | None,
+    alignment: Any,
+) -> TokenWork[Any]:
+    route: Routing | Route
+    if isinstance(handle, Route):
+        runner = find(handle.key).runner
+    else:
+        runner = runner_of(dist.group.WORLD if group is None else group)
+    with runner.refusing():
+        check_tensors(x=x, **given(weights=weights, scales=scales))
+        if scales is not None and scales.requires_grad and torch.is_grad_enabled():
+            raise InputError("no gradient reaches scales: detach them")
+        if handle is None:
+            check_tensors(expert_ids=ids)
+            where = _read_layout(num_experts, placement, by_expert, alignment, runner.group.size)
+            flags = flags_for(x, weights) if torch.is_grad_enabled() else 0
+            route = Routing(ids, *where, flags)
+        else:
+            _check_handle(route := handle, ids, placement, by_expert, alignment)
+        return in_flight.dispatch(runner, route, x, weights, scales)
+
+
+@eager_form
+def _start_combine(
+    results: Tensor, route: Route, weights: Tensor | None, wide: bool
+) -> TokenWork[Tensor]:
+    with find(route.key).runner.refusing():
+        check_tensors(results=results, **given(weights=weights))
+        return in_flight.combine(results, route, weights, bool(wide))
+
+
+def _read_layout(
+    num_experts: Any, placement: Any, by_expert: bool, alignment: Any, size: int
+) -> tuple[int, list[int] | None, bool, int]:
+    table = read_placement(num_experts, placement, size)
+    if (alignment := read_alignment(alignment)) > 1 and not by_expert:
+        raise InputError("expert_alignment pads each expert's rows, so it needs by_expert=True")
+    ranks = None if placement is None else table.ranks[:-1].tolist()
+    return table.count, ranks, bool(by_expert), alignment
+
+
+def _check_handle(route: Any, ids: Any, placement: Any, by_expert: bool, alignment: Any) -> None:
+    if not isinstance(route, Route):
+        raise InputError(f"handle is a {type(route).__name__}, not the route of a dispatch")
+    differs = by_expert > route.handle.by_expert or alignment not in (1, route.handle.alignment)
+    if differs or ids is not None or placement is not None:
+        raise InputError(
+            "a handle fixes expert_ids, placement, by_expert and expert_alignment: give none"
+        )

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import itertools
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 import numpy as np
@@ -25,6 +26,26 @@ class Dispatched:
         self.runner, self.handle, self._number = runner, handle, np.array([next(_numbers)])
         self.__array_interface__ = self._number.__array_interface__
         _dispatched[self._number.item()] = self
+
+
+class Route(NamedTuple):
+    """One dispatch's routing, for its combine and for the backward pass of both."""
+
+    expert_counts: Tensor  # how many tokens chose each of this rank's experts, with any padding
+    key: Tensor
+    # It joins a combine to its dispatch in autograd's graph. Without it, a rank whose experts got
+    # no token would skip a backward step that the others wait for. It has a row for each token.
+    link: Tensor
+
+    @property
+    def handle(self) -> Handle:
+        return find(self.key).handle
+
+
+def count_rows(handle: Handle) -> Tensor:
+    """For each of the rank's experts."""
+    counts = handle.expert_counts
+    return torch.from_numpy(counts + -counts % handle.alignment).clone()
 
 
 def make_key(runner: Runner, handle: Handle) -> Tensor:

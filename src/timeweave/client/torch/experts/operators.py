@@ -1,10 +1,4 @@
-"""The calls as PyTorch operators, which the compiler traces and recomputation can replay.
-
-Results are in PyTorch's own memory, which a schedule may free by resizing.
-
-A backward pass is collective, but each rank builds its own graph. So the ranks agree, going
-forward, on the gradients that any of them needs, and going backward they move exactly those.
-"""
+"""The calls as PyTorch operators, which the compiler traces and recomputation can replay."""
 
 from __future__ import annotations
 
@@ -12,92 +6,20 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-import numpy as np
 import torch
 from torch import Tensor
 from torch._C._distributed_c10d import _resolve_process_group
 from torch.autograd import forward_ad
 
-from timeweave.client.experts.arguments import read_placement
-from timeweave.client.experts.calls import TokenCalls
-from timeweave.client.experts.handle import Handle
-from timeweave.client.group import Group
-from timeweave.client.torch import terms
-from timeweave.client.torch.experts.keys import Dispatched, find, make_key
+from timeweave.client.torch.experts import gradients
+from timeweave.client.torch.experts.gradients import BY_WEIGHTS, BY_X, forward_purpose, new_link
+from timeweave.client.torch.experts.keys import count_rows, find, make_key
 from timeweave.client.torch.experts.ordering import keep_in_order, kept, new_baton
-from timeweave.client.torch.runner import Runner
+from timeweave.client.torch.experts.sending import Routing, combining, dispatching, run, runner_of
 from timeweave.client.torch.tensors import view
-from timeweave.errors import InputError
-
-# A dispatch's flags: which inputs need a gradient, and whether autograd is recording at all.
-BY_X, BY_WEIGHTS, RECORDING = 1, 2, 4
 
 custom_op = partial(torch.library.custom_op, mutates_args=(), tags=torch.Tag.flexible_layout)
 _library = torch.library.Library("timeweave", "FRAGMENT")
-
-
-def runner_of(group: Any) -> Runner:
-    if (runner := getattr(group, "_runner", None)) is None:
-        raise InputError("dispatch needs a process group whose backend is timeweave")
-    return runner
-
-
-def _rows(tensor: Tensor) -> np.ndarray:
-    """A row of complex numbers is twice as many real ones."""
-    array = view(tensor)
-    if tensor.is_complex():
-        return array.reshape(*tensor.shape[:-1], 2 * tensor.shape[-1])
-    return array
-
-
-def _copied(rows: np.ndarray, like: Tensor, chosen: np.ndarray | None = None) -> Tensor:
-    """PyTorch takes neither bfloat16 nor 8-bit floats from numpy."""
-    source = torch.from_numpy(rows.view(f"i{rows.itemsize}"))
-    count = len(source if chosen is None else chosen)
-    widths = [width * rows.itemsize // like.itemsize for width in rows.shape[1:]]
-    result = torch.empty((count, *widths), dtype=like.dtype, device="cpu")
-    if chosen is None:
-        result.view(source.dtype).copy_(source)
-    else:
-        torch.index_select(source, 0, torch.from_numpy(chosen), out=result.view(source.dtype))
-    return result
-
-
-def _send(group: Group, x: Tensor, *options: Any) -> tuple[Any, Any, Any, Handle]:
-    """`Group.dispatch`, with rows that are grouped and copied in one pass."""
-    ids, weights, placement, by_expert, handle, *rest = options
-
-    def take(rows: np.ndarray, chosen: np.ndarray | None) -> Tensor:
-        return _copied(rows, x, chosen)
-
-    given = _rows(x), ids, weights, None, placement, None, by_expert, handle, take, *rest
-    return group._tokens.call(TokenCalls.dispatch, *given)
-
-
-def _sum(group: Group, found: Dispatched, results: Tensor, *options: Any) -> Tensor:
-    """`Group.combine`."""
-    weights, wide, purpose = options
-    if ordered := terms.must_be_ordered([results]):
-        purpose = ", ".join(filter(None, (purpose, terms.DETERMINISTIC)))
-    given = _rows(results), found.handle, None if weights is None else view(weights), wide
-    reproducible = ordered and found.runner.calls.rank_order
-    return _copied(group._tokens.call(TokenCalls.combine, *given, reproducible, purpose), results)
-
-
-def _source_order(runner: Runner) -> Sequence[int]:
-    """Experts sum their gradients over rows, so the rows' order must not depend on the hosts."""
-    calls = runner.calls
-    is_fixed = calls.is_in_order or not torch.are_deterministic_algorithms_enabled()
-    return () if is_fixed else calls.rank_order
-
-
-def _purpose() -> str:
-    """Of a forward call. A rank that alone recomputes one must not pair it with others' next."""
-    return "repeated going backward" if torch._C._current_graph_task_id() >= 0 else ""
-
-
-def _link(x: Tensor) -> Tensor:
-    return x.new_empty((x.shape[0], 0), dtype=torch.float32)
 
 
 @custom_op("timeweave::dispatch")
@@ -110,6 +32,7 @@ def dispatch(
     own_experts: int,
     placement: Sequence[int] | None,
     by_expert: bool,
+    alignment: int,
     flags: int,
     group_name: str,
     after: Tensor | None,
@@ -119,18 +42,10 @@ def dispatch(
     The compiler's caches know only the arguments, so `own_experts` is one, for the results' shapes.
     """
     runner = runner_of(_resolve_process_group(group_name))
-
-    def call(group: Group) -> Any:
-        # The group numbers its ranks host by host, which PyTorch need not.
-        ranks = read_placement(num_experts, placement, group.size).ranks[:-1]
-        places = np.argsort(runner.calls.ranks)[ranks]
-        options = by_expert, None, flags, _purpose(), _source_order(runner)
-        return _send(group, x, view(ids), view(weights), places, *options)
-
-    rows, row_ids, row_weights, handle = runner.call_directly("dispatch", (x, ids, weights), call)
-    counts = torch.from_numpy(handle.expert_counts).clone()
-    sides = torch.from_numpy(row_ids).clone(), _copied(row_weights, weights)
-    return rows, *sides, counts, make_key(runner, handle), _link(x), new_baton()
+    routing = Routing(ids, num_experts, placement, by_expert, alignment, flags)
+    got = run(runner, dispatching(runner, routing, x, weights, purpose=forward_purpose()))
+    route = count_rows(got.handle), make_key(runner, got.handle), new_link(x)
+    return got.rows, got.ids, got.weights, *route, new_baton()
 
 
 @dispatch.register_fake
@@ -141,7 +56,7 @@ def _(x: Tensor, ids: Tensor, weights: Tensor, *options: Any) -> tuple[Tensor, .
     row_ids = ids.new_empty(side, dtype=ids.dtype if ids.is_signed() else torch.int64)
     counts, key = (ids.new_empty(length, dtype=torch.int64) for length in (own_experts, 1))
     rows = x.new_empty((count, x.shape[1]))
-    return rows, row_ids, weights.new_empty(side), counts, key, _link(x), new_baton()
+    return rows, row_ids, weights.new_empty(side), counts, key, new_link(x), new_baton()
 
 
 @custom_op("timeweave::dispatch_backward")
@@ -150,32 +65,18 @@ def _dispatch_backward(
 ) -> tuple[Tensor, Tensor, Tensor]:
     found = find(key)
     if found.handle.flags & BY_X:
-        by_x = _sum_back(found, _summable(rows), "gradient of x").to(rows.dtype)
+        by_x = run(found.runner, gradients.summing_rows(found, rows)).to(rows.dtype)
     else:
         by_x = rows.new_zeros(tokens, rows.shape[1])
     if not found.handle.flags & BY_WEIGHTS:
         return by_x, weights.new_zeros(tokens, top_k), new_baton()
-    rows = _summable(weights)
-    if found.handle.by_expert and (grouping := found.handle.groupings[0]):
-        choices = torch.from_numpy(grouping.choice)[:, None]
-        rows = rows.new_zeros(len(rows), top_k).scatter_(1, choices, rows[:, None])
-    return by_x, _sum_back(found, rows, "gradient of weights").to(weights.dtype), new_baton()
+    by_weights = run(found.runner, gradients.summing_weights(found, weights))
+    return by_x, by_weights.to(weights.dtype), new_baton()
 
 
 @_dispatch_backward.register_fake
 def _(rows: Tensor, weights: Tensor, key: Tensor, tokens: int, top_k: int, after: Any) -> Any:
     return rows.new_empty((tokens, rows.shape[1])), weights.new_empty((tokens, top_k)), new_baton()
-
-
-def _summable(gradient: Tensor) -> Tensor:
-    return gradient.float() if gradient.itemsize == 1 else gradient
-
-
-def _sum_back(found: Dispatched, rows: Tensor, purpose: str) -> Tensor:
-    def call(group: Group) -> Tensor:
-        return _sum(group, found, rows, None, False, purpose)
-
-    return found.runner.call_directly("combine", (rows,), call)
 
 
 @custom_op("timeweave::combine")
@@ -190,18 +91,10 @@ def combine(
 ) -> tuple[Tensor, Tensor, Tensor]:
     """The sums, and a *ticket* for going backward: the call's step, or -1 if no rank `trains`."""
     found = find(key)
-
-    def call(group: Group) -> tuple[Tensor, Tensor]:
-        anyone, asking = np.ones(1, np.uint8), None
-        if found.handle.flags == RECORDING:  # only then does the dispatch leave it open
-            asking = group.start.all_reduce(anyone, np.array([trains], np.uint8), "max")
-        sums = _sum(group, found, results, weights, wide, _purpose())
-        if asking:
-            asking.wait()
-        return sums, torch.tensor([found.handle.receipt.step if anyone[0] else -1], device="cpu")
-
-    datas = (results,) if weights is None else (results, weights)
-    return *found.runner.call_directly("combine", datas, call), new_baton()
+    call = combining(found.runner, found.handle, results, weights, wide, forward_purpose())
+    sums = run(found.runner, call, poll := gradients.poll_for(found, trains))
+    step = -1 if poll and poll.is_denied else found.handle.receipt.step
+    return sums, torch.tensor([step], device="cpu"), new_baton()
 
 
 @combine.register_fake
@@ -219,12 +112,8 @@ def _combine_backward(
 ) -> tuple[Tensor, Tensor]:
     if (step := step_of(ticket)) < 0:
         return gradient.new_zeros(count, gradient.shape[1]), new_baton()
-    found, purpose = find(key), f"gradient of step {step}"
-
-    def call(group: Group) -> Tensor:
-        return _send(group, gradient, None, None, None, False, found.handle, 0, purpose)[0]
-
-    return found.runner.call_directly("dispatch", (gradient,), call), new_baton()
+    found = find(key)
+    return run(found.runner, gradients.spreading(found, gradient, step)).rows, new_baton()
 
 
 @_combine_backward.register_fake
@@ -245,8 +134,8 @@ def _dispatch_gradients(ctx: Any, rows: Any, _ids: Any, weights: Any, *_: Any) -
     rows, weights = (link.detach() if each is None else each for each in (rows, weights))  # ints
     by_x, by_weights = kept(_dispatch_backward(rows, weights, ctx.key, *ctx.shape, None))
     needs_x, _, needs_weights, *others = ctx.needs_input_grad
-    gradients = by_x if needs_x else None, None, by_weights if needs_weights else None
-    return *gradients, *[None] * len(others)
+    needed = by_x if needs_x else None, None, by_weights if needs_weights else None
+    return *needed, *[None] * len(others)
 
 
 def _keep_combine(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...]) -> None:
@@ -257,21 +146,13 @@ def _keep_combine(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...])
 
 def _combine_gradients(ctx: Any, gradient: Tensor, *_: Any) -> Any:
     _, results, weights = ctx.saved_tensors
-    (rows,), by_weight = (
-        kept(_combine_backward(gradient, ctx.key, ctx.ticket, ctx.count, None)),
-        None,
-    )
-    if weights is not None:
-        wide = rows.to(torch.promote_types(rows.dtype, torch.float32))
-        if results is not None:
-            by_weight = (wide * results.conj()).sum(dim=1).real.to(weights.dtype)
-        rows = (wide * weights[:, None]).to(rows.dtype)
-    return rows, by_weight, None, _link(gradient), None, None, None
+    (rows,) = kept(_combine_backward(gradient, ctx.key, ctx.ticket, ctx.count, None))
+    return *gradients.unweighted(rows, results, weights), None, new_link(gradient), None, None, None
 
 
 def _add_flags(given: list[Any]) -> None:
     x, _, weights, *_ = given
-    given[-3] |= RECORDING | BY_X * x.requires_grad | BY_WEIGHTS * weights.requires_grad
+    given[-3] |= gradients.flags_for(x, weights)
 
 
 def _add_training(given: list[Any]) -> None:
