@@ -1,0 +1,1 @@
+"""The parts of `timeweave.deep_ep`."""
