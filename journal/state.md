@@ -3,7 +3,7 @@
 ## The problem
 
 Up to 0.4.0 a program shared its own state with the ranks that `reform(admit=True)` let in, and the client guessed from its calls when it had
-finished. It also guessed which call a program meant by `counted`, by five rules of precedence. Ten entries in [bugs/](bugs) are
+finished. It also guessed which call a program meant by `counted`, by five rules of precedence. Over ten entries in [bugs/](bugs) are
 such guesses gone wrong, and each fix added a case. Three wrong answers stayed open, since the client cannot see what a program applies:
 
 - A program read `counted`, shared its state, and only then applied the call.
@@ -45,8 +45,6 @@ Once the controllers recorded the end, which a late rank needs anyway, that case
 controllers on a thread of its own, and a commit carries the answer. A launch that lacks a rank does not reform until one waits.
 Rank 0 could instead have aborted the group, which needs no news at all. That throws away a step's computation, however long, and shows the program an error without a fault.
 
-COST
-
 ## `counted`
 
 The plainest rule, that all failed calls which the program has seen must agree, was not built. A program that waits for the rest of its calls after the first has
@@ -61,5 +59,3 @@ Four tests that expected `False` now expect the exception.
 - The first question to the controllers named protocol 1, a field's default, so no replacement was ever offered. The random stories hung on it at once.
 - numpy will lock an array over a tensor's memory, but never unlock it. For those, `compute` is shown a read-only view, and the program's own reference stays writable.
   The digests still catch a write through it, if it makes the ranks differ.
-
-STORIES

@@ -16,6 +16,7 @@ import os
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import closing
 from functools import cache, partial
 from math import inf
 from typing import Any, Generic, TypeVar
@@ -175,27 +176,21 @@ class _Loop(Generic[Update]):
 
     def _run_generation(self, steps: float) -> bool:
         """Returns whether the job has ended. If not, a rank waits to be admitted."""
-        group, state, lookout = self._group, self._state, Lookout()
+        group, state = self._group, self._state
         recover(group, state, self._restore)
         if state.step > steps:
             raise StateError(f"the state is at step {state.step}, but this rank stops at {steps}")
-        news = [np.zeros(1, np.uint8) for _ in group.ranks]
-        try:
-            if group.rank == 0 and group.size < group._identity.size:
-                lookout.start(group._channel.seat.somebody_waits)
+        with closing(Lookout(group)) as lookout:
             while state.step < steps:
-                if news[0][0]:
+                if lookout.somebody_waits:
                     return False
-                self._step(news, lookout)
-        finally:
-            lookout.close()
+                self._step(lookout)
         compare(group, state)
         if group.hosts.index(group._identity.host) == group.rank:
             group._channel.seat.announce_end(group.generation, ANNOUNCE_S)
         return True
 
-    def _step(self, news: list[np.ndarray], lookout: Lookout) -> None:
-        """The commit tells every rank, in `news`, whether rank 0 has seen somebody wait."""
+    def _step(self, lookout: Lookout) -> None:
         group, state = self._group, self._state
         state.lock()
         try:
@@ -203,12 +198,7 @@ class _Loop(Generic[Update]):
             group._finish_calls()
         finally:
             state.unlock()
-        news[0][0] = lookout.has_seen
-        group.awaited.label = "the commit of a step of run()"  # so that it pairs with no other call
-        try:
-            commit = group.awaited.broadcast(news)
-        finally:
-            group.awaited.label = ""
+        commit = lookout.start_commit()
         self._uncommitted = commit.step, update
         commit.wait()
         self._advance(update)
