@@ -6,7 +6,7 @@ import random
 import msgspec
 import pytest
 
-from timeweave.control.groups.blame import cut_off
+from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.generations import (
     GRACE_S,
     Record,
@@ -194,7 +194,9 @@ def test_the_first_reform_leaves_out_the_far_side_of_a_split(blames, kept):
         for host, blamed in enumerate(blames)
     ]
     assert hosts_of(formed(launched(hosts), arrivals)) == kept
-    assert cut_off(arrivals) == {f"h{host}" for host in range(hosts) if host not in kept}
+    assert Blame(launched(hosts).membership, arrivals).beyond == {
+        f"h{host}" for host in range(hosts) if host not in kept
+    }
 
 
 def test_a_blamed_host_that_has_not_heard_the_verdict_is_left_out():

@@ -55,7 +55,7 @@ class Anchor(NamedTuple):
     round: int = 0  # each asks for a new try
 
 
-class Progress(msgspec.Struct, frozen=True):
+class Progress(msgspec.Struct, frozen=True, gc=False):
     """What one process knows of its generation's last steps."""
 
     committed: int = -1  # the last step that it saw commit
@@ -81,7 +81,7 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
     message: Message | None = None  # that is in doubt, if the subgroup is its route
 
 
-class Join(msgspec.Struct, frozen=True, omit_defaults=True):
+class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     job: str
     group: str
     ticket: str  # random; the same in every repeat of one attempt to join
@@ -157,7 +157,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     ended: int | None = None  # the generation in which the caller's launch finished
 
 
-class Seated(msgspec.Struct, frozen=True, array_like=True):
+class Seated(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A process that is alive, and holds a place in a group."""
 
     group: str
@@ -185,7 +185,7 @@ class Presence(msgspec.Struct, frozen=True):
     finished: list[tuple[str, int]] = []  # the ranks that will make no more routes of each family
 
 
-class Holding(msgspec.Struct, frozen=True, array_like=True):
+class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A process's place in a group, as its agent's heartbeats list it."""
 
     group: str

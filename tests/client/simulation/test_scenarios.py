@@ -437,7 +437,7 @@ BUGS = {
     a_frozen_ranks_agent_restarts_too: planting(presence.Heir, "silent_s", lambda _: 0.0),
     a_second_fault_strikes_while_a_newcomer_gets_the_state: _replacements_have_the_state,
     a_host_reboots_twice_before_it_is_admitted: together(
-        planting(rendezvous._Meeting, "_forget_rivals", nothing),
+        planting(rendezvous.Meeting, "_forget_rivals", nothing),
         planting(attendance, "PAUSE_S", 0),
         planting(Sightings, "heard_s", lambda *_: inf),
         planting(attendance.Attendance, "_holders", lambda *_: ()),

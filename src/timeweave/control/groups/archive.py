@@ -9,6 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
+from cachetools import LRUCache
 from xxhash import xxh3_64_intdigest
 
 from timeweave.control.groups.generations import Record
@@ -29,6 +30,7 @@ TRACES_PREFIX = "launches/"
 KEPT_RECORDS = 4096
 FORGET_EVERY = 256  # new groups, starting with the first of a term
 KEPT_BATCHES = 4096  # of traces, so up to a million launches
+MAX_DECODED = 64
 FORGOTTEN = "forgotten"  # in place of a launch's id, so that none of its processes is a member
 
 Traces = dict[int, tuple[int, int]]  # by the hash of a name: its last generation and step
@@ -50,6 +52,8 @@ class Archive:
         self._store, self._running, self._fence = store, running, dict(fence)
         self._batches: dict[str, Traces] | None = None  # oldest first, once they have been read
         self._created = 0
+        # A reform reads its record again and again, and a large one is slow to decode.
+        self._decoded: LRUCache[str, tuple[bytes, Record]] = LRUCache(MAX_DECODED)
         self._epoch: str | None = None
 
     async def epoch(self) -> str:
@@ -66,7 +70,10 @@ class Archive:
     async def read(self, group: str) -> tuple[Record | None, int]:
         """Its record, or what is left of it, with the revision."""
         if entry := await self._store.get(PREFIX + group):
-            return _decode(entry), entry.revision
+            known = self._decoded.get(group)
+            if not known or known[0] != entry.value:
+                known = self._decoded[group] = entry.value, _decode(entry)
+            return known[1], entry.revision
         key = xxh3_64_intdigest(group.encode())
         for traces in reversed((await self._read()).values()):
             if last := traces.get(key):

@@ -11,7 +11,7 @@ from math import inf
 
 from cachetools import TTLCache
 
-from timeweave.control.groups.blame import cut_off, turn_round
+from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.generations import Record
 from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, Sightings
@@ -43,13 +43,13 @@ class Attendance:
     def note_forming(self, group: str) -> None:
         self._formed_s[group] = time.monotonic()
 
-    def contradicts(self, record: Record, joins: Sequence[Join]) -> bool:
+    def contradicts(self, record: Record, came: set[int]) -> bool:
         """Whether some ranks are in a generation that the record lacks, as after a restore.
 
-        A reform would then form a second one with that number, or merge the two.
+        A reform would then form a second one with that number, or merge the two. `came` are the
+        ranks that ask as its members.
         """
         old = record.membership
-        came = {rank for join in joins if record.has_member(join) for rank in join.ranks}
         if not (came and old.members):
             return False
         return bool(came.difference(*(member.ranks for member in old.members))) or any(
@@ -62,6 +62,7 @@ class Attendance:
     def awaited(
         self,
         record: Record,
+        came: set[int],
         joins: Sequence[Join],
         signs: Sequence[Join],
         failed: Sequence[Join],
@@ -79,23 +80,26 @@ class Attendance:
         `back` are hosts that were blamed, and can. The last member came `quiet_s` ago.
         """
         old = record.membership
-        failed = turn_round(old, failed)
-        beyond = cut_off(failed).difference(back)
-        blamed = beyond.union(*(join.unreachable for join in failed)).difference(back)
+        absent = [member for member in old.members if not came.issuperset(member.ranks)]
+        if not absent:
+            return set()
+        blame = Blame(old, failed)
+        beyond = blame.beyond.difference(back)
+        blamed = beyond.union(blame.by_anyone).difference(back)
         heeded = (j for j in signs if j.host not in (blamed if j.stranded else beyond))
         alive = {rank for join in heeded for rank in join.ranks}
         # One that is busy may have yet to hear that it is in this generation.
         oldest = max(old.generation - 1 - record.resumed, 0)
-        here = {(join.host, join.ranks) for join in joins if join.generation >= 0}
+        lost = [rank for member in absent for rank in member.ranks if rank not in came]
+        here = {(j.host, j.ranks) for j in joins if j.generation >= 0 and j.ranks[0] not in came}
         rootless = is_rootless(record, failed)
         troubled: set[int] = set()
-        for _, host, seat in self._sightings.awaiting_reform(old.group, SIGN_LIFE_S):
+        for host, seat in self._sightings.awaiting_reform(old.group, lost, SIGN_LIFE_S):
             if seat.generation < oldest or host in beyond or (host, seat.ranks) in here:
                 continue
             if seat.ended or (rootless and host not in blamed and self._may_yet_hear(seat)):
                 alive.update(seat.ranks)
             troubled.update(seat.ranks)
-        came = {rank for join in joins if record.has_member(join) for rank in join.ranks}
         near = came.difference(*(join.ranks for join in joins if join.host in far))
         is_small = 2 * len(came) <= old.size or 2 * len(near) < old.size
         dead = self._deaths.agents(self._sightings.host_silent_s)
@@ -106,8 +110,8 @@ class Attendance:
         formed_s = (self._formed_s.get(name, -inf) for name in (old.group, launch_name(old.group)))
         since_s = max(self._term_s, max(formed_s) + ATTACHING_S)
         may_be_unheard = time.monotonic() < since_s + PAUSE_S
-        for member in old.members:
-            if member.host in beyond or came.issuperset(member.ranks):
+        for member in absent:
+            if member.host in beyond:
                 continue
             if is_small:
                 alive.update(self._holders(record, member))
@@ -123,6 +127,15 @@ class Attendance:
             if is_new:
                 alive.update(self._yet_to_make(old.group, member))
         return alive
+
+    def are_dead(self, record: Record, came: set[int], exited: Collection[int]) -> bool:
+        """Whether the ranks that have not come are all known never to."""
+        return all(
+            self._deaths.is_host_dead(member.host, member.incarnation)
+            or all(rank in came or rank in exited for rank in member.ranks)
+            for member in record.membership.members
+            if not came.issuperset(member.ranks)
+        )
 
     def _may_yet_hear(self, seat: Seated) -> bool:
         """Its time runs from when a reform first found its call held up."""
@@ -148,7 +161,8 @@ class Attendance:
         in_launch = (each for each in holdings(host, launch_name(group)) or () if each.alive)
         made = {rank for each in holdings(host, group) or () for rank in each.ranks}
         alive = {rank for each in in_launch for rank in each.ranks}.intersection(member.ranks)
-        return alive.difference(made, self._sightings.seen_in(group))
+        seen = self._sightings.seen_in(group)
+        return {rank for rank in alive - made if rank not in seen}
 
     def still_running(
         self, record: Record, joins: Sequence[Join], signs: Sequence[Join]

@@ -10,63 +10,73 @@
 
 from __future__ import annotations
 
-from collections import Counter
-from collections.abc import Collection, Sequence
-
-from msgspec.structs import replace
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
 
 from timeweave.model.membership import QUORUM, Membership
 from timeweave.remote.rendezvous import Join
 
 
-def cut_off(joins: Sequence[Join]) -> set[str]:
-    """The hosts beyond a split in the data links (rule 1).
-
-    A blamed host that has woken or been reconnected hears the verdict and repeats it, so it is on
-    the side that blames it, and stays.
-    """
-    sides: dict[frozenset[str], list[Join]] = {}
-    for join in sorted(joins, key=lambda join: min(join.ranks)):
-        if join.unreachable:
-            sides.setdefault(frozenset(join.unreachable), []).append(join)
-    if len(sides) < 2:
-        return set()
-    blamed = max(sides, key=lambda blamed: sum(len(join.ranks) for join in sides[blamed]))
-    staying = {join.host for join in sides.pop(blamed)}
-    return {
-        join.host
-        for their_blame, side in sides.items()
-        if their_blame & staying and any(join.host in blamed for join in side)
-        for join in side
-    } - staying
+@dataclass
+class _Side:
+    ranks: Counter[str] = field(default_factory=Counter)  # how many have come, by host
+    first_rank: int = 1 << 62
 
 
-def turn_round(membership: Membership, joins: Sequence[Join]) -> list[Join]:
-    """The same requests, with the blame of rule 3 where it belongs."""
-    instead = {}
-    for blamed in {join.unreachable for join in joins if join.host in join.unreachable}:
-        hosts = set(blamed)
-        spared = [member for member in membership.members if member.host not in hosts]
-        if membership.share(len(spared), sum(len(member.ranks) for member in spared)) < QUORUM:
-            instead[blamed] = tuple(member.host for member in spared)
-    return [
-        replace(join, unreachable=instead[join.unreachable])
-        if join.unreachable in instead
-        else join
-        for join in joins
-    ]
+class Blame:
+    """What some requests say. Thousands repeat one verdict, which is then weighed only once."""
+
+    def __init__(self, membership: Membership, joins: Iterable[Join]) -> None:
+        by_verdict: dict[tuple[str, ...], list[Join]] = defaultdict(list)
+        for join in joins:
+            by_verdict[join.unreachable].append(join)
+        self._sides: dict[frozenset[str], _Side] = defaultdict(_Side)  # by whom they blame
+        for verdict, its in by_verdict.items():
+            side = self._sides[_turned_round(membership, frozenset(verdict), its)]
+            for join in its:
+                side.ranks[join.host] = side.ranks.get(join.host, 0) + len(join.ranks)
+            side.first_rank = min(side.first_rank, *(min(join.ranks) for join in its))
+        self.by_anyone: frozenset[str] = frozenset().union(*self._sides)
+        self.beyond = self._cut_off()
+
+    def _cut_off(self) -> set[str]:
+        """The hosts beyond a split in the data links (rule 1).
+
+        A blamed host that has woken or been reconnected hears the verdict and repeats it, so it is
+        on the side that blames it, and stays.
+        """
+        sides = {blamed: side for blamed, side in self._sides.items() if blamed}
+        if len(sides) < 2:
+            return set()
+        blamed = max(sides, key=lambda it: (sides[it].ranks.total(), -sides[it].first_rank))
+        staying = set(sides.pop(blamed).ranks)
+        return {
+            host
+            for their_blame, side in sides.items()
+            if not (staying.isdisjoint(their_blame) or blamed.isdisjoint(side.ranks))
+            for host in side.ranks
+        } - staying
+
+    def judge(self, suspected_before: Collection[str]) -> tuple[set[str], frozenset[str]]:
+        """The hosts to leave out, and those that most ranks blame."""
+        votes: Counter[str] = Counter()
+        voters, came, reached = 0, set[str](), set[str]()
+        for blamed, side in self._sides.items():
+            hosts = side.ranks.keys() - self.beyond
+            weight = sum(map(side.ranks.__getitem__, hosts))
+            votes.update(dict.fromkeys(blamed, weight))
+            voters += weight
+            came |= hosts
+            reached |= hosts & blamed
+        suspects = frozenset(host for host, count in votes.items() if 2 * count > voters)
+        return self.beyond | (suspects & (came - reached).union(suspected_before)), suspects
 
 
-def judge(
-    membership: Membership, members: Sequence[Join], suspected_before: Collection[str]
-) -> tuple[set[str], frozenset[str]]:
-    """The hosts to leave out, and those that most ranks blame."""
-    members = turn_round(membership, members)
-    beyond = cut_off(members)
-    members = [join for join in members if join.host not in beyond]
-    blame = Counter(host for join in members for host in set(join.unreachable) for _ in join.ranks)
-    voters = sum(len(join.ranks) for join in members)
-    suspects = frozenset(host for host, votes in blame.items() if 2 * votes > voters)
-    reached = {join.host for join in members if join.host in join.unreachable}
-    unreached = {join.host for join in members} - reached
-    return beyond | (suspects & unreached.union(suspected_before)), suspects
+def _turned_round(group: Membership, blamed: frozenset[str], joins: list[Join]) -> frozenset[str]:
+    """Rule 3. A verdict of under half of the hosts is not one."""
+    if 2 * len(blamed) <= len(group.members) or blamed.isdisjoint(join.host for join in joins):
+        return blamed
+    spared = [member for member in group.members if member.host not in blamed]
+    is_few = group.share(len(spared), sum(len(member.ranks) for member in spared)) < QUORUM
+    return frozenset(member.host for member in spared) if is_few else blamed

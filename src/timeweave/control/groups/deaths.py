@@ -33,34 +33,36 @@ def _table() -> TTLCache:
 
 class Deaths:
     def __init__(self) -> None:
-        self._heard: TTLCache[int, tuple[float, object]] = _table()  # when, on which connection
+        self._heard: dict[int, tuple[float, object]] = {}  # when, on which open connection
         self._closed: TTLCache[int, tuple[float, str]] = _table()  # when, and its host
         self._stopped: TTLCache[str, frozenset[int]] = _table()  # each host's, in order
         self._away: TTLCache[str, float] = _table()  # until when each host's restart may last
         self._exits: TTLCache[str, dict[int, tuple[int, str]]]  # by launch: generation and host
         self._exits = _table()
         self._ended_s: LRUCache[int, float] = LRUCache(MAX_ENTRIES)  # of agents, in order or not
-        self._lines: TTLCache[tuple[str, int], tuple[float, asyncio.Future]]  # by launch and rank
-        self._lines = _table()
+        self._lines: dict[tuple[str, int], tuple[float, asyncio.Future]] = {}  # by launch and rank
         self._hung_up: TTLCache[str, dict[tuple[int, ...], tuple[float, int, str]]]  # by launch
         self._hung_up = _table()  # and ranks: when, in which generation and on which host
+        self._hung_up_s = -inf  # the latest of those, since most looks can then be spared
         self._finished: LRUCache[tuple[str, int], None] = LRUCache(MAX_ENTRIES)  # family and rank
-        self._latest: TTLCache[str, tuple[int, float]] = _table()  # each host's, and since when
+        self._latest: dict[str, tuple[int, float]] = {}  # each host's, and since when
         self._orderly: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # agents that stopped so
 
     def hear_agent(self, host: str, incarnation: int, connection: object, stopping: bool) -> bool:
         """Returns whether `connection` is new, and so has yet to be watched."""
-        stopped, now_s = self._stopped.get(host, frozenset()), time.monotonic()
+        now_s, known = time.monotonic(), self._latest.get(host)
+        _, before = self._heard.get(incarnation, (0, None))
+        self._heard[incarnation] = now_s, connection
+        if connection is before and known and known[0] == incarnation and not stopping:
+            return False
+        stopped = self._stopped.get(host, frozenset())
         if stopping:
             self._stopped[host] = stopped | {incarnation}
             self._orderly[incarnation] = None
         if incarnation not in stopped and (stopping or host in self._away):
             back_s = min(self._away.get(host, inf), now_s + GRACE_S)  # the next one has spoken
             self._away[host] = now_s + RESTART_S if stopping else back_s
-        known = self._latest.get(host)
         self._latest[host] = known if known and known[0] == incarnation else (incarnation, now_s)
-        _, before = self._heard.get(incarnation, (0, None))
-        self._heard[incarnation] = time.monotonic(), connection
         self._closed.pop(incarnation, None)
         self._ended_s.pop(incarnation, None)
         return connection is not before
@@ -68,13 +70,21 @@ class Deaths:
     def note_closed(self, host: str, incarnation: int, connection: object) -> None:
         now_s, (heard_s, latest) = time.monotonic(), self._heard.get(incarnation, (-inf, None))
         in_order = incarnation in self._stopped.get(host, ())
-        if connection is latest and now_s < heard_s + PROMPT_S:
+        if connection is not latest:
+            return
+        del self._heard[incarnation]
+        if now_s < heard_s + PROMPT_S:
             self._ended_s[incarnation] = now_s
             if not in_order:
                 self._closed[incarnation] = now_s, host
 
     def has_ended(self, incarnation: int, for_s: float = GRACE_S) -> bool:
         return time.monotonic() > self._ended_s.get(incarnation, inf) + for_s
+
+    def is_host_dead(self, host: str, incarnation: int) -> bool:
+        """Its agent has crashed, and has had no successor in the time that one takes to speak."""
+        is_last = self._latest.get(host, (None,))[0] == incarnation
+        return is_last and incarnation not in self._orderly and self.has_ended(incarnation)
 
     def has_stopped_in_order(self, incarnation: int) -> bool:
         return incarnation in self._orderly
@@ -83,27 +93,31 @@ class Deaths:
         """A rank with no agent asks for time again and again, on connections to its launch."""
         if not join.launch_size:
             return
-        seat, key = Seated(join.group, join.generation, join.ranks), (join.group, join.ranks[0])
-        self.hear_of(seat)
+        self.hear_of([join])
+        key = join.group, join.ranks[0]
         _, before = self._lines.pop(key, (0.0, None))
         if not (line and join.resuming and not join.ready):
             return
 
         def closed(_: object) -> None:
-            heard = self._lines.get(key)
-            if heard and heard[1] is line and time.monotonic() < heard[0] + SILENCE_S:
-                hung_up = self._hung_up[seat.group] = self._hung_up.get(seat.group, {})
-                hung_up[seat.ranks] = time.monotonic(), seat.generation, join.host
+            now_s, (heard_s, latest) = time.monotonic(), self._lines.get(key, (0.0, None))
+            if latest is not line:
+                return
+            del self._lines[key]
+            if now_s < heard_s + SILENCE_S:
+                hung_up = self._hung_up[join.group] = self._hung_up.get(join.group, {})
+                hung_up[join.ranks], self._hung_up_s = (now_s, join.generation, join.host), now_s
 
         self._lines[key] = time.monotonic(), line
         if line is not before:
             line.add_done_callback(closed)
 
-    def hear_of(self, seat: Seated) -> None:
-        """It is alive, so the end of its connection had another cause."""
-        hung_up = self._hung_up.get(seat.group, {})
-        if seat.ranks in hung_up and hung_up[seat.ranks][1] <= seat.generation:
-            del hung_up[seat.ranks]
+    def hear_of(self, places: Iterable[Seated | Join]) -> None:
+        """They are alive, so the end of their connections had another cause."""
+        for each in places if time.monotonic() < self._hung_up_s + MEMORY_S else ():
+            hung_up = self._hung_up.get(each.group, {})
+            if each.ranks in hung_up and hung_up[each.ranks][1] <= each.generation:
+                del hung_up[each.ranks]
 
     def agents(self, silent_s: Callable[[str], float]) -> tuple[int, ...]:
         """Their incarnations, with those that they had just replaced. `silent_s` is of a host."""

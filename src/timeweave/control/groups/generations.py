@@ -9,8 +9,9 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
    them ask to `admit`, as `run` does.
 3. A reform is decided at once when every member's rank has come.
 4. Otherwise it needs half of the members' ranks or hosts, and GRACE_S with no new arrival
-   (twice that without a strict majority). It also waits, up to the arrival timeout, for
-   ranks that are known to be alive. No outsider in their place shortens either wait.
+   (twice that without a strict majority). A majority needs no grace for ranks that are known to
+   be dead. It also waits, up to the arrival timeout, for ranks that are known to be alive. No
+   outsider in their place shortens either wait.
 5. Hosts are left out if they cannot reach the others now (see `muster`), or else for the ranks'
    blame (see `blame`). But half must remain, or `min_size`.
 6. An outsider must have been in the launch, or show its id. If such outsiders stand for every rank,
@@ -32,7 +33,7 @@ from typing import Literal
 
 import msgspec
 
-from timeweave.control.groups.blame import judge
+from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.muster import Contacts
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.membership import QUORUM, Departure, Member, Membership
@@ -99,8 +100,11 @@ class Record(msgspec.Struct, frozen=True):
 
     def has_member(self, join: Join) -> bool:
         """It may have given up on a resumption just as that was decided."""
-        behind = self.membership.generation - join.generation
-        return 0 <= behind <= self.resumed and not self.has_outlived(join)
+        its = self.membership
+        return 0 <= its.generation - join.generation <= self.resumed and join.launch in (
+            its.launch,
+            "",
+        )
 
 
 @dataclass(frozen=True)
@@ -144,15 +148,19 @@ def decide(
     came and stopped waiting. `contacts` is None while hosts are testing their data links.
     """
     if record:
-        arrivals = [j for j in arrivals if not record.has_outlived(j) and record.end_of(j) is None]
+        arrivals = [j for j in arrivals if not record.has_outlived(j)]
+    if record and record.ended is not None:
+        arrivals = [j for j in arrivals if not record.is_own(j)]
     incarnations = {join.host: join.incarnation for join in arrivals}
-    arrivals = [join for join in arrivals if join.incarnation == incarnations[join.host]]
-    members = _latest(join for join in arrivals if record and record.has_member(join))
-    outsiders = [
-        join
-        for join in arrivals
-        if not (record and record.has_member(join)) and (join.generation < 0 or join.admit)
-    ]
+    members, outsiders = [], []
+    for join in arrivals:
+        if join.incarnation != incarnations[join.host]:
+            continue
+        if record and record.has_member(join):
+            members.append(join)
+        elif join.generation < 0 or join.admit:
+            outsiders.append(join)
+    members = _latest(members)
     if record is None or not members:
         return _launch(record, outsiders, bool(alive), may_be_running, gave_up)
     if all(join.resuming for join in members):
@@ -197,7 +205,7 @@ def _mixed_protocols(joins: Sequence[Join]) -> Wait | None:
 
 def _admissible(record: Record, members: Sequence[Join], outsiders: Sequence[Join]) -> list[Join]:
     """Rules 2 and 6. A replacement is not needed for a rank that has come back."""
-    if not all(join.admit for join in members):
+    if not (outsiders and all(join.admit for join in members)):
         return []
     present, protocol = ranks_of(members), members[0].protocol
     fit = (join for join in outsiders if record.may_admit(join) and join.protocol == protocol)
@@ -314,7 +322,7 @@ def _reform(
         )
     if contacts is None:
         return Wait("its hosts are testing whether they reach each other")
-    blamed, suspects = judge(old, members, record.suspects)
+    blamed, suspects = Blame(old, members).judge(record.suspects)
     left_out = (blamed - contacts.reached) | contacts.beyond | (suspects & record.suspects)
     staying = [join for join in members if join.host not in left_out]
     kept = staying + [join for join in outsiders if join.host not in left_out]
@@ -351,6 +359,7 @@ def _next(
         return Record(membership, tickets, launch_size=first.launch_size)
     stayed = ranks_of(join for join in arrivals if record.has_member(join))
     counted, owed = settle_messages(record.owed, arrivals, stayed)
+    present = ranks_of(arrivals)
     unheard, new = _unheard(record, arrivals), ranks_of(j for j in arrivals if j.generation < 0)
     asked, oldest = set(chain(*unheard.values())), generation - REMEMBERED_GENERATIONS
     ends = {old: last for old, last in record.settled.items() if old >= oldest or old in asked}
@@ -365,7 +374,7 @@ def _next(
         counted=counted,
         owed=owed,
         unheard=unheard,
-        entered=record.entered | dict.fromkeys(ranks_of(arrivals) - stayed, generation),
+        entered=record.entered | dict.fromkeys(present - stayed, generation),
         replaced=record.replaced | dict.fromkeys(new, generation - record.resumptions),
         launch_size=first.launch_size,
         launch_id=record.launch_id,

@@ -18,6 +18,8 @@ from collections.abc import Collection, Sequence
 from math import inf
 from typing import NamedTuple
 
+import msgspec
+
 from timeweave.remote.rendezvous import POLL_S, Anchor, Join, Presence
 
 MAX_ANCHORS = 3
@@ -36,7 +38,9 @@ class Contacts(NamedTuple):
     beyond: frozenset[str] = frozenset()
 
 
-class Asking(NamedTuple):
+class Asking(msgspec.Struct, gc=False):
+    """A request, with when it first came and when it was last repeated."""
+
     join: Join
     first_s: float
     last_s: float
@@ -69,8 +73,9 @@ class Muster:
         return self.anchor
 
     def has_question_for(self, join: Join) -> bool:
-        is_open = self._answer_of(join) is None or join.anchor != self.anchor
-        return bool(self.anchor) and _can_answer(join) and is_open
+        if not (self.anchor and _can_answer(join)):
+            return False
+        return join.reaches_anchor is None or join.anchor != self.anchor
 
     def contacts(
         self, members: Sequence[Join], came: Sequence[Asking], blamed: Collection[str], now_s: float
@@ -82,19 +87,19 @@ class Muster:
             return Contacts()
         if not self._choose_anchor(members, came, blamed, now_s):
             return Contacts()
-        answers = [(each, self._answer_of(each.join)) for each in came]
-        reached = frozenset(each.join.host for each, answer in answers if answer)
+        answers = {(each.join.host, self._answer_of(each.join)) for each in came}
+        reached = frozenset(host for host, answer in answers if answer)
         assert self.anchor
         if reached - self._reached and now_s > self._since_s + PROMPT_S:
             self._doubts += bool(self._failed)
             self._failed.clear()
         self._reached = reached
-        failing = {each.join.host for each, answer in answers if answer is False} - reached
+        failing = {host for host, answer in answers if answer is False} - reached
         beyond = frozenset(self._failed | failing) - reached
         is_waiting = any(
-            each.join.host not in reached and each.join.host not in beyond
+            self._is_due(each, now_s)
             for each in came
-            if self._is_due(each, now_s)
+            if each.join.host not in reached and each.join.host not in beyond
         )
         if failing - self._failed:
             if self._doubts >= MAX_DOUBTS:
@@ -146,8 +151,8 @@ class Muster:
             self._ask(Anchor(first.host, first.incarnation, named), now_s)
             self._failed.clear()
         if self.anchor:  # An agent can answer another only if it has its address.
-            agents = ((each.join.host, each.join.incarnation) for each in came)
-            fresh = {each for each in agents if each[1] not in self._known}.union(self.anchor.fresh)
+            joins = (each.join for each in came if each.join.incarnation not in self._known)
+            fresh = {(join.host, join.incarnation) for join in joins}.union(self.anchor.fresh)
             self.anchor = self.anchor._replace(fresh=tuple(sorted(fresh)[:MAX_NAMED_HOSTS]))
         return bool(fit)
 
@@ -157,8 +162,9 @@ class Muster:
 
     def _answer_of(self, join: Join) -> bool | None:
         asked, own = self.anchor, join.anchor
-        is_asked = asked and own and (own[:2], own.round) == (asked[:2], asked.round)
-        return join.reaches_anchor if is_asked else None
+        if not (asked and own and own.round == asked.round):
+            return None
+        return join.reaches_anchor if own[:2] == asked[:2] else None
 
 
 def _ranks_on(hosts: Collection[str], members: Sequence[Join]) -> int:

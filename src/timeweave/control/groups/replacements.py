@@ -18,13 +18,14 @@ class Replacements:
 
     def offer(self, record: Record, joins: Iterable[Join], now_s: float) -> None:
         """Those of these that ask for places which are free."""
-        taken = ranks_of(record.membership.members)
-        self.offered = [
+        fit = [
             join
             for join in joins
-            if record.may_admit(join) and taken.isdisjoint(join.ranks)
+            if record.may_admit(join)
             if join.process not in self._rests or now_s > self._rests[join.process][0]
         ]
+        taken = ranks_of(record.membership.members) if fit else set()
+        self.offered = [join for join in fit if taken.isdisjoint(join.ranks)]
 
     def ranks_for(self, member: Join) -> tuple[int, ...]:
         return tuple(sorted(ranks_of(j for j in self.offered if j.protocol == member.protocol)))
