@@ -66,3 +66,19 @@ def test_a_process_that_stays_frozen_is_left_out(admit):
 @either_way
 def test_nobody_waits_for_one_that_has_exited(admit):
     assert members_after(lambda _, program: program.die(), admit, within_s=4) == (0, 1, 2)
+
+
+@pytest.mark.parametrize("whole_host", [False, True], ids=["process", "host"])
+def test_no_grace_is_waited_for_the_dead(whole_host):
+    """An agent's successor has 2.5 s from the death, which is 2 s before this reform."""
+
+    def work(group):
+        stage.sleep(9)
+        return group.reform().members
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4))
+        stage.kernel.run(7)
+        stage.kill(3, programs[3]) if whole_host else programs[3].die()
+        stage.kernel.run(2)
+        assert stage.results(programs[:3], within_s=1.5) == [(0, 1, 2)] * 3
