@@ -209,3 +209,29 @@ def test_a_reform_waits_for_a_rank_whose_agent_is_away_and_a_resumption_goes_on(
 
     for resuming in (False, True):
         assert all(answer.membership.size == 3 for answer in asyncio.run(scenario(resuming)))
+
+
+@pytest.mark.parametrize("first_dies", [False, True])
+def test_few_ranks_of_a_wide_subgroup_list_its_members(first_dies):
+    hosts, lists = range(64), []
+    shape = {
+        "first_members": tuple((8 * host,) for host in hosts),
+        "first_hosts": tuple(f"h{host}" for host in hosts),
+    }
+
+    async def resume(rendezvous, join, answer):
+        while not answer.membership:
+            lists.append(bool((sent := join.following(answer)).first_members))
+            (answer,) = await ask(rendezvous, [sent])
+        return answer
+
+    async def scenario():
+        rendezvous = Rendezvous(SqliteStore(":memory:"))
+        joins = [request(8 * host, 0, 0, resuming=True, **shape) for host in hosts]
+        if first_dies:  # just as it is asked, and its successor comes
+            lost = msgspec.structs.replace(joins[0].following(Answer()), ticket="lost")
+            assert (await ask(rendezvous, [lost]))[0].needs_members
+        return await asyncio.gather(*(resume(rendezvous, join, Answer()) for join in joins))
+
+    assert {answer.membership.size for answer in asyncio.run(scenario())} == {64}
+    assert 0 < sum(lists) < 8

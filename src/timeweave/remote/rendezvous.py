@@ -22,6 +22,7 @@ PAUSE_S = 20.0  # between two signs of life, if a pause of 15 s falls there
 MAX_FAILURE_LENGTH = 500
 QUOTING = ", which said: "  # in an answer, before a rank's own error
 ROUTES = ".messages"
+MAX_UNASKED_HOSTS = 16  # of a subgroup whose members every request lists
 MAX_UNUSED = 4096  # subgroups with no step, that a request or a resumption lists
 
 _NAMED_RANKS = re.compile(r"\branks? (\d+(?:-\d+)?(?:, \d+(?:-\d+)?)*)")
@@ -126,6 +127,15 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         """It will not resume."""
         return self.resuming and self.withdrawn and bool(self.failure)
 
+    def following(self, last: Answer) -> Join:
+        """As it is sent after that answer. One rank's list of a subgroup serves for all.
+
+        A departure is sent only once, and may be the first that the controllers hear.
+        """
+        if len(self.first_members) <= MAX_UNASKED_HOSTS or last.needs_members or self.departs:
+            return self
+        return msgspec.structs.replace(self, first_members=(), first_hosts=())
+
 
 class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     membership: Membership | None = None  # the generation that admitted the ticket
@@ -154,6 +164,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     is_first: bool = False  # that admission is to the launch's first generation
     running: bool = False  # the caller's launch is alive, and may yet admit it
     replacements: tuple[int, ...] = ()  # to one that `peeks`: ranks that a reform would admit
+    needs_members: bool = False  # of a wide subgroup: send `first_members` next time
     ended: int | None = None  # the generation in which the caller's launch finished
 
 

@@ -18,7 +18,7 @@ import msgspec
 from timeweave.control.groups.archive import FORGOTTEN
 from timeweave.control.groups.attendance import SIGN_LIFE_S
 from timeweave.control.groups.blame import Blame
-from timeweave.control.groups.generations import Record, Wait
+from timeweave.control.groups.generations import Record, Wait, first_record
 from timeweave.control.groups.muster import Asking, Contacts, Muster
 from timeweave.control.groups.replacements import Replacements
 from timeweave.control.groups.vigil import Vigil
@@ -27,6 +27,7 @@ from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import POLL_S, Answer, Awaited, Join
 
 ARRIVAL_LIFE_S = 4 * POLL_S  # a process that has stopped asking is forgotten after this
+ASK_AGAIN_S = 0.25  # for a subgroup's members, since the rank that was asked may have died
 RANK_S = 1e-5  # for each that has come, between two looks at all of them
 
 _UNREAD = Wait("the controllers' store did not answer")
@@ -57,6 +58,8 @@ class Meeting:
     signs: dict[str, Asking] = field(default_factory=dict)  # those that are not ready
     gave_up: set[int] = field(default_factory=set)  # ranks that have withdrawn
     record: Record | None = None
+    first: Record | None = None  # a subgroup's generation 0, for as long as it has no record
+    asked: tuple[str, float] = ("", -inf)  # which ticket was last asked for that, and when
     revision: int | None = None  # None until the record has been read
     read_s: float = -inf
     listening_s: float = -inf  # since when this leader has been able to hear its ranks
@@ -116,11 +119,19 @@ class Meeting:
             self.stir()
         arrival = table[join.ticket] = arrival or Asking(join, now, now)
         arrival.join, arrival.last_s = join, now
+        if not (join.launch_size or self.record or self.first):
+            if join.first_members:
+                self.first = first_record(join)
+            elif join.ready and now > self.asked[1] + ASK_AGAIN_S:
+                self.asked = join.ticket, now
         if join.resuming:
             self.last_resuming[join.generation] = join.ticket
         if join.generation < 0 and self.first_new.get(join.launch_id) not in self.arrivals:
             self.first_new[join.launch_id] = join.ticket
         return arrival
+
+    def needs_members_from(self, join: Join) -> bool:
+        return join.ticket == self.asked[0] and not (self.record or self.first)
 
     def forget_old(self, now: float) -> None:
         """And those that have been admitted."""
@@ -207,6 +218,7 @@ class Meeting:
             contact_s=outlook.contact_s,
             cut_off=outlook.cut_off,
             running=bool(record and self.is_running and record.may_admit(join)),
+            needs_members=self.needs_members_from(join),
             ended=record.end_of(join) if record else None,
         )
         if answer != self.last_delay[0]:

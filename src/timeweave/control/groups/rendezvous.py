@@ -258,6 +258,8 @@ class Rendezvous:
         if join.withdrawn:
             return 0.0
         arrival = meeting.note(join, now := time.monotonic())
+        if meeting.needs_members_from(join):
+            return 0.0
         if join.resuming and (not join.ready or now < arrival.first_s + BRISK_S):
             return max(RESUME_POLL_S, self._held / POLLS_PER_S) * join.ready
         return POLL_S
@@ -403,9 +405,9 @@ class Rendezvous:
             await self._load(group, meeting)
         meeting.tick(now := time.monotonic(), STALL_S)
         arrivals = [each for each in meeting.arrivals.values() if not meeting.admits(each.join)]
-        record = meeting.record or next(
-            (first_record(each.join) for each in arrivals if each.join.first_members), None
-        )
+        record = meeting.record or (meeting.first if arrivals else None)
+        if not record and any(not each.join.launch_size for each in arrivals):
+            return  # one of them has been asked for the subgroup's members
         members: list[Asking] = []
         others: list[Asking] = []
         for each in arrivals:
@@ -474,6 +476,8 @@ class Rendezvous:
                 outcome = restores.in_epoch(outcome, epoch)
             elif not is_current:
                 outcome = restores.objection(record, joins) or outcome
+        elif record and reforming and not is_current:  # the better reason to give
+            outcome = restores.objection(record, joins) or outcome
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
             if record and outcome.missing:

@@ -36,7 +36,7 @@ def read_join(body: bytes, owner: str) -> Join:
         raise InputError(f"a launch's names have over {MAX_NAME_LENGTH} characters")
     if not _are_in_range(_numbers_in(join)):
         raise InputError("a number in the request to join a group is out of range")
-    if not join.launch_size and (not any(join.first_members) or join.generation < 0):
+    if not join.launch_size and join.generation < 0:
         raise InputError("a request to join names neither a launch nor a subgroup")
     if not all(_is_subgroup(each.membership, join.group) for each in join.questions):
         raise InputError("a request to join asks about a group that is not one of its subgroups")
