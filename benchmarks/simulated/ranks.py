@@ -57,9 +57,7 @@ class Client:
     def all_called(self, step: int) -> None:
         pass
 
-    def beat(
-        self, left_s: float, trouble: str = "", slow_s: float = 0.0, planned_s: float = 0.0
-    ) -> None:
+    def beat(self, left_s: float, *_: object) -> None:
         pass
 
     def silent_s(self) -> float:

@@ -39,7 +39,7 @@ def test_only_good_news_ends_a_trouble_from_before_a_restart(left_s, lasts_s):
     assert watch.deadline.interrupt(has_calls=True) == 11
     watch.now_s = 5
     assert watch.deadline.resume(has_calls=True, moving=False).unwatched_s == 19.25
-    assert watch.beats_until_it_is_up(ipc.Beat(left_s)) == lasts_s
+    assert watch.beats_until_it_is_up(ipc.Beat(left_s, ready_s=0)) == lasts_s
 
 
 @pytest.mark.parametrize("moving", [False, True])

@@ -270,7 +270,7 @@ class Client:
         if not self.gone:
             self.job.running.discard(self)
             self.gone = True
-            self.host.after(0, partial(self.group.leave, self, "has left"))
+            self.host.after(0, lambda: self.group and self.group.leave(self, "has left"))
 
     def exit(self) -> None:
         self.leave()
@@ -321,9 +321,7 @@ class Client:
                 self.job.require(not step.decided, "a step both committed and failed for certain")
                 step.failed_for_certain = True
 
-    def beat(
-        self, left_s: float, trouble: str = "", slow_s: float = 0.0, planned_s: float = 0.0
-    ) -> None:
+    def beat(self, left_s: float, *_: object) -> None:
         self.gives_up_s = self.job.network.now + left_s
 
     def silent_s(self) -> float:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from functools import partial
+from math import inf
 from unittest.mock import Mock
 
 import pytest
@@ -352,11 +353,23 @@ def test_a_pause_that_begins_late_in_a_restart_costs_no_error():
 
 @pytest.mark.parametrize(("restarted", "paused"), [(3, 1), (0, 1)])
 def test_nor_does_a_long_one_if_the_resumption_had_found_its_host_in_reach(restarted, paused):
+    job = LongCall(6)  # a short call would have had its 30 s
+    job.restart(restarted, job.began_s, 20)
+    job.network.run(job.began_s + 10, lambda: job.clients[paused].resume_by_s < inf)
+    stopped_s = job.network.now
+    job.contact_s = stopped_s + 18
+    job.stall(paused, stopped_s + 19.5, 14.5)
+    assert not job.run(stopped_s + 80)
+    assert job.membership.generation == 1 and job.stalls[0][1] < job.network.now
+
+
+@pytest.mark.parametrize(("restarted", "paused"), [(3, 1), (0, 1)])
+def test_a_short_call_has_no_time_for_both(restarted, paused):
     job = TimedJob()
     job.restart(restarted, FAULT_S, 20)
     job.contact_s = FAULT_S + 18
     job.stall(paused, FAULT_S + 19.5, 14.5)
-    assert not job.run(FAULT_S + 80)
+    assert 28 < last_failure_s(job) < 30.5  # the last rank calls within 0.5 s of the restart
 
 
 @pytest.mark.parametrize("restarted", [0, 3])

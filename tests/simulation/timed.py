@@ -20,7 +20,7 @@ from tests.simulation.test_promises import star
 from timeweave.agent import ipc
 from timeweave.agent.door import PAUSED_ROOT_S, RECOVERY_S, ROOT_WAIT_S
 from timeweave.client.channel import TICK_S
-from timeweave.client.deadline import Deadline
+from timeweave.client.deadline import OVERRUN, Deadline
 from timeweave.client.resuming import RESUME_S
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
@@ -51,7 +51,8 @@ class TimedClient(Client):
     def _call(self) -> None:
         if not self.is_late:
             if not self.has_calls:
-                self.deadline.called_s = self._heard_s = self.job.network.now
+                self.deadline.note_call()
+                self._heard_s = self.job.network.now
             super()._call()
 
     def call(self, number: int) -> None:
@@ -72,12 +73,15 @@ class TimedClient(Client):
             super().committed(number)
 
     def beat(
-        self, left_s: float, trouble: str = "", slow_s: float = 0.0, planned_s: float = 0.0
+        self,
+        left_s: float,
+        trouble: str = "",
+        slow_s: float = 0.0,
+        planned_s: float = 0.0,
+        ready_s: float = inf,
     ) -> None:
         self._hear()
-        if self.deadline.note_beat(
-            ipc.Beat(left_s, trouble=trouble, slow_s=slow_s, planned_s=planned_s)
-        ):
+        if self.deadline.note_beat(ipc.Beat(left_s, "", trouble, slow_s, planned_s, ready_s)):
             self.give_up("its agent keeps stalling")
 
     def failed(self, reason: str, certain: bool, unreachable: tuple, resumable=False, *_) -> None:
@@ -89,6 +93,7 @@ class TimedClient(Client):
 
     def give_up(self, why: str) -> None:
         if self in self.job.running:
+            why = OVERRUN if self.deadline.is_overrun else why
             self.failure, self.failed_s = f"{self.deadline.trouble}; {why}", self.job.network.now
             self.exit()
 

@@ -120,15 +120,18 @@ class Connection:
         self._send(verdict)
 
     def beat(
-        self, left_s: float, trouble: str = "", slow_s: float = 0.0, planned_s: float = 0.0
+        self,
+        left_s: float,
+        trouble: str = "",
+        slow_s: float = 0.0,
+        planned_s: float = 0.0,
+        ready_s: float = inf,
     ) -> None:
         if left_s < CLIENT_GIVES_UP_S - WARN_S:
             self._troubled_s = self._loop.time()
             self._door.reporter.wake()
         if unread_bytes(self._socket) < BEATS_BYTES:  # or its rank is busy, and the next will do
-            self._send(
-                ipc.Beat(left_s, trouble=shorten(trouble), slow_s=slow_s, planned_s=planned_s)
-            )
+            self._send(ipc.Beat(left_s, "", shorten(trouble), slow_s, planned_s, ready_s))
 
     @property
     def troubled(self) -> bool:

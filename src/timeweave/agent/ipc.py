@@ -176,6 +176,7 @@ class Beat(msgspec.Struct, tag=True):
     trouble: str = ""  # what the time is running out for
     slow_s: float = 0.0  # for `Clocks`: for how long the links may have been too slow
     planned_s: float = 0.0  # likewise, from a root
+    ready_s: float = float("inf")  # at most, since all ranks called; -inf unless the call is short
 
 
 ToAgent = Hello | SharePulse | Attach | SetTimeout | Share | Unshare | Call | Abort | EndMessages

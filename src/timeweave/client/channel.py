@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from timeweave.agent import ipc
 from timeweave.client.agent_socket import SILENCE_S, AgentSocket, NoAgent, decode
 from timeweave.client.bell import Bell
-from timeweave.client.deadline import Deadline
+from timeweave.client.deadline import OVERRUN, Deadline
 from timeweave.client.hazards import Hazards
 from timeweave.client.joining import GREETING_S, Admission, Seat
 from timeweave.client.ledger import Ledger, OpenCall
@@ -210,7 +210,7 @@ class Channel:
         with self._lock:
             self.check()
             if not self.ledger.open:
-                self._deadline.called_s = time.monotonic()
+                self._deadline.note_call()
             call = self.ledger.add(operation, pending)
             self.hazards.calls[call] = self
             self._release(call)
@@ -414,7 +414,10 @@ class Channel:
     def _give_up(self, what_it_does: str) -> None:
         trouble = self._deadline.trouble
         reason = f"the agent of host {self.agent.host} {what_it_does}"
-        self._kin.agent_lost = time.monotonic(), reason
+        if self._deadline.is_overrun:  # which need not be this agent's fault
+            reason = OVERRUN
+        else:
+            self._kin.agent_lost = time.monotonic(), reason
         self._hang_up(f"{trouble}; and {reason}" if trouble else reason)
 
     def _on_held(self, message: ipc.Held) -> None:
@@ -428,8 +431,12 @@ class Channel:
 
     def _on_committed(self, step: int) -> None:
         self.ledger.committed = step
-        self._deadline.note_commit()
+        self._note_commit(step)
         self._return_up_to(step)
+
+    def _note_commit(self, step: int) -> None:
+        calls = self.ledger.open
+        self._deadline.note_commit(leads=bool(calls) and calls[0].last_step > step)
 
     def _return_up_to(self, step: int) -> None:
         calls = self.ledger.open
@@ -584,7 +591,7 @@ class Channel:
         else:
             verdict.reason += f", and the group could not resume: {problem or attempt.problem}"
             if time.monotonic() > due_s:
-                verdict.reason = f"{self._deadline.trouble}; then {verdict.reason}"
+                verdict.reason = f"{self._deadline.trouble or OVERRUN}; then {verdict.reason}"
             verdict.unreachable = attempt.unreachable or verdict.unreachable
             verdict.departure = (
                 wishes.departure if wishes.reason else attempt.joiner.answer.departure
@@ -610,7 +617,7 @@ class Channel:
             self.seat.resume_in(answer)
             settled_step, ledger = self.seat.membership.committed_step, self.ledger
             if settled_step > ledger.committed:
-                self._deadline.note_commit()
+                self._note_commit(settled_step)
             ledger.rewind(settled_step, answer.fallback)
             ledger.resumed_in = self.seat.membership
             self._enter(RUNNING)

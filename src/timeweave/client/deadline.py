@@ -2,6 +2,9 @@
 
 The agent says at every beat how long is left, by all that it knows. The time runs on between beats,
 and only a beat or a commit gives more. A pause of this process itself does not count.
+
+A short call also has one timer that no diagnosis can move. It runs from the call, and only proof
+that some rank had yet to call starts it again. So any news that is lost makes it sooner.
 """
 
 from __future__ import annotations
@@ -20,6 +23,7 @@ UNTROUBLED_S = CLIENT_GIVES_UP_S - WARN_S  # left, at least, if the agent knows 
 LAST_CHANCE_S = 2.5  # for an agent that has just woken to find that its bad news is old
 RESUMED_CHANCE_S = 4.0  # for the next generation to find that a trouble is over
 LONGEST_WAIT_S = 1.0  # between two looks; a longer one was a pause of this process
+OVERRUN = f"too slow: the call had not ended {CLIENT_GIVES_UP_S:.0f} s after all ranks had made it"
 
 
 class Deadline:
@@ -28,6 +32,7 @@ class Deadline:
         self.left_s = inf
         self.silent_s = 0.0  # of the agent, counted in waits
         self.called_s = 0.0  # when the call became the first
+        self._ready_s = 0.0  # at most, since all ranks made it; -inf if it is not short
         self.trouble = ""  # as the agent last described it
         self._slow_since_s, self._planned_s = inf, 0.0  # likewise
         self._was_doubted = False  # at any restart
@@ -35,7 +40,21 @@ class Deadline:
         self._doubted = False  # a trouble from before a restart has yet to be denied
         self._looked_s = self._ended_s = self._well_s = 0.0
 
-    def note_commit(self) -> None:
+    @property
+    def is_overrun(self) -> bool:
+        return self._ready_s >= CLIENT_GIVES_UP_S
+
+    def note_call(self) -> None:
+        """While no other is open."""
+        self.called_s = self._looked_s = self._now()
+        self._ready_s = 0.0
+
+    def note_commit(self, leads: bool = False) -> None:
+        """`leads` says that the call has another step."""
+        if leads:
+            self._spend()
+        else:
+            self.note_call()
         self.left_s, self.trouble, self.called_s, self._doubted = inf, "", self._now(), False
         self._slow_since_s, self._planned_s, self._moved = inf, 0.0, False
         self._well_s, self._was_doubted = self._ended_s, False
@@ -49,13 +68,14 @@ class Deadline:
         left_s = min(beat.left_s, self.left_s) if self._doubted else beat.left_s
         self.left_s = max(left_s, min(self.left_s, LAST_CHANCE_S))
         self.trouble = beat.trouble or self.trouble * self._doubted
-        return self.left_s <= 0
+        self._ready_s = min(self._ready_s, beat.ready_s)
+        return self.left_s <= 0 or self.is_overrun
 
     def note_silence(self, waited_s: float) -> bool:
         """True if another such wait would be too long."""
         self._spend()
         self.silent_s += waited_s
-        return self.silent_s + waited_s > SILENCE_S or self.left_s < waited_s
+        return self.silent_s + waited_s > SILENCE_S or self.left_s < waited_s or self.is_overrun
 
     def interrupt(self, has_calls: bool, moving: bool = False) -> float:
         """An agent restarts. Returns by when the group must have resumed, if it is in trouble."""
@@ -71,7 +91,9 @@ class Deadline:
         self._moved |= moving
         if self._moved:  # so no rank has been late yet
             self.called_s = now_s
-        return now_s + self.left_s - RESUMED_CHANCE_S if self._doubted else inf
+        due_s = now_s + self.left_s - RESUMED_CHANCE_S if self._doubted else inf
+        # Otherwise the resumption may wait for a rank that is late, and has its own limit.
+        return min(due_s, now_s + CLIENT_GIVES_UP_S - self._ready_s) if self._moved else due_s
 
     def resume(
         self,
@@ -85,8 +107,12 @@ class Deadline:
         `contact_s` is when the resumption last found all hosts but the `restarted` in reach of each
         other, if it has looked.
         """
-        now_s = self._looked_s = self._now()
+        now_s = self._now()
+        self._ready_s = self._ready_s + now_s - self._looked_s if has_calls else 0.0
+        self._looked_s = now_s
         self._moved |= moving
+        if not self._moved and now_s > self._ended_s + RESUME_S:  # so a rank was late meanwhile
+            self._ready_s = min(self._ready_s, RESUME_S)
         # A longer resumption has waited for a rank that was only late, so the 30 s do not apply.
         if now_s > self._ended_s + RESUME_S + WARN_S:
             self._well_s, self._slow_since_s = contact_s or now_s, inf
@@ -113,4 +139,5 @@ class Deadline:
 
     def _spend(self) -> None:
         before_s, self._looked_s = self._looked_s, self._now()
-        self.left_s -= min(self._looked_s - before_s, LONGEST_WAIT_S)
+        spent_s = min(self._looked_s - before_s, LONGEST_WAIT_S)
+        self.left_s, self._ready_s = self.left_s - spent_s, self._ready_s + spent_s

@@ -232,7 +232,7 @@ class Node:
 
     def _answer_summons(self, summons: Summons) -> Absence:
         gone = self.services.processes.gone(summons.launch, summons.ranks, summons.generation)
-        absence = Absence(summons.group, summons.position, *gone)
+        absence = Absence(summons.group, summons.position, *gone, asked_s=summons.asked_s)
         if group := self.groups.get(summons.group):
             callers = group.member.callers
             absence.absent = callers.name_absent(self._busy_in)

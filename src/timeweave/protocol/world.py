@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
+from math import inf
 from typing import Protocol, TypeVar
 
 from timeweave.model.membership import Departure, Membership
@@ -86,11 +87,17 @@ class Client(Protocol):
         """`resumable` says that an agent is restarting in good order, and nothing went wrong."""
 
     def beat(
-        self, left_s: float, trouble: str = "", slow_s: float = 0.0, planned_s: float = 0.0
+        self,
+        left_s: float,
+        trouble: str = "",
+        slow_s: float = 0.0,
+        planned_s: float = 0.0,
+        ready_s: float = inf,
     ) -> None:
         """The agent is alive. Without better news, the client may wait no longer than this.
 
-        The client keeps the last two through a restart, for `Clocks`.
+        The client keeps `slow_s` and `planned_s` through a restart, for `Clocks`. `ready_s` is the
+        longest that all ranks can have been in the call, or -inf for a call that is not short.
         """
 
     def silent_s(self) -> float:

@@ -79,7 +79,7 @@ class Context:
 
     def summons(self, position: int, way_back: Way) -> Summons:
         ranks = self.roster.membership.members[position].ranks
-        about = self.launch, ranks, way_back, self.family, self.generation
+        about = self.launch, ranks, way_back, self.now(), self.family, self.generation
         return Summons(self.roster.id, position, *about)
 
     @cached_property

@@ -27,6 +27,7 @@ TRIAL_S = 8.0  # that a trouble gets at least, to show that it passes
 QUEUED_S = 1.5  # a round trip that shows a long queue, which then explains silences
 PAUSE_S = 2.0  # a host that has not been heard for so long may be paused
 STEP_LIMIT_S, STEP_LIMIT_RATIO = 30.0, 20  # a step trickles if it is set to pass both
+SHORT_CALL_S = STEP_LIMIT_S / STEP_LIMIT_RATIO  # the client ends a call that is planned for less
 
 # A step
 WATCH_S = 0.25  # between looks at the deadlines, while a call is open
@@ -62,6 +63,7 @@ PLAN_WAIT_S = 28.0
 # The end of a group
 HALT_S = 0.5  # to make a verdict certain
 RETIRE_WAIT_S = 3.0  # for a running step, and then for certainty, when an agent is asked to stop
+NEWS_S = 2.75  # between two restarts, for waiting clients to hear that a rank is still late
 VERDICT_WAIT_S = 1.0  # of a member that knows of a dead host, for the root to say so
 HELD_VERDICT_WAIT_S = 4.0  # the same with a step held, whose outcome only the root can give
 TELLING_S = 0.5  # taken off the arrival timeout, for the verdict to reach every rank

@@ -8,6 +8,7 @@ from math import inf
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.callers import Callers
 from timeweave.protocol.agree.context import Context
+from timeweave.protocol.agree.lateness import Lateness
 from timeweave.protocol.agree.messages import Absence, Orders, Verdict
 from timeweave.protocol.agree.reasons import late_ranks, name_slow_links, too_slow
 from timeweave.protocol.agree.trickle import is_out_of_time
@@ -40,6 +41,8 @@ class Lookout:
         self.moving_s = 0.0  # since when
         self._date_s = inf  # of its call
         self._has_moved = False  # that call
+        self._lateness = Lateness()
+        self._planned_s = self._earlier_planned_s = 0.0  # for this step, and its call's others
         self._is_spared, self._last_look_s = False, inf  # as the root has last said
         self.trouble: Trouble | None = None  # found here
         self._root_trouble = root_trouble
@@ -58,11 +61,18 @@ class Lookout:
         self._watch.ensure(limits.WATCH_S)
         return True
 
+    def note_plan(self, planned_s: float) -> None:
+        self._planned_s = max(self._planned_s, planned_s)
+        if planned_s >= limits.SHORT_CALL_S:  # the clients must know, should a restart come now
+            self._watch.set(0)
+
     def note_moving(self, step: AnyStep, now: float) -> None:
         self.step, self.moving_s, self._has_moved = step, now, True
 
     def close_call(self, leads: bool = False) -> None:
         """`leads` says that the call has another step."""
+        self._earlier_planned_s = leads * (self._earlier_planned_s + self._planned_s)
+        self._planned_s = 0.0
         if not leads:
             self._date_s, self._has_moved, self._is_spared = inf, False, False
         self.called_s = self.step = self.trouble = self._all_called = None
@@ -74,7 +84,8 @@ class Lookout:
             return
         if orders.slow_s or not self._has_moved:
             self._date_s = max(self._date_s, asked_s - orders.slow_s)
-        self._is_spared = orders.spared
+        self._is_spared, self._planned_s = orders.spared, max(self._planned_s, orders.planned_s)
+        self._lateness.proven_s = max(self._lateness.proven_s, asked_s - orders.ready_s)
         self._last_look_s = self._date_s + (orders.last_look_s or inf)
 
     def note_all_called(self) -> None:
@@ -93,8 +104,9 @@ class Lookout:
         self.close_call()
         self._watch.close()
 
-    def on_absence(self, absence: Absence, _: float) -> None:
+    def on_absence(self, absence: Absence, arrived_s: float) -> None:
         """From the root's agent, none of whose ranks has made the group."""
+        self._lateness.note(absence, arrived_s)
         if absence.fault:
             self._give_up(absence.fault)
         elif absence.wants_membership:
@@ -137,8 +149,10 @@ class Lookout:
             last_s = self._last_look_s + limits.CLIENT_GIVES_UP_S - limits.LAST_LOOK_S
             left_s = min(left_s, max(last_s - now, limits.LAST_SILENCE_S))
         slow_s = now - min(self._date_s if self._has_moved else carried.date_s, now)
+        is_long = self._earlier_planned_s + self._planned_s >= limits.SHORT_CALL_S
+        news = trouble.reason if trouble else "", slow_s, carried.pace.planned_s
         for client in self._callers.waiting:
-            client.beat(left_s, trouble.reason if trouble else "", slow_s, carried.pace.planned_s)
+            client.beat(left_s, *news, -inf if is_long else now - self._lateness.proven_s)
 
     def jam(self, now: float, peer: Peer | None) -> Trouble | None:
         """Behind so long a queue no verdict comes in time, so each end keeps its own deadline."""

@@ -347,6 +347,7 @@ class Member:
                 return
         self.state, self.step, self.history[-1].version = RUNNING, step, origin(version)
         self._begun_s = self._now()
+        self.lookout.note_plan(step.planned_s)
         self._uplink.expect(step.planned_s)
         if step.whole:
             self._on_whole()

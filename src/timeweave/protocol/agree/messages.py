@@ -5,6 +5,7 @@ so losing, repeating or reordering one is harmless. Hosts are named by position 
 from __future__ import annotations
 
 from enum import IntEnum
+from math import inf
 
 import msgspec
 
@@ -133,6 +134,8 @@ class Orders(Datagram, tag=3):
     wants_load: bool = False  # the rest only in an answer
     slow_s: float = 0.0  # since the call's date
     spared: bool = False
+    ready_s: float = inf  # since some rank was last known not to have called
+    planned_s: float = 0.0  # for that step
     last_look_s: float | None = None  # from that date, until a short silence fails it
 
 
@@ -158,6 +161,7 @@ class Summons(Datagram, tag=5):
     launch: str
     ranks: tuple[int, ...]  # launch ids
     way_back: Way
+    asked_s: float  # on the asker's clock
     family: str = ""  # of the group, if it is a route
     generation: int | None = None  # of the launch, in which a subgroup was made
 
@@ -172,6 +176,7 @@ class Absence(Datagram, tag=6):
     fault: Verdict | None = None  # the group has ended there
     wants_membership: bool = False  # it is the root's agent, and would start the root
     called: bool = False  # all of its ranks have after all, and its status is on its way
+    asked_s: float = 0.0  # as in the summons
 
 
 class Founding(Datagram, tag=11):

@@ -15,6 +15,7 @@ from math import inf
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
+from timeweave.protocol.agree.lateness import Lateness
 from timeweave.protocol.agree.member import Member
 from timeweave.protocol.agree.messages import (
     Absence,
@@ -69,6 +70,7 @@ class Root:
         self._shortcut = False  # the members are finding that out among themselves
         self._outgrown = False  # that step was too long for its version
         self._alone_until = -2
+        self._lateness = Lateness()
         self.versions = Versions(roster, context.site.slices, inherited)
         self._stopwatch = Stopwatch(context.site, roster, member.bad_links)
         self._retiring: tuple[str, float] | None = None  # why, and by when
@@ -150,6 +152,7 @@ class Root:
             self.fail(absence.fault)
         elif absence.source not in self.round.calls:
             self.roll.note_absence(absence, arrived_s)
+            self._lateness.note(absence, arrived_s)
 
     def _catch_up(self, number: int) -> None:
         """A host is at this step, so it has had every vote of the last, and has returned."""
@@ -378,6 +381,7 @@ class Root:
             now, step, pace = self._now(), self.round, self._context.carried.pace
             orders.wants_load = step.wants_load(positions[0], now)
             orders.slow_s, orders.spared = max(now - pace.date_s, 0.0), pace.is_spared
+            orders.ready_s, orders.planned_s = now - self._lateness.proven_s, step.planned_s
             if (last_look_s := pace.last_look_s(step)) < inf:
                 orders.last_look_s = last_look_s
         self.roll.send(positions, orders, table)
@@ -449,7 +453,8 @@ class Root:
     def _retire(self) -> None:
         assert self._retiring
         reason, by_s = self._retiring
-        if self._now() > by_s or not (self.round.stage is Stage.MOVING or self.watch.is_overdue):
+        is_busy = self.round.stage is Stage.MOVING or self.watch.is_overdue or self.watch.owes_news
+        if self._now() > by_s or not is_busy:
             self.fail(Verdict(reason, resumable=True))
 
     def fail(self, verdict: Verdict, doomed: bool = False) -> None:

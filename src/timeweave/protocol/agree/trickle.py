@@ -59,6 +59,7 @@ class Trickle:
         self._limit_s = inf
         self.since_s = inf  # when it began to trickle
         self._planned_s = 0.0
+        self._tight_s = -inf  # when it was last found to be so
         self.is_tight = False  # it is so slow that a short pause would take it past its limit
 
     def note(
@@ -83,7 +84,10 @@ class Trickle:
         tight_s = step_limit_s(planned_s) - limits.LAST_ROOM_S
         if now >= max((pause.until_s for pause in self._pauses), default=now):
             steady = (rate for _, rate in rates if rate[0] > STEADY_S)
-            self.is_tight = any(passes(*rate, tight_s) for rate in steady)
+            if any(passes(*rate, tight_s) for rate in steady):
+                self._tight_s = now
+            # Frames come in bursts, so one hopeful forecast does not end it.
+            self.is_tight = now < self._tight_s + limits.HIDING_S
         samples.append(latest)
 
     def has_moved(self, for_s: float, ratio: float) -> bool:

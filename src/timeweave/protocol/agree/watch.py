@@ -172,6 +172,14 @@ class Watch:
         first_call_s = step.first_call_s or self._context.carried.called_s
         return step.stage is Stage.CALLING and self._context.now() > self._late_s(first_call_s)
 
+    @property
+    def owes_news(self) -> bool:
+        """Whether clients that have waited since before a restart have yet to hear who is late."""
+        step, context = self._root.round, self._context
+        first_call_s = step.first_call_s or context.carried.called_s
+        is_new = step.stage is Stage.CALLING and context.now() < context.formed_s + limits.NEWS_S
+        return is_new and first_call_s < context.formed_s - limits.TRIAL_S
+
     def _check_arrivals(self, now: float, first_call_s: float) -> None:
         root, context = self._root, self._context
         step, roll, timeout_s = root.round, root.roll, root.roll.arrival_timeout_s
