@@ -130,7 +130,7 @@ def test_so_does_one_behind_a_port_that_crawls_one_way_unless_it_can_finish(seed
 
 def test_a_rerun_is_not_judged_by_a_host_that_is_due_little(monkeypatch):
     """Its one small frame has its turn last."""
-    job, real = LongCall(1), Step.progress.fget
+    job, real = LongCall(2), Step.progress.fget
 
     def is_quiet(step):
         return step is job.clients[4].group.member.step
@@ -138,7 +138,7 @@ def test_a_rerun_is_not_judged_by_a_host_that_is_due_little(monkeypatch):
     due = property(lambda step: 1000 if is_quiet(step) else 1 << 20)
     monkeypatch.setattr(Step, "due_bytes", due, raising=False)
     monkeypatch.setattr(Step, "progress", property(lambda step: real(step) * (not is_quiet(step))))
-    job.at(0, slow_down, 2, 0.08)
+    job.at(0, slow_down, 2, 0.12)
     job.restart(1, job.began_s + 8, 1)
     assert not job.errors()
 

@@ -18,10 +18,13 @@ from timeweave.plan.api import plan
 from timeweave.protocol.agree import limits
 
 
-def test_a_gather_at_its_ports_full_rate_is_not_too_slow():
+@pytest.mark.parametrize("seed", [None, 4, 14])
+def test_a_gather_at_its_ports_full_rate_is_not_too_slow(seed):
     counts = np.zeros((28, 28), np.int64)
     counts[:, 1] = 170_000  # 46 s in all
     job = start(star(28).slowed(10), "all-to-all", 1500, shape=lambda _: counts)
+    if seed:
+        job.network.random.seed(seed)
     assert not any(finish(job))
     assert job.network.now > 40
 

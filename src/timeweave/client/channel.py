@@ -416,6 +416,8 @@ class Channel:
         reason = f"the agent of host {self.agent.host} {what_it_does}"
         if self._deadline.is_overrun:  # which need not be this agent's fault
             reason = OVERRUN
+            words = f"it gave up: {trouble}; and {reason}" if trouble else f"it gave up: {reason}"
+            self.agent.offer(ipc.Abort(words[: ipc.MAX_REASON_LENGTH], False, (), Departure.NONE))
         else:
             self._kin.agent_lost = time.monotonic(), reason
         self._hang_up(f"{trouble}; and {reason}" if trouble else reason)

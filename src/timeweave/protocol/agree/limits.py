@@ -63,7 +63,7 @@ PLAN_WAIT_S = 28.0
 # The end of a group
 HALT_S = 0.5  # to make a verdict certain
 RETIRE_WAIT_S = 3.0  # for a running step, and then for certainty, when an agent is asked to stop
-NEWS_S = 2.75  # between two restarts, for waiting clients to hear that a rank is still late
+NEWS_S = 1.6  # between two restarts, for waiting clients to hear that a rank is still late
 VERDICT_WAIT_S = 1.0  # of a member that knows of a dead host, for the root to say so
 HELD_VERDICT_WAIT_S = 4.0  # the same with a step held, whose outcome only the root can give
 TELLING_S = 0.5  # taken off the arrival timeout, for the verdict to reach every rank

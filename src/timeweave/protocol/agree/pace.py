@@ -100,7 +100,8 @@ class Pace:
         planned_s = min(step.planned_s, inf if self.is_spared else self._first_planned_s)
         self.planned_s = 0.0 if step.is_plan_a_guess else planned_s
         trickle.note((now, step.left), *hearing, planned_s, self.is_spared)
-        is_well = planned_s > limits.HIDING_S and trickle.has_moved(limits.HIDING_S, WELL_RATIO)
+        is_long = planned_s > limits.HIDING_S
+        is_well = is_long and trickle.has_moved(limits.HIDING_S, WELL_RATIO * step.weight)
         if is_well and not self._was_spared:
             self.date_s = max(self.date_s, now - 2 * limits.HIDING_S)
         if self.date_s > trickle.began_s:

@@ -117,6 +117,13 @@ class Round:
         return sum(max(1 - self.calls[i].progress, 1e-6) for i in self._waiting) / len(self.calls)
 
     @property
+    def weight(self) -> float:
+        """The bytes due to a host that still waits, over those due to any. `left` ignores that."""
+        due = {i: call.due_bytes or 0 for i, call in self.calls.items()}
+        waiting = [due[i] for i in self._waiting]
+        return max(sum(waiting) * len(due) / max(sum(due.values()) * len(waiting), 1), 1.0)
+
+    @property
     def least_progress(self) -> float:
         """Of the hosts that are due much. One that is due little may be waiting for its turn."""
         much = sum(call.due_bytes or 0 for call in self.calls.values()) / len(self.calls) / 2

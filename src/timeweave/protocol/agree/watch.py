@@ -191,7 +191,8 @@ class Watch:
         # Hosts that are heard could have told of a call by now, even if their answers get lost.
         if not late and now > max(due_s, self._lost_s) + timing.WARN_S + timing.HEARTBEAT_S:
             late = [i for i in range(len(context.roster.hosts)) if i not in step.calls]
-        gap_s = max(limits.WATCH_S / 2 if calling else limits.SUMMONS_S, roll.gap_s)
+        is_urgent = calling or self.owes_news
+        gap_s = max(limits.WATCH_S / 2 if is_urgent else limits.SUMMONS_S, roll.gap_s)
         if late and now > due_s:
             root.fail(Verdict(late_ranks(roll.name_absent(late), step.number, timeout_s)))
         elif now > max(step.summoned_s + gap_s, first_call_s + limits.WATCH_S / 2):
