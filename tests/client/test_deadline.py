@@ -2,6 +2,7 @@
 
 import os
 import signal
+from math import inf
 
 import numpy as np
 import pytest
@@ -103,3 +104,18 @@ def test_a_reason_that_is_not_utf8_reaches_the_others_escaped(agent):  # noqa: F
         pass
     assert message.reason.endswith(r"cannot read shard-\udce9.bin")
     assert agent.group.failure.encode()
+
+
+@pytest.mark.parametrize(("ready_s", "lasts_s"), [(inf, 29.25), (3, 100), (-inf, 100)])
+def test_good_news_does_not_put_off_a_short_calls_end_unless_a_rank_is_late(ready_s, lasts_s):
+    assert Stopwatch().beats_until_it_is_up(ipc.Beat(29, ready_s=ready_s)) == lasts_s
+
+
+@pytest.mark.parametrize(("leads", "left_s"), [(True, 9.25), (False, 29.25)])
+def test_a_calls_two_steps_share_its_timer(leads, left_s):
+    watch = Stopwatch()
+    while watch.now_s < 20:
+        watch.now_s += 0.25
+        watch.deadline.note_beat(ipc.Beat(29))
+    watch.deadline.note_commit(leads)
+    assert watch.beats_until_it_is_up(ipc.Beat(29)) == left_s

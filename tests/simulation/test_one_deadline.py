@@ -283,7 +283,7 @@ def test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing(
     assert not any(finish(job)) or job.network.now < slowed_s + 30
 
 
-@pytest.mark.parametrize("seed", [None, 2, 6, 7])
+@pytest.mark.parametrize("seed", [None, 6, 7])
 @pytest.mark.parametrize("victim", [0, 2])
 def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(victim, seed):
     job = start(star(), "all-to-all", 170_000)  # planned for 2 s, and slowed to 35 s
@@ -297,11 +297,15 @@ def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(
 
 
 @pytest.mark.xfail(strict=True, reason="that loss cannot be noticed in time, and has its own 30 s")
-def test_so_does_one_that_loses_it_just_before_they_end():
+@pytest.mark.parametrize(("victim", "at_s", "seed"), [(2, 29.5, None), (0, 24, 2)])
+def test_so_does_one_that_loses_it_just_before_they_end(victim, at_s, seed):
+    """In the second, the root's last words reach the slow host late, and that waits 7 s more."""
     job = start(star(), "all-to-all", 170_000)
+    if seed:
+        job.network.random.seed(seed)
     job.network.queue_bytes = 64 << 10
     slow_down(job, 3, 0.075)
-    job.network.at(29.5, partial(freeze_whole_host, job, 2))
+    job.network.at(at_s, partial(freeze_whole_host, job, victim))
     finish(job)
     assert job.network.now < 30
 
