@@ -3,7 +3,7 @@
 #
 #   in_front NAME COMMAND...       on every core, with its output shown as it comes
 #   beside NAME COMMAND...         on the other half of the cores; in front, if there are few
-#   in_spare_time NAME COMMAND...  on that half too, at a low priority
+#   in_spare_time NAME COMMAND...  on that half too; at a low priority, if there are few
 #   finish                         waits, shows the output, and ends with each part's failures
 
 cores=$(nproc)
@@ -13,6 +13,10 @@ print(*cores[len(cores) // 2 :], sep=",")')
 logs=$(mktemp -d)
 names=()
 declare -A running=() statuses=()
+
+# A test whose threads hang outlives its timeout. This ends the run with their stacks instead.
+# pytest-xdist would otherwise start another worker, and run that test again.
+pytest_options=(-q --max-worker-restart 0 -o faulthandler_timeout=660 -o faulthandler_exit_on_timeout=1)
 
 # One of pytest's workers for so many cores. For a single one, pytest needs no further process.
 workers() { echo $((cores < 2 * $1 ? 0 : cores / $1)); }
@@ -34,7 +38,8 @@ in_session() {
 
 beside() { if ((cores < 16)); then in_front "$@"; else in_session 0 "$@"; fi; }
 
-in_spare_time() { in_session 10 "$@"; }
+# A large session already gives way to small ones. A lower priority still would starve it.
+in_spare_time() { in_session $((cores < 16 ? 10 : 0)) "$@"; }
 
 lines_of() { grep -aE "$2" "$logs/$1" | awk '!seen[$0]++' || true; }
 
