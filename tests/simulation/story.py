@@ -15,6 +15,8 @@ from tests.simulation.network import Network
 from timeweave.control.groups.generations import GRACE_S, Record, decide
 from timeweave.remote.rendezvous import Join, Progress
 
+LAUNCH_ID = "the launch"  # which a replacement must show
+
 MILD = ("none", "loss", "pause", "switch")
 FATAL = ("kill", "restart", "leave", "isolate", "freeze host", "freeze rank")
 LATE_S, ARRIVAL_TIMEOUT_S = 45.0, 600.0
@@ -93,7 +95,8 @@ class Story:
         """What the real rules decide if these come, checked against what really happened."""
         job = self.jobs[0]
         arrivals = [_join(client, client in clients) for client in clients + newcomers]
-        record = decide(Record(job.membership), arrivals, quiet_s=4 * GRACE_S, waited_s=inf)
+        present = Record(job.membership, launch_id=LAUNCH_ID)
+        record = decide(present, arrivals, quiet_s=4 * GRACE_S, waited_s=inf)
         if not isinstance(record, Record):
             return None
         last = record.membership.committed_step
@@ -115,7 +118,8 @@ def _join(client: Client, member: bool) -> Join:
     held = client.seen + (client.holds and client.seen < client.number)
     progress = Progress(client.seen, held, client.certain) if member else Progress()
     who = str(client.ranks), host.name, host.incarnation, client.ranks, client.job.size
-    return Join(membership.job, membership.group, *who, member - 1, progress, admit=True)
+    where = membership.job, membership.group
+    return Join(*where, *who, member - 1, progress, admit=True, launch_id=LAUNCH_ID)
 
 
 def run_story(seed: int, can_reform: bool = True) -> str:
