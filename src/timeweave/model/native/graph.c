@@ -51,17 +51,17 @@ static void count_classes(Reach *reach, const int32_t *radices, int most_hops) {
             return;
         }
         int digit = reach->digit_count++;
-        reach->digits[digit].hops = hops, reach->digits[digit].place = place;
-        place *= reach->digits[digit].radix = radices[hops];
+        reach->digits[digit].hops = (uint16_t)hops, reach->digits[digit].place = (uint16_t)place;
+        place *= reach->digits[digit].radix = (uint16_t)radices[hops];
     }
-    reach->classes = place;
+    reach->classes = (uint16_t)place;
 }
 
 static const Reach *reach_of(const Graph *g, int last) {
     Reach *reach = (Reach *)(g->reaches + (last - g->hosts) % g->slots * g->slot_bytes);
     if (reach->last_plus_one == last - g->hosts + 1) return reach;
     uint16_t *hops = reach->hops;
-    memset(hops, 0xFF, (g->nodes - g->hosts) * sizeof *hops);
+    memset(hops, 0xFF, (size_t)(g->nodes - g->hosts) * sizeof *hops);
     int32_t *queue = g->scratch, *radices = queue + g->nodes, count = 1, most_hops = 0;
     queue[0] = last, hops[last - g->hosts] = 0, radices[0] = 1;
     for (int done = 0; done < count; done++) {
@@ -71,11 +71,12 @@ static const Reach *reach_of(const Graph *g, int last) {
         if (ways > radices[own]) radices[own] = ways;
         EACH(link, g->trunks_in, node) {
             int tail = g->tail[*link];
-            if (hops[tail - g->hosts] == UNREACHED) hops[tail - g->hosts] = own + 1, queue[count++] = tail;
+            if (hops[tail - g->hosts] != UNREACHED) continue;
+            hops[tail - g->hosts] = (uint16_t)(own + 1), queue[count++] = tail;
         }
     }
     count_classes(reach, radices, most_hops);
-    reach->last_plus_one = last - g->hosts + 1;
+    reach->last_plus_one = (uint16_t)(last - g->hosts + 1);
     return reach;
 }
 
@@ -91,8 +92,8 @@ static int next_link(const Graph *g, const Reach *reach, int last, int node, int
         if (reach->digits[digit].hops == own)
             pick = k / reach->digits[digit].place % reach->digits[digit].radix % ways;
     if (!reach->digit_count) {
-        uint64_t start = graph_scramble(graph_scramble(graph_scramble(0, last), node), k / ways);
-        pick = (start % ways + k) % ways;
+        uint64_t start = graph_scramble(graph_scramble(0, (uint64_t)last), (uint64_t)node);
+        pick = ((int)(graph_scramble(start, (uint64_t)(k / ways)) % (uint64_t)ways) + k) % ways;
     }
     EACH(link, g->trunks_out, node)
         if (reach->hops[g->head[*link] - g->hosts] == own - 1 && !pick--) return *link;
@@ -109,7 +110,7 @@ API int graph_hops(const Graph *g, int first, int last) {
 /* For each switch: its hops, its lowest link that leads nearer, and its link in every class. */
 API void graph_forwarding(const Graph *g, int last, int32_t *rows) {
     const Reach *reach = reach_of(g, last);
-    for (int node = g->hosts; node < g->nodes; node++, rows += 2 + reach->classes) {
+    for (int node = (int)g->hosts; node < g->nodes; node++, rows += 2 + reach->classes) {
         if ((rows[0] = graph_hops(g, node, last)) <= 0) continue;
         rows[1] = INT32_MAX;
         EACH(link, g->trunks_out, node)
@@ -169,7 +170,7 @@ API int64_t graph_routes(const Graph *g, int source, int target, int32_t *rows, 
             int found = graph_paths(g, first, last, row, *width);
             for (count += found; found--; row += *width) row[0] = *port, row[hops + 1] = *entry;
             if (graph_classes(g, last) > 1) /* a repeat may have been left in the next row */
-                memset(row, 0xFF, *width * sizeof *row);
+                memset(row, 0xFF, (size_t)*width * sizeof *row);
         }
     }
     return count;
@@ -202,9 +203,10 @@ static Visit pop(Visit *heap, size_t *size) {
 /* False if there is no memory for it. */
 API bool graph_cheapest(const Graph *g, int source, const double *prices, double price_cost,
                         const double *noise, const double *node_costs, int32_t *via) {
-    Visit *heap = malloc((g->out.starts[g->nodes] + 1) * sizeof *heap + g->nodes * sizeof(double));
+    size_t most = (size_t)g->out.starts[g->nodes] + 1;
+    Visit *heap = malloc(most * sizeof *heap + (size_t)g->nodes * sizeof(double));
     if (!heap) return false;
-    double *best = (double *)(heap + g->out.starts[g->nodes] + 1);
+    double *best = (double *)(heap + most);
     for (int node = 0; node < g->nodes; node++) best[node] = __builtin_inf(), via[node] = -1;
     size_t size = 0;
     for (push(heap, &size, (Visit){0, source, -1}); size;) {
