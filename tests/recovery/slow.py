@@ -11,7 +11,7 @@ import pytest
 
 import timeweave
 from tests.recovery.admitting import assert_next_members, hold_before_admission
-from tests.recovery.counting import add_up, assert_one_state, train
+from tests.recovery.counting import add_up, apply, assert_one_state, new_state, summary, train
 from tests.recovery.scene import star
 from tests.recovery.test_second_faults import is_whole_again, leave_out_and_take_back
 from tests.waiting import eventually
@@ -230,3 +230,61 @@ def test_a_message_counts_at_both_ends_though_one_is_left_out_and_comes_back(tmp
             scene.bed.undo(cut)
             eventually(lambda last=last: has_stepped(range(12), last), 90)
         assert not scene.has("crashed"), scene.get("crashed")
+
+
+def says_its_step(rank):
+    train(rank, applied=lambda state: rank.say("step", state.step))
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_ranks_that_were_left_out_do_not_go_on_after_a_restore(tmp_path, disk):
+    """The store forgets that h0 and h1 went on, and only h2 and h3 can reach it."""
+    with star(tmp_path, 4) as scene:
+        scene.launch(says_its_step)
+        scene.each("step", range(4))
+        scene.bed.undo(scene.fault("kill-controller", controller="leader"))  # which backs it up
+        eventually(scene.bed.controllers_ready)
+        time.sleep(5)
+        cut = scene.fault("partition", hosts=("h2", "h3"))
+        eventually(lambda: scene.each("members", range(2)) == [[0, 1]] * 2, 60)
+        left_at = scene.each("step", [2, 3])
+        lost = scene.fault("kill-controller", controller="leader", disk=disk)
+        scene.fault("partition", hosts=("h0", "h1"), plane="control")
+        scene.bed.undo(cut)
+        scene.bed.undo(lost)
+        eventually(scene.bed.controllers_ready)
+        time.sleep(45)
+        assert scene.each("step", [2, 3]) == left_at
+        assert_one_state(scene, range(2))
+
+
+def ends_after_twenty_steps(rank):
+    state = new_state(rank)
+
+    def compute(group, state):
+        rank.say("up")
+        if state.step == 10:
+            rank.get("killed")
+        return add_up(group, state)
+
+    try:
+        timeweave.run(state, compute, apply, 20)
+    except timeweave.JobEnded:
+        rank.say("told")
+    else:
+        rank.say("end", summary(state))
+        if rank.id:
+            sys.exit()
+
+
+def test_a_rank_that_comes_back_after_the_end_is_told_by_a_later_leader(tmp_path):
+    with star(tmp_path, 4, controllers=3) as scene:
+        scene.launch(ends_after_twenty_steps, rejoin=True)
+        scene.each("up", range(4))
+        kill = scene.fault("kill-host", host="h3")
+        scene.put("killed")
+        first, *others = scene.each("end", range(3))
+        assert (first[0], others) == (20, [first] * 2)
+        scene.fault("kill-controller", controller="leader")
+        scene.bed.undo(kill)
+        scene.get("told3", 30)
