@@ -14,7 +14,7 @@ such guesses gone wrong, and each fix added a case. Three wrong answers stayed o
 
 | Option | Result |
 |---|---|
-| More inference: watch reads of `counted`, and follow what each call gives and gets | This was 0.4.0: 180 lines, and the three bugs above. Commit e277e9d has it |
+| More inference: watch reads of `counted`, and follow what each call gives and gets | This was 0.4.0, with the three bugs above. Commit e277e9d has it |
 | Make `has_state` compulsory | Not built. It mends the second bug only: the order of applying and sharing stays the program's |
 | The library owns the state and the order of a step | Chosen. A trial of 80 lines split no states in 100 simulated stories |
 
@@ -45,6 +45,22 @@ Once the controllers recorded the end, which a late rank needs anyway, that case
 controllers on a thread of its own, and a commit carries the answer. A launch that lacks a rank does not reform until one waits.
 Rank 0 could instead have aborted the group, which needs no news at all. That throws away a step's computation, however long, and shows the program an error without a fault.
 
+**The commit is a barrier while no rank is missing.** At first it was always a broadcast of one byte, which runs as an all-gather with a frame for every pair of hosts
+(ae160b8). Nobody can wait for a place in a whole launch, so it needs no news then. Otherwise only rank 0 sends (a8f48ec).
+
+These are steps of one all-to-all, from `python -m benchmarks.run_cost`, on an unshaped testbed with 32 cores. Each figure is the median, and the range, of three alternating
+runs' medians, in ms. The machine's processors were contended, so only the size of the cost is clear, and the barrier's gain is inside the ranges.
+
+| Case | Bare loop, six runs | `run` with a broadcast | `run` with a barrier |
+|---|---|---|---|
+| 4 hosts, 4 KiB | 1.0 (0.7-1.2) | 2.1 (1.9-2.3) | 2.0 (1.9-2.3) |
+| The same, with 1,000 parts | 1.0 (0.9-1.8) | 3.3 (3.0-5.9) | 2.8 (2.8-3.2) |
+| 16 hosts, 4 KiB | 7.3 (2.0-9.0) | 13.9 (12.6-17.6) | 11.7 (11.3-15.1) |
+| 16 hosts, 16 MiB | 49 (42-60) | 63 (61-69) | 62 (52-63) |
+
+So `run` costs one short call a step, and about 1 us for each part that it locks and numbers. The commit of a launch that lacks a rank was not timed.
+The rest could be saved only if the step's last call were its commit, and the library cannot know which call is the last unless the program says so.
+
 ## `counted`
 
 The plainest rule, that all failed calls which the program has seen must agree, was not built. A program that waits for the rest of its calls after the first has
@@ -59,3 +75,8 @@ Four tests that expected `False` now expect the exception.
 - The first question to the controllers named protocol 1, a field's default, so no replacement was ever offered. The random stories hung on it at once.
 - numpy will lock an array over a tensor's memory, but never unlock it. For those, `compute` is shown a read-only view, and the program's own reference stays writable.
   The digests still catch a write through it, if it makes the ranks differ.
+
+## Checks
+
+`python -m tests.client.simulation.elastic` broke no promise on 450 new seeds (1000-1199 and 5000-5249), each with a story of faults and a story of a fault at the end.
+Its tests plant twelve bugs, and each is caught. The client did not get shorter: `run` and its parts are about 570 lines, and the inference that went was about 300.

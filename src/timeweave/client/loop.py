@@ -207,7 +207,6 @@ class _Loop(Generic[Update]):
         state, family = self._state, self._group._family
         origin, step = state.number
         self._uncommitted, self._failures, family.is_applying = None, 0, True
-        state.mark(NOT_HELD)
         self._apply(state, update)
         state.mark(Number(origin, step + 1))
         family.is_applying = False
