@@ -116,6 +116,7 @@ class Generation:
         self._waiting_for: set = set()
         self._posted_s = dict.fromkeys(self.agents, 0.0)
         self._retiring, self.verdict = "", None
+        self._late_s = -inf  # when a rank was last known not to have called
         cluster.world.after(TICK_S, self._tick, cluster.world)
 
     def attach(self, client, agent, ranks, timeout_s) -> None:
@@ -281,9 +282,11 @@ class Generation:
             self._end("late", ())
         trouble = f"host {host} fell silent" * (now_s > since_s + 3)
         left_s = limits.CLIENT_GIVES_UP_S - (now_s - since_s) * bool(trouble)
+        if not self._moving and not trouble:
+            self._late_s = now_s
         for client, seat in self._clients.items():
             if seat.calls and not seat.agent.stopped:
-                seat.agent.after(0, client.beat, left_s, trouble)
+                seat.agent.after(0, client.beat, left_s, trouble, 0.0, 0.0, now_s - self._late_s)
 
 
 def _results(calls) -> list[bytes]:
