@@ -221,6 +221,12 @@ class Net(_Handle):
             raise TimeweaveError("a path is too long, or leaves its fabric")
         return number
 
+    def make_twins(self, numbers: Sequence[int]) -> None:
+        """These paths have the same links. They will share their frames, by their delays."""
+        packed = struct.pack(f"{len(numbers)}i", *numbers)
+        if not native.pump_net_twins(self.pump.address, self.address, packed, len(numbers)):
+            raise TimeweaveError("only distinct paths along the same links can be twins, and once")
+
     def summary(self) -> tuple[np.ndarray, np.ndarray, Summary]:
         """Since the last call: a COUNT for each link that was crossed, and SAMPLEs of frames."""
         counts, summary = np.empty(self.link_count, COUNT), Summary()

@@ -97,7 +97,16 @@ typedef struct {
     uint32_t repeats, known_repeats; /* packets that TCP has sent again. In memory, its maker counts */
 } Connection;
 
+/* A path's place among its twins: see twins.c. */
 typedef struct {
+    struct Path *first, *next; /* NULL if it has none, and after the last */
+    int32_t number;
+    double weight, credit; /* its share of their frames, and the frames that it is owed */
+    double usual_s;        /* these two are the first's, for all: their delay, and the latest run */
+    uint32_t run;
+} Twin;
+
+typedef struct Path {
     int32_t host, link_count, lane_count;
     double latency_s, bytes_per_s, heard_s;
     double answered_s; /* when the latest frame to be acknowledged was sent */
@@ -105,6 +114,7 @@ typedef struct {
     int64_t flight_bytes;
     double busy_s;             /* since when it has had any in flight */
     double stalled_s, retry_s; /* when a frame on it was last given up, and how long it then waits */
+    Twin twin;
     uint8_t *lanes;
     int32_t links[];
 } Path;
@@ -420,11 +430,16 @@ bool net_is_lossy(const Net *net, double now_s);
 bool link_is_open(const Task *task, int link, double now_s);
 int path_choose(const Task *task, double now_s, int *place);
 bool path_has_stalled(const Path *path);
+bool path_is_sound(const Path *path, double now_s); /* or due for another try */
 void path_stall(const Net *net, Path *path, double now_s);
 bool path_has_stand_in(const Task *task, double now_s);
 double path_trip_s(const Net *net, const Path *path);
 void path_take_turn(const Task *task, const Path *path, double now_s);
 void path_adapt(const Task *task, double now_s);
+
+/* twins.c */
+int twin_choose(const Task *task, double now_s);
+void twin_learn(Path *path, double length);
 
 /* nets.c */
 void net_note_sent(Net *net, const Task *task, const Path *path, double now_s);

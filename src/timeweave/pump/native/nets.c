@@ -253,6 +253,7 @@ static void measure(Net *net, const uint8_t *frame, const Task *task, double arr
     bound_queues(net, path, path->delay_s = delay_s, now_s);
     note_legs(net, frame, task, path->lane_count, delay_s, now_s);
     note_noise(net, path, delay_s);
+    twin_learn(path, answer->answered_length);
     average(&net->usual_trip_s, trip_s, NET_TRIPS);
     /* Only a host's own port can hold all that its senders' delays elsewhere would let in. */
     double quickest_s = own_s + path->latency_s + 2 * unexplained->there_s;

@@ -62,13 +62,13 @@ static int obstacle(const Task *task, const Path *path, bool on_time, double now
 
 bool path_has_stalled(const Path *path) { return path->stalled_s > path->heard_s; }
 
-static bool is_sound(const Path *path, double now_s) {
+bool path_is_sound(const Path *path, double now_s) {
     return !path_has_stalled(path) || now_s > path->stalled_s + path->retry_s;
 }
 
 /* Its waits double for as long as nothing crosses it. */
 void path_stall(const Net *net, Path *path, double now_s) {
-    if (!is_sound(path, now_s)) return;
+    if (!path_is_sound(path, now_s)) return;
     double first_s = net->policy.patience_trips * path_trip_s(net, path);
     path->retry_s = fmax(fmin(2 * path->retry_s, net->policy.most_retry_s), first_s);
     path->stalled_s = now_s;
@@ -85,7 +85,7 @@ static int spare_of(const Task *task, int turn) {
 bool path_has_stand_in(const Task *task, double now_s) {
     for (int turn = 0; turn < SPARES; turn++) {
         int spare = spare_of(task, turn);
-        if (spare >= 0 && spare != task->path && is_sound(task->run->net->paths[spare], now_s))
+        if (spare >= 0 && spare != task->path && path_is_sound(task->run->net->paths[spare], now_s))
             return true;
     }
     return false;
@@ -99,7 +99,7 @@ int path_choose(const Task *task, double now_s, int *place) {
     int best = *place = -1;
     for (int turn = -1; turn < SPARES; turn++) {
         int number = turn < 0 ? task->own : spare_of(task, turn);
-        if (number < 0 || !is_sound(paths[number], now_s)) continue;
+        if (number < 0 || !path_is_sound(paths[number], now_s)) continue;
         bool on_time = turn < 0 && task->stage == WAITING;
         int closed = obstacle(task, paths[number], on_time, now_s);
         if (closed < 0 && (on_time || !paths[number]->flight_bytes)) return number;

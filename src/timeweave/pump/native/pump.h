@@ -219,6 +219,8 @@ API int64_t pump_pull(Pump *pump, uint64_t handle, uint8_t *bytes, int64_t most)
 API Net *pump_net(Pump *pump, int links, int hosts, const Policy *policy);
 /* For each of the first links, whether it leads to a host, and so ends a leg of a path. */
 API void pump_net_ports(Pump *pump, Net *net, const uint8_t *ports, int count);
+/* Returns 0 unless they are distinct paths along the same links, none of which has twins yet. */
+API int pump_net_twins(Pump *pump, Net *net, const int32_t *numbers, int count);
 API void pump_net_free(Pump *pump, Net *net);
 /* A path's links are the fabric's, and then one for each relay's buffer. Returns -1 if unsound. */
 API int pump_path(Pump *pump, Net *net, int host, const int32_t *links, int link_count,

@@ -48,6 +48,7 @@ static void block(Task *task, Link *link) {
 
 void send_launch(Pump *pump, Task *task, int number, Connection *shared) {
     Run *run = task->run;
+    if (number == task->own && run->net->paths[number]->twin.first) number = twin_choose(task, clock_s(pump));
     Path *path = run->net->paths[task->path = number];
     list_remove(&task->line);
     /* TCP has backed off by now, so the path gets its next chance on a new connection. */
