@@ -167,6 +167,12 @@ TOLD_ALONG = 0.3  # of that time, for a change to be told along with another
 DEAD_S = 0.5  # but a dead link for no longer than this
 LONGEST_QUEUE_S = 12.0  # for so long, the silence of a link that was slow may be its queue
 
+# Bonds. The weights of a path's twins follow the rules of pump/native/twins.c
+TWINS = 4  # connections of a path; on two cables, more learn slowly and end no better
+MANY_TWINS = 8  # on more cables, unless each connection needs a traced source port
+MOST_TWINNED = 64  # paths of one host: so many can even out all the others
+UNEVEN_FROM, UNEVEN_TO = 0.2, 0.8  # shares of its rate that an unevenly hashed bond seems to have
+
 # Bundles: the links among which a hash has chosen unseen
 BLIND_FROM, BLIND_UNTIL = 0.3, 0.05  # the share of connections; apart, so that it does not flutter
 BUNDLE_QUEUES = 1.5  # times the usual queue, since a bundle's links never fill alike

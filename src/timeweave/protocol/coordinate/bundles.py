@@ -52,7 +52,8 @@ class Bundles:
         ceiling = np.full(count, np.inf)  # a hash would overrun the one that is held back most
         np.minimum.at(ceiling, leader, topology.ceiling * sizes[leader])
         usable = fabric.efficiency * (1 - tuning.ACKNOWLEDGEMENTS)
-        slack = np.where(sizes > 1, sizes * tuning.BUNDLE_QUEUES, 1)
+        cables = np.maximum(sizes, topology.bond)  # a bond is a bundle too
+        slack = np.where(cables > 1, cables * tuning.BUNDLE_QUEUES, 1)
         self.links = Links(self._total * usable, ceiling[leader].clip(1e-9) * usable, slack)
 
     def factors(self, by_link: np.ndarray) -> np.ndarray:

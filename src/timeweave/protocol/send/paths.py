@@ -10,6 +10,7 @@ import numpy as np
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import link_type
 from timeweave.protocol.fabric import Fabric, salted
+from timeweave.protocol.send.bonds import Bonds
 from timeweave.protocol.send.bypasses import Bypasses
 from timeweave.protocol.send.neighbours import Neighbours
 from timeweave.protocol.slices import Path
@@ -28,6 +29,7 @@ class Paths:
         self.net.set_ports([head < hosts for head in fabric.table.head])
         self.bundled = False  # whether the coordinator takes its lanes for blind
         self.neighbours, self.bypasses = Neighbours(self), Bypasses(self)
+        self.bonds = Bonds(self)
         self.silent_hosts: tuple[int, ...] = ()
         self.paths: list[Path] = []
         self.packed: list[bytes] = []  # as reports name them
@@ -62,6 +64,7 @@ class Paths:
             self.packed.append(np.array(path, self.link_type).tobytes())
             self.lanes.append(way[:LANE_BYTES])
             self.round_trips_s.append(round_trip_s)
+            self.bonds.consider(path)
         return number
 
     def diverse_routes(self, node: int, count: int, avoided: Collection[int] = ()) -> list[Path]:

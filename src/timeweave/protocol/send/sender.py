@@ -106,6 +106,7 @@ class Sender:
         self._effort.begin_turn()
         self._advised, self._round_s, self._watched = advice.slow, advice.round_s, advice.watched
         self._slow_s = self.now() if advice.slow else self._slow_s
+        self.paths.bonds.suspect(advice.slow)
         if self._rehash:
             self._world.hold_routes(not advice.bundled)
             self.paths.bundled = advice.bundled
