@@ -9,8 +9,6 @@ newcomers, or overwrote the newer state.
 
 **Fix.** Nothing is decided while a missing rank's agent lists a later generation, or a request has the record's number but other ranks. All are told to launch again.
 
-**What is left.** If the ranks that went on are silent meanwhile, the others can still go on alone, since nothing then knows better. They are never merged in silence.
+If the ranks that went on were silent meanwhile, the others could still go on alone. [The store's epoch](../restores.md) ended that.
 
 **Test.** `tests/client/simulation/test_lost_records.py`.
-
-`test_ranks_that_were_left_out_do_not_go_on_alone_after_a_restore` in `tests/client/simulation/test_open_bugs.py` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
-# A second launch's first ranks are taken for replacements
+# A second launch's first ranks were taken for replacements
 
-**Open, and no fix is possible with what a process knows.** A model found it while it fixed [another bug](waiting-launch-evicts-running-one.md).
+**Fixed by [a launch's id](../launch-ids.md), since no fix was possible with what a process knew.** A model found it while it fixed [another bug](waiting-launch-evicts-running-one.md).
 
 **How it shows.** A launch has lost some ranks, and calls `reform(admit=True)`. Of a second launch with the same name and size, only those
 ranks have started. They are admitted.
@@ -14,4 +14,4 @@ Waiting longer only moves the minute. A flag for replacements would shut out tho
 
 The process that is admitted is a newcomer, so it is sent the state, and no result is wrong. The second launch's other ranks wait for the name.
 
-**Test.** `test_the_first_rank_of_a_second_launch_is_not_taken_for_a_replacement` in `tests/client/simulation/test_open_bugs.py`, which is expected to fail.
+**Test.** `test_the_first_rank_of_a_second_launch_is_not_taken_for_a_replacement` in `tests/client/simulation/test_launch_ids.py`.

@@ -244,6 +244,8 @@ class Reporter:
             answer = await self._line.call(Kind.PRESENCE, report, PresenceAnswer, 2 * REPORT_S)
         except (TimeweaveError, MemoryError, msgspec.DecodeError):
             answer = PresenceAnswer()
+            self._finished.extendleft(report.finished[: MAX_FINISHED - len(self._finished)])
+            self._has_farewell |= any(family.count("/") == 1 for family, _ in report.finished)
         self._sending = None
         self._tell(answer)
 

@@ -33,26 +33,6 @@ def test_no_unused_route_needs_a_controller_long_after_a_restart(why):
         require(stage.results(programs[:2]) == [True] * 2, "the receive failed")
 
 
-@still_open("only an earlier leader, and an agent that is gone, knew that it closed in order")
-@pytest.mark.parametrize("why", ["a subgroup", "a crash"])
-def test_no_rank_that_closed_in_order_is_taken_for_dead_by_a_later_leader(why):
-    def work(whole):
-        group = whole.subgroup(range(3)) if why == "a subgroup" else whole
-        group.barrier()
-        if group.rank == 2:
-            return whole.close()
-        stage.sleep(60 if group.rank else 20)
-        return bool(group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1)))
-
-    with staged(3) as stage:
-        programs, cluster = stage.launch(work, range(3), timeout_s=600), stage.cluster
-        stage.kernel.run(3)
-        cluster.agents["h2"].die() if why == "a crash" else cluster.restart_agent("h2", away_s=1)
-        stage.kernel.run(3)
-        cluster.kill_leader()
-        require(stage.results(programs[:2]) == [True] * 2, "the receive failed")
-
-
 @still_open("it stays a hazard for a later call, and so keeps the array")
 def test_a_closed_subgroups_failed_call_keeps_no_array_that_the_program_has_dropped():
     def work(group):

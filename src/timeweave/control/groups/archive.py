@@ -27,6 +27,7 @@ from timeweave.remote.rendezvous import launch_name, lineage
 
 PREFIX = "generations/"
 TRACES_PREFIX = "launches/"
+FAREWELLS_PREFIX = "farewells/"
 KEPT_RECORDS = 4096
 FORGET_EVERY = 256  # new groups, starting with the first of a term
 KEPT_BATCHES = 4096  # of traces, so up to a million launches
@@ -86,6 +87,15 @@ class Archive:
         changes = {key: msgspec.msgpack.encode(record)}
         return await self._store.commit(changes, self._fence | {key: revision})
 
+    async def read_farewells(self, launch: str) -> bytes | None:
+        entry = await self._store.get(FAREWELLS_PREFIX + launch)
+        return entry.value if entry else None
+
+    async def write_farewells(self, launch: str, value: bytes) -> None:
+        """Only beside a record, with which they go."""
+        if await self._store.get(PREFIX + launch):
+            await self._store.commit({FAREWELLS_PREFIX + launch: value}, self._fence)
+
     async def note_new_record(self) -> None:
         """Now and then, keep only the latest records.
 
@@ -107,6 +117,11 @@ class Archive:
             for commit in in_commits(changes.items(), MAX_COMMIT_KEYS - len(self._fence)):
                 expected = {key: revisions[key] for key in commit}
                 await self._store.commit(commit, self._fence | expected)
+        kept = {entry.key.removeprefix(PREFIX) for entry in entries if changes.get(entry.key, 1)}
+        farewells = (entry.key for entry in await self._store.scan(FAREWELLS_PREFIX))
+        if stale := [key for key in farewells if key.removeprefix(FAREWELLS_PREFIX) not in kept]:
+            for commit in in_commits(dict.fromkeys(stale).items()):
+                await self._store.commit(commit, self._fence)
 
     async def _read(self) -> dict[str, Traces]:
         if self._batches is None:

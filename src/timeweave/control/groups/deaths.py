@@ -17,7 +17,7 @@ from cachetools import LRUCache, TTLCache
 
 from timeweave.model.membership import Membership
 from timeweave.remote.connection import SILENCE_S
-from timeweave.remote.rendezvous import Join, Seated, family_of, launch_name
+from timeweave.remote.rendezvous import Join, Seated, launch_name
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 MAX_ENTRIES = 1 << 16
@@ -44,7 +44,6 @@ class Deaths:
         self._hung_up: TTLCache[str, dict[tuple[int, ...], tuple[float, int, str]]]  # by launch
         self._hung_up = _table()  # and ranks: when, in which generation and on which host
         self._hung_up_s = -inf  # the latest of those, since most looks can then be spared
-        self._finished: LRUCache[tuple[str, int], None] = LRUCache(MAX_ENTRIES)  # family and rank
         self._latest: dict[str, tuple[int, float]] = {}  # each host's, and since when
         self._orderly: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # agents that stopped so
 
@@ -147,14 +146,6 @@ class Deaths:
         exits = self._exits[seat.group] = self._exits.get(seat.group, {})
         for rank in seat.ranks:
             exits[rank] = max(exits.get(rank, (-1, "")), (seat.generation, host))
-
-    def note_finished(self, finished: Iterable[tuple[str, int]]) -> None:
-        self._finished.update(dict.fromkeys(finished))
-
-    def finished(self, group: str, ranks: Iterable[int]) -> list[int]:
-        """Those that have said that they have no more messages, if this is a route."""
-        family = family_of(group)
-        return [rank for rank in ranks if (family, rank) in self._finished] if family else []
 
     def exits(
         self, group: str, entered: Mapping[int, int], latest: Membership | None = None

@@ -32,6 +32,7 @@ from timeweave.control.groups.archive import Archive
 from timeweave.control.groups.attendance import Attendance, is_rootless
 from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.endings import settle_subgroups
+from timeweave.control.groups.farewells import Farewells
 from timeweave.control.groups.generations import (
     GRACE_S,
     Record,
@@ -99,6 +100,7 @@ class Rendezvous:
         self._sightings, self.deaths = Sightings(), Deaths()
         self._attendance = Attendance(self._sightings, self.deaths, running)
         self._archive = Archive(store, running, fence or {})
+        self._farewells = Farewells(self._archive)
         self._launches: TTLCache[str, Record | None]  # as their subgroups last read them
         self._launches = TTLCache(MAX_MEETINGS, POLL_S, time.monotonic)
         self._meetings: dict[str, Meeting] = {}
@@ -155,8 +157,8 @@ class Rendezvous:
         self.deaths.hear_of(presence.seats)
         for seat in presence.exits:
             self.deaths.note_exit(presence.host, seat)
-        if presence.finished:
-            self.deaths.note_finished(presence.finished)
+        for launch in self._farewells.note(presence.finished):
+            self._start(self._farewells.save(launch))
         disturbed = [seat for seat in presence.seats if seat.ended or seat.troubled]
         if not (disturbed or presence.host in self._vigils):
             return PresenceAnswer() if presence.incarnation is not None else []
@@ -433,7 +435,7 @@ class Rendezvous:
         whole, epoch = await self._whole(group, record), await self._archive.epoch()
         is_current = not record or restores.is_current(record, whole, epoch)
         exits = self._exits(group, record, whole)
-        self._end_resuming_if_due(group, meeting, failed, exits)
+        await self._end_resuming_if_due(group, meeting, failed, exits)
         if contested := _contested(meeting, others, now):
             arrivals, others = (
                 [each for each in them if each.join.ticket not in contested]
@@ -497,12 +499,12 @@ class Rendezvous:
             details = {"group": formed.group, "generation": formed.generation}
             log.info("group formed", extra=details | {"hosts": len(formed.members)})
 
-    def _end_resuming_if_due(
+    async def _end_resuming_if_due(
         self, group: str, meeting: Meeting, failed: Sequence[Join], exits: Mapping[int, str]
     ) -> None:
         if failed:
             meeting.end_resuming(_failure(failed[0]), failed[0].departure)
-        elif finished := self._finished(group, meeting.waiting):
+        elif finished := await self._finished(group, meeting.waiting):
             reason = f"{name_ranks(finished)} has left: it has no more messages"
             meeting.end_resuming(reason, Departure.FINISHED)
         elif (exited := min(meeting.waiting.missing.intersection(exits), default=None)) is not None:
@@ -518,12 +520,13 @@ class Rendezvous:
             for member in record.membership.members:
                 self._vigils.setdefault(member.host, {})[group] = None
 
-    def _finished(self, group: str, waiting: Wait) -> Collection[int]:
+    async def _finished(self, group: str, waiting: Wait) -> Collection[int]:
         """Those whom a route lacks, and who have said that they have no more messages."""
-        family = family_of(group)
-        listed = (self._sightings.holdings(host, family) or () for host in waiting.hosts if family)
+        if not (waiting.missing and (family := family_of(group))):
+            return ()
+        listed = (self._sightings.holdings(host, family) or () for host in waiting.hosts)
         ranks = waiting.missing.intersection(r for each in chain(*listed) for r in each.ranks)
-        return ranks.union(self.deaths.finished(group, waiting.missing))
+        return ranks | await self._farewells.among(family, waiting.missing)
 
     async def _whole(self, group: str, record: Record | None) -> Record | None:
         """The record of its launch."""

@@ -1,0 +1,33 @@
+# No launch goes on twice after a restore
+
+**The problem.** Half of a job goes on, and the controllers are then restored from an earlier backup. The other half wakes, finds its own
+generation in the record, and [goes on too](bugs/restore-forms-generation-twice.md), if the first half is silent just then.
+
+**No rule of the reform can fix it.** Take two runs. In one, ranks 0 and 1 have died and the controllers have restarted, so ranks 2 and 3 must go on.
+In the other, ranks 0 and 1 have gone on and the controllers were restored. The store and every message are the same. So something outside the backup has to tell.
+
+| Option | Outcome |
+|---|---|
+| Require a strict majority | Takes from half of a job what it may do today. It is not even safe: a rank that missed its admission votes twice, and `min_size` exists |
+| Distrust every record after any start of all controllers | A host that dies with a lone controller would end the job, though the store is intact |
+| Agents remember the latest position of the store | Those that know may be the silent ones |
+| A note in the cluster's folder | The folder may be read-only, or new with the machine. Kept as a second witness, since it sees a snapshot of `--data` |
+| A flag that the operator gives | It can be forgotten, and the default would be unsafe |
+| The time at which a file's inode last changed, noted in a second file | Chosen. No copy keeps it. Replicas count as intact if a majority have their own disks, since every commit is on one of those |
+
+Inode numbers would not do, as file systems reuse them at once and a copy over a file keeps its number.
+
+**What follows a restore.** The store gets a new epoch, and a launch's record is current only if it bears that. The first design stopped there, and so would
+have ended every running job at its next fault, even one that the backup describes exactly. So a record becomes current again once heartbeats show every
+rank in the recorded generation. That also makes a false alarm, such as a `chown`, cost only 3 s of exposure.
+
+Until then a group may reform with all its members, but not under `run`. A member may have missed its admission to a generation
+in which replacements were half, and they may have gone on from a checkpoint.
+
+Subgroups have no record until they reform, so a missing record proves nothing. They are judged by their launch's, and only if they were made in
+the generation that was confirmed, or later, since an older one may have ranks that nobody has asked.
+
+**What is left.** A rollback of a whole machine, with the cluster's folder, is not noticed unless the operator deletes `origin`. And a subgroup's half that
+went on and closed before the restore leaves no trace, so its other half may go on afterwards.
+
+**Tests.** `tests/client/simulation/test_lost_records.py` and `tests/storage/test_epochs.py`.
