@@ -249,7 +249,7 @@ def a_second_fault_strikes_while_a_newcomer_gets_the_state():
 
 def a_host_reboots_twice_before_it_is_admitted():
     """The request of the process between is still with the controller at the next reform."""
-    for seed, lag_s in product(range(6), [0, 0.3]):  # some come to that, more so with a lag
+    for seed, lag_s in product(range(12), [0, 0.3]):  # about half of those with a lag come to that
         with running("admit", hosts=5, size=5, seed=seed) as job:
             job.kill("h3")
             for _ in range(2):
