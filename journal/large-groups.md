@@ -4,6 +4,7 @@
 
 **Method.** One process ran the real rendezvous on a store in memory, and 4,096 scripted hosts of 4 ranks that came over half a second, with no network.
 It had one core of a busy machine, and the times include the script's own work. So they show causes. `python -m benchmarks.crowd` gives the figures.
+The changes were timed together, except the collector's. "Before" is one run: of e277e9d in the second and third rows, and of 12285b4 below them. "After" is three or four.
 
 | Cause | Fix | Before | After |
 |---|---|---|---|
@@ -13,7 +14,7 @@ It had one core of a busy machine, and the times include the script's own work. 
 | A repeated presence of 20 places was indexed rank by rank, in caches with timers | It is compared with the last, and a shared time is moved | 180 to 340 us | 5 to 8 us |
 | A heartbeat made seven such lookups, and sorted its places by group | Plain dictionaries, and sorting only when a reform asks | 23 to 27 us | 5 to 9 us |
 | A verdict was weighed once for each rank that repeated it, three times a tick | Once for each distinct verdict, with the two rows above | 12.4 s to lose 64 hosts | 4.6 to 7.9 s |
-| The collector scanned all arrivals again and again | Requests are not tracked, and the controller collects less often | That | 4.4 s, one run |
+| The collector scanned all arrivals again and again | `gc.freeze` and a threshold of 50,000, as the controller sets them | 4.6 to 7.9 s | 4.4 s, one run |
 | Every rank of a subgroup listed all its members in each request | Beyond 16 hosts, the leader asks one rank for the list | Not timed | |
 
 The times for lost hosts include the grace of 2.5 s. A majority now waits none for a rank whose exit was reported, and counts it from the death of an agent whose
