@@ -15,6 +15,10 @@ In the other, ranks 0 and 1 have gone on and the controllers were restored. The 
 | A flag that the operator gives | It can be forgotten, and the default would be unsafe |
 | The time at which a file's inode last changed, noted in a second file | Chosen. No copy keeps it. Replicas count as intact if a majority have their own disks, since every commit is on one of those |
 
+That first form missed a restore in place. A reviewer, which was a model that had written none of the code, took a backup of a running controller and put it back with
+`rsync`, which skips the mark because it has not changed. So a third file now holds the store's revision, and is written after every commit. A copy that keeps its date
+leaves its two times unequal, a copy that keeps no dates replaces the mark too, and a store that is put back alone is behind it.
+
 Inode numbers would not do, as file systems reuse them at once and a copy over a file keeps its number.
 
 **What follows a restore.** The store gets a new epoch, and a launch's record is current only if it bears that. The first design stopped there, and so would
@@ -27,7 +31,7 @@ in which replacements were half, and they may have gone on from a checkpoint.
 Subgroups have no record until they reform, so a missing record proves nothing. They are judged by their launch's, and only if they were made in
 the generation that was confirmed, or later, since an older one may have ranks that nobody has asked.
 
-**What is left.** A rollback of a whole machine, with the cluster's folder, is not noticed unless the operator deletes `origin`. And a subgroup's half that
+**What is left.** A rollback to a snapshot of a running controller, or of a whole machine, is not noticed unless the operator deletes `origin`. And a subgroup's half that
 went on and closed before the restore leaves no trace, so its other half may go on afterwards.
 
 **Tests.** `tests/client/simulation/test_lost_records.py` and `tests/storage/test_epochs.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -59,6 +60,21 @@ def test_it_does_so_when_the_very_files_come_back_as_from_a_snapshot(start, tmp_
     start()
     shutil.rmtree(data)
     snapshot.rename(data)
+    assert start() != first
+
+
+@pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2], ids=["new dates", "kept dates"])
+@pytest.mark.parametrize("pattern", ["store.sqlite*", "*"], ids=["the store", "what has changed"])
+def test_so_it_does_when_a_running_ones_backup_is_copied_over_it(start, tmp_path, pattern, copy):
+    data, backup = tmp_path / "data", tmp_path / "backup"
+    first = start(on_open=lambda: shutil.copytree(data, backup))
+    for file in data.glob("store.sqlite*"):
+        file.unlink()
+    for file in filter(Path.is_file, backup.glob(pattern)):
+        own = data / file.name
+        is_same = own.exists() and own.read_bytes() == file.read_bytes()
+        if not is_same or copy is shutil.copy:  # without dates, rsync skips nothing
+            copy(file, own)
     assert start() != first
 
 

@@ -44,9 +44,12 @@ async def open_storage(
         local = SqliteStore(data / "store.sqlite", has_peers=count > 1)
         stack.callback(local.close)
         disk = LocalDisk(data / FILES_FOLDER, local.watchdog)
+        origin = Origin(data, state.path, index)
+        origin.check_store(local.describe().position)
+        local.high_waters.append(origin.high_water)
         store: Store = local
         if count == 1:
-            await _begin_alone(local, state.identity, Origin(data, state.path, index))
+            await _begin_alone(local, state.identity, origin)
             blobs = Blobs(store, disk)
         else:
             store, blobs = await open_replica(stack, state, index, data, listen, local, disk)

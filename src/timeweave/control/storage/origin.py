@@ -1,7 +1,8 @@
 """Whether a data folder is the very one that its controller last used, and not a copy of it.
 
-A backup holds all that the original held, so nothing inside it can tell. But no copy keeps the time
-at which a file's inode last changed, and the cluster's folder outlives a restore.
+A backup holds all that the original held, so nothing inside it can tell. But a file that is copied
+gets a new time of its inode's last change, and the cluster's folder outlives a restore. A restore
+may skip the files that have not changed, so one of them changes with every commit.
 """
 
 from __future__ import annotations
@@ -10,8 +11,9 @@ import contextlib
 import os
 from pathlib import Path
 
-from timeweave.control.storage.disk import write_durably
+from timeweave.control.storage.disk import sync_folder, write_durably
 from timeweave.control.storage.lineage import Position
+from timeweave.control.storage.sealed_file import HighWater
 
 
 class Origin:
@@ -20,6 +22,16 @@ class Origin:
     def __init__(self, data: Path, cluster_folder: Path, index: int) -> None:
         self._mark, self._seen = data / "origin", data / "origin-seen"
         self._note = cluster_folder / f"origin-{index}"
+        self.high_water = HighWater(self._mark)  # for the store to write after each commit
+
+    def check_store(self, position: Position) -> None:
+        """Before its first commit, which would hide that it has been taken back."""
+        with contextlib.suppress(OSError):
+            if self.high_water.is_as_written() and self.high_water.read() <= position.revision:
+                return
+        with contextlib.suppress(OSError):
+            self._mark.unlink()
+            sync_folder(self._mark.parent)
 
     def is_original(self, position: Position) -> bool:
         """`position` is the store's, which may have been replaced alone."""

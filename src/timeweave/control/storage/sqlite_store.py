@@ -52,6 +52,7 @@ class SqliteStore(Store):
         self._high_water = HighWater(self._file.path)
         self._closed = ClosedMark(self._file.path)
         self._alone = self._on_disk and not has_peers  # to peers, an earlier state is an old disk
+        self.high_waters = [self._high_water] * self._alone  # each is told of every commit
         self._lock = threading.Lock()  # over the contents, which are changed only by the thread
         self._contents = Contents()
         self._damaged = self._unwritten = False  # the file is still to be set aside; to be filled
@@ -189,8 +190,8 @@ class SqliteStore(Store):
                 self._note_damage(error)
                 self._mend()
                 self._file.write(self._contents.head, head, entries, deleted)
-            if self._alone:
-                self._high_water.write(head.revision)
+            for each in self.high_waters:
+                each.write(head.revision)
         with self._lock:
             self._contents.head, held = head, self._contents.entries
             for key in list(held) if deleted is None else deleted:
