@@ -18,4 +18,4 @@ one a second serves all of a launch's. It keeps a launch's last 512 groups.
 
 **Test.** `test_a_rank_that_closed_in_order_is_not_taken_for_dead_after_a_restart`, `..._by_a_later_leader` and `test_nor_is_a_process_that_closed_with_several_ranks`
 in `tests/client/simulation/test_lost_agent.py`.
-`tests/client/simulation/test_farewells.py` has the stored cases.
+`tests/client/test_farewells.py` has the stored cases.
