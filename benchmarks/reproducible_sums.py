@@ -7,21 +7,17 @@ A size is of one rank's input to a reduction, or of its tokens. Each call runs b
 
 from __future__ import annotations
 
-import json
-import sys
-import tempfile
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 import click
 import numpy as np
 
 import timeweave
 from benchmarks.clusters import leaf_spine
+from benchmarks.own_ranks import joined, launch, longest, report
 from timeweave.bench.table import align
 from timeweave.model.units import format_size, parse_size
-from timeweave.testbed import api
 
 WIDTH, TOP_K, EXPERTS_A_RANK = 512, 8, 4
 PLANNING_S = 3  # for a call to get its own schedule
@@ -68,11 +64,6 @@ def torch_calls(group: timeweave.Group, length_bytes: int) -> Calls:
     }
 
 
-def longest(group: timeweave.Group, seconds: list[float]) -> np.ndarray:
-    group.all_reduce(all_ranks := np.array(seconds), all_ranks, "max")
-    return all_ranks
-
-
 def median_ms(group: timeweave.Group, call: Callable[[bool], object], steps: int) -> list[float]:
     """Of the slowest rank, without a fixed order and with it."""
     began_s, taken_s = time.monotonic(), []
@@ -87,20 +78,13 @@ def median_ms(group: timeweave.Group, call: Callable[[bool], object], steps: int
 
 
 def be_rank(sizes: list[int], steps: int, uses_torch: bool, path: str) -> None:
-    if uses_torch:
-        import torch.distributed as dist
-
-        dist.init_process_group("timeweave")
-    with timeweave.connect() as group:
+    with joined(uses_torch) as group:
         rows = [
             (name, format_size(size), *median_ms(group, call, steps))
             for size in sizes
             for name, call in (torch_calls if uses_torch else plain_calls)(group, size).items()
         ]
-        if not group.rank:
-            Path(path).write_text(json.dumps(rows))
-    if uses_torch:
-        dist.destroy_process_group()
+        report(group, path, rows)
 
 
 @click.command(help=__doc__)
@@ -125,16 +109,10 @@ def main(
         be_rank(lengths, steps, uses_torch, as_rank)
         return
     topology = leaf_spine(racks, servers, spines=2, ranks=ranks)
-    with tempfile.TemporaryDirectory() as folder:
-        path = Path(folder, "rows.json")
-        command = [sys.executable, "-m", __spec__.name, *sys.argv[1:], f"--as-rank={path}"]
-        with api.up(topology, Path(folder, "state"), slowdown=1000) as bed:
-            if any(bed.launch(command).wait(3600).values()):
-                raise click.ClickException("a rank failed")
-        rows = [
-            (name, size, f"{usual:.1f}", f"{ordered:.1f}", f"{ordered / usual:.1f}x")
-            for name, size, usual, ordered in json.loads(path.read_text())
-        ]
+    rows = [
+        (name, size, f"{usual:.1f}", f"{ordered:.1f}", f"{ordered / usual:.1f}x")
+        for name, size, usual, ordered in launch(__spec__.name, topology, slowdown=1000)
+    ]
     click.echo(align([("call", "size", "in the network, ms", "in rank order, ms", "cost"), *rows]))
 
 

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import timeweave
-from tests.client.ranks import Job, everywhere, same_bits, succeed, values
+from tests.client.ranks import Job, everywhere, same_bits, star, succeed, values
 from tests.client.test_experts import (  # noqa: F401
     EXPERTS,
     IDS,
@@ -25,6 +25,7 @@ from tests.client.test_experts import (  # noqa: F401
 from tests.waiting import eventually
 from timeweave import CollectiveError
 from timeweave.model.faults import parse_fault
+from timeweave.testbed import api
 
 # ruff: noqa: F811
 
@@ -219,3 +220,34 @@ def test_under_run_a_step_commits_after_its_dispatches_and_apply_starts_none(bed
 
     for error in everywhere(work, job.processes):
         assert "apply() must be local" in str(error)
+
+
+def test_a_host_that_dies_among_calls_in_flight_leaves_the_rest_one_verdict_on_each(tmp_path):
+    batches = [draw(seed, [30, 5, 60], np.int16, size=3) for seed in range(12)]
+
+    def result(pending):
+        """If the call counts."""
+        error = pending.error
+        if error and not getattr(error, "counted", False):
+            return None
+        return error.result if error else pending.wait()
+
+    with (
+        api.up(star(1, 1, 1), tmp_path, shaped=False, workers=1) as bed,
+        Job(bed, [1, 1, 1]).groups() as groups,
+    ):
+        calls = [[start(group, given) for given in batches] for group in groups[:2]]
+        last = [start(groups[2], given) for given in batches[:-1]]  # the others' last cannot end
+        last[2].wait()
+        bed.fault(parse_fault('{"kind": "kill-host", "host": "h2"}'))
+        assert all(pending.join(30) for own in calls for pending in own)
+        assert all("h2" in str(own[-1].error) for own in calls)
+        succeed(lambda group: group.reform(), groups[:2])
+    results = [[result(pending) for pending in own] for own in calls]
+    counted = [each is not None for each in results[0]]
+    assert counted == [each is not None for each in results[1]] == sorted(counted, reverse=True)
+    assert counted[2] and not counted[-1]
+    for given, *own in list(zip(batches, *results, strict=True))[: sum(counted)]:
+        x, ids = np.concatenate(given.x), np.concatenate(given.ids)
+        for rank, (rows, *_) in enumerate(own):
+            assert same_bits(rows, x[(ids // (EXPERTS // 3) == rank).any(axis=1)])

@@ -126,6 +126,23 @@ def check_scales_and_alignment(async_op):
         assert own[2].tolist() == [expert] * len(tokens) + [-1] * padding
 
 
+def check_that_gradients_reach_8_bit_rows():
+    x = torch.ones(1, 4).to(torch.float8_e4m3fn).requires_grad_()
+    ids, scales = torch.arange(EXPERTS)[None], torch.full((1, 1), 0.5)
+    (rows, scales), *_, route = experts.dispatch(x, ids, num_experts=EXPERTS, scales=scales)
+    experts.combine(rows.float() * scales, route).sum().backward()
+    assert (x.grad.float() == size / 2).all()
+
+
+def padded_in_one_graph(batches, gains, async_op=False):
+    ys = []
+    for x, weights, ids in batches:
+        layout = {"by_expert": True, "expert_alignment": 4, "async_op": async_op}
+        rows, ids, weights, route = experts.dispatch(x, ids, weights, num_experts=EXPERTS, **layout)
+        ys.append(experts.combine((rows * gains[ids]).tanh(), route, weights))
+    return ys
+
+
 def along_a_handle(batches, gains, frozen_route=False):
     """The routing is made for other rows."""
     ys = []
@@ -173,6 +190,11 @@ check_gradients(partial(along_a_handle, frozen_route=True))
 check_gradients(partial(checkpoint, overlapped, use_reentrant=False), 2)
 check_gradients(partial(checkpoint, partial(overlapped, alignment=2), use_reentrant=False))
 check_gradients(torch.compile(partial(overlapped, alignment=2), backend="aot_eager"))
+whole = torch.compile(padded_in_one_graph, backend="aot_eager", fullgraph=True)
+check_gradients(whole)
+with pytest.raises(torch._dynamo.exc.Unsupported):
+    check_gradients(partial(whole, async_op=True))
+check_that_gradients_reach_8_bit_rows()
 check_that_both_passes_return_at_once()
 check_that_nothing_is_recorded_if_no_rank_trains()
 for async_op in False, True:

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import sys
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -78,14 +76,6 @@ def combine(
 class TokenDispatcher(torch.nn.Module):  # type: ignore[misc]
     """In the shape of torchtitan's token dispatchers: rows go by expert, and return weighted."""
 
-    def __new__(cls, *_: Any, **__: Any) -> TokenDispatcher:
-        """Beside torchtitan it is one of that library's modules, and so follows its policies."""
-        if cls is TokenDispatcher and "torchtitan.models.base.module" in sys.modules:
-            from timeweave.client.torch.experts.titan import TitanDispatcher
-
-            return object.__new__(TitanDispatcher)
-        return object.__new__(cls)
-
     def __init__(
         self, num_experts: int, group: dist.ProcessGroup | None = None, placement: Any = None
     ) -> None:
@@ -101,17 +91,14 @@ class TokenDispatcher(torch.nn.Module):  # type: ignore[misc]
     ) -> tuple[Tensor, Tensor, tuple[Route, Tensor]]:
         """This rank's rows, how many are for each of its experts, and what `combine` needs."""
         where = self.num_experts, self.placement, True, self.group
-        outputs = self._region("dispatch", _dispatch)(x, expert_ids, scores, *where)
+        outputs = _dispatch(x, expert_ids, scores, *where)
         rows, _, row_scores, counts, key, link = outputs
         return rows, counts, (Route(counts, key, link), row_scores)
 
     def combine(
         self, results: Tensor, metadata: tuple[Route, Tensor], x: Tensor | None = None
     ) -> Tensor:
-        return self._region("combine", combine)(results, *metadata)
-
-    def _region(self, name: str, function: Callable[..., Any]) -> Callable[..., Any]:
-        return function
+        return combine(results, *metadata)
 
 
 def _dispatch(
