@@ -50,6 +50,10 @@ TIMEOUT_S = 15.0
 _read = lru_cache(64)(read_answer)  # real ranks would each decode it, on their own cores
 
 
+class _File(msgspec.Struct):
+    file: str
+
+
 class _Agent:
     def __init__(self, state: StateDir, host: str, ranks: range) -> None:
         self.host, self.ranks, self.heard_s = host, ranks, 0.0
@@ -61,7 +65,8 @@ class _Agent:
 
     async def start(self) -> None:
         call = partial(self._line.controllers.call, timeout_s=120)
-        await crew.run(partial(call, "GET", "/v1/cluster", into=bytes))
+        cluster = await crew.run(partial(call, "GET", "/v1/cluster?outline&starting", into=_File))
+        await crew.run(partial(call, "GET", f"/v1/topologies/{cluster.file}", into=bytes))
         await crew.run(call, "POST", "/v1/agents", self._registration)
         self._beating = asyncio.create_task(self._beat())
 

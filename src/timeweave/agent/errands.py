@@ -242,9 +242,21 @@ class Errands:
         log.warning("controllers", extra={"error": str(error)})
         await asyncio.sleep(RETRY_S)
 
+    async def _load_cluster(self) -> Cluster:
+        """The topology is fetched only if it has changed, which it may do again meanwhile."""
+        held = self._cluster
+        path = "/v1/cluster?outline" + "&starting" * (held is None)
+        while True:
+            cluster: Cluster = await self._call("GET", path, into=Cluster)
+            if held and held.file == cluster.file:
+                cluster.topology = held.topology
+                return cluster
+            if text := await self._call("GET", f"/v1/topologies/{cluster.file}", into=bytes):
+                cluster.topology = msgspec.Raw(text)
+                return cluster
+
     async def _load_fabric(self) -> Fabric:
-        cluster: Cluster = await self._call("GET", "/v1/cluster", into=Cluster)
-        self._cluster = cluster
+        cluster = self._cluster = await self._load_cluster()
         fabric = self.directory.fabric(cluster)
         self.on_locations(self.directory.locations(fabric))
         return fabric

@@ -8,6 +8,7 @@ import logging
 
 import numpy as np
 
+from timeweave.control.descriptions import Descriptions
 from timeweave.control.groups.rendezvous import Rendezvous
 from timeweave.control.groups.running import Groups
 from timeweave.control.groups.surveys import Surveys
@@ -61,6 +62,7 @@ class Leader:
         self.rendezvous = Rendezvous(catalog.store, groups.running, catalog.fence)
         self.telemetry = Telemetry()
         self.surveys = Surveys()
+        self.descriptions = Descriptions(cluster)
 
     async def load(self, seed: Seed) -> None:
         try:

@@ -39,7 +39,10 @@ class Registration(msgspec.Struct, frozen=True):
 
 
 class Cluster(msgspec.Struct):
-    """GET /v1/cluster[?wiring=W]: the present cluster, or the last one that had wiring W."""
+    """GET /v1/cluster[?wiring=W]: the present cluster, or the last one that had wiring W.
+
+    With `?outline`, its `topology` is null, and GET /v1/topologies/{file} gives that.
+    """
 
     revision: int  # grows with each `topology apply`
     topology: msgspec.Raw  # topology.json, at its nominal rates

@@ -30,11 +30,17 @@ from timeweave.remote.connection import (
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
 
 BACKLOG = 8192  # every agent connects at once after a failover
-HANDSHAKES_A_TURN = 32  # about 20 ms, for which those who are connected wait
+HANDSHAKES_A_TURN = 16  # with their first requests about 25 ms, for which all else waits
+LONG_TURN_S = 0.1  # of the loop. A commit takes some ten turns, and must not miss its time
 MAX_WAIT_S = 0.5  # well within a caller's patience, which the handshake must fit too
 RETURNS_PER_S = 1000  # of callers that were sent away; about what one core gives handshakes to
 MAX_LONE_RANKS = 512  # connected at once. Each asks every second: a sixth of a core in all
 FIRST_BYTES = 4096
+
+
+def is_overloaded() -> bool:
+    """Whether this turn of the loop has run long. uvloop reads its clock only between turns."""
+    return time.monotonic() - asyncio.get_running_loop().time() > LONG_TURN_S
 
 
 class Appointments:

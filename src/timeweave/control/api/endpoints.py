@@ -163,7 +163,14 @@ async def upload_trace(leader: Leader, request: web.Request) -> object:
 
 @endpoint("GET", "/v1/cluster")
 async def get_cluster(leader: Leader, request: web.Request) -> object:
+    if "outline" in request.query:
+        return await leader.descriptions.outline(is_starting="starting" in request.query)
     return await leader.cluster.describe(request.query.get("wiring"))
+
+
+@endpoint("GET", "/v1/topologies/{file}", settles=False)
+async def get_topology(leader: Leader, request: web.Request) -> object:
+    return leader.descriptions.topology(request.match_info["file"])
 
 
 @endpoint("POST", rendezvous.PATH, settles=False, for_launches=True)

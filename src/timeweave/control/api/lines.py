@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable, Coroutine
 from functools import cache
 from typing import Any
@@ -27,6 +28,8 @@ from timeweave.remote.telemetry import Heartbeat
 
 log = logging.getLogger(__name__)
 
+REQUESTS_A_TURN = 64  # about 15 ms, if each is for eight ranks
+
 _SWITCH = (
     "HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: timeweave\r\n"
     f"{PROTOCOL_HEADER}: {PROTOCOL}\r\n\r\n"
@@ -44,16 +47,41 @@ def _counter(kind: int, status: int) -> Callable[[], None]:
     return metrics.REQUESTS.labels(f"{LINE_PATH} {name}", status).inc
 
 
-async def serve_line(request: web.Request, leader: Leader, note_caller: Callable[[], None]) -> None:
-    """Take over a request's connection, until it closes or this is cancelled."""
-    if (transport := request.transport) is None:
-        return
-    line = _Line(transport, request.task, leader, note_caller)
-    try:
-        transport.write(_SWITCH)
-        await line.closed.wait()
-    finally:
-        transport.abort()
+class Lines:
+    """Heartbeats are answered as they come, and other requests in order, a few at each turn.
+
+    A whole job's agents ask at the same moment. Served in one turn of the loop, they would keep
+    this controller from answering its peers for so long that it lost the lead.
+    """
+
+    def __init__(self) -> None:
+        self._queue: deque[tuple[_Line, Frame]] = deque()
+
+    async def serve(
+        self, request: web.Request, leader: Leader, note_caller: Callable[[], None]
+    ) -> None:
+        """Take over a request's connection, until it closes or this is cancelled."""
+        if (transport := request.transport) is None:
+            return
+        line = _Line(transport, request.task, leader, note_caller, self._enqueue)
+        try:
+            transport.write(_SWITCH)
+            await line.closed.wait()
+        finally:
+            line.end()
+            transport.abort()
+
+    def _enqueue(self, line: _Line, request: Frame) -> None:
+        if not self._queue:
+            asyncio.get_running_loop().call_soon(self._take_turn)
+        self._queue.append((line, request))
+
+    def _take_turn(self) -> None:
+        for _ in range(min(len(self._queue), REQUESTS_A_TURN)):
+            line, request = self._queue.popleft()
+            line.take(request)
+        if self._queue:
+            asyncio.get_running_loop().call_soon(self._take_turn)
 
 
 class _Line(asyncio.Protocol):
@@ -63,7 +91,9 @@ class _Line(asyncio.Protocol):
         connection: asyncio.Task,
         leader: Leader,
         note_caller: Callable[[], None],
+        enqueue: Callable[[_Line, Frame], None],
     ) -> None:
+        self._enqueue, self._unanswered = enqueue, 0
         self._transport, self._http = transport, transport.get_protocol()
         self._connection, self._leader, self._note_caller = connection, leader, note_caller
         self._frames, self.closed = Frames(), asyncio.Event()
@@ -72,13 +102,16 @@ class _Line(asyncio.Protocol):
         transport.set_protocol(self)
 
     def connection_lost(self, error: Exception | None) -> None:
-        """Nothing more is done for an agent that has left."""
+        self.end()
+        self._http.connection_lost(error)
+
+    def end(self) -> None:
+        """Nothing more is done for an agent that has left, or by a leader whose term is over."""
         for task in self._tasks:
             task.cancel()
         if self._timer:
             self._timer.cancel()
         self.closed.set()
-        self._http.connection_lost(error)
 
     def data_received(self, data: bytes) -> None:
         try:
@@ -87,10 +120,20 @@ class _Line(asyncio.Protocol):
             self._transport.abort()
             return
         for request in requests:
-            try:
+            self._unanswered += 1
+            if request.code == Kind.HEARTBEAT:
+                self.take(request)
+            else:
+                self._enqueue(self, request)
+        if self._unanswered:
+            self._keep_showing_life()
+
+    def take(self, request: Frame) -> None:
+        try:
+            if not self.closed.is_set():
                 self._handle(request)
-            except Exception as error:
-                self._answer_later(request, self._fail(error))
+        except Exception as error:
+            self._answer_later(request, self._fail(error))
 
     def _handle(self, request: Frame) -> None:
         try:
@@ -135,12 +178,11 @@ class _Line(asyncio.Protocol):
         task = asyncio.create_task(finish())
         self._tasks.add(task)
         task.add_done_callback(forget)
-        self._keep_showing_life()
 
     def _keep_showing_life(self) -> None:
         def show_life() -> None:
             self._timer = None
-            if self._tasks:
+            if self._unanswered:
                 self._send(STILL_AT_WORK)
                 self._keep_showing_life()
 
@@ -148,6 +190,7 @@ class _Line(asyncio.Protocol):
 
     def _answer(self, request: Frame, status: int, body: bytes) -> None:
         _counter(request.code, status)()
+        self._unanswered -= 1
         self._send(Frame(request.number, status, body))
 
     def _send(self, frame: Frame) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import gc
 import hmac
 import logging
 import os
@@ -21,10 +22,11 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from timeweave.control.api import metrics
-from timeweave.control.api.admission import BACKLOG, Admission, Appointments
+from timeweave.control.api.admission import BACKLOG, Admission, Appointments, is_overloaded
 from timeweave.control.api.endpoints import CHANGE, ENDPOINTS, Endpoint, token_of
-from timeweave.control.api.lines import serve_line
+from timeweave.control.api.lines import Lines
 from timeweave.control.controller import Controller
+from timeweave.control.descriptions import Compressed
 from timeweave.control.leader import Leader
 from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.seed import Seed
@@ -36,11 +38,15 @@ from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.remote.addressing import ANY, is_own_alias
 from timeweave.remote.changes import STALE, TRY_HEADER, is_change
 from timeweave.remote.connection import (
+    CALLER,
+    CROWDED,
     HEARTBEAT_S,
     LEADER_HEADER,
+    LONE_RANK,
     NOT_NOW,
     PATIENCE_HEADER,
     RETRY_HEADER,
+    TOO_MANY,
     Refused,
     has_hung_up,
     status_of,
@@ -51,6 +57,8 @@ from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
 from timeweave.remote.statedir import StateDir, is_loopback, split_address
 
 log = logging.getLogger(__name__)
+
+GC_THRESHOLD = 50_000
 
 
 @dataclass(frozen=True)
@@ -66,11 +74,23 @@ class Config:
     worker_command: Sequence[str] = WORKER_COMMAND
 
 
+class _Overloaded(Refused):
+    """Only the package's own callers are refused so, since they come back by themselves."""
+
+
 def _respond(answer: object, status: int = 200) -> web.Response:
     if isinstance(answer, bytes):
         return web.Response(body=answer, content_type="application/octet-stream")
     body = msgspec.json.encode(answer)
     return web.Response(body=body, status=status, content_type="application/json")
+
+
+def _respond_compressed(request: web.Request, data: bytes) -> web.Response:
+    if "zstd" not in request.headers.get("Accept-Encoding", ""):
+        return _respond(zstandard.decompress(data))
+    response = _respond(data)
+    response.headers["Content-Encoding"] = "zstd"
+    return response
 
 
 def _status_of(error: TimeweaveError) -> int:
@@ -130,7 +150,7 @@ class _Api:
         self._controller = controller
         self._state, self._metrics_token = state, state.key("metrics").hex()
         self._for_launches: set[web.AbstractRoute] = set()
-        self._appointments = Appointments()
+        self._appointments, self._lines = Appointments(), Lines()
 
     def application(self) -> web.Application:
         app = web.Application(middlewares=[web.middleware(partial(self._guard))])
@@ -147,6 +167,8 @@ class _Api:
 
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
+            if is_overloaded() and request.headers.get("User-Agent") in (CALLER, LONE_RANK):
+                raise _Overloaded(CROWDED, TOO_MANY)
             self._authenticate(request)
             with contextlib.nullcontext() if request.path == LINE_PATH else _heartbeats(request):
                 response = await handler(request)
@@ -157,7 +179,7 @@ class _Api:
             response = _respond({"error": cause}, _status_of(error))
             if (leader := self._controller.health().leader) is not None:
                 response.headers[LEADER_HEADER] = str(leader)
-            if response.status == NOT_NOW:
+            if response.status == NOT_NOW or isinstance(error, _Overloaded):
                 response.headers[RETRY_HEADER] = f"{self._appointments.retry_s():.3f}"
         except Exception:
             log.exception("request failed", extra={"path": request.path})
@@ -190,12 +212,14 @@ class _Api:
                 raise
             if entry.settles:
                 await leader.catalog.settle()
+        if isinstance(answer, Compressed):
+            return _respond_compressed(request, answer.data)
         return _respond(answer)
 
     async def _line(self, request: web.Request) -> web.Response:
         caller = request.remote or ""
         async with self._controller.leading(caller) as leader:
-            await serve_line(request, leader, partial(self._controller.note_caller, caller))
+            await self._lines.serve(request, leader, partial(self._controller.note_caller, caller))
         return _respond({})  # which nobody gets
 
     async def _health(self, request: web.Request) -> web.Response:
@@ -206,11 +230,7 @@ class _Api:
         """Any controller may serve a slice, since a version is the hash of its contents."""
         path = request.match_info
         data = await self._controller.slice(path["version"], path["host"])
-        if "zstd" not in request.headers.get("Accept-Encoding", ""):
-            return _respond(zstandard.decompress(data))
-        response = _respond(data)
-        response.headers["Content-Encoding"] = "zstd"
-        return response
+        return _respond_compressed(request, data)
 
     async def _metrics(self, request: web.Request) -> web.Response:
         leader, status = self._controller.leader, None
@@ -282,4 +302,6 @@ async def serve(config: Config) -> None:
             run_until_closed(
                 stack, remind_leader(state, lambda: controller.health().leader is not None)
             )
+        gc.freeze()  # a collection scans every agent's connection, so let there be few
+        gc.set_threshold(GC_THRESHOLD)
         await controller.run()
