@@ -119,6 +119,23 @@ def test_memory_that_could_fault_is_not_mapped(bed, sealed):
         assert "not sealed" in verdict(agent).reason
 
 
+def test_a_group_of_more_members_than_fit_in_a_packet_is_read_whole(bed):
+    with connect(bed) as agent:
+        others = tuple(Member(f"host{n:060}", 1, (n,)) for n in range(1, 4096))
+        members = (Member("h0", agent.incarnation, (0,)), *others, others[-1])
+        agent.send(ipc.Attach(Membership("job", "wide", 0, members), (0,)))
+        assert verdict(agent).reason == "a host is a member twice"
+
+
+def test_an_attach_that_comes_in_pieces_may_start_again(bed):
+    with connect(bed) as agent:
+        attach, *rest = conversation(agent)
+        whole = msgspec.msgpack.encode(attach)
+        pieces = [ipc.Piece(0, b"interrupted", False), ipc.Piece(0, whole[:9], False)]
+        say(agent, [*pieces, ipc.Piece(9, whole[9:], True), *rest])
+        assert verdict(agent) == ipc.Committed(0)
+
+
 def places(value):
     keys = value if isinstance(value, dict) else range(len(value))
     for key in keys:

@@ -72,6 +72,7 @@ class Connection:
         self._busy_timer: asyncio.TimerHandle | None = None
         self.joining = False  # it has been welcomed, and has not attached
         self._request: Join | None = None  # that it makes of the controllers meanwhile
+        self._pieces = bytearray()  # of its Attach
         self._sounding: Sounding | None = None
         self.has_stepped = False
         self.resumed_s = -inf  # when it attached after a restart
@@ -317,6 +318,8 @@ class Connection:
                 raise InputError("the client does not know the cluster's secret")
             case ipc.Attach() if self.joining:
                 self._hold_messages_during(self._attach(message))
+            case ipc.Piece() if self.joining:
+                self._take_piece(message)
             case ipc.SetTimeout() if self._member:
                 self._member.set_arrival_timeout(self, message.arrival_timeout_s)
             case ipc.Share() if descriptors and self._member:
@@ -345,6 +348,15 @@ class Connection:
                     self._door.reporter.note_finished(message.family, message.ranks)
             case _:
                 raise InputError(f"{type(message).__name__} came out of turn")
+
+    def _take_piece(self, piece: ipc.Piece) -> None:
+        del self._pieces[piece.offset :]  # an interrupted client starts again
+        self._pieces += piece.data
+        if len(self._pieces) > ipc.MAX_ATTACH_BYTES:
+            raise InputError(f"a group's members take over {ipc.MAX_ATTACH_BYTES >> 20} MiB")
+        if piece.is_last:
+            whole, self._pieces = self._pieces, bytearray()
+            self._hold_messages_during(self._attach(msgspec.msgpack.decode(whole, type=ipc.Attach)))
 
     def _known(self, hosts: tuple[str, ...]) -> tuple[str, ...]:
         names = self._node.site.fabric.topology.names if hosts else ()

@@ -20,6 +20,7 @@ from timeweave.remote.rendezvous import Join
 
 PROTOCOL = release.PROTOCOL
 MAX_MESSAGE_BYTES = 200 << 10  # Linux's default buffer takes 208 KiB
+MAX_ATTACH_BYTES = 4 << 20  # more than any group whose record the controllers can store
 MAX_ANSWER_BYTES = 1 << 16
 MAX_REASON_LENGTH = 4000
 MAX_TIMEOUT_S = 1e12
@@ -79,6 +80,14 @@ class Attach(msgspec.Struct, tag=True):
     can_reform: bool = True  # if not, no reform need hear of a commit
     generation: Size = 0  # as its program counts, which sees no resumption
     clocks: Clocks = Clocks()
+
+
+class Piece(msgspec.Struct, tag=True):
+    """Of an Attach that is too long for one packet, as that of a few thousand hosts is."""
+
+    offset: Size
+    data: bytes
+    is_last: bool
 
 
 class SharePulse(msgspec.Struct, tag=True):
@@ -179,5 +188,7 @@ class Beat(msgspec.Struct, tag=True):
     ready_s: float = float("inf")  # at most, since all ranks called; -inf unless the call is short
 
 
-ToAgent = Hello | SharePulse | Attach | SetTimeout | Share | Unshare | Call | Abort | EndMessages
+ToAgent = (
+    Hello | SharePulse | Attach | Piece | SetTimeout | Share | Unshare | Call | Abort | EndMessages
+)
 ToClient = Welcome | AllCalled | Held | Decided | Committed | Failed | Beat

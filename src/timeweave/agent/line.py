@@ -9,7 +9,9 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import socket
+import time
 from itertools import count
 from typing import TypeVar
 
@@ -33,6 +35,7 @@ from timeweave.remote.line import OK, Frame, Kind
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 DIAL_S = 30.0  # for one search, in which its patience with each controller grows
+BURSTS_S = 0.1  # heartbeats leave at multiples of this, by the time of day
 
 T = TypeVar("T")
 
@@ -78,10 +81,13 @@ class Line:
         raise error_of(status, answer)
 
     async def until_next_heartbeat(self) -> None:
-        """A new line needs one at once, since the leader may have seen the last line close."""
+        """A new line needs one at once, since the leader may have seen the last line close.
+
+        Agents whose clocks agree send theirs in bursts, which wake the leader far less often.
+        """
         self._opened.clear()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(HEARTBEAT_EVERY_S):
+            async with asyncio.timeout(HEARTBEAT_EVERY_S - math.remainder(time.time(), BURSTS_S)):
                 await self._opened.wait()
 
     def close(self) -> None:

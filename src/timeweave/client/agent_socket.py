@@ -24,6 +24,7 @@ from timeweave.remote.statedir import AGENT_SOCKETS, StateDir
 from timeweave.signals import ignoring_system_errors, is_handlers, raise_if_handlers
 
 SILENCE_S = 20  # an agent that says nothing for this long, with a call open, is frozen
+PIECE_BYTES = ipc.MAX_MESSAGE_BYTES // 2
 RETRY_S = 0.05
 CHECK_S = 0.5
 SPIN_S = 1e-3  # a longer wait gains little from saving one wake-up
@@ -153,7 +154,13 @@ class AgentSocket:
         socket.send_fds(self._socket, [msgspec.msgpack.encode(ipc.SharePulse())], self._pulse)
 
     def send(self, message: ipc.ToAgent) -> None:
-        self.send_packet(msgspec.msgpack.encode(message))
+        packet = msgspec.msgpack.encode(message)
+        if not isinstance(message, ipc.Attach) or len(packet) <= ipc.MAX_MESSAGE_BYTES:
+            self.send_packet(packet)
+            return
+        for start in range(0, len(packet), PIECE_BYTES):
+            end = start + PIECE_BYTES
+            self.send(ipc.Piece(start, packet[start:end], is_last=end >= len(packet)))
 
     def send_packet(self, packet: bytes) -> None:
         self._socket.send(packet, socket.MSG_NOSIGNAL)

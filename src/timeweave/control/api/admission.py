@@ -72,7 +72,8 @@ class Admission:
             listener = socket.create_server(address, family=family, backlog=BACKLOG)
             self._listeners.append(listener)
             listener.setblocking(False)
-            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)  # its first bytes
+            with contextlib.suppress(OSError):  # without it, a caller's first bytes may be missed
+                listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
             accept_forever(listener, self._queue)
 
     def close(self) -> None:

@@ -168,9 +168,9 @@ async def get_cluster(leader: Leader, request: web.Request) -> object:
     return await leader.cluster.describe(request.query.get("wiring"))
 
 
-@endpoint("GET", "/v1/topologies/{file}", settles=False)
+@endpoint("GET", "/v1/topologies/{id}", settles=False)
 async def get_topology(leader: Leader, request: web.Request) -> object:
-    return leader.descriptions.topology(request.match_info["file"])
+    return leader.descriptions.topology(request.match_info["id"])
 
 
 @endpoint("POST", rendezvous.PATH, settles=False, for_launches=True)
