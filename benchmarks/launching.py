@@ -27,9 +27,9 @@ os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import numpy as np
 
-import timeweave
 from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService
+from timeweave import CollectiveError, connect  # loaded here, and not in each rank
 
 LIMIT_S = 120.0  # for each stage
 TRIES = 3  # of the step after the kill
@@ -59,13 +59,13 @@ def _rank(number: int, size: int, host: str, state: Path, gates: list[int], news
     try:
         say("started")
         os.read(gates[0], 1)
-        group = timeweave.connect(state_dir=state, host=host, launch="1", ranks=[number], size=size)
+        group = connect(state_dir=state, host=host, launch="1", ranks=[number], size=size)
         say("connected")
         step()
         say("first step")
         os.read(gates[1], 1)
         for _ in range(TRIES - 1):
-            with contextlib.suppress(timeweave.CollectiveError):
+            with contextlib.suppress(CollectiveError):
                 step()
                 break
             group.reform()
