@@ -41,7 +41,8 @@ world.barrier()
 """
 HOG_ONCE_ADMITTED = """
 import ctypes, timeweave
-from timeweave.client.group import Group, join_launch
+from tests.client.entering import join_launch
+from timeweave.client.group import Group
 timeweave.connect = lambda **given: join_launch(admit=True, **given)  # as `run` does
 def enter(*arguments, real=Group._enter):
     ctypes.PyDLL(None).sleep(24)  # which keeps Python's lock

@@ -12,10 +12,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from tests.client.entering import join_launch
 from tests.client.ranks import Job, everywhere, run_checked, star, succeed
 from tests.waiting import eventually
 from timeweave import CollectiveError, InputError
-from timeweave.client.group import join_launch
 from timeweave.control.storage.replicated.etcd_process import find_etcd
 from timeweave.model.faults import Fault
 from timeweave.testbed import api

@@ -139,16 +139,6 @@ def connect(
     return group
 
 
-def join_launch(*arguments: Any, admit: bool, **keywords: Any) -> Group:
-    """`connect`, but with `admit` the process may enter a launch that has begun."""
-
-    def join(identity: Identity, request: Join) -> Group:
-        asked = msgspec.structs.replace(request, admit=admit)
-        return Group(identity, request, Joiner(identity).join(asked))
-
-    return connect(*arguments, _join=join, **keywords)
-
-
 class Group:
     """Ranks that make the same calls in the same order.
 

@@ -14,10 +14,10 @@ from random import Random
 import numpy as np
 
 import timeweave
+from tests.client.entering import join_launch
 from tests.client.simulation.cluster import Cluster, Freezable
 from tests.simulation.job import require
 from timeweave import CollectiveError
-from timeweave.client.group import join_launch
 
 ARRIVAL_TIMEOUT_S = 600.0
 PROMISE_S = 30.0

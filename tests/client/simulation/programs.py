@@ -6,9 +6,9 @@ import contextlib
 from itertools import count
 
 import timeweave
+from tests.client.entering import join_launch
 from tests.client.simulation.cluster import Cluster, Freezable, simulated
 from tests.simulation.job import require
-from timeweave.client.group import join_launch
 
 
 class Script(Freezable):
