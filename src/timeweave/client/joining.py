@@ -252,7 +252,7 @@ class Joiner:
         return kind(f"{name_ranks(request.ranks)} {what}: {self.waiting}")
 
     def _ask(self, request: Join, timeout_s: float) -> Answer:
-        self.answer = self._asker.ask(request, timeout_s)
+        self.answer = self._asker.ask(request.following(self.answer), timeout_s)
         return self.answer
 
 
