@@ -40,7 +40,7 @@ spec:
             - name: TIMEWEAVE_RANKS
               valueFrom:
                 fieldRef: {fieldPath: "metadata.annotations['batch.kubernetes.io/job-completion-index']"}
-            - name: TIMEWEAVE_LAUNCH
+            - name: TIMEWEAVE_LAUNCH_ID
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['batch.kubernetes.io/controller-uid']"}
             - name: TIMEWEAVE_HOST

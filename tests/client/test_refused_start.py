@@ -15,7 +15,7 @@ def expect_both_verdicts(agent, state, first):
     with pytest.raises(OutcomeUnknown) as raised:
         first.wait()
     outcome = reform(agent, state, 0)[0]
-    with pytest.raises(OutcomeUnknown, match="a start was refused"):
+    with pytest.raises(OutcomeUnknown, match="may mean several calls"):
         bool(outcome.counted)
     assert raised.value.counted is True
 

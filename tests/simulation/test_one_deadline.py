@@ -376,7 +376,7 @@ def test_a_short_call_has_no_time_for_both(restarted, paused):
     job.restart(restarted, FAULT_S, 20)
     job.contact_s = FAULT_S + 18
     job.stall(paused, FAULT_S + 19.5, 14.5)
-    assert 28 < last_failure_s(job) < 30.5  # the last rank calls within 0.5 s of the restart
+    assert 28 < last_failure_s(job) < 30
 
 
 @pytest.mark.parametrize("restarted", [0, 3])

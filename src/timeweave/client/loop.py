@@ -1,6 +1,7 @@
 """`run`: the loop of a job that outlives its ranks. The library owns the order of a step.
 
-1. The arrays that a program passes in count only in its launch's first generation.
+1. The arrays that a program passes in count only in its launch's first generation. With
+   `restore`, they count only once every rank has said there that it has no checkpoint.
 2. Each generation begins by coming to one state: see `recovery`.
 3. A step is `compute`, then one commit of the whole launch, then `apply`. A reform settles that
    commit and nothing else: the step is applied if the commit counts, and otherwise repeated.
@@ -28,7 +29,7 @@ from timeweave.client.environment import Identity
 from timeweave.client.group import Group, connect
 from timeweave.client.joining import Joiner
 from timeweave.client.lookout import Lookout
-from timeweave.client.recovery import Restore, compare, load, recover
+from timeweave.client.recovery import Restore, compare, recover
 from timeweave.client.reformed import Reformed
 from timeweave.client.state import NOT_HELD, Number, State
 from timeweave.errors import CollectiveError, InputError, JobEnded, OutcomeUnknown, StateError
@@ -148,11 +149,13 @@ class _Loop(Generic[Update]):
         if group._is_first and group.rank == 0:
             log.info("a replacement for a rank needs TIMEWEAVE_LAUNCH_ID=%s", group.launch_id)
         state.mark(NOT_HELD)
-        if group._is_first and not load(state, self._restore, group.generation):
-            state.mark(Number(group.generation, 0))
+        is_first = group._is_first
+        if is_first and not self._restore:
+            state.mark(Number(group.generation, state.step))
         while True:
             failure = None
             try:
+                recover(group, state, self._restore, is_first)
                 if self._run_generation(steps):
                     return
             except CollectiveError as error:
@@ -165,6 +168,7 @@ class _Loop(Generic[Update]):
                     ) from error
                 group.abort(str(error))
                 on_failure(failure := error)
+            is_first = False
             try:
                 self._next_generation(failure)
             except JobEnded:
@@ -177,7 +181,6 @@ class _Loop(Generic[Update]):
     def _run_generation(self, steps: float) -> bool:
         """Returns whether the job has ended. If not, a rank waits to be admitted."""
         group, state = self._group, self._state
-        recover(group, state, self._restore)
         if state.step > steps:
             raise StateError(f"the state is at step {state.step}, but this rank stops at {steps}")
         with closing(Lookout(group)) as lookout:

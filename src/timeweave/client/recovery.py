@@ -52,20 +52,31 @@ def load(state: State, restore: Restore | None, generation: int) -> bool:
     return True
 
 
-def recover(group: Group, state: State, restore: Restore | None) -> None:
-    """Returns once this process holds the whole state. Raises CollectiveError or StateError."""
+def recover(group: Group, state: State, restore: Restore | None, is_first: bool) -> None:
+    """Returns once this process holds the whole state. Raises CollectiveError or StateError.
+
+    `is_first` says that this is the launch's first generation, which has all of its ranks.
+    """
+    if is_first and len(set(_share(group, bool(restore)))) > 1:
+        raise StateError("only some ranks have passed `restore` to run(): all must, or none")
+    if is_first and restore:
+        has_loaded = load(state, restore, group.generation)
+        if not any(_share(group, has_loaded)):
+            state.mark(Number(group.generation, state.step))
     holdings = compare(group, state)
     if holdings.is_lost:
         load(state, restore, group.generation)
         if (holdings := compare(group, state)).is_lost:
             why = "no rank has a checkpoint" if restore else "run() was given no restore function"
-            raise StateError(f"every rank that held the whole state has been lost, and {why}")
+            raise StateError(f"the ranks that are left lack the whole state, and {why}")
         if group.rank == 0:
             log.warning("the state was lost: going on from step %d", holdings.number.step)
     for part, holders in zip(state.parts, holdings.holders, strict=True):
         lacking = sorted(set(holdings.processes).difference(holders))
         while lacking:  # the holders double in each round
             served, lacking = lacking[: len(holders)], lacking[len(holders) :]
+            if group.rank in served:
+                state.spoil(part)
             _copy(group, part, holdings.number, dict(zip(served, holders, strict=False)))
             holders = holders + served
     state.mark(holdings.number)
@@ -109,6 +120,13 @@ def _gather(group: Group, outs: np.ndarray, data: np.ndarray) -> None:
     group.all_gather(list(outs), [data] * len(outs))
 
 
+def _share(group: Group, flag: bool) -> list[int]:
+    """Every rank's."""
+    flags = np.empty((len(group.ranks), group.size), np.uint8)
+    _gather(group, flags, np.array([flag], np.uint8))
+    return flags[0].tolist()
+
+
 def _odd_ones(group: Group, ranks: list[int], values: np.ndarray) -> str:
     """Names, by their ids, the ranks whose value is not the commonest. Empty if none."""
     kinds, firsts, counts = np.unique(values, return_index=True, return_counts=True)
@@ -125,8 +143,6 @@ def _copy(group: Group, part: Part, number: Number, source_of: dict[int, int]) -
     target = next((target for target, its in source_of.items() if its == group.rank), None)
     nothing = np.empty(0, np.uint8)
     others = [nothing] * (len(group.ranks) - 1)
-    if source is not None:
-        part.number = NOT_HELD
     for piece in part.pieces():
         out_counts, in_counts = np.zeros((2, len(group.ranks), group.size), np.int64)
         out = data = nothing

@@ -127,6 +127,12 @@ class State(Mapping[str, np.ndarray]):
         if number != NOT_HELD:
             self._step = number.step
 
+    def spoil(self, part: Part) -> None:
+        """A part is about to be overwritten, and so is any that shares its memory."""
+        for other in self.parts:
+            if other is part or np.may_share_memory(other.array, part.array):
+                other.number = NOT_HELD
+
     def lock(self) -> None:
         self._is_locked = True
         for part in self._parts.values():

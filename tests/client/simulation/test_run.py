@@ -413,3 +413,49 @@ def test_the_old_way_in_names_run(name):
     with staged(1) as stage:
         (error,) = stage.results(stage.launch(REMOVED[name], [0]))
     assert isinstance(error, InputError) and name in str(error) and "timeweave.run" in str(error)
+
+
+@pytest.mark.parametrize("fate", ["crashes", "is slow"])
+def test_the_job_does_not_start_afresh_without_the_rank_that_has_the_checkpoint(fate):
+    def restore(state):
+        stage.sleep(100)
+        return 7
+
+    with staged(3) as stage:
+        launch = Launch(stage).start(0, restore=restore).start(1, 2, restore=lambda _: None)
+        if fate == "crashes":
+            stage.kernel.run(2)
+            launch.scripts[0].die()
+        for error in launch.results(1, 2):
+            assert isinstance(error, StateError) and "no rank has a checkpoint" in str(error)
+        assert not launch.applied
+
+
+def test_all_ranks_or_none_pass_restore():
+    with staged(3) as stage:
+        for error in Launch(stage).start(0, restore=lambda _: 7).start(1, 2).results():
+            assert isinstance(error, StateError) and "only some ranks" in str(error)
+
+
+def test_a_second_run_goes_on_from_the_states_step():
+    def main(rank):
+        own = State({"sums": np.zeros(6, np.int64)})
+        for steps in (3, 6):
+            timeweave.run(own, add_up, record, steps, **keywords(stage.cluster, rank, 2, rank))
+        return own["sums"].tolist()
+
+    with staged(2) as stage:
+        scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(2)]
+        assert stage.results(scripts, 200) == [[2] * 6] * 2
+
+
+def test_a_failed_copy_of_one_of_two_tied_parts_spoils_neither_for_good():
+    def tied(rank):
+        weights = np.full(4, 5)
+        return {"sums": np.zeros(20, np.int64), "first": weights, "second": weights}
+
+    with staged(3) as stage, between_parts(lambda group: group.abort()):
+        launch = Launch(stage)
+        launch.arrays = tied
+        launch.start().replace(2)
+        assert launch.one_state()["first"] == [5] * 4

@@ -437,6 +437,11 @@ class Root:
         return self.round.first_call_s is not None or bool(self._confirmations)
 
     def borrow(self) -> bool:
+        if self.versions.disinherit():
+            self._find_version()
+            self._start_after_planning()
+            self._follow()
+            return True
         if lent := self.versions.borrow(self.round.key):
             self._start_after_planning()
             self._follow()

@@ -75,6 +75,7 @@ class Versions:
         self._kinds: dict[str, Kind] = {}  # the one that ran latest is last
         self._submitted = inherited.endswith(_SUBMITTED)
         self._unanswered = False  # a call has waited in vain, and no controller has spoken since
+        self._has_orders = False  # a controller has spoken
         self._answered: set[str] = set()  # the kinds that the latest orders spoke of
         self.errors: dict[str, str] = {}
         self._coming: dict[str, tuple[str, int]] = {}  # the version, and the revision that named it
@@ -142,6 +143,7 @@ class Versions:
 
         What a host that has lost the controllers cannot fetch must not hold up what it has.
         """
+        self._has_orders = True
         if self._inherits and DIRECT_KEY not in self.table.active:
             self._held_back, assignments = assignments, []
         given, before = {each.key: each for each in assignments}, dict(self._coming)
@@ -189,6 +191,16 @@ class Versions:
             self._held_back = []
             self.assign(held_back, self._steering, self._submitted)
         return changed
+
+    def disinherit(self) -> bool:
+        """The controllers may have deleted an inherited schedule that some host does not hold."""
+        if not (self._inherits and self._has_orders) or DIRECT_KEY in self.table.active:
+            return False
+        self._inherits = False
+        del self._coming[DIRECT_KEY]
+        self.assign(self._held_back, self._steering, self._submitted)
+        self._held_back = []
+        return self._revise({})
 
     def patience_s(self, key: str) -> float:
         """How long a step waits for its version. A short one only waits to hear of any."""
