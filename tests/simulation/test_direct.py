@@ -156,3 +156,15 @@ def test_a_group_may_make_any_number_of_kinds_of_call(short, queued, monkeypatch
     job.queued, job.network.loss, job.lingers = queued, 0.05, True
     assert not any(finish(job))
     assert len(job.clients[0].member.table.active) <= 2 + limits.MAX_KINDS
+
+
+def test_a_subgroup_goes_on_though_the_schedule_that_it_inherits_has_been_deleted():
+    world = on_a_star()
+    controller, fetch = world.network.controller, world.network.controller.fetch_slice
+    controller.versions["newer"] = Version(controller.current.schedule, "newer")
+    controller.direct = "newer"
+    controller.fetch_slice = lambda host, version: version == "direct" or fetch(host, version)
+    del world.hosts[2].node.site.slices["direct"]
+    job = subgroup(world, "all-gather", 2, lambda _: 8, [0, 2])
+    assert not any(finish(job))
+    assert world.network.now < 15 + 2 * limits.BORROW_AFTER_S

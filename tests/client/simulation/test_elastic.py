@@ -8,6 +8,7 @@ from tests.client.simulation.elastic import training
 from tests.client.simulation.planting import nothing, planting
 from tests.simulation.job import Violation, require
 from timeweave.client import calls, group, joining, ledger, loop, recovery
+from timeweave.client.state import Number
 
 TRIES = 25  # a crash falls between two ranks' returns only now and then
 
@@ -139,7 +140,15 @@ def any_call_that_counts_commits(monkeypatch):
 
 
 def a_replacements_arrays_count(monkeypatch):
-    monkeypatch.setattr(group.Group, "_is_first", property(lambda _: True, nothing), raising=False)
+    def run(self, *arguments, real=loop._Loop.run):
+        def mark(number, real=self._state.mark):
+            del self._state.mark
+            real(number if self._group._is_first else Number(self._group.generation, 0))
+
+        self._state.mark = mark  # the first mark says that the process holds nothing
+        real(self, *arguments)
+
+    monkeypatch.setattr(loop._Loop, "run", run)
 
 
 never_applied = settling(nothing)
@@ -156,7 +165,7 @@ BUGS = {
     a_second_host_fails_while_a_newcomer_gets_the_state: parts_are_numbered_first,
     a_subgroup_is_kept_for_a_generation: planting(group.Group, "_close_subgroups", nothing),
     a_host_comes_back_after_the_end: planting(joining.Seat, "announce_end", nothing),
-    a_launch_starts_again_and_then_reforms: planting(loop, "load", nothing),
+    a_launch_starts_again_and_then_reforms: planting(recovery, "load", lambda *_: False),
 }
 
 
