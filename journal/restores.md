@@ -23,7 +23,8 @@ Inode numbers would not do, as file systems reuse them at once and a copy over a
 
 **What follows a restore.** The store gets a new epoch, and a launch's record is current only if it bears that. The first design stopped there, and so would
 have ended every running job at its next fault, even one that the backup describes exactly. So a record becomes current again once heartbeats show every
-rank in the recorded generation. That also makes a false alarm, such as a `chown`, cost only 3 s of exposure.
+rank in the recorded generation, and that generation working. The reviewer showed why it must work: ranks that froze until it failed were replaced whole, woke after
+the restore, and confirmed it. Confirming also makes a false alarm, such as a `chown`, cost only 3 s of exposure.
 
 Until then a group may reform with all its members, but not under `run`. A member may have missed its admission to a generation
 in which replacements were half, and they may have gone on from a checkpoint.

@@ -1,12 +1,16 @@
 """Which processes make one launch, under each launcher."""
 
+import json
 import os
 
 import pytest
+from click.testing import CliRunner
 
 from tests.client.ranks import Job, everywhere, run_checked, succeed
 from timeweave import CollectiveError, InputError
+from timeweave.cli import main
 from timeweave.client.environment import identify
+from timeweave.remote.rendezvous import draw_launch_id
 from timeweave.remote.statedir import StateDir
 
 TORCHRUN = {
@@ -86,6 +90,28 @@ def test_a_launch_that_cannot_be_told_from_another_is_refused(identity, variable
     with pytest.raises(InputError, match="TIMEWEAVE_LAUNCH"):
         identity(variables)
     assert identity(variables | {"TIMEWEAVE_LAUNCH": "mine"}).launch == "mine"
+
+
+@pytest.mark.parametrize(
+    ("launch_id", "job", "launch"),
+    [
+        (draw_launch_id("[ann]my%3Ajob:7-0:run0"), "my:job", "7-0"),
+        ("2027-01-08T13:38:00", "given", "2027-01-08T13:38:00"),
+    ],
+    ids=["drawn", "chosen"],
+)
+def test_an_id_leads_a_process_of_another_step_to_its_launch(identity, launch_id, job, launch):
+    its = identity(SRUN | {"TIMEWEAVE_JOB": "given", "TIMEWEAVE_LAUNCH_ID": launch_id})
+    assert (its.job, its.launch, its.launch_id) == (job, launch, launch_id)
+
+
+@pytest.mark.cluster
+def test_an_operator_can_look_up_the_id_that_was_drawn(bed):
+    with Job(bed, [1, 1], name="looked up").groups() as groups:
+        words = ["launches", "--job", "looked up", "--dir", str(bed.folder)]
+        assert groups[0].launch_id in CliRunner().invoke(main, words).output
+        (listed,) = json.loads(CliRunner().invoke(main, [*words, "--json"]).output)
+        assert (listed["launch_id"], listed["size"]) == (groups[1].launch_id, 2)
 
 
 @pytest.mark.cluster

@@ -177,7 +177,7 @@ class Reporter:
             if its and not each.joining and group in ("", its.group) and not family_of(its.group):
                 place = its.group, its.generation, each.ranks
                 if (silent_s := each.silent_s()) < WARN_S:
-                    places.append(Holding(*place))
+                    places.append(Holding(*place, ended=each.ended))
                 elif not each.ended or (silent_s < PAUSE_S and not group):
                     for_s = int(min(silent_s, PAUSE_S))
                     places.append(Holding(*place, alive=False, silent_s=for_s, ended=each.ended))

@@ -25,6 +25,7 @@ ROUTES = ".messages"
 MAX_UNASKED_HOSTS = 16  # of a subgroup whose members every request lists
 MAX_UNUSED = 4096  # subgroups with no step, that a request or a resumption lists
 
+_DRAWN_ID = re.compile(r"([^:]+):([^:]+):drawn-[0-9a-f]{16}")
 _NAMED_RANKS = re.compile(r"\branks? (\d+(?:-\d+)?(?:, \d+(?:-\d+)?)*)")
 
 
@@ -205,7 +206,7 @@ class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
     alive: bool = True  # else it is frozen, which has yet to end that generation
     closed: bool = False  # it has left a subgroup that never made a step, or a family of routes
     silent_s: int = 0  # for how long, if it is not `alive`
-    ended: bool = False  # said only then: its generation has, so it is listed only for a pause
+    ended: bool = False  # its generation has. It is then listed while frozen only for a pause
 
 
 class LaunchInfo(msgspec.Struct, frozen=True):
@@ -246,13 +247,13 @@ def name_stem(job: str, launch: str) -> str:
 def draw_launch_id(group: str) -> str:
     """It spells out the job and the launch's name, so a replacement needs nothing else."""
     stem = group.rpartition("]")[2].rpartition(":")[0]
-    return f"{stem}:{secrets.token_hex(8)}"
+    return f"{stem}:drawn-{secrets.token_hex(8)}"
 
 
 def names_in(launch_id: str) -> tuple[str, str]:
     """The job and the launch's name, if the id spells them out. Otherwise both are empty."""
-    parts = launch_id.split(":")
-    return (unquote(parts[0]), unquote(parts[1])) if len(parts) == 3 else ("", "")
+    drawn = _DRAWN_ID.fullmatch(launch_id)
+    return (unquote(drawn[1]), unquote(drawn[2])) if drawn else ("", "")
 
 
 def lineage(group: str) -> list[str]:

@@ -61,7 +61,17 @@ def a_rank_returns_after_many_reforms():
         patch.setattr("timeweave.control.groups.generations.REMEMBERED_GENERATIONS", 3)
         for _ in range(TRIES // 2):
             crash_a_host_that_is_behind(job, away_s=6)
+            reform_while_one_is_away(job, times=4)
             job.make_steps(2)
+
+
+def reform_while_one_is_away(job, times):
+    require(job.run(6, lambda: any(r.group.size < job.size for r in job.ranks)), "none is left out")
+    rank = next(each for each in job.ranks if each.group.size < job.size)
+    for generation in range(rank.group.generation, rank.group.generation + times):
+        rank.spawn(rank.group.abort)
+        require(job.run(6, lambda old=generation: rank.group.generation > old), "it never reformed")
+        require(rank.group.size < job.size, "it was back too soon")
 
 
 def a_second_host_fails_while_a_newcomer_gets_the_state():
@@ -93,7 +103,10 @@ def a_launch_starts_again_and_then_reforms():
     with training("fresh") as job:
         job.relaunch()
         job.make_steps(101)
+        generation = job.ranks[0].group.generation
+        job.crash_agent("h3", 0)
         job.settle()
+        require(job.ranks[0].group.generation > generation, "it has not reformed")
 
 
 def first_open_call_is_taken_for_raised(monkeypatch):

@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.client.simulation.programs import staged
+import timeweave
+from tests.client.simulation.programs import Script, keywords, staged
 from timeweave import CollectiveError
 from timeweave.control.storage.store import EPOCH_KEY, Entry, new_epoch
 
@@ -56,6 +57,43 @@ def restore_and_reform(is_heard, admit=False, in_subgroup=False):
         restore(cluster, backup)
         freeze(stage, programs, () if is_heard else (0, 1))
         return stage.results(programs)
+
+
+@pytest.mark.parametrize("hosts", [(0, 1), (2, 3)], ids=["same hosts", "others"])
+def test_ranks_that_were_all_replaced_do_not_confirm_their_own_generation(hosts):
+    """They freeze in a long step until it has failed, and wake after the restore, still busy."""
+
+    def start(who, rank, host):
+        def compute(group, state):
+            if who == "old" and state.step == 5 and not group.generation:
+                if rank:
+                    group.start.barrier()
+                for _ in range(30):
+                    stage.sleep(1)
+            stage.sleep(0.5)
+            group.barrier()
+            stepped_s[who] = stage.kernel.now()
+
+        options = keywords(stage.cluster, rank, 2, host) | {"restore": lambda _: 0}
+        job = timeweave.State(), compute, lambda *_: None, 10**6
+        return Script(stage.cluster, lambda: timeweave.run(*job, **options))
+
+    with staged(4) as stage:
+        old, stepped_s = [start("old", rank, rank) for rank in range(2)], {}
+        stage.kernel.run(10)
+        backup, frozen_s = dict(stage.cluster.entries), stage.kernel.now()
+        for each in old:
+            each.freeze()
+        stage.kernel.run(40)
+        for rank, host in enumerate(hosts):
+            start("new", rank, host)
+        stage.kernel.run(40)
+        restore(stage.cluster, backup)
+        stage.kernel.run(10)
+        for each in old:
+            each.thaw()
+        stage.kernel.run(100)
+        assert stepped_s["old"] < frozen_s and stepped_s["new"] > stage.kernel.now() - 2
 
 
 def survivors_of(disturb, lost_after_s, in_subgroup=False):

@@ -183,9 +183,15 @@ def a_rank_turns_busy_as_it_resumes_and_its_agent_is_next():
 
 
 def an_agent_is_slow_to_stop_inside_a_reform():
+    """A reform that knows its lost host to be dead is over sooner, so both kinds are played."""
+    stop_slowly_inside_a_reform()
+    with patch.object(attendance.Attendance, "are_dead", nothing):
+        stop_slowly_inside_a_reform()
+
+
+def stop_slowly_inside_a_reform():
     """It waits for a rank that froze while joining, and its other rank waits for it."""
-    full_grace = patch.object(attendance.Attendance, "are_dead", nothing)  # or it is over by then
-    with full_grace, running(hosts=5, size=7) as job:
+    with running(hosts=5, size=7) as job:
         job.kill("h3")
         until(job, lambda: all(rank.doing == "reform" for rank in job.healthy))
         job.run(0.3)

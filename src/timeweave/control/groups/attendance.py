@@ -183,7 +183,7 @@ class Attendance:
                 continue
             holdings = self._sightings.holdings(member.host, old.group, since_s)
             heard |= holdings is not None
-            places = (each for each in holdings or () if not each.ended)
+            places = (each for each in holdings or () if each.alive or not each.ended)
             present = (each.generation >= old.generation - record.resumed for each in places)
             unknown = may_yet_speak or self._deaths.is_restarting(member.host)
             if any(present) or (holdings is None and unknown):

@@ -38,7 +38,14 @@ from timeweave.control.groups.muster import Contacts
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.membership import QUORUM, Departure, Member, Membership
 from timeweave.remote.release import name_release
-from timeweave.remote.rendezvous import MAX_UNUSED, Join, Message, draw_launch_id, name_ranks
+from timeweave.remote.rendezvous import (
+    MAX_UNUSED,
+    Holding,
+    Join,
+    Message,
+    draw_launch_id,
+    name_ranks,
+)
 
 GRACE_S = 2.5
 REMEMBERED_GENERATIONS = 256  # besides those that a rank which was left out may come from
@@ -179,7 +186,7 @@ def decide(
     )
 
 
-def ranks_of(holders: Iterable[Join | Member]) -> set[int]:
+def ranks_of(holders: Iterable[Join | Member | Holding]) -> set[int]:
     return {rank for holder in holders for rank in holder.ranks}
 
 

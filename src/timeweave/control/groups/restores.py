@@ -4,10 +4,10 @@ A restored record may lack later generations, whose ranks may be silent now. So 
 a new *epoch* of the store, and a launch's record is *current* only if it bears that epoch:
 
 1. A launch that starts in this epoch is current.
-2. So is one whose every rank is seen, by its agent, still to be in the recorded generation, if none
-   of them is in a generation of a subgroup that the store lacks.
-3. Until then its groups reform only with every member, and not under `run`: a member that missed
-   its last admission cannot know whether replacements have gone on without it.
+2. So is one whose recorded generation still works for every rank, by its agent's word, if no host
+   has a later generation of it or of a subgroup. One that has failed may have been replaced whole.
+3. Until then its groups reform or resume only with every member, and not under `run`, whose members
+   cannot know whether replacements have gone on without them.
 """
 
 from __future__ import annotations
@@ -42,7 +42,7 @@ def objection(record: Record, joins: Sequence[Join]) -> Wait | None:
     """Rule 3, for the next generation of a record that is not current."""
     members = [join for join in joins if record.has_member(join)]
     absent = ranks_of(record.membership.members) - ranks_of(members)
-    if not absent and all(join.resuming or not join.admit for join in members):
+    if not absent and not any(join.admit for join in members):
         return None
     who = name_ranks(absent) if absent else "replacements"
     return Wait(
@@ -57,8 +57,10 @@ async def is_confirmed(whole: Record, sightings: Sightings, archive: Archive) ->
     latest: dict[str, int] = {}  # by subgroup, if it has reformed
     for member in its.members:
         holdings = sightings.holdings(member.host, its.group) or ()
-        held = {r for each in holdings if each.generation == its.generation for r in each.ranks}
-        if not held.issuperset(member.ranks):
+        working = (e for e in holdings if e.generation == its.generation and not e.ended)
+        if not ranks_of(working).issuperset(member.ranks):
+            return False
+        if any(each.generation > its.generation for each in holdings):
             return False
         for each in sightings.holdings_below(member.host, its.group):
             if each.generation > latest.get(each.group, 0):
