@@ -34,6 +34,7 @@ A long call whose agent restarted in its first 0.25 s did not yet know that it w
 
 - A short call used to outlast a restart of 20 s and a pause of 14.5 s together, or a slowing to 8% and a restart. It now fails at 29.25 s. The two tests of those
   cases use long calls now. The second slows its port to 12%, since a call of 2 s at 8% passes its limit, and it still catches its planted bug.
+- While a rank is late, two pauses of 14 s that are 2 s apart fail the call, which 0.4.0 outlasted: no proof fits between them. A tester, a model, found that in 6 of 9 cases on 12 real hosts.
 - The timer runs until a plan is known to be long. So a long call that is first made during such a restart and pause fails too.
 - The forecasts of `agree/pace.py` still run for short calls. They are needless there, but long calls need all of them, so skipping them would delete no code.
 

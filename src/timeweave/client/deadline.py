@@ -23,7 +23,7 @@ UNTROUBLED_S = CLIENT_GIVES_UP_S - WARN_S  # left, at least, if the agent knows 
 LAST_CHANCE_S = 2.5  # for an agent that has just woken to find that its bad news is old
 RESUMED_CHANCE_S = 4.0  # for the next generation to find that a trouble is over
 LONGEST_WAIT_S = 1.0  # between two looks; a longer one was a pause of this process
-OVERRUN = f"too slow: the call had not ended {CLIENT_GIVES_UP_S:.0f} s after all ranks had made it"
+OVERRUN = f"too slow: the call was open for {CLIENT_GIVES_UP_S:.0f} s with no rank known to be late"
 
 
 class Deadline:
