@@ -30,7 +30,7 @@ T = TypeVar("T")
 
 MAGIC = b"TWSCHED\n"
 MIX_MAGIC = b"TWGROUP\n"  # the same container, around the schedules of several groups
-FORMAT_VERSION = 2  # the latest; a file has the oldest that can hold it, so that its hash stays
+FORMAT_VERSION = 3  # the latest; a file has the oldest that can hold it, so that its hash stays
 BLOCK_VALUES = 1 << 18
 _SAMPLE_VALUES = 1 << 12
 _PREFIX = struct.Struct("<8sIQ")
@@ -82,6 +82,11 @@ def unpack(
     work = list(zip(frames[1:], _blocks(columns), strict=True))
     _in_parallel(lambda pair: _unpack_block(*pair), work)
     return fields, columns
+
+
+def format_of(data: bytes) -> int:
+    """The format that a file claims. Only `unpack` says whether the file is whole."""
+    return int(_PREFIX.unpack_from(data)[1]) if len(data) >= _PREFIX.size else 0
 
 
 def _check_length(length: int) -> None:

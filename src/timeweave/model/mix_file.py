@@ -1,7 +1,12 @@
-"""The schedules of a mix in one file: each call's own schedule file, and the joint certificate."""
+"""The schedules of a mix in one file: the topology, each call's schedule, and a certificate.
+
+In format 3, columns hold each call's share of the links and relays. In format 2, each call's
+schedule held a whole topology with the rates and buffers of its share.
+"""
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from dataclasses import replace
 
 import msgspec
@@ -12,10 +17,13 @@ from timeweave.model.documents import PathLike, naming, read_bytes, require
 from timeweave.model.mix import Call, Mix, MixSchedule, Skew
 from timeweave.model.schedule import Schedule
 from timeweave.model.schedule_file import decode_schedule, encode_schedule, version_of
+from timeweave.model.share import Amounts, Share, share_of
+from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology, name_problem
 from timeweave.model.workload_checks import check_workload
 
 _COLUMN_LIMITS = {"price": 2 * limits.MAX_LINKS, "files": limits.MAX_SCHEDULE_BYTES // 8}
+_SHARE_LIMITS = dict.fromkeys(("links", "rates", "relays", "rooms"), limits.MAX_SENDS)
 
 
 class _CallFields(msgspec.Struct, forbid_unknown_fields=True):
@@ -24,6 +32,8 @@ class _CallFields(msgspec.Struct, forbid_unknown_fields=True):
     ranks: tuple[int, ...]
     skew: Skew | None
     file_bytes: int
+    links: int = 0  # how many its share has
+    relays: int = 0
 
 
 class _MixFields(msgspec.Struct, forbid_unknown_fields=True):
@@ -36,31 +46,54 @@ class _MixFields(msgspec.Struct, forbid_unknown_fields=True):
 
 
 def encode_mix(plan: MixSchedule) -> bytes:
-    mix, files = plan.mix, [encode_schedule(schedule) for schedule in plan.schedules]
+    mix, shares = plan.mix, [share_of(each, plan.mix.topology) for each in plan.schedules]
+    files = [encode_schedule(schedule, with_topology=False) for schedule in plan.schedules]
     shared, joined = mix.calls[0].workload, b"".join(files)
     calls = tuple(
-        _CallFields(call.kind, call.name, call.ranks, call.skew, len(file))
-        for call, file in zip(mix.calls, files, strict=True)
+        _CallFields(c.kind, c.name, c.ranks, c.skew, len(file), len(it.rates.at), len(it.rooms.at))
+        for c, file, it in zip(mix.calls, files, shares, strict=True)
     )
     text = mix.topology.to_json().decode()
     fields = _MixFields(text, mix.hosts, mix.ranks, shared.avoid_links, shared.no_relay, calls)
     columns = {
         "price": plan.price.astype(np.float64).view(np.int64),
         "files": np.frombuffer(joined + bytes(-len(joined) % 8), "<i8"),
+        "links": np.concatenate([share.rates.at for share in shares]),
+        "rates": np.concatenate([share.rates.values for share in shares]).view(np.int64),
+        "relays": np.concatenate([share.rooms.at for share in shares]),
+        "rooms": np.concatenate([share.rooms.values for share in shares]),
     }
-    return container.pack(fields, columns, 2, container.MIX_MAGIC)
+    return container.pack(fields, columns, 3, container.MIX_MAGIC)
+
+
+def _shares(
+    calls: tuple[_CallFields, ...], columns: dict[str, np.ndarray], whole: Topology
+) -> Iterator[Share]:
+    def split(at: np.ndarray, values: np.ndarray, counts: list[int]) -> Iterator[Amounts]:
+        fits = min(counts) >= 0 and sum(counts) == len(at) == len(values)
+        require(fits, "the shares do not match the header")
+        stops = np.cumsum(counts)
+        return map(Amounts, np.split(at, stops), np.split(values, stops))
+
+    rates = split(columns["links"], columns["rates"].view(np.float64), [c.links for c in calls])
+    rooms = split(columns["relays"], columns["rooms"], [c.relays for c in calls])
+    return (Share.of(whole, *amounts) for amounts in zip(rates, rooms, strict=True))
 
 
 def decode_mix(data: bytes) -> MixSchedule:
-    fields, columns = container.unpack(data, _MixFields, _COLUMN_LIMITS, container.MIX_MAGIC)
+    has_shares = container.format_of(data) >= 3
+    most = _COLUMN_LIMITS | (_SHARE_LIMITS if has_shares else {})
+    fields, columns = container.unpack(data, _MixFields, most, container.MIX_MAGIC)
     require(0 < len(fields.calls) <= limits.MAX_CALLS, "the number of groups is out of range")
     with naming("its topology"):
         topology = decode_topology(fields.topology.encode())
     files, at, calls, schedules = columns["files"].astype("<i8").tobytes(), 0, [], []
+    shares = _shares(fields.calls, columns, topology) if has_shares else None
     for entry in fields.calls:
         require(not name_problem(entry.kind) and entry.name.isprintable(), "a name is malformed")
         with naming(entry.name):
-            schedule = decode_schedule(files[at : (at := at + entry.file_bytes)])
+            file = files[at : (at := at + entry.file_bytes)]
+            schedule = decode_schedule(file, topology if shares else None)
             workload = replace(
                 schedule.workload,
                 topology=topology,
@@ -70,6 +103,10 @@ def decode_mix(data: bytes) -> MixSchedule:
             calls.append(
                 Call(entry.kind, entry.name, entry.ranks, check_workload(workload), entry.skew)
             )
+            if shares:
+                schedule = replace(
+                    schedule, workload=replace(schedule.workload, topology=next(shares))
+                )
             schedules.append(schedule)
     mix = Mix(fields.hosts, fields.ranks, tuple(calls))
     return MixSchedule(mix, tuple(schedules), columns["price"].view(np.float64))

@@ -12,6 +12,7 @@ from timeweave.model import container, limits
 from timeweave.model.documents import PathLike, naming, read_bytes, require, write_atomically
 from timeweave.model.experts import Experts, Rule
 from timeweave.model.schedule import Schedule
+from timeweave.model.topology import Topology
 from timeweave.model.topology_file import as_decoded, decode_topology
 from timeweave.model.workload import Collective, Workload
 from timeweave.model.workload_checks import check_workload
@@ -57,11 +58,14 @@ def version_of(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()[:VERSION_DIGITS]
 
 
-def encode_schedule(schedule: Schedule) -> bytes:
-    """Equal schedules give equal bytes, whatever the widths of their arrays."""
+def encode_schedule(schedule: Schedule, with_topology: bool = True) -> bytes:
+    """Equal schedules give equal bytes, whatever the widths of their arrays.
+
+    Only inside a file of several groups may the topology be left out.
+    """
     workload = schedule.workload
     fields = _ScheduleFields(
-        _fields_of(workload),
+        _fields_of(workload, with_topology),
         schedule.method,
         int(schedule.epochs),
         bool(schedule.fallback),
@@ -74,12 +78,15 @@ def encode_schedule(schedule: Schedule) -> bytes:
     return container.pack(fields, columns | {"matrix": matrix}, 2 if fields.period_ps else 1)
 
 
-def decode_schedule(data: bytes) -> Schedule:
-    """Raises `InputError` unless the file is whole. Only `verify` says if the schedule is right."""
+def decode_schedule(data: bytes, topology: Topology | None = None) -> Schedule:
+    """Raises `InputError` unless the file is whole. Only `verify` says if the schedule is right.
+
+    `topology` is for a file that was encoded without its own.
+    """
     fields, columns = container.unpack(data, _ScheduleFields, _COLUMN_LIMITS)
     require(fields.method.isprintable() and len(fields.method) <= 200, "the method is malformed")
     require(0 <= fields.epochs < 2**62, "the number of epochs is out of range")
-    workload = _workload_from(fields.workload, columns.pop("matrix"))
+    workload = _workload_from(fields.workload, columns.pop("matrix"), topology)
     certificate = columns.pop("certificate").view(np.float64)
     return Schedule(
         workload,
@@ -110,11 +117,10 @@ def load_versioned(path: PathLike) -> tuple[Schedule, str]:
         return decode_schedule(data), version_of(data)
 
 
-def _fields_of(workload: Workload) -> _WorkloadFields:
+def _fields_of(workload: Workload, with_topology: bool) -> _WorkloadFields:
     # Decoding spells a rate of 100 as 100.0, so a schedule keeps its version when saved again.
-    topology = as_decoded(workload.topology)
     return _WorkloadFields(
-        topology.to_json().decode(),
+        as_decoded(workload.topology).to_json().decode() if with_topology else "",
         workload.collective,
         tuple(map(int, workload.hosts)),
         tuple(map(int, workload.ranks)),
@@ -128,9 +134,11 @@ def _fields_of(workload: Workload) -> _WorkloadFields:
     )
 
 
-def _workload_from(fields: _WorkloadFields, matrix: np.ndarray) -> Workload:
+def _workload_from(
+    fields: _WorkloadFields, matrix: np.ndarray, topology: Topology | None
+) -> Workload:
     with naming("its topology"):
-        topology = _decoded(fields.topology.encode())
+        topology = topology or _decoded(fields.topology.encode())
     with naming("its workload"):
         side = sum(fields.ranks) if len(matrix) else 0
         require(side >= 0 and len(matrix) == side**2, "the matrix is not ranks x ranks")

@@ -38,6 +38,7 @@ LIST_SCHEDULED = ((1_300, TIGHT), (5_000, 1.025))
 # and up to this many if latency and the cost of messages come to this share of the bound.
 MAX_SMALL_DELIVERIES, SMALL_SHARE = 270_000, 0.05
 MAX_DIRECT_DELIVERIES = 2048**2  # between the two limits, only the textbook shapes are tried
+GOOD_JOINT_PATHS = 1.03  # a ratio
 MAX_RETIMED_SENDS = 150_000
 MOST_SENDS_A_DELIVERY = 16
 LATENCY_SHARE = 0.25  # of the bound; above it, which path is shortest matters as much as load
@@ -279,6 +280,8 @@ def _suits_list_scheduling(workload: Workload, contest: Contest) -> bool:
     if workload.varying:  # it fits each route to the exact counts
         return False
     verdict = contest.best[1]
+    if contest.best[0].method == "joint paths" and verdict.ratio <= GOOD_JOINT_PATHS:
+        return False  # on so many links, it would search for many seconds to gain little
     streams = contest.options.streamed and workload.collective == "all-to-all"
     if streams and flight_bound(workload) < LATENCY_SHARE * verdict.bound_s:
         return False  # agents keep only its paths, and spread each over the whole step

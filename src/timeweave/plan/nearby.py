@@ -10,20 +10,20 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
-from itertools import chain, product
+from itertools import chain
 
 import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.experts import Rule
 from timeweave.model.part import Part
-from timeweave.model.routes import shared_table
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.model.workload_checks import check_workload
 from timeweave.plan.build import busiest_ports
 from timeweave.plan.options import Options
+from timeweave.plan.trunks import trunks_among
 from timeweave.verify.bound import transfer_bound
 
 Planner = Callable[[Workload, Options], Schedule]
@@ -188,12 +188,8 @@ def _within(workload: Workload, hosts: np.ndarray) -> Workload:
     """The workload on these hosts, and the switches on the routes between them."""
     topology, count = workload.topology, len(hosts)
     kept = np.pad(hosts, (0, len(topology.switches)))
-    edges = np.unique(topology.head[kept[topology.tail] & (topology.head >= count)]).tolist()
-    table = shared_table(topology)
-    trunks = {
-        link for ends in product(edges, edges) for path in table.paths(*ends) for link in path
-    }
-    kept[edges] = kept[topology.head[list(trunks)]] = True
+    edges = np.unique(topology.head[kept[topology.tail] & (topology.head >= count)])
+    kept[edges] = kept[topology.head[trunks_among(topology, edges, edges).links]] = True
     part, number = Part.of(topology, kept), np.cumsum(kept) - 1
     return check_workload(
         replace(

@@ -18,6 +18,7 @@ from timeweave.logs import reminding
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Collective, Workload
 from timeweave.plan import api, gather
+from timeweave.plan.joint import plan_jointly
 from timeweave.plan.options import Options
 from timeweave.plan.place.search import place
 from timeweave.plan.small.planner import SmallPlanner
@@ -66,6 +67,13 @@ def _warm_gather() -> None:
     _plan_samples("all-gather", "reduce-scatter")
 
 
+def _warm_joint() -> None:
+    """Its hosts' streams cannot be shared evenly among the routes, so grains must move."""
+    workload = next(_samples("all-to-all"))
+    links = (*workload.topology.links, Link("s0", "s1", 7, 1))
+    plan_jointly([replace(workload, topology=replace(workload.topology, links=links))], Options())
+
+
 def _warm_small() -> None:
     workload = next(_samples("all-gather"))
     SmallPlanner(workload, api.NO_OPTIONS, np.zeros(0), 1e-4).attempt(1, "free")
@@ -88,6 +96,7 @@ def _warm_placement() -> None:
 PARTS: tuple[Callable[[], None], ...] = (
     _warm_all_to_all,
     _warm_gather,
+    _warm_joint,
     _warm_small,
     _warm_verifier,
 )

@@ -1,12 +1,12 @@
 """Schedules for calls that run together.
 
-Each is verified alone, on a copy of the topology that holds only its share of every link and relay
-buffer. If the shares add up to no more than the whole, they cannot get in each other's way.
+Each is verified alone, on its share of every link and relay buffer. If the shares add up to no more
+than the whole, they cannot get in each other's way.
 """
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -34,15 +34,16 @@ def verify_mix(plan: MixSchedule) -> MixVerdict:
     topology = mix.topology
     rate, room = np.zeros(len(mix.rate)), np.zeros(len(topology.hosts), object)
     for call, schedule in zip(mix.calls, plan.schedules, strict=True):
+        workload = replace(schedule.workload)  # a copy, so that no array of every link is kept
         try:
             insist(call.name not in verdicts, "the name is used twice")
-            _check_same_call(schedule.workload, call.workload)
-            verdicts[call.name] = verify(schedule)
+            _check_same_call(workload, call.workload)
+            verdicts[call.name] = verify(replace(schedule, workload=workload))
         except InvalidSchedule as error:
             raise InvalidSchedule(f"{call.name}: {error}") from None
         if not call.workload.moves_nothing:
-            rate += schedule.workload.rate
-            room += schedule.workload.topology.relay_buffer.astype(object)
+            rate += workload.rate
+            room += workload.topology.relay_buffer.astype(object)
     if (over := rate > mix.rate * (1 + SHARE_SLACK)).any():
         raise InvalidSchedule(
             f"the shares of link {topology.link_name(int(over.argmax()))} exceed its rate"

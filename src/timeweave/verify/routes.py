@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-from threading import Lock
 from typing import NamedTuple
 
 import numpy as np
 
 from timeweave.errors import InvalidSchedule
 from timeweave.kernel import kernel
-from timeweave.model.routes import shared_table
+from timeweave.model.forwarding import next_links
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import Topology
 from timeweave.verify.columns import insist
@@ -63,32 +62,18 @@ def check_routes(schedule: Schedule) -> RouteEnds:
     return ends
 
 
-_known_classes: dict[str, dict[int, np.ndarray]] = {}  # of the latest wiring, by last switch
-_lock = Lock()
-
-
 def _forwarding(topology: Topology, is_last: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """`next_link[class, switch]`; the classes to switch s are rows first[s] to first[s + 1]."""
     hosts, switches = len(topology.hosts), len(topology.switches)
     counts = np.zeros(switches + 1, np.int64)
     blocks = [np.empty((0, switches), np.int32)]
-    with _lock:
-        if topology.wiring not in _known_classes:
-            _known_classes.clear()
-        known = _known_classes.setdefault(topology.wiring, {})
-        for last in is_last.nonzero()[0].tolist():
-            if last not in known:
-                trees = shared_table(topology).trees(hosts + last)
-                rows = np.full((len(trees), hosts + switches), -1, np.int32)
-                for row, tree in zip(rows, trees, strict=True):
-                    row[list(tree)] = list(tree.values())
-                known[last] = rows[:, hosts:].copy()
-            blocks.append(known[last])
-            counts[last + 1] = len(known[last])
-            insist(
-                counts.sum() * switches <= MAX_FORWARDING_ENTRIES,
-                f"the routes need more than the limit of {MAX_FORWARDING_ENTRIES:,} table entries",
-            )
+    for last in is_last.nonzero()[0].tolist():
+        blocks.append(next_links(topology, hosts + last))
+        counts[last + 1] = len(blocks[-1])
+        insist(
+            counts.sum() * switches <= MAX_FORWARDING_ENTRIES,
+            f"the routes need more than the limit of {MAX_FORWARDING_ENTRIES:,} table entries",
+        )
     return counts.cumsum(), np.concatenate(blocks)
 
 

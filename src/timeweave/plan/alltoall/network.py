@@ -9,15 +9,14 @@ offered network is therefore a chain of routes that the fabric really has.
 from __future__ import annotations
 
 from functools import lru_cache
-from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 
-from timeweave.model.routes import RouteTable
 from timeweave.model.topology import Topology
 from timeweave.model.workload import Workload
-from timeweave.plan.ragged import offsets_of, pack_rows, take_rows
+from timeweave.plan.ragged import offsets_of, take_rows
+from timeweave.plan.trunks import trunks_among
 
 
 class Network(NamedTuple):
@@ -85,13 +84,9 @@ def _offered_ways(topology: Topology) -> _Ways:
     hosts, switches = len(topology.hosts), len(topology.switches)
     tail, head = topology.tail, topology.head
     ports = np.flatnonzero((topology.rate > 0) & (np.minimum(tail, head) < hosts))
-    firsts = [s for s in np.unique(head[ports]).tolist() if s >= hosts]
-    lasts = [s for s in np.unique(tail[ports]).tolist() if s >= hosts]
-    table = RouteTable(topology)
-    ends = list(product(firsts, lasts))
-    trunks = [table.paths(first, last) for first, last in ends]
-    first, last = np.repeat(np.array(ends, int).reshape(-1, 2), list(map(len, trunks)), axis=0).T
-    offsets, links = pack_rows([path for paths in trunks for path in paths])
+    firsts, lasts = (np.unique(end[ports][end[ports] >= hosts]) for end in (head, tail))
+    pair, offsets, links = trunks_among(topology, firsts, lasts)
+    first, last = np.tile(firsts, len(lasts))[pair], np.repeat(lasts, len(firsts))[pair]
     return _Ways(
         node_count=hosts + 2 * switches,
         tail=np.concatenate([first, tail[ports] + switches * (tail[ports] >= hosts)]),

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from timeweave.kernel import inner, kernel
-from timeweave.model.routes import shared_table
+from timeweave.model.forwarding import next_links
 from timeweave.plan.gather.network import Network
 from timeweave.plan.ragged import group_by
 
@@ -43,14 +43,12 @@ def fabric_of(network: Network) -> Fabric:
     first_up, up_order = group_by(edge_of[head[ups]], len(edges))
     first_down, down_order = group_by(edge_of[tail[downs]], len(edges))
 
-    table = shared_table(network.workload.topology)
-    trees = [table.trees(last) for last in edges.tolist()]
-    classes = np.array([len(to_last) for to_last in trees], np.int64)
+    tables = [next_links(network.workload.topology, last) for last in edges.tolist()]
+    classes = np.array([len(table) for table in tables], np.int64)
     shape = (len(edges), classes.max(initial=0), network.node_count - hosts)
     next_link = np.full(shape, -1, np.int32)
-    for edge, to_last in enumerate(trees):
-        for route_class, tree in enumerate(to_last):
-            next_link[edge, route_class, np.fromiter(tree, np.int64) - hosts] = list(tree.values())
+    for edge, table in enumerate(tables):
+        next_link[edge, : len(table)] = table
     return Fabric(
         hosts, network.backward, tail, head, network.rate, edges, edge_of,
         first_up, ups[up_order], first_down, downs[down_order],

@@ -21,6 +21,7 @@ from timeweave.plan.build import UNLIMITED_BYTES, empty_schedule, finish_s
 from timeweave.plan.frames import least_chunk_bytes
 from timeweave.plan.gather.cuts import FlowGraph, bound_cut
 from timeweave.plan.gather.design import LaneDesigner
+from timeweave.plan.gather.direct import needs_no_rival, on_joint_paths
 from timeweave.plan.gather.draft import Chunks, Draft
 from timeweave.plan.gather.fabric import fabric_of
 from timeweave.plan.gather.flood import NEVER
@@ -66,6 +67,15 @@ def plan_gather(workload: Workload, options: Options) -> Schedule:
 
 
 def _fastest(workload: Workload, options: Options, certificate: np.ndarray) -> Schedule:
+    if not (direct := on_joint_paths(workload, options, certificate)):
+        return _flooded(workload, options, certificate)
+    if not needs_no_rival(direct, options):
+        with suppress(InputError):
+            return min(_flooded(workload, options, certificate), direct, key=cost_s)
+    return direct
+
+
+def _flooded(workload: Workload, options: Options, certificate: np.ndarray) -> Schedule:
     search = _Search(workload, options)
     looped = None
     if may_repeat(workload, options) and (network := search.with_endless_room()):

@@ -1,66 +1,65 @@
-"""Plan calls that are in flight together: balance them as one flow, then plan each on its share.
-
-A call's share of a link is its part of that link's load in the joint flow. So every call could end
-when the busiest link does, and links with room to spare leave each of them some slack.
-"""
+"""Plan calls that are in flight together, by the methods that suit them, and verify the best."""
 
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import replace
-from typing import NamedTuple
-
-import msgspec
-import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.documents import naming, require
-from timeweave.model.limits import MAX_SENDS, MIN_GBPS
+from timeweave.model.limits import MAX_SENDS
 from timeweave.model.mix import Mix, MixSchedule
-from timeweave.model.part import Part
-from timeweave.model.schedule import Schedule
-from timeweave.model.topology import BYTES_PER_S_PER_GBPS
-from timeweave.model.workload import Workload
-from timeweave.model.workload_checks import check_workload
 from timeweave.plan import api
-from timeweave.plan.alltoall.flow import best_flow
+from timeweave.plan.build import empty_schedule, finish_s
+from timeweave.plan.joint import plan_jointly
 from timeweave.plan.memory import require_memory
-from timeweave.plan.mix.prices import merged, price_mix
-from timeweave.plan.nearby import serving_part
+from timeweave.plan.mix.prices import price_by_fill
+from timeweave.plan.mix.shares import plan_on_shares
 from timeweave.plan.options import Options
 from timeweave.verify.mix import MixVerdict, verify_mix
 
-LEAST_SHARE = 1e-4  # of a link that a call uses at all, over the number of calls
-EVEN_PARTS = 0.0, 0.25, 1.0  # tried in turn, until every call has a schedule
-GOOD_ENOUGH = 1.02  # of the joint flow's time; a call that ends by then gets no further search
-
-
-class _Loads(NamedTuple):
-    """By workload, its bytes on each link and in each relay, in the joint flow."""
-
-    carried: np.ndarray
-    held: np.ndarray
-    time_s: float
-
-    @classmethod
-    def none(cls, mix: Mix) -> _Loads:
-        calls = len(mix.workloads)
-        return cls(np.zeros((calls, len(mix.rate))), np.zeros((calls, len(mix.topology.hosts))), 0)
+GOOD_ENOUGH = 1.008  # a ratio at which joint paths get no rival
+MOST_SHARED_LINKS = 400_000  # calls x links; beyond that, planning each on its share takes minutes
+CLOSING_S_PER_CALL_LINK = 5e-7  # about what must follow the search; it matters only to a deadline
 
 
 def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, MixVerdict]:
+    """The result depends only on the arguments, unless `options.deadline` cuts the search short."""
     _refuse_too_many_sends(mix, options)
-    price, pairs = price_mix(mix, options.leaving(0, share=0.25))
-    loads = _Loads.none(mix)
-    with suppress(InputError):  # a chain may need a relay that trees can do without
-        loads = _loads(mix, pairs, options.leaving(0, share=0.25)) if pairs else loads
-    # The flow is a guess at each call's trees, which may need links or relays that it left idle.
-    for even in EVEN_PARTS[:-1] if loads.time_s else ():
-        with suppress(InputError):
-            return _plan_shares(mix, _shares(mix, loads, even), price, loads.time_s, options)
-    return _plan_shares(mix, _shares(mix, loads, EVEN_PARTS[-1]), price, loads.time_s, options)
+    links = len(mix.calls) * len(mix.rate)
+    options, joint = options.leaving(CLOSING_S_PER_CALL_LINK * links), None
+    if mix.workloads and not options.exact:
+        with suppress(InputError):  # the other method has relays, and says why if it fails too
+            joint = _on_joint_paths(mix, options)
+    if joint is None:
+        plan = plan_on_shares(mix, options)
+        return plan, verify_mix(plan)
+    verdict = verify_mix(joint)
+    if verdict.ratio <= GOOD_ENOUGH or links > MOST_SHARED_LINKS or options.expired():
+        return joint, verdict
+    try:
+        rival = plan_on_shares(mix, options)
+    except InputError:
+        return joint, verdict
+    best = min(joint, rival, key=_finish_s)
+    priced = (replace(best, price=plan.price) for plan in (joint, rival))
+    return min(((plan, verify_mix(plan)) for plan in priced), key=lambda found: found[1].ratio)
+
+
+def _finish_s(plan: MixSchedule) -> float:
+    return max(finish_s(each) for each in plan.schedules if len(each.send_chunk))
+
+
+def _on_joint_paths(mix: Mix, options: Options) -> MixSchedule:
+    found, fill = plan_jointly(mix.workloads, options)
+    moving = iter(found)
+    schedules = tuple(
+        empty_schedule(call.workload) if call.workload.moves_nothing else next(moving)
+        for call in mix.calls
+    )
+    price = price_by_fill(mix.workloads, fill, max(map(finish_s, found)) / GOOD_ENOUGH, options)
+    return MixSchedule(mix, schedules, price)
 
 
 def _refuse_too_many_sends(mix: Mix, options: Options) -> None:
@@ -72,70 +71,3 @@ def _refuse_too_many_sends(mix: Mix, options: Options) -> None:
         require(sends.total() <= MAX_SENDS, f"{total}, and the limit is {MAX_SENDS:,}")
     for collective, count in sends.items():
         require_memory(collective, count)
-
-
-def _plan_shares(
-    mix: Mix, shares: Iterator[Workload], price: np.ndarray, time_s: float, options: Options
-) -> tuple[MixSchedule, MixVerdict]:
-    schedules = []
-    for done, call in enumerate(mix.calls):
-        options.progress("groups", done / len(mix.calls))
-        own = options.leaving(0, share=1 / (len(mix.calls) - done))
-        share = call.workload if call.workload.moves_nothing else next(shares)
-        with naming(call.name):
-            schedules.append(
-                _plan_call(share, replace(own, progress=api.NO_OPTIONS.progress), time_s)
-            )
-    plan = MixSchedule(mix, tuple(schedules), price)
-    return plan, verify_mix(plan)
-
-
-def _plan_call(workload: Workload, options: Options, time_s: float) -> Schedule:
-    contest = api.Contest(check_workload(workload), options)
-    if not workload.moves_nothing and not options.exact:
-        contest.enter(lambda: api.plan_on_grid(workload, options))
-    if contest.finish_s > GOOD_ENOUGH * time_s:
-        contest.enter(lambda: api.plan(workload, options)[0])
-    return contest.winner()[0]
-
-
-def _loads(mix: Mix, pairs: list[Workload], options: Options) -> _Loads:
-    carried, held, _ = _Loads.none(mix)
-    together = serving_part(merged(pairs))
-    part, count = together.topology, len(together.in_job)
-    nodes = np.array(part.nodes[:count]) if isinstance(part, Part) else np.arange(count)
-    links = part.whole_link if isinstance(part, Part) else np.arange(len(mix.rate))
-    flow, _ = best_flow(together, options)
-    for row, (each, workload) in enumerate(zip(pairs, mix.workloads, strict=True)):
-        demand, seats = np.zeros((count, count), np.int64), np.searchsorted(nodes, each.hosts)
-        demand[np.ix_(seats, seats)] = each.traffic
-        carried[row, links], held[row, nodes] = np.split(
-            flow.router.load_of(demand, flow.price), [len(links)]
-        )
-        if workload.collective == "reduce-scatter":  # its own hosts hold partial sums
-            held[row, list(each.hosts)] += each.traffic.sum(axis=0)
-    return _Loads(carried, held, flow.time_s)
-
-
-def _shares(mix: Mix, loads: _Loads, even: float) -> Iterator[Workload]:
-    """Each workload on its share of the topology. An `even` part of it all goes to all alike."""
-    carried, held = _divided(loads.carried), _divided(loads.held + ~loads.held.any(axis=0))
-    rates, rooms = ((1 - even) * it + even / max(len(it), 1) for it in (carried, held))
-    rooms = rooms * mix.topology.relay_buffer * (1 - 1e-9)
-    return map(_on_share, mix.workloads, rates * mix.rate, rooms.astype(np.int64))
-
-
-def _divided(load: np.ndarray) -> np.ndarray:
-    """Each row's share of each column."""
-    weight = load + (load > 0) * load.sum(axis=0) * LEAST_SHARE / max(len(load), 1)
-    return weight / np.where(weight.any(axis=0), weight.sum(axis=0), 1)
-
-
-def _on_share(workload: Workload, rate: np.ndarray, room: np.ndarray) -> Workload:
-    topology, unused = workload.topology, rate < 2 * MIN_GBPS * BYTES_PER_S_PER_GBPS
-    hosts = tuple(
-        msgspec.structs.replace(host, relay_buffer_bytes=size)
-        for host, size in zip(topology.hosts, room.tolist(), strict=True)
-    )
-    share = replace(topology.with_rates(np.where(unused, topology.rate, rate)), hosts=hosts)
-    return replace(workload, topology=share, avoid_links=tuple(np.flatnonzero(unused).tolist()))

@@ -27,6 +27,7 @@ CHAINS, CHAIN_WORK = 256, 2**24  # of one call: at most so many, and chains x ho
 ROUNDS = 3
 TIGHT = 1.002  # chains that take no longer than this over the bound are not worth improving
 THRESHOLDS = (0.5, 0.1)  # prices are also tried as 0 or 1, which removes the solver's noise
+FULL, FILL_SHARPNESS = 0.99, 400  # a flow's fill as prices of 0 or 1, and as the flow's own
 
 
 class Priced(NamedTuple):
@@ -56,7 +57,7 @@ def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:
                     (trial, found_s) if found_s > bound_s else (best_price, bound_s)
                 )
 
-    consider(_tightest_cut(workloads), *_largest_gathers_cut(workloads))
+    consider(_tightest_cut(workloads)[0], *_largest_gathers_cut(workloads))
     length = 1 / np.where(rate > 0, rate, np.inf)
     for _ in range(ROUNDS if any(each.traffic.ndim == 1 for each in workloads) else 1):
         pairs = [_as_pairs(workload, length) for workload in workloads]
@@ -74,8 +75,26 @@ def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:
     return Priced(best_price, best_pairs)
 
 
-def _tightest_cut(workloads: Sequence[Workload]) -> np.ndarray:
-    """A price of 1 on the links out of, or into, the host, rack or pod that needs longest."""
+def price_by_fill(
+    workloads: Sequence[Workload], fill: np.ndarray, enough_s: float, options: Options
+) -> np.ndarray:
+    """The tightest cut or, if that proves less than `enough_s`, the links that a flow fills."""
+    best, bound_s = _tightest_cut(workloads)
+    rate = workloads[0].rate
+    smooth = np.exp(FILL_SHARPNESS * (fill - 1)) / np.where(rate > 0, rate, np.inf)
+    for trial in (fill > FULL) * 1.0, smooth:
+        if bound_s >= enough_s or options.expired():
+            break
+        if (found_s := float(bound_shares_s(workloads, trial).sum())) > bound_s:
+            best, bound_s = trial, found_s
+    return best
+
+
+def _tightest_cut(workloads: Sequence[Workload]) -> tuple[np.ndarray, float]:
+    """A price of 1 on the links out of, or into, the host, rack or pod that needs longest.
+
+    The time that it needs comes with it.
+    """
     topology, rate = workloads[0].topology, workloads[0].rate
     nodes, longest_s, best = len(topology.names), 0.0, rate
     for part in (np.arange(nodes), *tiers(workloads[0])):
@@ -95,7 +114,7 @@ def _tightest_cut(workloads: Sequence[Workload]) -> np.ndarray:
             time_s = size / np.where(supply > 0, supply, np.inf)
             if time_s.max() > longest_s:
                 longest_s, best = time_s.max(), (between & (end == time_s.argmax())) * 1.0
-    return best
+    return best, float(longest_s)
 
 
 def _largest_gathers_cut(workloads: Sequence[Workload]) -> Iterator[np.ndarray]:

@@ -1,0 +1,50 @@
+"""Joint paths for one all-gather or reduce-scatter, where its hosts have very many links.
+
+A flood gives each host a few lanes. On rails, or across many pods, those cannot fill all the links,
+and the linear program that mends them takes minutes. Sending straight to every host fills them.
+"""
+
+from __future__ import annotations
+
+from dataclasses import replace
+
+import numpy as np
+
+from timeweave.errors import InputError
+from timeweave.model.schedule import Schedule
+from timeweave.model.topology import PS_PER_S
+from timeweave.model.workload import Workload
+from timeweave.plan.build import finish_s, route_latency_ps
+from timeweave.plan.joint import plan_jointly
+from timeweave.plan.options import Options
+from timeweave.verify.bound import transfer_bound
+
+MANY_LINKS, MANY_LINKS_A_HOST = 512, 16  # usable ones, in the part of the cluster that it needs
+GOOD_ENOUGH = 1.02  # of what the links, latency and the cost of messages allow
+PASSABLE = 2.0  # the same, when it is out of time
+MOST_HURRIED_LINKS = 4096  # beyond them, even a flood's first lanes take over a second
+
+
+def on_joint_paths(
+    workload: Workload, options: Options, certificate: np.ndarray
+) -> Schedule | None:
+    """None if the method does not suit the workload."""
+    if np.count_nonzero(workload.rate) < max(MANY_LINKS, MANY_LINKS_A_HOST * len(workload.hosts)):
+        return None
+    try:
+        (schedule,), _ = plan_jointly([workload], options)
+    except InputError:
+        return None
+    return replace(schedule, workload=workload, certificate=certificate)
+
+
+def needs_no_rival(schedule: Schedule, options: Options) -> bool:
+    """Whether a flood would gain too little, or come too late."""
+    workload, routes = schedule.workload, (schedule.route_offsets, schedule.route_links)
+    flight_s = route_latency_ps(workload.topology, *routes).max() / PS_PER_S
+    ideal_s = transfer_bound(workload, schedule.certificate)
+    least_s = max(ideal_s, workload.message_cost_s * (len(workload.hosts) - 2)) + 2 * flight_s
+    ratio = finish_s(schedule) / least_s
+    if ratio <= GOOD_ENOUGH or not options.expired():
+        return bool(ratio <= GOOD_ENOUGH)
+    return bool(ratio <= PASSABLE or np.count_nonzero(workload.rate) > MOST_HURRIED_LINKS)

@@ -1,0 +1,5 @@
+"""Narrow groups as one flow over the pairs that talk. docs/planning-groups.md has the method."""
+
+from timeweave.plan.joint.planner import plan_jointly
+
+__all__ = ["plan_jointly"]

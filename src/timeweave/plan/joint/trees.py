@@ -1,0 +1,117 @@
+"""Turn a call into sends between its own hosts, before any route is chosen.
+
+An all-to-all sends each stream straight to its target. A shard goes straight to every host, or else
+first to one envoy in each rack, pod or site, which passes it on. A reduce-scatter's trees are the
+same, and run towards their roots.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from timeweave.model.workload import Workload
+from timeweave.plan.joint import tuning
+from timeweave.plan.options import Options
+from timeweave.plan.periodic import may_repeat
+
+
+@dataclass(frozen=True, eq=False)
+class Trees:
+    """A hop carries one whole stream over one pair. Hosts have the topology's numbers."""
+
+    workload: Workload
+    stream_origin: np.ndarray  # as a chunk's
+    stream_target: np.ndarray
+    stream_bytes: np.ndarray
+    hop_stream: np.ndarray
+    hop_pair: np.ndarray
+    hop_stage: np.ndarray  # it needs only hops of earlier stages
+    pair_source: np.ndarray
+    pair_target: np.ndarray
+    grains: int  # of each stream
+    repeats: int
+
+    @property
+    def stages(self) -> int:
+        return int(self.hop_stage.max()) + 1
+
+    @property
+    def periods(self) -> int:
+        """From the first piece's first stage to the last piece's last."""
+        return self.repeats + self.stages - 1
+
+    @property
+    def pair_bytes(self) -> np.ndarray:
+        """With those that the pair could have sent while the pipeline fills and drains."""
+        carried = np.bincount(self.hop_pair, self.stream_bytes[self.hop_stream])
+        return carried * (self.periods / self.repeats)
+
+
+def trees_of(
+    workload: Workload, tiers: Sequence[np.ndarray], port_rate: np.ndarray, options: Options
+) -> Trees:
+    """Each of the `tiers` gives every node's domain, and the widest comes first."""
+    hosts, traffic = np.array(workload.hosts), workload.traffic
+    if workload.collective == "all-to-all":
+        talks = traffic.nonzero()
+        ends, each = (hosts[talks[0]], hosts[talks[1]]), np.arange(len(talks[0]))
+        grains = options.chunks or tuning.GRAINS
+        return Trees(workload, *ends, traffic[talks], each, each, 0 * each, *ends, grains, 1)
+    count, summed = len(hosts), workload.collective == "reduce-scatter"
+    parent, depth = _parents(workload, [tier[hosts] for tier in tiers], port_rate[hosts])
+    root, outer = depth.nonzero()
+    inner, depth = parent[root, outer], depth[root, outer]
+    pairs, hop_pair = np.unique(inner * count + outer, return_inverse=True)
+    near, far = hosts[pairs // count], hosts[pairs % count]
+    nobody, repeats = np.full(count, -1), 1
+    if depth.max() > 1 and may_repeat(workload, options):
+        repeats = int(np.clip(traffic.min() // tuning.SHARD_BYTES_A_REPEAT, 1, tuning.MOST_REPEATS))
+    usual = int(np.clip(tuning.TREE_GRAINS // count, tuning.LEAST_GRAINS, tuning.GRAINS))
+    return Trees(
+        workload,
+        stream_origin=nobody if summed else hosts,
+        stream_target=hosts if summed else nobody,
+        stream_bytes=traffic,
+        hop_stream=root,
+        hop_pair=hop_pair,
+        hop_stage=depth.max() - depth if summed else depth - 1,
+        pair_source=far if summed else near,
+        pair_target=near if summed else far,
+        grains=options.chunks or usual,
+        repeats=repeats,
+    )
+
+
+def _parents(
+    workload: Workload, tiers: list[np.ndarray], port_rate: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """`[root, host]`, by position: the next host towards the root, and the hops to the root."""
+    count, hosts, shard = len(workload.hosts), list(workload.hosts), workload.traffic
+    parent = np.repeat(np.arange(count), count).reshape(count, count)
+    depth = 1 - np.eye(count, dtype=np.int64)
+    has_room = workload.topology.relay_buffer[hosts] > 0
+    able = workload.may_relay[hosts] & (has_room | (workload.collective == "all-gather"))
+    passed = shard * (count - 1.0)  # bytes that each host exchanges with its children
+    for tier in tiers:
+        labels, sizes = np.unique(tier, return_counts=True)
+        domains = [np.flatnonzero(tier == label) for label in labels[sizes > 1]]
+        moves = [
+            (root, members)
+            for root in range(count)
+            for members in domains
+            # They still hang from one host outside their domain.
+            if root not in members and able[members].any() and depth[root, members].var() == 0
+        ]
+        for root, members in moves:
+            passed[parent[root, members[0]]] -= shard[root] * (len(members) - 1)
+        for root, members in moves:
+            more, above = shard[root] * (len(members) - 1), parent[root, members[0]]
+            busy_s = np.where(able[members], (passed[members] + more) / port_rate[members], np.inf)
+            envoy = members[busy_s.argmin()]
+            parent[root, members], parent[root, envoy] = envoy, above
+            depth[root, members] += members != envoy
+            passed[envoy] += more
+    return parent, depth

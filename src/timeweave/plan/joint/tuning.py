@@ -1,0 +1,26 @@
+"""The joint planner's constants. journal/joint-paths.md says what they were measured on."""
+
+MOST_WAYS = 20_000_000  # pairs of ports, over all pairs of hosts: about a gigabyte to list
+MOST_PAIRS = 1_000_000  # each keeps SLOTS routes
+
+# A pair's bytes move between routes in equal grains. A shard is cut wherever any of its sends
+# changes route, so the wider a group is, the fewer grains it gets.
+GRAINS, LEAST_GRAINS, TREE_GRAINS = 256, 4, 1024  # the last is divided by the group's hosts
+SLOTS = 10  # routes of one pair, at most
+FIRST_SLOTS = 2  # at first, if its ports would then have no more routes than SPREAD_SLOTS
+SPREAD_SLOTS = 8  # and at first where counts vary, on the same condition
+
+SAMPLED_PATHS = 6  # between two switches, at each visit; the next visit sees others
+NEW_ROUTE_GAIN = 0.8  # a pair takes one more route only if it costs less than this of its best
+MOST_PASSES, PATIENCE = 80, 12  # in all; and with no gain, once prices are at their sharpest
+HURRIED_VISITS = 30_000  # of pairs, which are made even after a deadline: about a tenth of a second
+CLOSE = 1.002  # of the tightest cut's time, at which the flow is left alone
+HOT = 0.97  # of that time; a pair whose links are all emptier is not visited
+# A link's price grows by e for each 1 / sharpness of the fullest link's time. Soft prices spread
+# the load in few passes, and sharp ones level the top.
+FIRST_SHARPNESS, SHARPENING, MOST_SHARPNESS = 8.0, 1.3, 400.0
+STEADY_PASSES = 4  # in which only calls with fixed counts move, so that the others stay spread
+
+MOST_REPEATS = 128  # a tree loses one period for each hop after its first
+SHARD_BYTES_A_REPEAT = 16 << 10  # so that the pieces of a shard's chunks are about a kilobyte
+DEEPER_GAIN = 1.002  # what trees with more tiers of envoys must gain
