@@ -30,7 +30,8 @@ T = TypeVar("T")
 
 MAGIC = b"TWSCHED\n"
 MIX_MAGIC = b"TWGROUP\n"  # the same container, around the schedules of several groups
-FORMAT_VERSION = 3  # the latest; a file has the oldest that can hold it, so that its hash stays
+# A single schedule has the oldest format that can hold it, so that its hash stays.
+LATEST_FORMAT = {MAGIC: 2, MIX_MAGIC: 3}
 BLOCK_VALUES = 1 << 18
 _SAMPLE_VALUES = 1 << 12
 _PREFIX = struct.Struct("<8sIQ")
@@ -100,9 +101,10 @@ def _checked_body(data: bytes, magic: bytes) -> memoryview:
     require(data and magic.startswith(data[: len(magic)]), "not a Timeweave schedule")
     require(len(data) >= _PREFIX.size, "the schedule is cut short")
     _, version, total = _PREFIX.unpack_from(data)
+    latest = LATEST_FORMAT[magic]
     require(
-        1 <= version <= FORMAT_VERSION,
-        f"the schedule has format {version}, but this release reads formats 1 to {FORMAT_VERSION}",
+        1 <= version <= latest,
+        f"the schedule has format {version}, but this release reads formats 1 to {latest}",
     )
     _check_length(len(data))
     require(len(data) >= total, f"the schedule is cut short: {len(data):,} of {total:,} bytes")
