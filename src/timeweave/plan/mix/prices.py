@@ -27,7 +27,7 @@ CHAINS, CHAIN_WORK = 256, 2**24  # of one call: at most so many, and chains x ho
 ROUNDS = 3
 TIGHT = 1.002  # chains that take no longer than this over the bound are not worth improving
 THRESHOLDS = (0.5, 0.1)  # prices are also tried as 0 or 1, which removes the solver's noise
-FULL, FILL_SHARPNESS = 0.99, 400  # a flow's fill as prices of 0 or 1, and as the flow's own
+FULL = 0.99  # of the fullest link's time
 
 
 class Priced(NamedTuple):
@@ -79,15 +79,10 @@ def price_by_fill(
     workloads: Sequence[Workload], fill: np.ndarray, enough_s: float, options: Options
 ) -> np.ndarray:
     """The tightest cut or, if that proves less than `enough_s`, the links that a flow fills."""
-    best, bound_s = _tightest_cut(workloads)
-    rate = workloads[0].rate
-    smooth = np.exp(FILL_SHARPNESS * (fill - 1)) / np.where(rate > 0, rate, np.inf)
-    for trial in (fill > FULL) * 1.0, smooth:
-        if bound_s >= enough_s or options.expired():
-            break
-        if (found_s := float(bound_shares_s(workloads, trial).sum())) > bound_s:
-            best, bound_s = trial, found_s
-    return best
+    (cut, cut_s), full = _tightest_cut(workloads), (fill > FULL) * 1.0
+    if cut_s >= enough_s or options.expired():
+        return cut
+    return full if bound_shares_s(workloads, full).sum() > cut_s else cut
 
 
 def _tightest_cut(workloads: Sequence[Workload]) -> tuple[np.ndarray, float]:
