@@ -3,6 +3,9 @@
 A leader that is silent may be frozen or only slow. So the line is kept while the other controllers
 are tried, and a slow leader is not dialled again by every agent at once. A leader that is out of
 reach is told apart by TCP: even a frozen one's kernel acknowledges what it is sent.
+
+A handshake costs a controller ten times what a request does. So the agent also keeps an idle
+connection to each follower, and the next leader need not shake hands with every agent at once.
 """
 
 from __future__ import annotations
@@ -10,6 +13,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import math
+import random
 import socket
 import time
 from itertools import count
@@ -35,6 +39,8 @@ from timeweave.remote.line import OK, Frame, Kind
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 DIAL_S = 30.0  # for one search, in which its patience with each controller grows
+FIRST_STANDBY_S = 20.0  # within which a new line's agent connects to the followers
+STANDBY_EVERY_S = 60.0  # it renews those connections, in case a follower has restarted
 BURSTS_S = 0.1  # heartbeats leave at multiples of this, by the time of day
 
 T = TypeVar("T")
@@ -53,6 +59,7 @@ class Line:
         self._search = Search()
         self._timer: asyncio.TimerHandle | None = None
         self._dialling: asyncio.Task[None] | None = None
+        self._standing_by: asyncio.Task[None] | None = None
 
     async def call(self, kind: Kind, body: object, into: type[T], timeout_s: float) -> T:
         """Send a request, again on each new line, until it is answered.
@@ -92,8 +99,8 @@ class Line:
 
     def close(self) -> None:
         self._waiting.clear()
-        if self._dialling:
-            self._dialling.cancel()
+        for task in filter(None, (self._dialling, self._standing_by)):
+            task.cancel()
         if wire := self._wire:
             self._wire = None
             wire.close()
@@ -146,8 +153,19 @@ class Line:
         wire = self._wire = Wire(sock, self._hear, self._lose)
         self._index, self._search = index, Search()
         self._opened.set()
+        if self._standing_by:
+            self._standing_by.cancel()
+        self._standing_by = self._loop.create_task(self._stand_by())
         for request, _ in self._waiting.values():
             wire.send(request)
+
+    async def _stand_by(self) -> None:
+        await asyncio.sleep(FIRST_STANDBY_S * random.random())
+        while True:
+            with contextlib.suppress(MemoryError):
+                if self._wire:
+                    await crew.run(self.controllers.stand_by, self._index, MAX_SILENCE_S)
+            await asyncio.sleep(STANDBY_EVERY_S * random.uniform(0.5, 1.5))
 
     def _lose(self) -> None:
         self._wire = None

@@ -144,6 +144,7 @@ class Controllers:
     def _start(self, most_unanswered: int) -> None:
         self._most_unanswered = most_unanswered
         self._unanswered: list[http.client.HTTPConnection] = []
+        self._switched: list[http.client.HTTPConnection] = []  # to frames, for `open_line`
         self._idle: dict[int, list[http.client.HTTPConnection]] = defaultdict(list)
         self._lanes: dict[int, list[Lane]] = defaultdict(list)  # idle ones, by process
         self._lock = threading.Lock()
@@ -201,14 +202,15 @@ class Controllers:
             return self._call(request, into, timeout_s, only, Search())[1]
 
     def open_line(self, timeout_s: float, search: Search) -> tuple[int, socket.socket]:
-        """The leader's index, and a connection on which it now expects frames. Raises as `call`.
-
-        No other thread may be using this client.
-        """
+        """The leader's index, and a connection on which it now expects frames. Raises as `call`."""
         index, _ = self._call(_Request("GET", LINE_PATH), bytes, timeout_s, None, search)
-        sock = self._idle[index].pop().sock
-        self.close()
-        return index, sock
+        return index, self._switched.pop().sock
+
+    def stand_by(self, leader: int, timeout_s: float) -> None:
+        """Keep a connection to each of the others, so that a failover costs no handshake."""
+        for index in set(range(len(self._state.controllers))) - {leader}:
+            with contextlib.suppress(TimeweaveError):
+                self.call("GET", "/v1/health", into=bytes, timeout_s=timeout_s, only=index)
 
     def unanswered(self, timeout_s: float, problems: Mapping[int, str]) -> Unavailable:
         causes = "; ".join(f"{self._state.controllers[i]}: {why}" for i, why in problems.items())
@@ -363,7 +365,9 @@ class Controllers:
             _abandon(connection)
             raise
         with self._lock:
-            if response.will_close or len(self._idle[index]) >= MAX_IDLE_CONNECTIONS:
+            if response.status == http.client.SWITCHING_PROTOCOLS:
+                self._switched = [connection]
+            elif response.will_close or len(self._idle[index]) >= MAX_IDLE_CONNECTIONS:
                 connection.close()
             else:
                 self._idle[index].append(connection)

@@ -274,7 +274,6 @@ async def serve(config: Config) -> None:
     if state.tls:
         tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         tls.load_cert_chain(state.cert_file, state.key_file)
-        tls.num_tickets = 0  # no caller resumes a session
     async with contextlib.AsyncExitStack() as stack:
         opening = open_storage(state, config.index, config.data, host)
         storage = await stack.enter_async_context(opening)
