@@ -204,14 +204,19 @@ def test_a_slow_leader_is_not_dialled_again_and_is_named(service, monkeypatch):
 
 
 @pytest.mark.cluster
-def test_a_request_that_waits_follows_the_lead_from_a_frozen_controller(tmp_path):
+def test_a_request_that_waits_follows_the_lead_from_a_frozen_controller(tmp_path, monkeypatch):
     async def run():
         with Agent(service.state) as agent:
             ask, leader = agent.door.relay.ask, service.status().leader
             await ask(msgspec.json.encode(join("before")), 30)
+            idle = agent.line.controllers._idle
+            await until(lambda: all(idle[index] for index in {0, 1, 2} - {leader}))
+            standing_by = [each.sock for index in range(3) for each in idle[index]]
             service.signal(leader, signal.SIGSTOP)
             reply = await ask(msgspec.json.encode(join("after")), 60)
             assert read_answer(reply.status, reply.body).membership and len(agent.sent) == 2
+            assert agent.line._wire.socket in standing_by
 
+    monkeypatch.setattr(lines, "FIRST_STANDBY_S", 0)
     with LocalService(tmp_path, leaf_spine(1, 2, 1), "--workers=1", count=3) as service:
         uvloop.run(run())

@@ -50,7 +50,7 @@ class Line:
     def __init__(self, controllers: Controllers) -> None:
         """`controllers` must be the line's own. Its connection to the leader becomes the line."""
         self.controllers = controllers
-        self._opened = asyncio.Event()
+        self._opened = asyncio.Event()  # a line, since the last heartbeat was answered
         self._loop, self._numbers = asyncio.get_running_loop(), count(1)
         self._wire: Wire | None = None
         self._index = 0  # of the controller at its other end
@@ -82,7 +82,9 @@ class Line:
             silent = {self._index: "no answer"} if self._wire else {}
             raise self.controllers.unanswered(timeout_s, self._search.problems | silent) from None
         finally:
-            del self._waiting[request.number]
+            self._waiting.pop(request.number, None)
+        if kind is Kind.HEARTBEAT:
+            self._opened.clear()
         if status == OK:
             return msgspec.msgpack.decode(answer, type=into)
         raise error_of(status, answer)
@@ -92,7 +94,6 @@ class Line:
 
         Agents whose clocks agree send theirs in bursts, which wake the leader far less often.
         """
-        self._opened.clear()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(HEARTBEAT_EVERY_S - math.remainder(time.time(), BURSTS_S)):
                 await self._opened.wait()

@@ -1,0 +1,74 @@
+# Starting and keeping 16,384 ranks
+
+`python -m benchmarks.launching` is all real, on one machine's loopback. In `python -m benchmarks.crowd` the three controllers, TLS and
+the agents' way to them are real, and what 4,092 agents and 16,384 ranks say is scripted. Times are from 32 idle cores unless they say
+otherwise. docs/benchmarks.md has the final figures.
+
+## The problem
+
+Every rank dialled the leader, gave up after 2 s and dialled again. A TLS handshake takes 2 ms of the leader's one loop (OpenSSL 3.0), so
+past about 1,000 callers most handshakes were for callers who had left. 2,048 ranks could not connect. Earlier large runs had one client
+a host, which hid it.
+
+## The roofline
+
+| The leader's work | Once | For 4,096 agents or 16,384 ranks |
+|---|---|---|
+| A handshake | 2 ms | 8 s for the agents, 33 s for the ranks |
+| An HTTP request | 0.33 ms | 45% of a core for heartbeats |
+| A frame on an open connection | 0.10 to 0.15 ms, half of it in the kernel and uvloop | 14 to 21% of a core |
+
+So no design in which every rank shakes hands can start in 5 s, however well it queues.
+
+## Options
+
+Only the last was built.
+
+| Option | Trouble |
+|---|---|
+| Ranks still dial, and the leader serves the newest first | Nothing is wasted, but 33 s of handshakes remain |
+| The agent asks over HTTP | A request is held for 2 s, so a host's late ranks and each further group need a connection of their own |
+| WebSocket | Every agent would load aiohttp, and the failover in `Controllers` would be written twice |
+| **One connection an agent, opened by HTTP and then framed (chosen)** | A small protocol of our own |
+
+A rank's request is unchanged, and the agent does not merge requests. So the rules of a reform and their simulation stayed as they
+were. The agent waits 5 ms for its other ranks. Ranks that come later are held only until the first ones' answer is due, and then all ask
+together. The leader compresses each distinct answer once, and the agent passes it on unread.
+
+## A rank whose agent is away
+
+| Option | Trouble |
+|---|---|
+| The leader infers it all from the agent's farewell or silence | A new leader has heard no farewell, a pause after a failure evicts the host, and a rank that dies during a restart is noticed after 22 s |
+| One rank speaks for its host | It may be the one that is busy, frozen or dead, and ranks in containers cannot find each other |
+| **The rank calls the controllers itself, and they ration such callers (chosen)** | A rank that is turned away is not known to be alive until its agent is back |
+
+Only the last was built. A caller names its kind in its first bytes, among the protocols that it offers for TLS, so the controller can
+turn it away, with a time to retry, before the handshake. Lone ranks get 512 connections at most, and none while an agent waits.
+
+## What each change gained
+
+| Change | Result |
+|---|---|
+| The line, the relay and admission | 2,048 real ranks connect. 4,096 scripted agents did not finish registering in 120 s, on six busy cores |
+| The topology is fetched apart, and compressed once | They registered, but the leader lost the lead every 21 s of a reform (six busy cores) |
+| At most 64 requests from lines in a turn of the loop; a long turn sheds HTTP requests; fewer collections. The rendezvous became cheaper at the same time | One leader throughout. Connected in 0.9 to 1.3 s, reformed in 4.4 to 5.1 s, and all back 16.5 to 17.6 s after the leader's death |
+| An idle connection from each agent to each follower | STANDBY |
+
+## What failed, and wrong guesses
+
+- Fewer handshakes was not enough. The leader answers its peers on the same loop, so 2,048 requests in one turn cost it the lead, and the
+  next leader met the same crowd.
+- Turning off TLS session tickets changed nothing: 2.0 ms a handshake either way.
+- Heartbeats leave in bursts, at tenths of a second, and the leader then sleeps about 60 times a second for 1,365 heartbeats. Its gain
+  was not measured by itself.
+- An idle leader still takes twice the tenth of a core that was aimed at. About half is the kernel's and uvloop's work for each
+  connection, so only fewer messages can close the gap. Gathering heartbeats by rack was not built. A gatherer would also have to report
+  its agents' closed connections, from which the leader learns of deaths.
+- The first benchmark took 12 to 17 s to connect, since each forked rank imported the client after the clock had started.
+
+## A bug that a new seed found
+
+The relay's random delays moved the simulator's draws, and the story of a cut that heals before the reform failed. On the old code it
+passed on 4 seeds of 30. A blamed host was not waited for, though its ranks gave signs of life, since only ranks that had come could
+show that their host was back. Its agent now tries the anchor for them, and the story passes on all 30.
