@@ -119,7 +119,7 @@ def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch:
         except CollectiveError as error:
             if joiner.answer.ended is not None:
                 raise JobEnded(str(error)) from None
-            if joiner.answer.running:
+            if joiner.answer.running or (joiner.answer.may_admit and due_s == -inf):
                 due_s = time.monotonic() + timeout_s
             if joiner.answer.final or time.monotonic() > due_s:
                 raise
@@ -151,7 +151,7 @@ class _Loop(Generic[Update]):
         state.mark(NOT_HELD)
         is_first = group._is_first
         if is_first and not self._restore:
-            state.mark(Number(group.generation, state.step))
+            state.count_as_given(group.generation)
         while True:
             failure = None
             try:
@@ -210,6 +210,7 @@ class _Loop(Generic[Update]):
         state, family = self._state, self._group._family
         origin, step = state.number
         self._uncommitted, self._failures, family.is_applying = None, 0, True
+        state.is_torn = True
         self._apply(state, update)
         state.mark(Number(origin, step + 1))
         family.is_applying = False

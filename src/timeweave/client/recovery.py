@@ -44,7 +44,9 @@ class Holdings(NamedTuple):
 def load(state: State, restore: Restore | None, generation: int) -> bool:
     """Whether there was a checkpoint. If not, the process holds nothing."""
     state.mark(NOT_HELD)
+    was_torn, state.is_torn = state.is_torn, True
     if (step := restore(state) if restore else None) is None:
+        state.is_torn = was_torn
         return False
     if isinstance(step, bool) or not hasattr(step, "__index__") or not 0 <= step < 1 << 62:
         raise InputError(f"restore() must return its checkpoint's step or None, not {step!r}")
@@ -62,7 +64,7 @@ def recover(group: Group, state: State, restore: Restore | None, is_first: bool)
     if is_first and restore:
         has_loaded = load(state, restore, group.generation)
         if not any(_share(group, has_loaded)):
-            state.mark(Number(group.generation, state.step))
+            state.count_as_given(group.generation)
     holdings = compare(group, state)
     if holdings.is_lost:
         load(state, restore, group.generation)

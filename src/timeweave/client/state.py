@@ -89,6 +89,7 @@ class State(Mapping[str, np.ndarray]):
         # These are for `run`. The step has a part of its own, so that every state has one.
         self.parts = [*(self._parts[name] for name in sorted(self._parts)), Part("", np.empty(0))]
         self._step, self._is_locked = 0, False
+        self.is_torn = False  # its arrays have begun to change, and may be of no one step
 
     @property
     def step(self) -> int:
@@ -125,10 +126,16 @@ class State(Mapping[str, np.ndarray]):
         for part in self.parts:
             part.number = number
         if number != NOT_HELD:
-            self._step = number.step
+            self._step, self.is_torn = number.step, False
+
+    def count_as_given(self, generation: int) -> None:
+        """Unless an earlier run has left it half written."""
+        if not self.is_torn:
+            self.mark(Number(generation, self._step))
 
     def spoil(self, part: Part) -> None:
         """A part is about to be overwritten, and so is any that shares its memory."""
+        self.is_torn = True
         for other in self.parts:
             if other is part or np.may_share_memory(other.array, part.array):
                 other.number = NOT_HELD

@@ -164,6 +164,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     launch_id: str = ""  # in an admission to a whole launch: what a replacement must show
     is_first: bool = False  # that admission is to the launch's first generation
     running: bool = False  # the caller's launch is alive, and may yet admit it
+    may_admit: bool = False  # by its record, whether or not it shows life
     replacements: tuple[int, ...] = ()  # to one that `peeks`: ranks that a reform would admit
     needs_members: bool = False  # of a wide subgroup: send `first_members` next time
     ended: int | None = None  # the generation in which the caller's launch finished

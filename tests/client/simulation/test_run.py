@@ -459,3 +459,36 @@ def test_a_failed_copy_of_one_of_two_tied_parts_spoils_neither_for_good():
         launch.arrays = tied
         launch.start().replace(2)
         assert launch.one_state()["first"] == [5] * 4
+
+
+def test_a_state_that_an_earlier_run_left_half_written_does_not_count():
+    def apply_half(state, update):
+        record(state, update if state.step < 2 else -1)
+        if state.step == 2:
+            raise MemoryError
+
+    def main(rank):
+        own = State({"sums": np.zeros(4, np.int64)})
+        if rank == 0:
+            with pytest.raises(MemoryError):
+                alone = keywords(stage.cluster, 0, 1, 0) | {"launch": "earlier"}
+                timeweave.run(own, add_up, apply_half, 4, **alone)
+        timeweave.run(own, add_up, record, 4, **keywords(stage.cluster, rank, 2, rank))
+        return own["sums"].tolist()
+
+    with staged(2) as stage:
+        scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(2)]
+        assert stage.results(scripts, 200) == [[2] * 4] * 2
+
+
+def test_a_replacement_waits_for_members_that_are_frozen_for_a_minute():
+    with staged(2) as stage:
+        launch = Launch(stage, size=2, steps=200).start()
+        stage.kernel.run(3)
+        launch.scripts[1].die()
+        stage.kernel.run(10)
+        for each in launch.scripts[0], stage.cluster.agents["h0"]:
+            each.freeze()
+            stage.cluster.world.after(60, each.thaw)
+        stage.kernel.run(10)
+        assert launch.start(1).one_state()["sums"][-1] == 2

@@ -203,6 +203,7 @@ class Meeting:
         """The answer to a request that has not been admitted."""
         record, refusal = self.record, self.refusal(join)
         unmade = [self._unmade(subgroup, now) for subgroup in join.awaited]
+        may_admit = bool(record and record.may_admit(join))
         answer = Answer(
             settled_step=self._settled_step(join),
             waiting=refusal or self.waiting.reason,
@@ -217,7 +218,8 @@ class Meeting:
             anchor=None if join.resuming else self.muster.anchor,
             contact_s=outlook.contact_s,
             cut_off=outlook.cut_off,
-            running=bool(record and self.is_running and record.may_admit(join)),
+            running=may_admit and self.is_running,
+            may_admit=may_admit,
             needs_members=self.needs_members_from(join),
             ended=record.end_of(join) if record else None,
         )
