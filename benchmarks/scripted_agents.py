@@ -11,6 +11,7 @@ import contextlib
 import multiprocessing
 import random
 import secrets
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from functools import lru_cache, partial
@@ -156,6 +157,7 @@ def _serve(pipe: Connection, state: Path, ranks: dict[str, range]) -> None:
             await getattr(process, name)(*arguments)
             pipe.send(time.monotonic())
 
+    sys.setswitchinterval(1)  # or hundreds of threads that dial keep waking to ask for the lock
     allow_many_files()
     crew.hire()
     uvloop.run(obey())
