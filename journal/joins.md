@@ -44,7 +44,9 @@ together. The leader compresses each distinct answer once, and the agent passes 
 | **The rank calls the controllers itself, and they ration such callers (chosen)** | A rank that is turned away is not known to be alive until its agent is back |
 
 Only the last was built. A caller names its kind in its first bytes, among the protocols that it offers for TLS, so the controller can
-turn it away, with a time to retry, before the handshake. Lone ranks get 512 connections at most, and none while an agent waits.
+turn it away, with a time to retry, before the handshake. Lone ranks get 512 connections at most, and none while the controller is behind.
+That limit alone was too weak: 4,096 scripted lone ranks kept giving up and freeing places, and took 77% of the leader's core.
+So their handshakes are limited to 100 a second too. It then took 35%, in one run on a core that it had to share.
 
 ## What each change gained
 

@@ -106,6 +106,22 @@ def test_lone_ranks_are_rationed_and_keep_no_agent_out(tmp_path, tls, monkeypatc
     uvloop.run(run())
 
 
+@both_ways
+def test_lone_ranks_that_hang_up_at_once_are_rationed_too(tmp_path, tls, monkeypatch):
+    async def run():
+        served = Served(tmp_path, tls)
+        async with served.listening():
+            for _ in range(3):
+                with contextlib.closing(Controllers(served.state, lone_rank=True)) as rank:
+                    assert await served.call(rank) == "served"
+            with pytest.raises(Unavailable, match=CROWDED):
+                await served.call(rank, timeout_s=1)
+
+    monkeypatch.setattr(admission, "LONE_BURST", 3)
+    monkeypatch.setattr(admission, "LONE_HANDSHAKES_PER_S", 1e-4)
+    uvloop.run(run())
+
+
 def test_those_who_are_turned_away_together_come_back_apart():
     appointments = admission.Appointments()
     returns_s = [time.monotonic() + appointments.retry_s() for _ in range(4000)]

@@ -35,6 +35,7 @@ LONG_TURN_S = 0.1  # of the loop. A commit takes some ten turns, and must not mi
 MAX_WAIT_S = 0.5  # well within a caller's patience, which the handshake must fit too
 RETURNS_PER_S = 1000  # of callers that were sent away; about what one core gives handshakes to
 MAX_LONE_RANKS = 512  # connected at once. Each asks every second: a sixth of a core in all
+LONE_HANDSHAKES_PER_S, LONE_BURST = 100, 256  # a fifth of a core, however soon they hang up
 FIRST_BYTES = 4096
 
 
@@ -63,6 +64,7 @@ class Admission:
         self._turn: asyncio.Handle | None = None
         self._handshakes: set[asyncio.Task[asyncio.BaseTransport | None]] = set()
         self._lone_ranks: list[asyncio.Task[asyncio.BaseTransport | None]] = []
+        self._lone_due_s = 0.0  # when the lone ranks so far will have paid for their handshakes
         self._appointments = {CALLER: Appointments(), LONE_RANK: Appointments()}
 
     def listen(self, host: str, port: int) -> None:
@@ -97,10 +99,9 @@ class Admission:
             sock = waiting.popleft()[1]
             if (caller := _caller_of(sock)) is None:
                 sock.close()
-            elif (
-                caller == LONE_RANK
-                and (len(waiting) >= room or len(self._lone_ranks) >= MAX_LONE_RANKS)
-            ) or (caller and room <= 0):
+            elif (caller and room <= 0) or (
+                caller == LONE_RANK and not self._take_lone_place(room)
+            ):
                 self._turn_away(sock, caller)
             else:
                 room -= 1
@@ -109,6 +110,15 @@ class Admission:
                 if caller == LONE_RANK:
                     self._lone_ranks.append(task)
         self._turn = self._loop.call_soon(self._take_turn) if waiting else None
+
+    def _take_lone_place(self, room: int) -> bool:
+        now_s = time.monotonic()
+        due_s = max(self._lone_due_s, now_s) + 1 / LONE_HANDSHAKES_PER_S
+        is_too_soon = (due_s - now_s) * LONE_HANDSHAKES_PER_S > LONE_BURST + 0.5
+        if is_too_soon or len(self._waiting) >= room or len(self._lone_ranks) >= MAX_LONE_RANKS:
+            return False
+        self._lone_due_s = due_s
+        return True
 
     async def _shake_hands(self, sock: socket.socket) -> asyncio.BaseTransport | None:
         try:
