@@ -55,7 +55,7 @@ So their handshakes are limited to 100 a second too. It then took 35%, in one ru
 | The line, the relay and admission | 2,048 real ranks connect. 4,096 scripted agents did not finish registering in 120 s, on six busy cores |
 | The topology is fetched apart, and compressed once | They registered, but the leader lost the lead every 21 s of a reform (six busy cores) |
 | At most 64 requests from lines in a turn of the loop; a long turn sheds HTTP requests; fewer collections. The rendezvous became cheaper at the same time | One leader throughout. Connected in 0.9 to 1.3 s, reformed in 4.4 to 5.1 s, and all back 16.5 to 17.6 s after the leader's death |
-| An idle connection from each agent to each follower | STANDBY |
+| An idle connection from each agent to each follower | Not yet timed |
 
 ## What failed, and wrong guesses
 
