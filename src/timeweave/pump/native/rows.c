@@ -5,6 +5,7 @@
  */
 #include "internal.h"
 #include "numbers.h"
+#include "processor.h"
 
 enum { BLOCK = 512 }; /* elements whose sums stay in the first cache */
 
@@ -57,8 +58,8 @@ __attribute__((target("avx512bw"))) static void sum_512(PARAMETERS) {
 /* `count` is at least 1. Wider registers give the same bits. */
 void sum_rows(PARAMETERS) {
 #ifdef __x86_64__
-    if (__builtin_cpu_supports("avx512bw")) sum_512(type, wide, width, terms, weights, count, out);
-    else if (__builtin_cpu_supports("avx2")) sum_256(type, wide, width, terms, weights, count, out);
+    if (processor_has(X86_AVX512BW)) sum_512(type, wide, width, terms, weights, count, out);
+    else if (processor_has(X86_AVX2)) sum_256(type, wide, width, terms, weights, count, out);
     else
 #endif
         sum_any(type, wide, width, terms, weights, count, out);

@@ -6,6 +6,8 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "processor.h"
+
 enum { LINE_BYTES = 64, LEAST_STREAMED_BYTES = 4096 };
 
 #ifdef __x86_64__
@@ -28,7 +30,7 @@ static inline void stream_copy(uint8_t *to, const uint8_t *from, size_t length) 
         size_t head = -(uintptr_t)to % LINE_BYTES;
         done = length - (length - head) % LINE_BYTES;
         memmove(to, from, head);
-        (__builtin_cpu_supports("avx512f") ? stream_512 : stream_128)(to + head, from + head, done - head);
+        (processor_has(X86_AVX512BW) ? stream_512 : stream_128)(to + head, from + head, done - head);
     }
     memmove(to + done, from + done, length - done);
 }
