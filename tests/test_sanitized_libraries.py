@@ -25,6 +25,7 @@ TESTS = {
     "protocol/exchange": "pump/test_compiled.py",
     "protocol/exchange/experts": "protocol/test_experts.py",
     "pump": "pump/test_arithmetic.py",
+    "pump/packing": "pump/test_packing.py",
     "testbed": "testbed/test_network.py::test_delay_neither_reorders_nor_drops",
 }
 

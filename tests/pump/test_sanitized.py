@@ -18,12 +18,13 @@ SEEDS = range(1, 1 + int(os.environ.get("PUMP_SEEDS", "2")))
 MEMORY = "address,undefined"
 
 
-def findings(name, sanitizers, rounds, folder):
+def findings(name, sanitizers, rounds, folder, native=SOURCES):
     """What the harness counted with each seed. It aborts if it, or a sanitizer, finds a fault."""
     flags = ["-O1", "-g", "-pthread", f"-fsanitize={sanitizers}", "-fno-sanitize-recover=all"]
     flags += "-Wall", "-Wextra", "-Wconversion", "-Wshadow", "-Werror"
-    sources = [HARNESSES / f"{name}.c", *SOURCES.glob("*.c")]
-    subprocess.run(["cc", *flags, "-I", SOURCES, *sources, "-o", folder / name, "-lm"], check=True)
+    sources = [HARNESSES / f"{name}.c", *native.glob("*.c")]
+    flags += "-I", SOURCES, "-I", native
+    subprocess.run(["cc", *flags, *sources, "-o", folder / name, "-lm"], check=True)
     for seed in SEEDS:
         # Older sanitizers cannot cope with the wider address randomisation of newer kernels.
         command = ["setarch", "--addr-no-randomize", folder / name, str(seed), str(rounds)]
@@ -48,3 +49,8 @@ def test_feeds_are_exact_and_noise_in_them_is_harmless(sanitizers, tmp_path):
 def test_absurd_tables_and_frames_touch_no_other_memory(tmp_path):
     for counts in findings("fuzz", MEMORY, 30_000, tmp_path):
         assert min(counts.values()) > 3000
+
+
+def test_the_codec_is_exact_and_damaged_codes_touch_no_other_memory(tmp_path):
+    for counts in findings("packing", MEMORY, 1000, tmp_path, SOURCES.parent / "packing/native"):
+        assert min(counts.values()) > 200

@@ -1,4 +1,4 @@
-/* What both harnesses need: seeded choices, a checksum, and a way to fail. */
+/* What the harnesses need: seeded choices, a checksum, and a way to fail. */
 #pragma once
 
 #include "internal.h"
