@@ -90,6 +90,7 @@ class Case:
     changes: tuple[Change, ...] = ()
     collective: Collective = "all-to-all"
     dtype: str = ""
+    payload: str = "random"
     experts: bool = False  # skewed counts, reshuffled at every step
     groups: Groups | None = None
     steps: int = 100

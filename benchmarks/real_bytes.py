@@ -96,6 +96,7 @@ def bench_of(case: Case) -> Bench:
         case.experts,
         case.faults(workload.topology, case),
         dtype=case.dtype,
+        payload=case.payload,
         mix=mix,
         warm_up_s=case.warm_up_s,
     )

@@ -17,7 +17,7 @@ pytestmark = pytest.mark.cluster
 def test_a_group_that_is_broken_before_its_call_leaves_no_wrong_bytes(tmp_path):
     topology, entries = star(2, 2), [GroupsEntry("all-to-all", stride=2, size=4096)]
     mix = mix_of(whole_cluster(topology, "all-to-all"), entries, tmp_path)
-    calls = group_calls(mix, tmp_path, "")
+    calls = group_calls(mix, tmp_path, "", "random")
     spec = Spec("timeweave", calls[0].traffic, calls[0].hosts, calls=calls)
     with api.up(topology, tmp_path / "bed", shaped=False, workers=1) as bed:
         job = Job(bed, [2, 2], per_host=True)

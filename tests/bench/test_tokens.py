@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from benchmarks.clusters import leaf_spine
+from timeweave.bench.tensors import PAYLOADS
 from timeweave.bench.tokens import TokenPayload, Tokens
 from timeweave.model.experts import Experts
 from timeweave.model.topology_file import save_topology
@@ -32,9 +33,10 @@ def test_groups_side_by_side_are_exact_and_no_faster_than_the_token_bound(tmp_pa
     assert len({step["bound_s"] for step in report["steps"]}) > 1
 
 
-def test_a_missing_term_or_a_stale_step_is_counted_as_wrong():
+@pytest.mark.parametrize("values", PAYLOADS)
+def test_a_missing_term_or_a_stale_step_is_counted_as_wrong(values):
     tokens = Tokens(Experts(8, 3, 5, 64), (2, 2), ((0, 1),), combine=True)
-    payload = TokenPayload(tokens, np.arange(4), range(4))
+    payload = TokenPayload(tokens, np.arange(4), range(4), values)
     payload.prepare(0, seed=1)
     ranks = payload.placement[np.concatenate(payload.ids)]
 

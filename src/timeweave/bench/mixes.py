@@ -60,12 +60,12 @@ def check_runs(mix: Mix, dtype: str) -> None:
         )
 
 
-def group_calls(mix: Mix, folder: Path, dtype: str) -> tuple[GroupCall, ...]:
+def group_calls(mix: Mix, folder: Path, dtype: str, payload: str) -> tuple[GroupCall, ...]:
     """Saves their matrices in `folder`."""
     calls = []
     for number, call in enumerate(mix.calls):
         (own := folder / f"call{number}").mkdir()
-        traffic = Traffic.of(call.workload, False, own, dtype)
+        traffic = Traffic.of(call.workload, False, own, dtype, payload)
         traffic = msgspec.structs.replace(traffic, skew=call.skew)
         hosts = tuple(mix.topology.names[host] for host in call.workload.hosts)
         calls.append(GroupCall(call.name, call.ranks, hosts, traffic))

@@ -1,6 +1,6 @@
 """What a benchmark sends at each step, and the check of what arrives.
 
-Every block is cut from one pool of random values, at places that are a hash of its sender, its
+Every block is cut from one pool of values, at places that are a hash of its sender, its
 receiver, its offset and the step. So data is fresh at the cost of a copy, a receiver works out
 what it should hold with no messages, and a misplaced or stale piece passes once in a million.
 """
@@ -10,13 +10,14 @@ from __future__ import annotations
 import ctypes
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from functools import cache
+from functools import cache, cached_property
 from pathlib import Path
 
 import ml_dtypes
 import msgspec
 import numpy as np
 
+from timeweave.bench import tensors
 from timeweave.bench.tokens import Tokens, with_tokens
 from timeweave.errors import InputError
 from timeweave.model.documents import require
@@ -73,19 +74,31 @@ class Traffic(msgspec.Struct, frozen=True):
     dtype_name: str = "uint8"
     skew: Skew | None = None  # deals each rank's blocks afresh at every step
     tokens: Tokens | None = None  # in place of a block or a matrix
+    payload: str = tensors.RANDOM
 
     @classmethod
-    def of(cls, workload: Workload, reshuffle: bool, folder: Path, dtype: str = "") -> Traffic:
+    def of(
+        cls,
+        workload: Workload,
+        reshuffle: bool,
+        folder: Path,
+        dtype: str = "",
+        payload: str = tensors.RANDOM,
+    ) -> Traffic:
         """Saves the workload's matrix, if it has one, in `folder`."""
         dtype = element_type(workload, dtype).name
         if workload.matrix is None:
             assert workload.size is not None
             block_bytes = workload.size // sum(workload.ranks)
-            return cls(workload.collective, workload.ranks, block_bytes, dtype_name=dtype)
+            return cls(
+                workload.collective, workload.ranks, block_bytes, dtype_name=dtype, payload=payload
+            )
         path = folder / "matrix.npy"
         counts = workload.matrix.astype(np.int64) // np.dtype(dtype).itemsize
         np.save(path, np.stack((counts, counts.T)))
-        return cls(workload.collective, workload.ranks, 0, str(path), reshuffle, dtype)
+        return cls(
+            workload.collective, workload.ranks, 0, str(path), reshuffle, dtype, payload=payload
+        )
 
     @property
     def dtype(self) -> np.dtype:
@@ -122,6 +135,11 @@ def _pool(dtype: np.dtype, limit: int) -> np.ndarray:
     return np.frombuffer(rng.bytes(length * dtype.itemsize), dtype)
 
 
+@cache
+def _tensor_pool(payload: str, dtype: np.dtype) -> np.ndarray:
+    return tensors.values(payload, dtype, POOL_PLACES + PIECE_ELEMENTS)
+
+
 def _limit(traffic: Traffic, by_host: bool) -> int:
     """Floats are small enough for their sum to be exact in any order.
 
@@ -156,7 +174,13 @@ class Payload:
         self._by_host = by_host
         self._allocate = allocate
         self._limit = _limit(traffic, by_host)
-        self._pool = _pool(traffic.dtype, self._limit)
+        # A baseline's sums stay whole numbers: it rounds too often for any others to be checked.
+        self._is_tensor = traffic.payload != tensors.RANDOM and not (by_host and self._limit)
+        self._pool = (
+            _tensor_pool(traffic.payload, traffic.dtype)
+            if self._is_tensor
+            else _pool(traffic.dtype, self._limit)
+        )
         self._matrices = np.load(traffic.matrix_file, "r") if traffic.matrix_file else None
         self._arenas = [allocate(0, traffic.dtype), allocate(0, traffic.dtype)]
         self._touched = [0, 0]
@@ -187,15 +211,30 @@ class Payload:
         collective, wrong = self.traffic.collective, 0
         for rank, out, counts in zip(self._own, self.outs, self.expected, strict=True):
             if collective == "reduce-scatter":
-                terms = _pool(np.dtype(np.float32), self._limit) if self._limit else self._pool
-                total = np.zeros(len(out), terms.dtype)
-                self._walk(ADD, total, terms, self._members, rank, counts)
-                right = total.astype(out.dtype, copy=False)
-                wrong += int(np.count_nonzero(out.view(np.uint8) != right.view(np.uint8)))
+                wrong += self._wrong_sum_bytes(rank, out, counts)
             else:
                 receiver = EVERYONE if collective == "all-gather" else rank
                 wrong += self._walk(COMPARE, out, self._pool, self._members, receiver, counts)
         return wrong
+
+    @cached_property
+    def _terms(self) -> np.ndarray:
+        """The pool, in the type that it is summed in."""
+        return self._pool.astype(np.float32, copy=False) if self._limit else self._pool
+
+    def _wrong_sum_bytes(self, rank: int, out: np.ndarray, counts: np.ndarray) -> int:
+        def sum_of(terms: np.ndarray) -> np.ndarray:
+            total = np.zeros(len(out), terms.dtype)
+            self._walk(ADD, total, terms, self._members, rank, counts)
+            return total
+
+        total = sum_of(self._terms)
+        if self._is_tensor and self._limit:
+            # Each addition, here and in the call, is off by at most half of `eps` of this sum.
+            slack = len(counts) * np.finfo(np.float32).eps * sum_of(abs(self._terms))
+            return tensors.wrong_sum_bytes(out, total, slack)
+        right = total.astype(out.dtype, copy=False)
+        return int(np.count_nonzero(out.view(np.uint8) != right.view(np.uint8)))
 
     def unpoisoned_bytes(self) -> int:
         """How many bytes of a failed step's outputs could be mistaken for a result."""

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from timeweave.bench.conductor import Attempt
+from timeweave.bench.tensors import RANDOM
 
 
 class StepResult(msgspec.Struct, omit_defaults=True):
@@ -66,6 +67,7 @@ class Result(msgspec.Struct):
     agent_peak_bytes: int | None = None  # the largest agent's, less the ranks' buffers
     variant: str = ""  # the sender's name, with the setting that it ran with
     dtype: str = "uint8"
+    payload: str = RANDOM
 
     def mean(self, name: str) -> float:
         """Of one of the steps' figures, over those that were timed."""

@@ -15,7 +15,7 @@ from typing import IO
 import msgspec
 import numpy as np
 
-from timeweave.bench import baselines, mixes, results, tuning
+from timeweave.bench import baselines, mixes, results, tensors, tuning
 from timeweave.bench.adaptive import LEARNING_STEPS
 from timeweave.bench.bounds import Bounds
 from timeweave.bench.conductor import SETUP_S, Attempt, Conductor, Stopped
@@ -62,6 +62,7 @@ class Bench:
     warm_up_s: float = 0.0  # warm-up steps go on for at least so long
     on_attempt: Callable[[Attempt], None] = lambda attempt: None
     together: Callable[[], object] = lambda: None  # called just before each timed step
+    payload: str = tensors.RANDOM
 
     @property
     def hosts(self) -> tuple[str, ...]:
@@ -177,7 +178,7 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="timeweave-")))
         traffic = Traffic.of(
-            bench.workload, bench.reshuffle, folder, "" if bench.mix else bench.dtype
+            bench.workload, bench.reshuffle, folder, "" if bench.mix else bench.dtype, bench.payload
         )
         if bench.workload.experts:
             tokens = Tokens.of(bench.workload, bench.group_hosts, bench.combine)
@@ -195,7 +196,9 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
             bench.plain_arrays,
             bench.reproducible,
             arrival_timeout_s=max(30.0, len(bench.hosts) / cores()),
-            calls=mixes.group_calls(bench.mix, folder, bench.dtype) if bench.mix else (),
+            calls=mixes.group_calls(bench.mix, folder, bench.dtype, bench.payload)
+            if bench.mix
+            else (),
         )
         (folder / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
         first_bound_s = bounds.of(bench.hosts, bed.rates(), 0) if settings.shaped else None
@@ -238,7 +241,7 @@ def run(bed: Testbed, bench: Bench, sender: str = "timeweave") -> Result:
     result = _result(
         sender, conductor.attempts, timeline, bounds if settings.shaped else None, stopped
     )
-    result.dtype = bench.dtype or traffic.dtype_name
+    result.dtype, result.payload = bench.dtype or traffic.dtype_name, bench.payload
     return result
 
 

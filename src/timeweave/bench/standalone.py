@@ -26,6 +26,7 @@ from timeweave.bench.payload import DTYPES, Traffic, scaled
 from timeweave.bench.rank import checked_step, timed_step
 from timeweave.bench.results import StepResult
 from timeweave.bench.senders import TimeweaveSender
+from timeweave.bench.tensors import PAYLOADS, RANDOM, default_dtype
 from timeweave.client.group import Group
 from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.documents import require
@@ -162,6 +163,7 @@ class _Steps:
 @click.option("--arrival-timeout", default=120.0, show_default=True)
 @click.option("--plain-arrays", is_flag=True)
 @click.option("--dtype", type=click.Choice(DTYPES))
+@click.option("--payload", type=click.Choice(PAYLOADS), default=RANDOM, show_default=True)
 @click.option("--json", "as_json", is_flag=True)
 def main(
     workload_dir: Path,
@@ -173,6 +175,7 @@ def main(
     arrival_timeout: float,
     plain_arrays: bool,
     dtype: str | None,
+    payload: str,
     as_json: bool,
 ) -> None:
     workload = load_workload(workload_dir)
@@ -180,7 +183,9 @@ def main(
     workload = scaled(workload, parse_size(size)) if size else workload
     reshuffle = load_run(workload_dir, workload.topology).reshuffle
     with tempfile.TemporaryDirectory(prefix="timeweave-") as folder:
-        traffic = Traffic.of(workload, reshuffle, Path(folder), dtype or "")
+        traffic = Traffic.of(
+            workload, reshuffle, Path(folder), dtype or default_dtype(payload), payload
+        )
         sender = TimeweaveSender(Spec("timeweave", traffic, (), plain_arrays))
         job, state = _Steps(sender, workload, warm_up), timeweave.State(replicated={})
         timeweave.run(
@@ -195,6 +200,7 @@ def main(
         step.ratio = step.time_s / step.bound_s if step.bound_s and not step.error else None
     result = results.summarise("timeweave", [step for step, _ in job.done], [], "")
     result.agent_peak_bytes, result.dtype = job.agent_peak_bytes or None, traffic.dtype_name
+    result.payload = payload
     if as_json:
         click.echo(msgspec.json.encode(table.to_json(workload, result)))
     else:

@@ -30,7 +30,7 @@ class TokenSender(TimeweaveSender):
         ranks = tokens.ranks_with(world.members[world.rank], world.members)
         if len(tokens.groups) > 1:
             self._subgroup = world.subgroup(map(world.members.index, ranks.tolist()))
-        self.payload = TokenPayload(tokens, ranks, self.own.ranks)
+        self.payload = TokenPayload(tokens, ranks, self.own.ranks, self._spec.traffic.payload)
 
     @property
     def own(self) -> Group:

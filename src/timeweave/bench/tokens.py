@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import cache
 
@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
+from timeweave.bench import tensors
 from timeweave.model.experts import Experts, copies
 from timeweave.model.workload import Workload
 from timeweave.model.workload_checks import check_workload
@@ -118,20 +119,32 @@ class TokenBounds:
 
 
 @cache
-def _pool(dtype: np.dtype, width: int, limit: int) -> np.ndarray:
-    """A row for each place: whole numbers so small that any `limit` of them sum exactly."""
+def _pool(payload: str, dtype: np.dtype, width: int, limit: int) -> np.ndarray:
+    """A row for each place. Random ones are whole numbers, of which any `limit` sum exactly."""
+    if payload != tensors.RANDOM:
+        return sliding_window_view(tensors.values(payload, dtype, POOL_PLACES + width), width)
     most = max(EXACT_SUM // limit, 1)
     values = np.random.default_rng(0).integers(-most, most + 1, POOL_PLACES + width)
     return sliding_window_view(values.astype(dtype), width)
 
 
+def _differing(out: np.ndarray, expected: np.ndarray) -> int:
+    """In bytes. If the shape or the type is wrong, all are."""
+    fits = (out.shape, out.dtype) == (expected.shape, expected.dtype)
+    same = np.count_nonzero(out.view(np.uint8) == expected.view(np.uint8)) if fits else 0
+    return max(out.nbytes, expected.nbytes) - int(same)
+
+
 class TokenPayload:
     """One process's inputs for a step, and the check of its outputs. `own` indexes `group`."""
 
-    def __init__(self, tokens: Tokens, group: np.ndarray, own: Sequence[int]) -> None:
+    def __init__(
+        self, tokens: Tokens, group: np.ndarray, own: Sequence[int], payload: str = tensors.RANDOM
+    ) -> None:
         self.tokens, self._group, self._own = tokens, group, own
         experts, dtype = tokens.experts, tokens.dtype
-        self._pool = _pool(dtype, experts.token_bytes // dtype.itemsize, experts.top_k)
+        self._pool = _pool(payload, dtype, experts.token_bytes // dtype.itemsize, experts.top_k)
+        self._rounds = tokens.combine and payload != tensors.RANDOM and dtype != np.uint8
         self.placement = tokens.placement(len(group))
         self.outs: list[np.ndarray] = []  # whatever the call returned, rank by rank
 
@@ -150,13 +163,10 @@ class TokenPayload:
         return list(map(self._rows, self._wanted, self._own))
 
     def wrong_bytes(self) -> int:
-        right = list(map(self._sum, self._sent)) if self.tokens.combine else self._received()
-        wrong = 0
-        for out, expected in zip(self.outs, right, strict=True):
-            fits = (out.shape, out.dtype) == (expected.shape, expected.dtype)
-            same = np.count_nonzero(out.view(np.uint8) == expected.view(np.uint8)) if fits else 0
-            wrong += max(out.nbytes, expected.nbytes) - int(same)
-        return wrong
+        if self.tokens.combine:
+            pairs = zip(self.outs, self._sent, strict=True)
+            return sum(self._wrong_sum_bytes(out, tokens) for out, tokens in pairs)
+        return sum(_differing(*pair) for pair in zip(self.outs, self._received(), strict=True))
 
     def unpoisoned_bytes(self) -> int:
         """A call that fails returns nothing."""
@@ -170,13 +180,23 @@ class TokenPayload:
             *map(self._weights, self._wanted),
         ]
 
-    def _sum(self, tokens: np.ndarray) -> np.ndarray:
+    def _wrong_sum_bytes(self, out: np.ndarray, tokens: np.ndarray) -> int:
+        total, dtype = self._sum(tokens), self.tokens.dtype
+        if not self._rounds or (out.shape, out.dtype) != (total.shape, dtype):
+            return _differing(out, total.astype(dtype))
+        # A partial sum may be rounded to the rows' type after any term.
+        error = self.tokens.experts.top_k * float(ml_dtypes.finfo(dtype).eps) / 2
+        return tensors.wrong_sum_bytes(out, total, error * self._sum(tokens, abs))
+
+    def _sum(self, tokens: np.ndarray, of: Callable = np.asarray) -> np.ndarray:
         ranks = np.sort(self._targets[tokens], axis=1)
         new = np.diff(ranks, prepend=-1) > 0
-        total = np.zeros((len(tokens), self._pool.shape[1]), np.int32)
+        total = np.zeros(
+            (len(tokens), self._pool.shape[1]), np.float32 if self._rounds else np.int32
+        )
         for column, counts in zip(ranks.T, new.T, strict=True):
-            total[counts] += self._rows(tokens[counts], column[counts]).astype(np.int32)
-        return total.astype(self.tokens.dtype)
+            total[counts] += of(self._rows(tokens[counts], column[counts]).astype(total.dtype))
+        return total
 
     def _places(self, tokens: np.ndarray, maker: np.ndarray | int) -> np.ndarray:
         name = (tokens * (len(self._group) + 1) + maker + 1).astype(np.uint64)

@@ -20,6 +20,7 @@ from timeweave.bench.demo import show_demo
 from timeweave.bench.mixes import scaled_mix, whole_job
 from timeweave.bench.payload import DTYPES, scaled
 from timeweave.bench.run import Bench, check_fits, compare, controllers_needed
+from timeweave.bench.tensors import PAYLOADS, RANDOM, default_dtype
 from timeweave.bench.tokens import with_tokens
 from timeweave.cli.options import FOLDER, PATH, unshaped_option
 from timeweave.cli.testbed import (
@@ -68,6 +69,13 @@ def _testbed_folder(kept: Path | None = None) -> Iterator[Path]:
 @click.option("--controllers", type=click.Choice(["1", "3", "5"]), help="[default: as faults need]")
 @click.option("--plain-arrays", is_flag=True, help="Use ordinary arrays, which cost two copies.")
 @click.option("--dtype", type=click.Choice(DTYPES), help="[default: float32 for sums, else uint8]")
+@click.option(
+    "--payload",
+    type=click.Choice(PAYLOADS),
+    default=RANDOM,
+    show_default=True,
+    help="The others are spread as a model's tensors are: bfloat16, or FP8 for --dtype uint8.",
+)
 @click.option("--reproducible", is_flag=True, help="Sum in rank order, whatever the schedule.")
 @unshaped_option
 @queue_option
@@ -89,6 +97,7 @@ def bench(
     controllers: str | None,
     plain_arrays: bool,
     dtype: str | None,
+    payload: str,
     reproducible: bool,
     unshaped: bool,
     queue_bytes: int,
@@ -127,7 +136,8 @@ def bench(
         stated.faults,
         plain_arrays,
         reproducible,
-        dtype=dtype or "",
+        dtype=dtype or ("" if workload.experts else default_dtype(payload)),
+        payload=payload,
         mix=mix,
         warm_up_s=warm_up_s,
         combine=stated.combine,
