@@ -22,12 +22,12 @@ FRAME_BYTES = 65536
 @pytest.mark.parametrize(
     ("payload", "dtype", "kind", "real_gain"),
     [
-        ("activations", "bfloat16", Kind.bfloat16, 1.482),
-        ("activations", "float32", Kind.float32, 1.193),
+        ("activations", "bfloat16", Kind.bfloat16, 1.484),
+        ("activations", "float32", Kind.float32, 1.195),
         ("activations", "uint8", Kind.float8_e4m3fn, 1.163),
-        ("gradients", "bfloat16", Kind.bfloat16, 1.432),
-        ("gradients", "float32", Kind.float32, 1.179),
-        ("gradients", "uint8", Kind.float8_e4m3fn, 1.182),
+        ("gradients", "bfloat16", Kind.bfloat16, 1.478),
+        ("gradients", "float32", Kind.float32, 1.193),
+        ("gradients", "uint8", Kind.float8_e4m3fn, 1.181),
         ("random", "bfloat16", Kind.bfloat16, 1),
     ],
 )

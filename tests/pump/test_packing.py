@@ -66,6 +66,19 @@ def test_normal_values_shrink_wherever_the_frame_begins(kind, least):
     assert min(gain(kind, whole[at : at + FRAME_BYTES], at) for at in range(4)) > least
 
 
+@pytest.mark.parametrize("kind", [Kind.bfloat16, Kind.float32])
+def test_rows_of_different_scales_shrink_as_well_as_equal_ones(kind):
+    rows = np.frombuffer(floats(kind), kind.name).reshape(-1, 1024)
+    scales = np.exp2(np.random.default_rng(0).integers(-20, 20, (len(rows), 1)))
+    scaled = (rows * scales).astype(rows.dtype).tobytes()
+    assert gain(kind, scaled) > 0.98 * gain(kind, rows.tobytes())
+
+
+def test_scattered_zeros_are_not_taken_for_a_change_of_scale():
+    values = np.frombuffer(floats(Kind.bfloat16), np.int16)
+    assert gain(Kind.bfloat16, values.clip(0).tobytes()) > 1.5  # as after a ReLU
+
+
 @pytest.mark.parametrize(("terms", "least"), [(1, 2.3), (8, 1.7), (128, 1.3)])
 def test_partial_sums_of_bfloat16_shrink_more_than_other_float32(terms, least):
     each = np.frombuffer(floats(Kind.bfloat16, terms * FRAME_BYTES // 2), "bfloat16")
@@ -100,15 +113,13 @@ def test_a_code_is_for_one_length_only():
 
 def test_the_format_is_as_its_header_says():
     """A code written by hand: a skipped byte, one group with two levels, and a last byte."""
+    scales, plans = bytes([1, 120]), bytes([0, 2, 0, 7, 8, 9, 255, 255, 255])
     odd, none = b"\xaa" * 8, bytes(8)
-    plans = bytes([0, 2, 0, 0x3F, 0x40, 0x41, 0x42, 0x42, 0x42])
-    record = bytes(range(64)) + odd + none
-    others = (
-        (32).to_bytes(4, "little") + b"\xfe" + b"\xff" * 7 + (1).to_bytes(4, "little") + b"\xc3"
-    )
-    code = bytes([Kind.bfloat16 + 16, 0xEE]) + plans + record + others + b"\xdd"
-    elements = np.arange(64, dtype=np.uint16) + np.tile(np.uint16([0x4200, 0x3F00]), 32)
-    elements[0] = 0x4380  # its symbol's top bit is the exponent's last
+    record = bytes(range(100, 164)) + odd + none
+    others = b"\x20\0\0\0" + b"\xfe" + b"\xff" * 7 + b"\1\0\0\0" + b"\x14"
+    code = bytes([Kind.bfloat16 + 16, 0xEE]) + scales + plans + record + others + b"\xdd"
+    exponents, rest = np.array([140, 127, *[119, 127] * 31]), np.arange(100, 164)
+    elements = (rest >> 7 << 15 | exponents << 7 | rest & 0x7F).astype(np.uint16)
     for packer in PACKERS:
         assert packer.decode(code, 130) == b"\xee" + elements.tobytes() + b"\xdd"
 

@@ -10,7 +10,7 @@ import numpy as np
 
 RANDOM = "random"
 # The standard deviations, in powers of two, of the scales of a tensor's rows and of its columns.
-SPREADS = {"activations": (0.3, 0.6), "gradients": (1.0, 0.6)}
+SPREADS = {"activations": (0.3, 0.6), "gradients": (1.0, 0.4)}
 PAYLOADS = (RANDOM, *SPREADS)
 ROW_ELEMENTS = 1024
 FP8_BLOCK_ELEMENTS = 128  # share one scale, as in DeepSeek-V3's dispatch

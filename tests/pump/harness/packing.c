@@ -14,11 +14,12 @@ static size_t under(size_t limit) { return any() % limit; }
 
 static uint8_t *copy_of(const uint8_t *bytes, size_t size) { return memcpy(malloc(size), bytes, size); }
 
-/* Stretches of floats, each with its own spread of exponents and zeros in its mantissas, and of noise. */
+/* Stretches of noise, and of floats with their own scale, spread of exponents and zeros in their mantissas. */
 static void fill(uint8_t *payload, size_t length, int kind, size_t offset) {
     size_t width = WIDTHS[kind], flatness = 0, zeros = 0, centre = 0, stretch = 0;
+    size_t longest = under(3) ? 4 * length + 1 : 3000;
     for (size_t i = 0; i < length; i++, stretch--) {
-        if (!stretch) stretch = 1 + under(under(3) ? 4 * length : 3000), flatness = under(8), zeros = under(20), centre = under(256);
+        if (!stretch) stretch = 1 + under(longest), flatness = under(8), zeros = under(20), centre = under(256);
         size_t byte = (offset + i) % width, noise = under(256), dropped = zeros + under(3);
         if (flatness == 7) payload[i] = (uint8_t)noise;
         else if (byte + 1 < width) payload[i] = (uint8_t)(noise & (size_t)-1 << dropped >> 8 * byte);

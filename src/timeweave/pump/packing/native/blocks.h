@@ -12,6 +12,7 @@ static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "words and counts are c
 
 /* The format. */
 enum { GROUP = 64, WORD_BYTES = GROUP / 8, BLOCK_BYTES = 64 << 10, MOST_PLANES = 4, MOST_LEVELS = 15 };
+enum { SPAN = 256, MOST_SPANS = BLOCK_BYTES / SPAN };
 
 /* The encoder's tuning, which a decoder need not share. */
 enum {
@@ -20,6 +21,8 @@ enum {
     PIECES = 32,            /* a sample's places: enough to meet rows of every scale */
     PIECE_ELEMENTS = 16,    /* from each, which cost one miss of the cache together */
     FLAT_PART = 24,         /* if no symbol has this part of a sample, no level can pay */
+    ALIKE_PART = 16,        /* of neighbours' exponents, within 1 of each other: noise has 1 in 85, and tensors half */
+    LEAST_SPREAD = 128,     /* the variance of pieces' sums of exponents that scales are tried at. Chance gives 45 */
     LEVEL_BYTES = 16,       /* a level's plan, count and padding */
     MOST_TRIED_BITS = 4,    /* of a sum's byte, as noise. With more, a level could save next to nothing */
     PREFETCH_BYTES = 2048,  /* memory's latency, at the speed of the fastest variant */
@@ -27,7 +30,7 @@ enum {
 
 typedef struct {
     size_t width;    /* bytes in an element; the last has the exponent */
-    bool swaps;      /* the sign changes places with the exponent's last bit, which is in the byte below */
+    bool shifts;     /* the exponent has eight bits, of which the last is in the byte below */
     uint8_t noisy;   /* the last byte's bits that are sign or mantissa */
     size_t sparse;   /* so many low bytes end in zeros, if the element is a sum of narrower ones */
 } Layout;
@@ -64,6 +67,7 @@ typedef struct {
 typedef struct {
     int kind;
     size_t count; /* elements: a multiple of GROUP */
+    uint8_t scaled, scales[MOST_SPANS]; /* all 0 unless it is scaled */
     Plan plans[MOST_PLANES];
     uint8_t *others[MOST_PLANES]; /* of each plane's first level, in room for `count + GROUP` */
     size_t other_counts[MOST_PLANES];
@@ -71,6 +75,7 @@ typedef struct {
 
 /* Counts are multiples of GROUP. Others may be read and written up to a GROUP past their end. */
 typedef struct {
+    void (*find_scales)(Block *block, const uint8_t *elements); /* each span's mean exponent */
     /* Both set `other_counts` to what the records call for. */
     void (*write_records)(Block *block, const uint8_t *elements, uint8_t *records);
     void (*read_records)(Block *block, const uint8_t *records, uint8_t *elements);
@@ -81,8 +86,18 @@ typedef struct {
 
 extern const Loops PORTABLE_LOOPS, AVX2_LOOPS, AVX512_LOOPS;
 
-/* Sets the plans from a sample. False if the exponents look like noise: then no plane has levels. */
-bool plan_block(Block *block, const uint8_t *elements);
+/* Sets a new block's plans and scales from a sample. False if the exponents look like noise: then no plane has levels. */
+bool plan_block(const Loops *loops, Block *block, const uint8_t *elements);
+
+INLINE size_t span_count(const Block *block) { return (block->count + SPAN - 1) / SPAN; }
+
+/* Of an element whose layout `shifts`. */
+INLINE uint16_t exponent_of(Layout layout, const uint8_t *element) {
+    uint16_t narrow;
+    uint32_t wide;
+    if (layout.width == 2) return memcpy(&narrow, element, 2), narrow >> 7 & 0xFF;
+    return memcpy(&wide, element, 4), (uint16_t)(wide >> 23 & 0xFF);
+}
 
 INLINE size_t level_bytes(Level level) { /* for each group */
     return level.symbols[0] == level.symbols[1] ? WORD_BYTES : 2 * WORD_BYTES;

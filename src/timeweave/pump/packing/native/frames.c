@@ -126,6 +126,7 @@ static bool get_others(const Packer *packer, Cursor *code, Block *block, size_t 
 
 static bool put_block(const Packer *packer, Cursor *code, Block *block, const uint8_t *elements) {
     size_t width = LAYOUTS[block->kind].width;
+    if (!put(code, &block->scaled, 1) || !put(code, block->scales, block->scaled * span_count(block))) return false;
     for (size_t p = 0; p < width; p++)
         if (!put_plan(code, &block->plans[p])) return false;
     uint8_t *records = take_records(code, block);
@@ -140,6 +141,8 @@ static bool put_block(const Packer *packer, Cursor *code, Block *block, const ui
 
 static bool get_block(const Packer *packer, Cursor *code, Block *block, uint8_t *elements) {
     Layout layout = LAYOUTS[block->kind];
+    if (!get(code, &block->scaled, 1) || block->scaled > layout.shifts) return false;
+    if (!get(code, block->scales, block->scaled * span_count(block))) return false;
     for (size_t p = 0; p < layout.width; p++)
         if (!get_plan(code, layout, p, &block->plans[p])) return false;
     const uint8_t *records = take_records(code, block);
@@ -159,7 +162,7 @@ size_t pack_encode(Packer *packer, int kind, size_t offset, const uint8_t *paylo
     put(&code, &(uint8_t){(uint8_t)((size_t)kind + 16 * skip)}, 1);
     put(&code, payload, skip);
     for (Block block; open_block(packer, kind, length - done, &block); done += block.count * width) {
-        if (!plan_block(&block, payload + done) && done == skip) return 0; /* it begins as noise */
+        if (!plan_block(packer->loops, &block, payload + done) && done == skip) return 0; /* it begins as noise */
         if (!put_block(packer, &code, &block, payload + done)) return 0;
     }
     return put(&code, payload + done, length - done) ? (size_t)(code.next - start) : 0;

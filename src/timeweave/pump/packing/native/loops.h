@@ -11,6 +11,7 @@
  */
 
 enum { LANES = sizeof(Vector) };
+typedef uint16_t Pairs __attribute__((vector_size(sizeof(Vector)))); /* x86 cannot shift single bytes */
 
 #define STEP TARGET INLINE
 #ifdef __SANITIZE_ADDRESS__
@@ -74,26 +75,26 @@ TARGET static size_t unpeel(Level level, const uint8_t *words, const uint8_t *ot
     return (size_t)(peeler.others - others);
 }
 
-STEP void swap_sign(Layout layout, Vector *planes) {
-    if (!layout.swaps) return;
-    Vector *top = planes + layout.width - 2, differ = (top[0] ^ top[1]) & all(0x80);
-    top[0] ^= differ, top[1] ^= differ;
-}
-
 STEP void swap_middle(Vector *x) {
     Vector second = x[1];
     x[1] = x[2], x[2] = second;
 }
 
 /* Consecutive vectors of elements become their planes. */
-STEP void split(Layout layout, Vector *x) {
+STEP void split(Layout layout, uint8_t scale, Vector *x) {
     if (layout.width == 2) unzip(x);
     if (layout.width == 4) unzip(x), unzip(x + 2), swap_middle(x), unzip(x), unzip(x + 2), swap_middle(x);
-    swap_sign(layout, x);
+    if (!layout.shifts) return;
+    Vector *top = x + layout.width - 2, low = top[0], high = top[1];
+    top[0] = (low & 0x7F) | (high & 0x80), top[1] = ((high + high) | ((Vector)((Pairs)low >> 7) & 1)) - scale;
 }
 
-STEP void join(Layout layout, Vector *x) {
-    swap_sign(layout, x);
+STEP void join(Layout layout, uint8_t scale, Vector *x) {
+    if (layout.shifts) {
+        Vector *top = x + layout.width - 2, low = top[0];
+        Pairs exponents = (Pairs)(top[1] + scale);
+        top[0] = (low & 0x7F) | ((Vector)(exponents << 7) & 0x80), top[1] = (low & 0x80) | ((Vector)(exponents >> 1) & 0x7F);
+    }
     if (layout.width == 2) zip(x);
     if (layout.width == 4) swap_middle(x), zip(x), zip(x + 2), swap_middle(x), zip(x), zip(x + 2);
 }
@@ -139,23 +140,40 @@ STEP Vector read_plane(Plane *plane, const uint8_t *record, size_t lane) {
 STEP void pass(Layout layout, bool writes, Block *block, uint8_t *elements, uint8_t *record) {
     Plane planes[MOST_PLANES];
     size_t record_bytes = open_planes(layout, block, planes);
-    for (size_t groups = block->count / GROUP; groups--; record += record_bytes) {
+    for (size_t i = 0, count = block->count; i < count; i += GROUP, record += record_bytes) {
+        uint8_t scale = block->scales[i / SPAN];
         EACH_PLANE(p) __builtin_prefetch((const void *)((uintptr_t)elements + PREFETCH_BYTES + p * GROUP));
         EACH_LANE(lane) {
             Vector x[MOST_PLANES];
             if (writes) {
                 EACH_PLANE(p) x[p] = load(elements + p * LANES);
-                split(layout, x);
+                split(layout, scale, x);
                 EACH_PLANE(p) write_plane(&planes[p], x[p], record, lane);
             } else {
                 EACH_PLANE(p) x[p] = read_plane(&planes[p], record, lane);
-                join(layout, x);
+                join(layout, scale, x);
                 EACH_PLANE(p) store(elements + p * LANES, x[p]);
             }
             elements += layout.width * LANES;
         }
     }
     EACH_PLANE(p) block->other_counts[p] = (size_t)(planes[p].peeler.others - block->others[p]);
+}
+
+STEP uint8_t mean_exponent(Layout layout, const uint8_t *elements, size_t count) {
+    uint16_t sum = 0;
+    for (size_t i = 0; i < count; i++) sum = (uint16_t)(sum + exponent_of(layout, elements + i * layout.width));
+    return (uint8_t)(sum / count);
+}
+
+STEP void find_means(Layout layout, Block *block, const uint8_t *elements) {
+    size_t spans = block->count / SPAN, rest = block->count % SPAN;
+    for (size_t i = 0; i < spans; i++, elements += SPAN * layout.width) block->scales[i] = mean_exponent(layout, elements, SPAN);
+    if (rest) block->scales[spans] = mean_exponent(layout, elements, rest);
+}
+
+TARGET static void find_scales(Block *block, const uint8_t *elements) {
+    FOR_KIND(block->kind, if (layout.shifts) find_means(layout, block, elements));
 }
 
 TARGET static void write_records(Block *block, const uint8_t *elements, uint8_t *records) {
@@ -166,4 +184,4 @@ TARGET static void read_records(Block *block, const uint8_t *records, uint8_t *e
     FOR_KIND(block->kind, pass(layout, false, block, elements, (uint8_t *)records));
 }
 
-const Loops LOOPS = {write_records, read_records, peel, unpeel};
+const Loops LOOPS = {find_scales, write_records, read_records, peel, unpeel};

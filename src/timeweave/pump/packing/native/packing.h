@@ -5,8 +5,13 @@
  * are, and the rest of each byte is its *symbol*. Symbols are *peeled* in levels: two bits name one
  * of the three commonest, or say "another", and those others are closed up for the next level.
  *
+ * In bfloat16 and float32, the last plane is the whole exponent, and the sign takes the place of its
+ * lowest bit in the plane before. Where rows differ in scale, as a gradient's do, each span of 256
+ * elements has a *scale*, which is first taken from its exponents.
+ *
  *     frame   a byte of kind + 16 * skip, the skipped bytes, blocks, and the bytes that fill no group
- *     block   a plan for each plane, a record for each group of 64 elements, each plane's others
+ *     block   scales, a plan for each plane, a record for each group of 64 elements, each plane's others
+ *     scales  a byte of 0; or of 1, and then a byte for each span
  *     plan    a byte that counts the levels; if there are any, the noisy bits' mask and each Level
  *     record  for each plane, its 64 bytes; or a word for each noisy bit, and the first level's words
  *     others  a count; then the next level's words and its others, or after the last level the symbols

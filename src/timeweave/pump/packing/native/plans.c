@@ -4,23 +4,25 @@
 enum { DRAWS = PIECES * PIECE_ELEMENTS, TALLIES = 4 };
 static_assert(DRAWS / TALLIES < 256, "a tally is a byte");
 
-/* Places go by the golden ratio, which no width of a row falls in step with. */
-INLINE void draw(size_t width, const uint8_t *elements, size_t count, uint8_t *sample) {
-    for (uint32_t i = 0; i < PIECES; i++) {
-        size_t place = (size_t)((uint64_t)(i * 0x9E3779B9u) * (count / PIECE_ELEMENTS) >> 32);
-        memcpy(sample + i * PIECE_ELEMENTS * width, elements + place * PIECE_ELEMENTS * width, PIECE_ELEMENTS * width);
-    }
+/* A piece's first element. It goes by the golden ratio, which no width of a row falls in step with. */
+INLINE size_t place_of(uint32_t piece, size_t count) {
+    return (size_t)((uint64_t)(piece * 0x9E3779B9u) * (count / PIECE_ELEMENTS) >> 32) * PIECE_ELEMENTS;
 }
 
-/* Counts a plane's symbols, and returns whether any is common. */
-INLINE bool tally(Layout layout, size_t plane, uint8_t noisy, const uint8_t *sample, uint16_t *counts) {
+INLINE void draw(size_t width, const uint8_t *elements, size_t count, uint8_t *sample) {
+    for (uint32_t i = 0; i < PIECES; i++)
+        memcpy(sample + i * PIECE_ELEMENTS * width, elements + place_of(i, count) * width, PIECE_ELEMENTS * width);
+}
+
+INLINE void find_symbols(Layout layout, size_t plane, const uint8_t *sample, uint8_t *symbols) {
+    bool is_top = plane == layout.width - 1;
+    for (size_t i = 0; i < DRAWS; i++, sample += layout.width)
+        symbols[i] = (uint8_t)(!is_top ? sample[plane] : layout.shifts ? exponent_of(layout, sample) : sample[plane] & ~layout.noisy);
+}
+
+/* Counts the symbols, and returns whether any is common. */
+static bool tally(const uint8_t *symbols, uint16_t *counts) {
     uint8_t tallies[TALLIES][256] = {0}; /* several, so that equal symbols do not wait for each other */
-    uint8_t symbols[DRAWS];
-    bool swaps = layout.swaps && plane == layout.width - 1;
-    for (size_t i = 0; i < DRAWS; i++) {
-        const uint8_t *byte = sample + i * layout.width + plane;
-        symbols[i] = (uint8_t)(swaps ? (byte[0] & 0x7F) | (byte[-1] & 0x80) : byte[0] & ~noisy);
-    }
     for (size_t i = 0; i < DRAWS; i += TALLIES)
         for (size_t k = 0; k < TALLIES; k++) tallies[k][symbols[i + k]]++;
     uint16_t most = 0;
@@ -70,8 +72,35 @@ static size_t cheapest(const uint16_t *counts, uint8_t noisy, size_t count, Plan
     return bits[0] + DRAWS * (size_t)__builtin_popcount(noisy);
 }
 
-static void plan_exponents(const uint16_t *counts, uint8_t noisy, size_t count, Plan *plan) {
-    if (cheapest(counts, noisy, count, plan) >= 8 * DRAWS) plan->level_count = 0;
+/* This tells floats from noise at any scale, and for less than a tally costs. */
+static bool neighbours_are_alike(const uint8_t *exponents) {
+    uint16_t alike = 0;
+    for (size_t i = 1; i < DRAWS; i++) alike = (uint16_t)(alike + ((uint8_t)(exponents[i] - exponents[i - 1] + 1) <= 2));
+    return alike > DRAWS / ALIKE_PART;
+}
+
+static bool scales_differ(const uint8_t *exponents) {
+    uint64_t total = 0, squares = 0;
+    for (size_t i = 0; i < DRAWS; i += PIECE_ELEMENTS) {
+        uint32_t sum = 0;
+        for (size_t k = 0; k < PIECE_ELEMENTS; k++) sum += exponents[i + k];
+        total += sum, squares += sum * sum;
+    }
+    return PIECES * squares - total * total > LEAST_SPREAD * PIECES * PIECES;
+}
+
+/* Keeps scales only if the sample then takes fewer than `bits`. Scattered zeros, for one, make it take more. */
+static void try_scales(const Loops *loops, Block *block, const uint8_t *elements, uint8_t *exponents, size_t bits, Plan *plan) {
+    loops->find_scales(block, elements);
+    for (uint32_t i = 0; i < PIECES; i++) {
+        uint8_t scale = block->scales[place_of(i, block->count) / SPAN];
+        for (size_t k = 0; k < PIECE_ELEMENTS; k++, exponents++) *exponents = (uint8_t)(*exponents - scale);
+    }
+    uint16_t counts[256];
+    Plan tried;
+    block->scaled = tally(exponents - DRAWS, counts) && cheapest(counts, 0, block->count, &tried) + 8 * DRAWS / SPAN < bits;
+    if (block->scaled) *plan = tried;
+    else memset(block->scales, 0, sizeof block->scales);
 }
 
 /* A sum's mantissa is noise down to some bit and zeros below it. This finds where to draw the line. */
@@ -87,21 +116,26 @@ static void plan_sparse(uint16_t *counts, size_t count, Plan *plan) {
     }
 }
 
-INLINE bool plan_planes(Layout layout, Block *block, const uint8_t *elements) {
-    uint8_t sample[DRAWS * MOST_PLANES];
+INLINE bool plan_planes(Layout layout, const Loops *loops, Block *block, const uint8_t *elements) {
+    uint8_t sample[DRAWS * MOST_PLANES], symbols[DRAWS];
     uint16_t counts[256];
-    size_t top = layout.width - 1;
-    memset(block->plans, 0, sizeof block->plans);
+    Plan plan = {0};
     draw(layout.width, elements, block->count, sample);
-    if (tally(layout, top, layout.noisy, sample, counts)) plan_exponents(counts, layout.noisy, block->count, &block->plans[top]);
-    if (!block->plans[top].level_count) return false;
-    for (size_t plane = 0; plane < layout.sparse; plane++)
-        if (tally(layout, plane, 0, sample, counts)) plan_sparse(counts, block->count, &block->plans[plane]);
+    find_symbols(layout, layout.width - 1, sample, symbols);
+    if (layout.shifts && !neighbours_are_alike(symbols)) return false;
+    size_t bits = tally(symbols, counts) ? cheapest(counts, layout.noisy, block->count, &plan) : 8 * DRAWS;
+    if (layout.shifts && scales_differ(symbols)) try_scales(loops, block, elements, symbols, bits, &plan);
+    if (bits >= 8 * DRAWS && !block->scaled) return false;
+    block->plans[layout.width - 1] = plan;
+    for (size_t plane = 0; plane < layout.sparse; plane++) {
+        find_symbols(layout, plane, sample, symbols);
+        if (tally(symbols, counts)) plan_sparse(counts, block->count, &block->plans[plane]);
+    }
     return true;
 }
 
-bool plan_block(Block *block, const uint8_t *elements) {
+bool plan_block(const Loops *loops, Block *block, const uint8_t *elements) {
     bool pays = false;
-    FOR_KIND(block->kind, pays = plan_planes(layout, block, elements));
+    FOR_KIND(block->kind, pays = plan_planes(layout, loops, block, elements));
     return pays;
 }
