@@ -61,8 +61,10 @@ Normal values alone flatter a codec, so `bench/tensors.py` gives each row and ea
 | Activations: `bench`; Pythia | 1.476; 1.485 | 1.191; 1.195 | 1.171; 1.167 |
 | Gradients: `bench`; Pythia | 1.481; 1.488 | 1.193; 1.196 | 1.190; 1.186 |
 
+Sums of 2, 8, 32 and 128 of `bench`'s gradients gain 2.06, 1.72, 1.52 and 1.34, much as Pythia's do.
+
 The random payload's sums are exact in any order, since its terms are small whole numbers. Realistic terms could be rounded to a grid that keeps them so, but their sums would end in more zeros than
-real ones do, and would pack too well. So sums of realistic payloads are checked to within their worst rounding error instead. Those small whole numbers pack very well too: once the pump
+real ones do, and would pack too well. So sums of realistic payloads are checked to within their worst rounding error instead. Those small whole numbers pack too, by 1.59 as a dispatch's rows and by 2.4 as sums of 8: once the pump
 packs, a reduce-scatter, dispatch or combine of the random payload will need other values, or it will seem faster than it is.
 
 ## The design for the pump
