@@ -1,6 +1,6 @@
 """Time the whole `timeweave plan` command.
 
-    python -m benchmarks.planning table FOLDER [NAME...]    # workloads from benchmarks.clusters
+    python -m benchmarks.planning table FOLDER [NAME...]    # from benchmarks.clusters or .fabrics
     python -m benchmarks.planning scaling -o scaling.png [--max-hosts 4096]
 
 Run `python -m timeweave.plan.warm` first, or the first row includes compiling.
@@ -47,6 +47,9 @@ TARGETS = {
         ("starved-torus", (), Target(1.10, 10)),
         ("eightfold-worn-gather", (), Target(1.01, 20, 4)),
         ("eightfold-worn", (), Target(1.01, 60, 8)),
+        ("pods-training rails-training sites-training", (), Target(1.02, 20, 2)),
+        ("pods-full rails-full dragonfly-full", (), Target(1.02, 60, 4)),
+        ("rails-gather rails-reduce", (), Target(1.02, 10)),
     )
     for name in names.split()
 }
@@ -79,7 +82,8 @@ def _row(label: str, runs: list[Measured], target: Target | None) -> str:
     if failed := [run.error for run in runs if run.error]:
         return f"| {label} | failed: {failed[0]} |"
     time_s, memory_gb = max(run.time_s for run in runs), max(run.memory_gb for run in runs)
-    ratio, routes = runs[0].result["ratio"], runs[0].result["routes_at_once_per_port"]
+    ratio, calls = runs[0].result["ratio"], runs[0].result.get("groups", {"": runs[0].result})
+    routes = max(call["routes_at_once_per_port"] for call in calls.values())
     wanted = verdict = ""
     if target:
         wanted = f"{target.ratio}, {target.time_s} s"

@@ -22,6 +22,7 @@ from timeweave.plan import api
 from timeweave.plan.build import route_ends
 from timeweave.plan.joint import plan_jointly
 from timeweave.plan.mix.planner import plan_mix
+from timeweave.plan.mix.shares import plan_on_shares
 from timeweave.plan.options import Options
 from timeweave.plan.trunks import trunks_among
 from timeweave.verify.mix import verify_mix
@@ -97,6 +98,16 @@ def test_a_shard_crosses_a_thin_link_once_unless_nobody_may_pass_it_on(collectiv
         assert direct[1].finish_s == pytest.approx(8 * once_s, rel=0.01)
 
 
+@pytest.mark.parametrize("racks", [1, 4])
+def test_a_slow_host_sends_its_own_shard_once_and_takes_its_own_sum_once(racks):
+    topology = fabrics.rails(racks, 16 // racks, 1, 2, thinning=4)
+    topology = topology.with_rates(
+        topology.rate / np.where(topology.tail * topology.head == 0, 20, 1)
+    )
+    calls = [call(topology, it, range(16)) for it in COLLECTIVES[1:]]
+    assert jointly(*calls)[1].finish_s < 1.03 * 16 * (8 << 20) / topology.rate[0]
+
+
 def test_sums_go_straight_if_the_envoys_have_no_room():
     job = call(clusters.with_small_buffers(SITES, 1000), "reduce-scatter", range(16))
     assert not any(each.relayed_sends for each in jointly(job)[1].groups.values())
@@ -108,6 +119,13 @@ def test_chunks_and_message_costs_are_kept(collective):
     plan, verdict = jointly(job, job, chunks=32, epochs=5)
     assert {each.chunks for each in verdict.groups.values()} == {32 * job.streams}
     assert plan.schedules[0].epochs == 5
+
+
+def test_a_rival_is_given_up_at_the_deadline_but_the_only_method_is_not():
+    mix, late = mix_of(*[call(SITES, "all-gather", range(0, 16, 4))] * 2), Options(deadline=0)
+    with pytest.raises(InputError, match="time limit"):
+        plan_on_shares(mix, late, may_give_up=True)
+    assert late.cut_short.is_set() and verify_mix(plan_on_shares(mix, late)).sends
 
 
 def test_varying_counts_are_spread_over_every_rail():

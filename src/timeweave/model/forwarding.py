@@ -12,7 +12,7 @@ from timeweave.model.routes import shared_table
 from timeweave.model.share import Share
 from timeweave.model.topology import Topology
 
-MOST_KEPT_ENTRIES = 1 << 26  # of four bytes each
+MOST_KEPT_ENTRIES = 1 << 27  # of four bytes each; tables beyond them are made again each time
 
 
 class _Kept:
@@ -38,11 +38,13 @@ def next_links(topology: Topology, last: int) -> np.ndarray:
         own[topology.whole_link] = np.arange(len(topology.whole_link))
         return own[next_links(whole, topology.nodes[last]).take(switches, axis=1)]
     with _lock:
-        if _kept.wiring != topology.wiring or _kept.entries > MOST_KEPT_ENTRIES:
+        if _kept.wiring != topology.wiring:
             _kept = _Kept(topology.wiring)
         if (table := _kept.tables.get(last)) is None:
-            table = _kept.tables[last] = _table_to(topology, last)
-            _kept.entries += table.size
+            table = _table_to(topology, last)
+            if _kept.entries + table.size <= MOST_KEPT_ENTRIES:
+                _kept.tables[last] = table
+                _kept.entries += table.size
         return table
 
 

@@ -1,4 +1,4 @@
-"""Narrow groups as one flow over the pairs that talk. docs/planning-groups.md has the method."""
+"""Narrow groups as one flow over the pairs that talk. docs/planning.md has the method."""
 
 from timeweave.plan.joint.planner import plan_jointly
 

@@ -13,7 +13,7 @@ import numpy as np
 from timeweave.kernel import inner, kernel
 from timeweave.model.graph import NO_LINK
 from timeweave.plan.joint import tuning
-from timeweave.plan.joint.tuning import HOT, NEW_ROUTE_GAIN, SAMPLED_PATHS, SLOTS
+from timeweave.plan.joint.tuning import NEW_ROUTE_GAIN, SAMPLED_PATHS, SLOTS
 from timeweave.plan.joint.ways import Ways
 from timeweave.plan.options import Options
 
@@ -40,6 +40,7 @@ class _Prices(NamedTuple):
     price: np.ndarray  # of a byte
     sharpness: float
     top: float
+    hot: float  # a pair whose links all have a lower fill is left alone
 
 
 def balance(ways: Ways, pairs: Pairs, rate: np.ndarray, aim_s: float, options: Options) -> Flow:
@@ -49,13 +50,18 @@ def balance(ways: Ways, pairs: Pairs, rate: np.ndarray, aim_s: float, options: O
     flow = Flow(routes, np.zeros(shape, np.int32), np.zeros(len(rate) + 1))
     per_byte = np.append(1 / np.where(rate > 0, rate * aim_s, np.inf), 0)
 
-    def prices(sharpness: float) -> _Prices:
+    def prices(sharpness: float, hot: float = tuning.HOT) -> _Prices:
         top = max(float(flow.fill.max()), 1.0)
         price = per_byte * np.exp(sharpness * (flow.fill / top - 1))
-        return _Prices(flow.fill, per_byte, price, sharpness / top, top)
+        return _Prices(flow.fill, per_byte, price, sharpness / top, top, hot)
 
-    _lay(ways, pairs, flow, prices(tuning.FIRST_SHARPNESS))
-    best, stalled, rng = Flow(*map(np.copy, flow)), 0, np.random.default_rng(0)
+    # A skew scales only the varying bytes, so those are made even on their own before the rest.
+    rng, varying = np.random.default_rng(0), np.flatnonzero(pairs.varying)
+    _lay(ways, pairs, flow, prices(tuning.FIRST_SHARPNESS), varying)
+    for turn, sharpness in enumerate(tuning.SPREADING if not options.expired() else ()):
+        _level(ways, pairs, flow, prices(sharpness, hot=0.0), rng.permutation(varying), turn)
+    _lay(ways, pairs, flow, prices(tuning.FIRST_SHARPNESS), np.flatnonzero(~pairs.varying))
+    best, stalled = Flow(*map(np.copy, flow)), 0
     for turn in range(tuning.MOST_PASSES):
         if best.fill.max() <= tuning.CLOSE or stalled > tuning.PATIENCE:
             break
@@ -63,8 +69,7 @@ def balance(ways: Ways, pairs: Pairs, rate: np.ndarray, aim_s: float, options: O
             break
         options.progress("joint paths", turn / tuning.MOST_PASSES)
         sharpness = min(tuning.FIRST_SHARPNESS * tuning.SHARPENING**turn, tuning.MOST_SHARPNESS)
-        moving = np.flatnonzero(~pairs.varying | (turn >= tuning.STEADY_PASSES))
-        _level(ways, pairs, flow, prices(sharpness), rng.permutation(moving), turn)
+        _level(ways, pairs, flow, prices(sharpness), rng.permutation(len(pairs.grains)), turn)
         gained = best.fill.max() - flow.fill.max()
         stalled = 0 if gained > 1e-4 or sharpness < tuning.MOST_SHARPNESS else stalled + 1
         if gained > 0:
@@ -73,9 +78,9 @@ def balance(ways: Ways, pairs: Pairs, rate: np.ndarray, aim_s: float, options: O
 
 
 @kernel
-def _lay(ways: Ways, pairs: Pairs, flow: Flow, prices: _Prices) -> None:
+def _lay(ways: Ways, pairs: Pairs, flow: Flow, prices: _Prices, order: np.ndarray) -> None:
     """A pair's first routes are laid one after another, each on ports that the others left."""
-    for pair in range(len(pairs.grains)):
+    for pair in order:
         slots, total, routes = pairs.first_slots[pair], pairs.grains[pair], flow.routes[pair]
         for slot in range(slots):
             _cheapest(ways, pair, prices.price, slot + pair, routes[slot])
@@ -94,20 +99,20 @@ def _level(
 ) -> None:
     offer = np.empty(flow.routes.shape[2], np.int32)
     for pair in order:
-        _visit(ways, pair, pairs.grain_bytes[pair], flow, prices, turn, offer)
+        _visit(ways, pairs, pair, flow, prices, turn, offer)
 
 
 @inner
 def _visit(
     ways: Ways,
+    pairs: Pairs,
     pair: int,
-    grain_bytes: float,
     flow: Flow,
     prices: _Prices,
     turn: int,
     offer: np.ndarray,
 ) -> None:
-    routes, grains = flow.routes[pair], flow.grains[pair]
+    routes, grains, grain_bytes = flow.routes[pair], flow.grains[pair], pairs.grain_bytes[pair]
     best, free, least, fullest = -1, -1, np.inf, 0.0
     for slot in range(SLOTS):
         if not grains[slot]:
@@ -118,7 +123,7 @@ def _visit(
         cost = _cost(routes[slot], prices.price)
         if cost < least:
             best, least = slot, cost
-    if fullest < HOT:
+    if fullest < prices.hot:
         return
     offered = _cheapest(ways, pair, prices.price, pair + turn, offer) if free >= 0 else np.inf
     if offered < NEW_ROUTE_GAIN * least:

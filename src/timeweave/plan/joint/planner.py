@@ -16,7 +16,7 @@ from timeweave.model.workload import Workload
 from timeweave.plan.joint import tuning
 from timeweave.plan.joint.balance import Pairs, balance
 from timeweave.plan.joint.timing import Sends
-from timeweave.plan.joint.trees import Trees, trees_of
+from timeweave.plan.joint.trees import Shape, Trees, trees_of
 from timeweave.plan.joint.ways import ways_between
 from timeweave.plan.options import Options
 from timeweave.plan.place.bottlenecks import tiers
@@ -48,12 +48,20 @@ def _forests(workloads: Sequence[Workload], options: Options) -> list[tuple[floa
     cuts = [np.arange(len(topology.names)), *levels]
     port_rate = np.bincount(topology.tail, shared.rate, len(topology.names)).clip(min=1e-9)
     found: list[tuple[float, list[Trees]]] = []
-    for chosen in _choices(workloads, levels):
-        forest = [trees_of(each, chosen, port_rate, options) for each in workloads]
-        time_s = _cut_time_s(forest, cuts)
+
+    def improves(shape: Shape) -> bool:
+        forest = [trees_of(each, shape, port_rate, options) for each in workloads]
+        time_s = float(max(_cut_times_s(forest, part).max() for part in cuts))
         fits = options.epochs is None or all(each.stages <= options.epochs for each in forest)
-        if not found or (fits and time_s * tuning.DEEPER_GAIN < found[0][0]):
+        if better := not found or (fits and time_s * tuning.DEEPER_GAIN < found[0][0]):
             found.insert(0, (time_s, forest))
+        return better
+
+    shapes = (Shape(chosen, port_rate < 0) for chosen in _choices(workloads, levels))
+    *_, best = filter(improves, shapes)
+    ports_s = _cut_times_s(found[0][1], cuts[0])
+    if ports_s.max() * tuning.DEEPER_GAIN > found[0][0]:
+        improves(best._replace(slow=ports_s > tuning.SLOW * ports_s.max()))
     return found
 
 
@@ -77,18 +85,17 @@ def _joined(forest: list[Trees]) -> tuple[np.ndarray, ...]:
     return tuple(map(np.concatenate, zip(*columns, strict=True)))
 
 
-def _cut_time_s(forest: list[Trees], cuts: list[np.ndarray]) -> float:
-    """The longest that the links out of, or into, a host, rack or pod need for these pairs."""
+def _cut_times_s(forest: list[Trees], part: np.ndarray) -> np.ndarray:
+    """How long the links out of, or into, each host, rack or pod need for these pairs."""
     topology, rate = forest[0].workload.topology, forest[0].workload.rate
-    (source, target, size), longest_s = _joined(forest), 0.0
-    for part in cuts:
-        crossing = size * (part[source] != part[target])
-        between = rate * (part[topology.tail] != part[topology.head])
-        for host, end in (source, topology.tail), (target, topology.head):
-            supply = np.bincount(part[end], between, len(part))
-            need = np.bincount(part[host], crossing, len(part))
-            longest_s = max(longest_s, (need / np.where(supply > 0, supply, np.inf)).max())
-    return longest_s
+    source, target, size = _joined(forest)
+    crossing, times_s = size * (part[source] != part[target]), []
+    between = rate * (part[topology.tail] != part[topology.head])
+    for host, end in (source, topology.tail), (target, topology.head):
+        supply = np.bincount(part[end], between, len(part))
+        need = np.bincount(part[host], crossing, len(part))
+        times_s.append(need / np.where(supply > 0, supply, np.inf))
+    return np.maximum(*times_s)
 
 
 def _pairs(forest: list[Trees], size: np.ndarray) -> Pairs:

@@ -1,14 +1,15 @@
 """Turn a call into sends between its own hosts, before any route is chosen.
 
 An all-to-all sends each stream straight to its target. A shard goes straight to every host, or else
-first to one envoy in each rack, pod or site, which passes it on. A reduce-scatter's trees are the
-same, and run towards their roots.
+first to one envoy in each rack, pod or site, which passes it on. A slow host may send its own shard
+only once, to a deputy. A reduce-scatter's trees are the same, and run towards their roots.
 """
 
 from __future__ import annotations
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,6 +17,11 @@ from timeweave.model.workload import Workload
 from timeweave.plan.joint import tuning
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import may_repeat
+
+
+class Shape(NamedTuple):
+    tiers: Sequence[np.ndarray]  # with envoys: each gives every node's domain; the widest first
+    slow: np.ndarray  # for each node, whether it gets a deputy
 
 
 @dataclass(frozen=True, eq=False)
@@ -50,10 +56,7 @@ class Trees:
         return carried * (self.periods / self.repeats)
 
 
-def trees_of(
-    workload: Workload, tiers: Sequence[np.ndarray], port_rate: np.ndarray, options: Options
-) -> Trees:
-    """Each of the `tiers` gives every node's domain, and the widest comes first."""
+def trees_of(workload: Workload, shape: Shape, port_rate: np.ndarray, options: Options) -> Trees:
     hosts, traffic = np.array(workload.hosts), workload.traffic
     if workload.collective == "all-to-all":
         talks = traffic.nonzero()
@@ -61,7 +64,7 @@ def trees_of(
         grains = options.chunks or tuning.GRAINS
         return Trees(workload, *ends, traffic[talks], each, each, 0 * each, *ends, grains, 1)
     count, summed = len(hosts), workload.collective == "reduce-scatter"
-    parent, depth = _parents(workload, [tier[hosts] for tier in tiers], port_rate[hosts])
+    parent, depth = _parents(workload, shape, port_rate[hosts])
     root, outer = depth.nonzero()
     inner, depth = parent[root, outer], depth[root, outer]
     pairs, hop_pair = np.unique(inner * count + outer, return_inverse=True)
@@ -86,7 +89,7 @@ def trees_of(
 
 
 def _parents(
-    workload: Workload, tiers: list[np.ndarray], port_rate: np.ndarray
+    workload: Workload, shape: Shape, port_rate: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     """`[root, host]`, by position: the next host towards the root, and the hops to the root."""
     count, hosts, shard = len(workload.hosts), list(workload.hosts), workload.traffic
@@ -94,8 +97,10 @@ def _parents(
     depth = 1 - np.eye(count, dtype=np.int64)
     has_room = workload.topology.relay_buffer[hosts] > 0
     able = workload.may_relay[hosts] & (has_room | (workload.collective == "all-gather"))
+    slow = shape.slow[hosts]
+    able &= ~slow
     passed = shard * (count - 1.0)  # bytes that each host exchanges with its children
-    for tier in tiers:
+    for tier in (tier[hosts] for tier in shape.tiers):
         labels, sizes = np.unique(tier, return_counts=True)
         domains = [np.flatnonzero(tier == label) for label in labels[sizes > 1]]
         moves = [
@@ -114,4 +119,16 @@ def _parents(
             parent[root, members], parent[root, envoy] = envoy, above
             depth[root, members] += members != envoy
             passed[envoy] += more
+    for root in np.flatnonzero(slow):
+        children = depth[root] == 1
+        if children.sum() > 1 and (able & children).any():
+            more = shard[root] * (children.sum() - 1)
+            deputy = np.where(able & children, (passed + more) / port_rate, np.inf).argmin()
+            below = np.arange(count) == deputy
+            for _ in shape.tiers:
+                below |= below[parent[root]]
+            children[deputy], below[root] = False, True
+            parent[root, children] = deputy
+            depth[root] += ~below
+            passed[deputy] += more
     return parent, depth

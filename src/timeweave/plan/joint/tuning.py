@@ -19,8 +19,11 @@ HOT = 0.97  # of that time; a pair whose links are all emptier is not visited
 # A link's price grows by e for each 1 / sharpness of the fullest link's time. Soft prices spread
 # the load in few passes, and sharp ones level the top.
 FIRST_SHARPNESS, SHARPENING, MOST_SHARPNESS = 8.0, 1.3, 400.0
-STEADY_PASSES = 4  # in which only calls with fixed counts move, so that the others stay spread
+SPREADING = 16.0, 32.0, 64.0, 64.0  # of the passes over only the calls whose counts vary
 
 MOST_REPEATS = 128  # a tree loses one period for each hop after its first
 SHARD_BYTES_A_REPEAT = 16 << 10  # so that the pieces of a shard's chunks are about a kilobyte
 DEEPER_GAIN = 1.002  # what trees with more tiers of envoys must gain
+# Of the slowest host's time. An all-gather and a reduce-scatter together cost a host with deputies
+# at least half as much as one without, so faster hosts than this would gain nothing.
+SLOW = 0.5

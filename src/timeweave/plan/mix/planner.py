@@ -21,7 +21,7 @@ from timeweave.verify.mix import MixVerdict, verify_mix
 
 GOOD_ENOUGH = 1.008  # a ratio at which joint paths get no rival
 MOST_SHARED_LINKS = 400_000  # calls x links; beyond that, planning each on its share takes minutes
-CLOSING_S_PER_CALL_LINK = 5e-7  # about what must follow the search; it matters only to a deadline
+CLOSING_S_PER_CALL_LINK = 2e-7  # about what must follow the search; it matters only to a deadline
 
 
 def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, MixVerdict]:
@@ -39,7 +39,7 @@ def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, 
     if verdict.ratio <= GOOD_ENOUGH or links > MOST_SHARED_LINKS or options.expired():
         return joint, verdict
     try:
-        rival = plan_on_shares(mix, options)
+        rival = plan_on_shares(mix, options, may_give_up=True)
     except InputError:
         return joint, verdict
     best = min(joint, rival, key=_finish_s)

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from timeweave.errors import InputError
-from timeweave.model.documents import naming
+from timeweave.model.documents import naming, require
 from timeweave.model.limits import MIN_GBPS
 from timeweave.model.mix import Mix, MixSchedule
 from timeweave.model.part import Part
@@ -48,23 +48,39 @@ class _Loads(NamedTuple):
         return cls(np.zeros((calls, len(mix.rate))), np.zeros((calls, len(mix.topology.hosts))), 0)
 
 
-def plan_on_shares(mix: Mix, options: Options) -> MixSchedule:
-    """Each schedule is verified on its share, but the shares are not yet added up."""
+def plan_on_shares(mix: Mix, options: Options, may_give_up: bool = False) -> MixSchedule:
+    """Each schedule is verified on its share, but the shares are not yet added up.
+
+    With `may_give_up`, it raises InputError at the deadline instead of hurrying to the end.
+    """
+
+    def keep_time() -> None:
+        require(not (may_give_up and options.expired()), "the time limit was reached")
+
+    def planned(even: float) -> MixSchedule:
+        schedules = []
+        keep_time()
+        for schedule in _plan_shares(mix, _shares(mix, loads, even), loads.time_s, options):
+            schedules.append(schedule)
+            if len(schedules) < len(mix.calls):
+                keep_time()
+        return MixSchedule(mix, tuple(schedules), price)
+
     price, pairs = price_mix(mix, options.leaving(0, share=0.25))
     loads = _Loads.none(mix)
+    keep_time()
     with suppress(InputError):  # a chain may need a relay that trees can do without
         loads = _loads(mix, pairs, options.leaving(0, share=0.25)) if pairs else loads
     # The flow is a guess at each call's trees, which may need links or relays that it left idle.
     for even in EVEN_PARTS[:-1] if loads.time_s else ():
         with suppress(InputError):
-            return _plan_shares(mix, _shares(mix, loads, even), price, loads.time_s, options)
-    return _plan_shares(mix, _shares(mix, loads, EVEN_PARTS[-1]), price, loads.time_s, options)
+            return planned(even)
+    return planned(EVEN_PARTS[-1])
 
 
 def _plan_shares(
-    mix: Mix, shares: Iterator[Workload], price: np.ndarray, time_s: float, options: Options
-) -> MixSchedule:
-    schedules = []
+    mix: Mix, shares: Iterator[Workload], time_s: float, options: Options
+) -> Iterator[Schedule]:
     for done, call in enumerate(mix.calls):
         options.progress("groups", done / len(mix.calls))
         own = options.leaving(0, share=1 / (len(mix.calls) - done))
@@ -72,8 +88,7 @@ def _plan_shares(
         with naming(call.name):
             schedule = _plan_call(share, replace(own, progress=api.NO_OPTIONS.progress), time_s)
         workload = replace(call.workload, topology=share_of(schedule, mix.topology))
-        schedules.append(replace(schedule, workload=workload))
-    return MixSchedule(mix, tuple(schedules), price)
+        yield replace(schedule, workload=workload)
 
 
 def _plan_call(workload: Workload, options: Options, time_s: float) -> Schedule:
