@@ -128,6 +128,12 @@ def test_a_rival_is_given_up_at_the_deadline_but_the_only_method_is_not():
     assert late.cut_short.is_set() and verify_mix(plan_on_shares(mix, late)).sends
 
 
+def test_one_gather_on_rails_goes_straight_and_so_does_its_fallback():
+    job = call(fabrics.rails(4, 8, 8, 8, thinning=1), "reduce-scatter", range(32))
+    for schedule, verdict in api.plan(job), api.plan_fallback(job, streamed=True):
+        assert schedule.method == "joint paths" and verdict.ratio < 1.04
+
+
 def test_varying_counts_are_spread_over_every_rail():
     topology = fabrics.rails(2, 8, 8, 4)
     schedule = jointly(call(topology, "all-to-all", range(8), varying=True))[0].schedules[0]

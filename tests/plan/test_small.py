@@ -6,8 +6,10 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from benchmarks import clusters
 from benchmarks.clusters import leaf_spine, whole_cluster, with_thin_uplinks
 from tests.graphs import COLLECTIVES, random_workload
+from timeweave.model.schedule_file import encode_schedule
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.plan import api
 from timeweave.plan.blind import blind_times_s
@@ -126,3 +128,17 @@ def test_a_small_job_keeps_books_only_for_the_links_that_it_uses():
     timer = planner(replace(whole, hosts=(0, 100), ranks=(8, 8))).attempt(1, "direct")
     assert verify(timer.schedule()).sends == 2
     assert len(timer.sends.capacity) == 2 * 4 + 2  # two routes, and two senders
+
+
+def test_trees_grown_in_batches_are_the_same_and_can_be_given_up(monkeypatch):
+    job = clusters.whole_cluster(clusters.leaf_spine(2, 4, 2, ranks=1), "all-gather", 8 << 10)
+
+    def attempt(options):
+        return SmallPlanner(job, options, np.zeros(0), 1e-5).attempt(1, "free")
+
+    whole = encode_schedule(attempt(Options()).schedule())
+    monkeypatch.setattr("timeweave.plan.small.trees.BATCH_NEEDS", 8)
+    assert encode_schedule(attempt(Options()).schedule()) == whole
+    answers = iter([False, False, True])
+    monkeypatch.setattr(Options, "expired", lambda _: next(answers))
+    assert attempt(Options()) is None

@@ -22,6 +22,7 @@ from timeweave.plan.small.shapes import ANY, Chunks, Needs
 PARENT, FAR, CHUNK = 3, 4, 5  # the send nearer the root or -1, and the host farther from the root
 ROOT, ABSENT = -1, -2  # in place of the send that brought a chunk to a host
 FIRST_SHARPNESS, LAST_SHARPNESS = 4.0, 48.0
+BATCH_NEEDS, MOST_BATCHES = 2048, 64  # of a pass; the clock is read between them
 
 
 class Problem(NamedTuple):
@@ -179,20 +180,39 @@ def _regrow(
 def grow_trees(
     problem: Problem, haste: float, level_s: float, passes: int, expired: Callable[[], bool]
 ) -> Trees | None:
-    """`level_s` guesses the peak load. At `haste` 1, the mean delay weighs as much as that peak."""
+    """`level_s` guesses the peak load. At `haste` 1, the mean delay weighs as much as that peak.
+
+    None if a host is out of reach, or if time runs out during the first pass.
+    """
     sizes = problem.chunks.size
     shuffled = np.random.default_rng(0).permutation(len(sizes))
     turn = shuffled[np.argsort(-np.rint(np.log2(sizes[shuffled] / sizes.max())), kind="stable")]
     busy_s = np.zeros(len(problem.arcs.resource_s_per_byte))
-    sends = np.zeros((0, CHUNK + 1), np.int64)
+    batches = np.array_split(
+        turn, min(1 + len(problem.needs.host) // BATCH_NEEDS, MOST_BATCHES, len(turn))
+    )
+    sends, trees = [np.zeros((0, CHUNK + 1), np.int64)] * len(batches), None
     last = min(LAST_SHARPNESS, FIRST_SHARPNESS * 3 ** (passes - 1))
     for sharpness in np.geomspace(FIRST_SHARPNESS, last, passes):
         softness_s = level_s / sharpness
         loads = Loads(busy_s, np.exp((busy_s - level_s) / softness_s), level_s, softness_s)
-        sends = _regrow(problem, loads, haste / len(problem.needs.host), turn, sends)
-        if not len(sends):
-            return None
+        for number, batch in enumerate(batches):
+            if number and expired():
+                return trees
+            grown = _regrow(problem, loads, haste / len(problem.needs.host), batch, sends[number])
+            if not len(grown):
+                return None
+            sends[number] = grown.copy()
         level_s = float(busy_s.max())
+        trees = Trees(_joined(sends), level_s)
         if expired():
             break
-    return Trees(sends, level_s)
+    return trees
+
+
+def _joined(batches: list[np.ndarray]) -> np.ndarray:
+    """Each batch numbers its sends from 0."""
+    sends, counts = np.concatenate(batches), list(map(len, batches))
+    firsts = np.repeat(np.cumsum(counts) - counts, counts)
+    sends[:, PARENT] += firsts * (sends[:, PARENT] >= 0)
+    return sends
