@@ -108,6 +108,12 @@ def test_a_slow_host_sends_its_own_shard_once_and_takes_its_own_sum_once(racks):
     assert jointly(*calls)[1].finish_s < 1.03 * 16 * (8 << 20) / topology.rate[0]
 
 
+@pytest.mark.parametrize("collective", ["all-gather", "reduce-scatter"])
+def test_envoys_keep_to_the_cost_of_messages_in_a_plan_for_agents(collective):
+    verdict = jointly(call(SITES, collective, range(16), message_cost_s=5e-5), streamed=True)[1]
+    assert all(each.relayed_sends for each in verdict.groups.values())
+
+
 def test_sums_go_straight_if_the_envoys_have_no_room():
     job = call(clusters.with_small_buffers(SITES, 1000), "reduce-scatter", range(16))
     assert not any(each.relayed_sends for each in jointly(job)[1].groups.values())

@@ -70,7 +70,7 @@ def trees_of(workload: Workload, shape: Shape, port_rate: np.ndarray, options: O
     pairs, hop_pair = np.unique(inner * count + outer, return_inverse=True)
     near, far = hosts[pairs // count], hosts[pairs % count]
     nobody, repeats = np.full(count, -1), 1
-    if depth.max() > 1 and may_repeat(workload, options):
+    if depth.max() > 1 and may_repeat(workload, options) and not workload.message_cost_s:
         repeats = int(np.clip(traffic.min() // tuning.SHARD_BYTES_A_REPEAT, 1, tuning.MOST_REPEATS))
     usual = int(np.clip(tuning.TREE_GRAINS // count, tuning.LEAST_GRAINS, tuning.GRAINS))
     return Trees(
@@ -119,7 +119,7 @@ def _parents(
             parent[root, members], parent[root, envoy] = envoy, above
             depth[root, members] += members != envoy
             passed[envoy] += more
-    for root in np.flatnonzero(slow):
+    for root in np.flatnonzero(slow).tolist():
         children = depth[root] == 1
         if children.sum() > 1 and (able & children).any():
             more = shard[root] * (children.sum() - 1)

@@ -20,7 +20,9 @@ from timeweave.plan.options import Options
 from timeweave.verify.mix import MixVerdict, verify_mix
 
 GOOD_ENOUGH = 1.008  # a ratio at which joint paths get no rival
-MOST_SHARED_LINKS = 400_000  # calls x links; beyond that, planning each on its share takes minutes
+# Planning each call on its share takes about a second for every 10,000 calls x links. So it is
+# tried in a job of up to so many of those, if the ratio of joint paths is above this.
+RIVALLED = (100_000, GOOD_ENOUGH), (400_000, 1.02)
 CLOSING_S_PER_CALL_LINK = 2e-7  # about what must follow the search; it matters only to a deadline
 
 
@@ -36,7 +38,8 @@ def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, 
         plan = plan_on_shares(mix, options)
         return plan, verify_mix(plan)
     verdict = verify_mix(joint)
-    if verdict.ratio <= GOOD_ENOUGH or links > MOST_SHARED_LINKS or options.expired():
+    has_rival = any(links <= most and verdict.ratio > ratio for most, ratio in RIVALLED)
+    if not has_rival or options.expired():
         return joint, verdict
     try:
         rival = plan_on_shares(mix, options, may_give_up=True)
