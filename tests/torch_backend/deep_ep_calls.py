@@ -2,6 +2,7 @@
 
 import os
 import sys
+import time
 from datetime import timedelta
 from itertools import product
 from types import SimpleNamespace
@@ -176,6 +177,18 @@ def check_that_operators_for_cuda_are_offered_on_the_cpu():
     assert torch.ops.deepep.combine(torch.ones(1)) == 2
 
 
+def check_that_a_combine_reads_weights_only_after_its_previous_event():
+    buffer, batch = deep_ep.ElasticBuffer(world), draw(3)
+    x, ids, weights = (each[batch.own] for each in (batch.x, batch.ids, batch.weights))
+    handle = buffer.dispatch(x, ids, weights, num_experts=EXPERTS, do_expand=True)[3]
+    time.sleep(0.5 * (rank == 2))  # so that the others' dispatch cannot have ended
+    rows, _, sent, _, event = buffer.dispatch(
+        x, topk_weights=weights + 1, handle=handle, async_with_compute_stream=True
+    )
+    _, sums, _ = buffer.combine(rows, handle, topk_weights=sent, previous_event=event)
+    assert torch.equal(sums, (weights + 1) * (ids >= 0))
+
+
 for batch in draw(0), draw(3), draw(5, popular=LOCAL):
     for is_async in False, True:
         check_first_version(batch, is_async)
@@ -183,6 +196,7 @@ for batch in draw(0), draw(3), draw(5, popular=LOCAL):
         check_second_version(batch, *mode, do_expand)
 check_that_a_deferred_dispatch_waits_for_nobody()
 check_that_a_failed_combine_marks_its_sums()
+check_that_a_combine_reads_weights_only_after_its_previous_event()
 for is_async in False, True:
     check_mistake(r"is 99", is_async, topk_idx=torch.tensor([[99]]))
     check_mistake("do not match", is_async, num_experts=2 * EXPERTS)
