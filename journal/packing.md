@@ -41,7 +41,7 @@ The only library that gains as much costs six times as much, and that is the rea
 | Each span of 256 elements has a scale, where the sample says that rows differ | bfloat16 gradients rose from 1.432 to 1.478 on SmolLM2, and from 1.394 to 1.489 on flan-t5-small. The cost rose by about a tenth |
 
 Without scales, the codec cost 0.14 with AVX-512 and 0.20 with AVX2, at a quieter moment. Scales won, since a scarce link is worth more than a tenth of a small cost.
-Spans of 64, 128 and 256 were estimated at 1.486, 1.494 and 1.499 on flan-t5-small.
+Commit b34efe9 has the codec without them. Spans of 64, 128 and 256 were estimated at 1.486, 1.494 and 1.499 on flan-t5-small.
 
 What failed:
 
