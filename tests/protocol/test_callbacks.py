@@ -55,3 +55,12 @@ def test_slow_uplinks_late_peers_and_silent_members_make_no_callback_long(topolo
     scene.world.run("", 0.3)
     scene.world.pump.close()
     assert most["cheapest"] and all(most[kind] <= limit for kind, limit in MOST.items()), most
+
+
+def test_every_peer_still_gets_a_way_round_a_dead_leaf(topology):
+    scene = started(topology, contextmanager(lambda _: (yield)))
+    dead = scene.links_of("p0r0a")
+    scene.advise("", dict.fromkeys(dead, 0.0), 1.0)
+    route, paths = scene.sending.run.route, scene.sending.dealer.choices.paths.paths
+    scene.world.pump.close()
+    assert all(set(dead).isdisjoint(paths[number]) for number in route.paths.tolist())

@@ -42,7 +42,6 @@ def test_its_steps_find_the_ways_that_are_left(seed):
     assert not errors(seed, marked(SURVIVORS, "#"), marked(SURVIVORS, "."))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="dead relays are tried one by one")
 def test_so_do_those_of_a_group_whose_only_way_winds_through_other_hosts():
     ends = 0, marked(SURVIVORS, "#")[-1]
     for seed in range(8):

@@ -1,8 +1,6 @@
 """Beside their leaves and spines, the hosts have a second network of a hundredth of the rate."""
 
-import pytest
-
-from tests.simulation.job import Violation, require
+from tests.simulation.job import require
 from tests.simulation.test_promises import finish, start
 from timeweave.model.topology import Host, Link, Switch, Topology
 
@@ -26,6 +24,5 @@ def test_without_it_a_cut_uplink_costs_little():
     assert longest_step_after_a_cut(second_network=False) < 6
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="ways round are chosen by length alone")
 def test_a_cut_uplinks_frames_do_not_crawl_over_a_thin_second_network():
     require(longest_step_after_a_cut(second_network=True) < 6, "the step crawled")

@@ -149,4 +149,11 @@ class Echo(msgspec.Struct, array_like=True, tag=19):
     padding: bytes
 
 
-Message = Report | Advice | Seed | Echo
+class Scout(msgspec.Struct, array_like=True, tag=24):
+    """From any host to itself, by way of others."""
+
+    wiring: str
+    serial: int
+
+
+Message = Report | Advice | Seed | Echo | Scout

@@ -68,6 +68,8 @@ class Fabric:
         self.table = RouteTable(topology, KEPT_TRUNK_PATHS)
         self.effort = Effort()
         self.rate: list[float] = topology.rate.tolist()
+        self._rates, self._top_rate = np.append(topology.rate, inf), max(self.rate, default=0)
+        self._has_thin_links = any(0 < rate < tuning.THIN * self._top_rate for rate in self.rate)
         self.capped = frozenset((topology.ceiling < inf).nonzero()[0].tolist())
         self.efficiency = (mtu - TCP_IP_BYTES) / (mtu + ETHERNET_BYTES)
         self.latency_s: list[float] = (topology.latency_ps / 1e12).tolist()
@@ -185,6 +187,20 @@ class Fabric:
             other = find(too_long) or other
         return other
 
+    def thin_links(self, path: Path) -> Penalties:
+        """If the path is far slower than the best route between its ends, all links that are."""
+        rate, table = min(self.rate[link] for link in path), self.table
+        if rate >= tuning.THIN * self._top_rate:
+            return {}
+        routes = self.routes(table.tail[path[0]], table.head[path[-1]])
+        least = tuning.THIN * self._widths(routes).max(initial=0)
+        thin = np.flatnonzero(self.topology.rate < least).tolist() if rate < least else []
+        return dict.fromkeys(thin, tuning.THIN_PRICE)
+
+    def _widths(self, routes: np.ndarray) -> np.ndarray:
+        """The rate of each one's slowest link."""
+        return self._rates[routes].min(axis=1)
+
     def retrace(self, path: Path, penalties: Penalties, salt: int) -> Path | None:
         """A path back from where `path` ends: over the same cables, if the fabric offers that."""
         back = tuple(link ^ 1 for link in reversed(path))
@@ -210,12 +226,15 @@ class Fabric:
         return rows
 
     def best_routes(self, source: int, target: int, prices: np.ndarray | None = None) -> np.ndarray:
-        """The routes of least price, and then of fewest links."""
+        """The routes of least price, then not far slower than another, and then of fewest links."""
         if not len(rows := self.routes(source, target)):
             return rows
         if prices is not None:
             costs = prices[rows].sum(axis=1)
             rows = rows[costs == costs.min()]
+        if self._has_thin_links:
+            widths = self._widths(rows)
+            rows = rows[widths >= tuning.THIN * widths.max()]
         if rows[:, -1].min() != NO_LINK:
             return rows
         lengths = np.count_nonzero(rows != NO_LINK, axis=1)

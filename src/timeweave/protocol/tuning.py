@@ -200,3 +200,21 @@ LEAST_HOLD_S, MOST_HOLD_S = 0.25, 3.0  # terms wait at relays for a step's time,
 HOLD_LAG = 1.25  # and until so many times their sum's planned end, since hosts fall behind
 PATIENCE_ROUND_TRIPS = 4  # TCP repairs a loss in fewer; after them a frame tries another path
 SILENT_S = 1.5  # TCP backs off for minutes, so a connection that is silent this long is dropped
+
+# Suspect links
+KNOWN_BAD = 4.0  # the price of a link that is believed dead; a struck one's is up to 1
+CONVINCING = 3  # strikes, after which frames that have yet to leave avoid a link too
+SUSPECT_S = 0.5  # since the first, too: many paths strike at once when a host stalls
+FORGET_S = 10.0  # a link that no frame has tried for this long gets another chance
+PARDON_S = 120.0  # though resends still prefer other links for this long
+THIN = 1 / 8  # of the best way's rate: a slower one is a last resort, as frames would crawl on it
+THIN_PRICE = 0.4  # of each link of such a way: two cost less than a link that is surely dead
+
+# Scouts
+SCOUT_BYTES = 150  # with its headers and a few lanes
+SCOUT_WAIT_S = 0.1  # beyond two round trips; a relay's agent may be in a callback of half that
+TRACE_ROUNDS = 64  # each finds one dead leg, and together they take a third of a step's 24 s
+MUTE_S = 30.0  # for which a leg that lost a scout is avoided: as long as any search may last
+VOLLEY = 12  # scouts; if a quarter of all hashes work both ways, 1 volley in 30 finds none
+VOLLEYED_SCOUTS = 512  # of all a group's hosts together, which may all be seeking one root
+VOLLEY_S = 0.05  # of the slowest link's time, for those: a tenth of the wait for a ping

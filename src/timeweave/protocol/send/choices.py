@@ -15,6 +15,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.fabric import Penalties, penalty
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.slices import Path, Slice
+from timeweave.protocol.suspects import add_prices
 from timeweave.pump.tables import SPARES
 
 FORBIDDEN = 1000.0  # the penalty of a link that the schedule was told to avoid
@@ -159,6 +160,12 @@ class Choices:
             self._narrow.insert(0, peer)
         return next(iter(self._of_peer[peer].values()))
 
+    def allows(self, path: Path) -> bool:
+        relays = self.fabric.describe(path).relays
+        return not penalty(path, self.forbidden) and set(relays).isdisjoint(
+            self.part.summary.no_relay
+        )
+
     def find_within(self, peer: int, salt: int, penalties: Penalties) -> Path | None:
         """A path on which only the group's own hosts relay."""
         path = self.find(peer, salt, penalties, self.outsiders.union(self.paths.silent_hosts))
@@ -171,7 +178,11 @@ class Choices:
         ports = self.fabric.table.links_in
         silent = (ports[host] for host in self.paths.silent_hosts if host != ends[1])
         doubted = {k: SILENT_RELAY + penalties.get(k, 0) for k in chain.from_iterable(silent)}
-        return self.fabric.find(*ends, {**penalties, **doubted, **self.forbidden}, salt, no_relay)
+        penalties = {**penalties, **doubted, **self.forbidden}
+        path = self.fabric.find(*ends, penalties, salt, no_relay)
+        if path and (thin := self.fabric.thin_links(path)):
+            path = self.fabric.find(*ends, add_prices(penalties, thin), salt, no_relay)
+        return path
 
     def table(self, slow: Mapping[int, float]) -> Table:
         """With some of the shortest routes, and relays where all of a peer's paths are slow."""

@@ -198,7 +198,8 @@ class Dealer:
         weight = self._normalized(table, weight)
         gain = (table.prior * np.maximum(weight - 1, 0))[table.by_peer]
         gains = np.bincount(table.peer[table.by_peer], gain)
-        moving = np.flatnonzero(self._draws[0] * (1 - STICKY) > weight[self._planned])
+        draws = np.maximum(self._draws[0] * (1 - STICKY), SHUNNED_WEIGHT)
+        moving = np.flatnonzero(draws > weight[self._planned])
         # A tied frame that leaves its path takes those of others with it, or makes them wait.
         if self._ties is not None:
             loose = self._ties["leader"][moving] < 0

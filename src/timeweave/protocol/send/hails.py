@@ -8,9 +8,8 @@ is least in doubt, and the other explores. An answer to any of them clears its l
 
 from __future__ import annotations
 
-from collections import Counter, deque
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from math import inf
 from random import Random
@@ -19,10 +18,13 @@ import numpy as np
 
 from timeweave.protocol import tuning
 from timeweave.protocol.fabric import Penalties
+from timeweave.protocol.scouts import Find, Scouts
+from timeweave.protocol.send.choices import Choices
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.slices import Path
-from timeweave.protocol.untried import REMEMBERED_FAILURES, untried
+from timeweave.protocol.suspects import Search
+from timeweave.protocol.untried import untried
 from timeweave.pump.tables import SPARES
 
 SILENCE_S = 3.0  # of a peer, beyond one gap
@@ -38,13 +40,11 @@ STARVED_S, STARVED_GAP_S = 9.0, 2.0
 class Hailed:
     next_s: float = -inf
     count: int = 0
-    tries: Counter[int] = field(default_factory=Counter)  # for each link
-    failed: deque[Path] = field(default_factory=partial(deque, maxlen=REMEMBERED_FAILURES))
 
 
 class Hails:
-    def __init__(self, paths: Paths) -> None:
-        self._paths, self._random = paths, Random(paths.me)
+    def __init__(self, paths: Paths, scouts: Scouts) -> None:
+        self._paths, self._scouts, self._random = paths, scouts, Random(paths.me)
         self._hailed: dict[int, Hailed] = {}  # by host
         self._next_s = -inf
 
@@ -67,23 +67,26 @@ class Hails:
         frames = frames[np.argsort(dealer.sizes[frames["row"]], kind="stable")]
         peers, smallest = np.unique(dealer.peers[frames["row"]], return_index=True)
         waiting = [self._hailed.setdefault(nodes[peer], Hailed()) for peer in peers.tolist()]
-        taken = set(frames["path"].tolist())
+        taken, suspects = set(frames["path"].tolist()), paths.suspects
         self._next_s = max(self._next_s, now - GAP_S)
         for count, place in enumerate(sorted(range(len(peers)), key=lambda k: waiting[k].next_s)):
             hailed, frame = waiting[place], frames[smallest[place]]
             if now < max(hailed.next_s, self._next_s) or (count and paths.fabric.effort.used_up):
                 return
             since_s = now - float(frame["unheard_s"])
+            search = Search(nodes[peers[place]], True)
             if hailed.next_s < since_s:  # it has answered in between
-                hailed.tries.clear()
-                hailed.failed.clear()
+                suspects.end(search)
             since_s = max(since_s, now - CLEARED_S)
             hailed.count, row = hailed.count + 1, int(frame["row"])
             aim, doubts = (int(peers[place]), hailed.count), penalties()
             find = partial(dealer.choices.find, *aim)
             likeliest = (hailed.count % 2 and within(*aim, doubts)) or find(doubts)
-            prices = self._exploring(hailed.tries, since_s)
-            failed = hailed.failed if hailed.count % 2 else ()  # one may have failed by chance
+            if likeliest and paths.fabric.knows_routes and paths.fabric.describe(likeliest).relays:
+                likeliest = self._scouted(search, dealer.choices, find, now) or likeliest
+            prices = suspects.exploring(search, self._random, since_s)
+            # One may have failed by chance.
+            failed = suspects.failed_paths(search) if hailed.count % 2 else ()
             found = likeliest, untried(paths.fabric, find, prices, failed, self._random)
             both = {path or paths.paths[frame["path"]]: None for path in found}
             rate = min(paths.fabric.rate[k] * (slow.get(k) or 1) for path in both for k in path)
@@ -92,8 +95,8 @@ class Hails:
             self._next_s += max(OWN_GAP_S, min(turn_s, tuning.SILENT_S))
             if frame["unheard_s"] > SILENCE_S + turn_s * len(nodes):  # else it may be in a queue
                 for path in both:
-                    hailed.tries.update(self._suspects(path, since_s))
-                    hailed.failed.append(path)
+                    links = suspects.implicated(path, search.target, since_s)
+                    suspects.lose(search, path, links, now)
                     if paths.fabric.describe(path).relays:
                         # A break loses all that waits in a connection, so these have their own.
                         sending.run.copy(row, paths.number(path, SPARES - 1, throughout=True))
@@ -103,18 +106,11 @@ class Hails:
                         hailed.next_s = max(hailed.next_s, now + STARVED_GAP_S)
                         sending.run.copy(row, paths.number(path, 1 + hailed.count % (SPARES - 1)))
 
-    def _suspects(self, path: Path, since_s: float) -> set[int]:
-        """Its cables, and every way into a relay of it, unless a frame has crossed them since."""
-        fabric, crossed_s = self._paths.fabric, self._paths.net.crossed_s
-        parts = [[link, link ^ 1] for link in path]
-        parts += [fabric.table.links_in[relay] for relay in fabric.describe(path).relays]
-        return {link for part in parts if max(map(crossed_s, part)) < since_s for link in part}
-
-    def _exploring(self, tries: Counter[int], since_s: float) -> Penalties:
-        """Each try doubles a price, so what is dead soon costs more than any long way round it.
-
-        The noise keeps two dead links from leading the search round in a circle.
-        """
-        crossed_s, noise = self._paths.net.crossed_s, partial(self._random.uniform, 0.25, 1)
-        most = max(tries.values(), default=0)
-        return {k: 2.0 ** (n - most) * noise() for k, n in tries.items() if crossed_s(k) < since_s}
+    def _scouted(self, search: Search, choices: Choices, find: Find, now: float) -> Path | None:
+        """A way that a scout has just gone, if no copy has yet been lost on it."""
+        proof = self._scouts.proof(search.target, now - SILENCE_S)
+        if not proof:
+            self._scouts.trace(search.target, find)
+        elif proof.out not in self._paths.suspects.failed_paths(search):
+            return proof.out if choices.allows(proof.out) else None
+        return None

@@ -2,21 +2,22 @@
 
 from __future__ import annotations
 
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from math import inf
+from random import Random
 
 from timeweave.protocol import tuning
 from timeweave.protocol.fabric import Fabric, Way, both_ways, penalty
 from timeweave.protocol.slices import Path
+from timeweave.protocol.suspects import Search, Suspects, add_prices
 
 UNANSWERED = 3  # reports, after which a path is given up
 GIVE_UP_S, RETRY_S = tuning.SILENT_S, 10.0  # for a coordinator
 
 
 class Line:
-    def __init__(self, fabric: Fabric, me: int) -> None:
-        self._fabric, self._me = fabric, me
+    def __init__(self, fabric: Fabric, suspects: Suspects, me: int) -> None:
+        self._fabric, self._suspects, self._me = fabric, suspects, me
         self.coordinator = -1
         self.way: Way | None = None
         self.way_back: Way = b""
@@ -24,7 +25,7 @@ class Line:
         self._links: Path = ()
         self._unanswered = self._salt = 0
         self._asked_s = inf  # since when it has had no answer
-        self._strikes: Counter[int] = Counter()
+        self._out: Path = ()
         self._silent_s: dict[int, float] = {}  # when each coordinator was given up
         self._slow: Mapping[int, float] = {}
 
@@ -34,8 +35,9 @@ class Line:
             return False
         self._asked_s = inf
         if answers:
+            if self._unanswered > 1:
+                self._suspects.end(Search(coordinator, False))
             self._unanswered = 0
-            self._strikes.clear()
         return True
 
     def prepare(self, names: Sequence[str], slow: Mapping[int, float], now: float) -> None:
@@ -48,7 +50,9 @@ class Line:
         self._unanswered, self._asked_s = self._unanswered + 1, min(self._asked_s, now)
         struck = self._unanswered > 1 and not self._unanswered % 2
         if struck:
-            self._strikes.update(both_ways([self._links]))
+            search = Search(self.coordinator, False)
+            links = self._suspects.implicated(self._links, search.target)
+            self._suspects.lose(search, self._out, links, now)
         crosses = slow is not self._slow and penalty(self._links, both_ways([slow]))
         self._slow = slow
         if best != self.coordinator or struck or crosses:
@@ -58,10 +62,13 @@ class Line:
         fabric, self._salt = self._fabric, self._salt + 1
         self.coordinator = coordinator
         dead = both_ways([[link for link, left in self._slow.items() if left < 0.3]])
-        penalties = self._strikes + dead + both_ways([self._slow])
+        lost = self._suspects.exploring(Search(coordinator, False), Random(self._salt))
+        # A belief can be wrong, so after a few tries its own losses count for more.
+        lost = {link: price * self._unanswered / 2 for link, price in lost.items()}
+        penalties = add_prices(lost, dead + both_ways([self._slow]))
         out = fabric.find(self._me, coordinator, penalties, self._salt)
         back = fabric.retrace(out, penalties, self._salt) if out else ()
-        self._links = (*(out or ()), *(back or ()))
+        self._out, self._links = out or (), (*(out or ()), *(back or ()))
         self.way = None if out is None else fabric.way(out, self._salt)
         self.way_back = fabric.way(back or (), self._salt)
         self.round_trip_s = fabric.describe(out or ()).round_trip_s

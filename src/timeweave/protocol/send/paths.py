@@ -14,6 +14,7 @@ from timeweave.protocol.send.bonds import Bonds
 from timeweave.protocol.send.bypasses import Bypasses
 from timeweave.protocol.send.neighbours import Neighbours
 from timeweave.protocol.slices import Path
+from timeweave.protocol.suspects import Suspects
 from timeweave.pump.pump import Lane, Net, Pump
 from timeweave.pump.tables import LANE_BYTES, SPARES
 
@@ -27,6 +28,7 @@ class Paths:
         self.link_type = link_type(self.link_count)
         self.net = Net(pump, self.link_count + hosts, hosts, tuning.POLICY)
         self.net.set_ports([head < hosts for head in fabric.table.head])
+        self.suspects = Suspects(fabric, self.net.crossed_s)
         self.bundled = False  # whether the coordinator takes its lanes for blind
         self.neighbours, self.bypasses = Neighbours(self), Bypasses(self)
         self.bonds = Bonds(self)

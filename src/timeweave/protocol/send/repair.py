@@ -1,8 +1,7 @@
 """Sends lost and overdue frames again. It needs no coordinator, and it alone keeps a step alive.
 
-Each timeout strikes the links of its path that no frame has crossed since, and a strike doubles a
-link's penalty. What is really dead lies on every path that fails, so it soon costs more than any
-way round it, however long. An acknowledgement clears its links.
+Each timeout strikes the links of its path in the host's table of `suspects`, whose prices choose
+the next path.
 
 A path may also be silent because it is slow, and copies would only lengthen its queue. So resends
 start with a little of a path's time, and grow with each answer.
@@ -10,7 +9,7 @@ start with a little of a path's time, and grow with each answer.
 
 from __future__ import annotations
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -22,28 +21,24 @@ import numpy as np
 
 from timeweave.protocol import tuning
 from timeweave.protocol.fabric import Penalties, penalty
+from timeweave.protocol.scouts import Scouts
 from timeweave.protocol.send.bypasses import SILENCE_S
 from timeweave.protocol.send.choices import Choices
 from timeweave.protocol.send.hails import Hails
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.slices import Path
+from timeweave.protocol.suspects import Slow, add_prices
+from timeweave.protocol.tuning import CONVINCING, FORGET_S, KNOWN_BAD
 from timeweave.pump.tables import Loss
 
 MOST_PATIENCE_S = 4.0  # leaves time for a few tries before a peer counts as deaf
 LAST_TRY_S = 22.0  # by when an answer must be able to come, for the same reason
 FIRST_BUDGET_S = 0.1  # more than a window, on all but very slow links
 BUDGET_GROWTH = 4  # with each answer; it must outrun a storm, in which each break halves it
-FORGET_S = 10.0  # a link that no frame has tried for this long gets another chance
-PARDON_S = 120.0  # though resends still prefer other links for this long
-SUSPECT_S = 0.5  # since the first, too: many paths strike at once when a host stalls
-CONVINCING = 3  # strikes, after which frames that have yet to leave avoid a link too
 MANY_RELAYS = 3  # outside the group and struck, after which its own hosts are tried first
 MOST_DAMAGES = 16  # in a row, which chance does not explain
 CUT_ROUND_TRIPS = 8  # a path that has worked within so many is not left for breaking
-KNOWN_BAD = 4.0  # the penalty of a link that the coordinator calls dead; a struck one's is up to 1
-
-Slow = Mapping[int, float]  # the share left of some links
 
 
 class Frame(NamedTuple):
@@ -83,39 +78,27 @@ class Record:
 
 
 class Repair:
-    def __init__(self, paths: Paths) -> None:
-        self._paths, self._fabric = paths, paths.fabric
+    def __init__(self, paths: Paths, scouts: Scouts) -> None:
+        self._paths, self._fabric, self._suspects = paths, paths.fabric, paths.suspects
         # Of the latest round trips. Frames are overdue by the one, and given up by the other.
         self.usual_s = self._longest_s = 0.0
         self._crossed_s = paths.net.crossed_s
         self._records: dict[int, Record] = defaultdict(Record)  # of paths that have had trouble
-        self._strikes: Counter[int] = Counter()
-        self._struck_s: dict[int, float] = {}
-        self._first_s: dict[int, float] = {}  # of each link's strikes
         # The paths with overdue frames in flight. On any other, older resends have been lost.
         self._owing: set[int] = set()
         self._overdue_s = 0.0
-        self._hails = Hails(paths)
+        self._hails = Hails(paths, scouts)
         self._damaged_s = -inf  # when a frame or an answer last was
-        self._salt, self._now_s = paths.me, -inf
+        self._salt = paths.me
         # The paths that a step's latest look had no time for.
         self.unseen: WeakKeyDictionary[Sending, np.ndarray] = WeakKeyDictionary()
 
-    @property
-    def suspects(self) -> list[int]:
-        since_s, struck_s = self._now_s - FORGET_S, self._struck_s
-        struck = (k for k, n in self._strikes.items() if n >= CONVINCING and struck_s[k] > since_s)
-        return [k for k in struck if self._first_s[k] < self._now_s - SUSPECT_S]
-
     def hear(self, usual_s: float, longest_s: float, now: float) -> None:
         """Take the latest round trips; 0 if there were none."""
-        self._now_s = now
         if usual_s:
             self.usual_s += (min(1.4 * usual_s, 4 * self.usual_s or inf) - self.usual_s) / 4
             self._longest_s += (min(longest_s, 4 * self._longest_s or inf) - self._longest_s) / 4
-        for link, struck_s in list(self._struck_s.items()):
-            if self._crossed_s(link) > struck_s or now > struck_s + PARDON_S:
-                del self._struck_s[link], self._strikes[link], self._first_s[link]
+        self._suspects.review(now)
 
     def look(self, sending: Sending, slow: Mapping[int, float], now: float) -> np.ndarray:
         """Resend what needs it. Returns the frames that are still in flight, and overdue."""
@@ -264,7 +247,7 @@ class Repair:
         rows = np.array([frame.row for frame in frames])
         takes_s = sending.dealer.sizes[rows] / self._fabric.describe(path).rate_bytes_per_s
         budget_s = max(record.budget_s, self._paths.round_trips_s[number] / 4)
-        if any(self._strikes[k] and self._crossed_s(k) < now - FORGET_S for k in path):
+        if any(k in self._suspects.struck and self._crossed_s(k) < now - FORGET_S for k in path):
             budget_s = takes_s[0] / 2  # it is probably dead, so one frame goes ahead to see
         fits = record.spent_s + np.cumsum(takes_s) - takes_s < budget_s
         # Frames that are long lost elsewhere would keep their windows full, so they all move.
@@ -282,7 +265,7 @@ class Repair:
         byte_s = [1 / (rate[link] * (slow.get(link) or 1)) for link in self._paths.paths[number]]
         frame_s, all_s = float(sizes.max()) * sum(byte_s), float(sizes.sum()) * max(byte_s)
         own_s = self._paths.round_trips_s[number] + max(frame_s, all_s)
-        struck = not self._strikes.keys().isdisjoint(self._paths.paths[number])
+        struck = any(link in self._suspects.struck for link in self._paths.paths[number])
         trip_s = max(own_s, min(self._longest_s, MOST_PATIENCE_S / (4 if struck else 1)))
         queue_s = tuning.BUSY_FRAMES * frame_s
         patience_s = min(tuning.PATIENCE_ROUND_TRIPS * trip_s, 1.5 * trip_s + 0.5 + queue_s)
@@ -295,12 +278,8 @@ class Repair:
         self, sending: Sending, number: int, frame: Frame, since_s: float, slow: Slow, now: float
     ) -> int:
         """Blame the links that nothing has crossed `since_s`. Returns the path to try next."""
-        path = self._paths.paths[number]
         after_s = since_s + self._paths.round_trips_s[number]
-        for link in [link for link in path if self._crossed_s(link) < after_s] or path:
-            self._strikes[link] += 1
-            self._struck_s[link] = now
-            self._first_s.setdefault(link, now)
+        self._suspects.strike(self._paths.paths[number], after_s, now)
         bypasses = self._paths.bypasses
         if frame.unheard_s > SILENCE_S:
             bypasses.give_up(number, sending.dealer.choices, now)
@@ -333,56 +312,29 @@ class Repair:
         choices, peer = sending.dealer.choices, int(sending.dealer.peers[frame.row])
         if not choices.outsiders.isdisjoint(self._fabric.describe(path).relays):
             within = self._within(choices, peer, self._salt, penalties)
-            if within and all(self._strikes[k] < CONVINCING and slow.get(k) != 0 for k in within):
+            if (
+                within
+                and not self._suspects.are_convicted(within)
+                and 0 not in map(slow.get, within)
+            ):
                 return self._paths.bypasses.instead(self._paths.number(within))
         find = partial(choices.find, peer, self._salt)
         other = find(penalties) or path
         if self._fabric.describe(other).round_trip_s > tuning.SILENT_S:
             left_s = max(LAST_TRY_S - frame.unheard_s, tuning.SILENT_S)
-            quick = self._fabric.quicker(other, left_s, lambda more: find(_sum(penalties, more)))
-            other = quick if all(self._strikes[link] < CONVINCING for link in quick) else other
+            quick = self._fabric.quicker(
+                other, left_s, lambda more: find(add_prices(penalties, more))
+            )
+            other = other if self._suspects.are_convicted(quick) else quick
         price = penalty(other, penalties)
         better = other != path and (price < own or (or_equal and price == own))
         return self._paths.bypasses.instead(self._paths.number(other)) if better else number
 
     def _within(self, choices: Choices, peer: int, salt: int, penalties: Penalties) -> Path | None:
         """Hosts outside the group may all have been lost together. Its own live, or it fails."""
-        struck = choices.outsiders.intersection(self._fabric.table.head[k] for k in self._strikes)
+        heads = (self._fabric.table.head[link] for link in self._suspects.struck)
+        struck = choices.outsiders.intersection(heads)
         return choices.find_within(peer, salt, penalties) if len(struck) >= MANY_RELAYS else None
 
     def _penalties(self, slow: Slow, now: float) -> dict[int, float]:
-        """A cable fails both ways, and its way back carries the acknowledgements.
-
-        One that has lately been crossed is more likely lossy or slow than dead.
-        """
-
-        def doubt(link: int) -> float:
-            return min(0.1 + (now - self._crossed_s(link)) / FORGET_S, 1.0)
-
-        self._fabric.effort.spend(16 * tuning.PRICED_LINK_US * (len(self._strikes) + len(slow)))
-        most = max(self._strikes.values(), default=0)
-        struck = {
-            link: 2.0 ** (strikes - most) * doubt(link) for link, strikes in self._strikes.items()
-        }
-        struck = _sum(struck, self._silent_relays(struck))
-        # A belief can be wrong, so every other try goes by the strikes alone.
-        known = {k: KNOWN_BAD * (1 - left) ** 4 * doubt(k) for k, left in slow.items()}
-        known = {} if most > CONVINCING and self._salt % 2 else known
-        return _sum(_sum(struck, known), {link ^ 1: price for link, price in struck.items()})
-
-    def _silent_relays(self, struck: Mapping[int, float]) -> dict[int, float]:
-        """A host that two ways in have failed to reach is probably lost, by its other ways too."""
-        table, ways_in = self._fabric.table, defaultdict(list)
-        for link in struck:
-            if struck[link] and table.head[link] < table.host_count:
-                ways_in[table.head[link]].append(link)
-        prices: dict[int, float] = {}
-        for host, links in ways_in.items():
-            since_s = min(self._first_s[link] for link in links)
-            if len(links) > 1 and max(map(self._crossed_s, table.links_in[host])) < since_s:
-                prices |= dict.fromkeys(table.links_out[host], max(struck[k] for k in links) / 2)
-        return prices
-
-
-def _sum(one: Mapping[int, float], other: Mapping[int, float]) -> dict[int, float]:
-    return {**one, **{link: price + one.get(link, 0) for link, price in other.items()}}
+        return self._suspects.prices(slow, now, doubting=bool(self._salt % 2))

@@ -12,6 +12,7 @@ import numpy as np
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Advice, Counted, Deal, Echo, Frames, Message, Report, Steering
 from timeweave.protocol.fabric import Way
+from timeweave.protocol.scouts import Scouts
 from timeweave.protocol.send.ceilings import Debts
 from timeweave.protocol.send.choices import Choices
 from timeweave.protocol.send.line import Line
@@ -35,9 +36,10 @@ class Sender:
         self, world: World, paths: Paths, post: Callable[[Way | None, Message], None]
     ) -> None:
         self._world, self.now, self.paths, self._post = world, world.now, paths, post
-        self.line = Line(paths.fabric, paths.me)
+        self.line = Line(paths.fabric, paths.suspects, paths.me)
+        self.scouts = Scouts(world, paths.fabric, paths.suspects, paths.me, post)
         self.debts = Debts(paths.fabric.table.host_count)
-        self._repair, self._effort = Repair(paths), paths.fabric.effort
+        self._repair, self._effort = Repair(paths, self.scouts), paths.fabric.effort
         self._rehash = None if paths.fabric.knows_routes else Rehash(world, paths, self._revive)
         self._choices: dict[str, Choices] = {}
         self._open: dict[Sending, tuple[float, bool]] = {}  # when it began, and if it is long
@@ -144,7 +146,7 @@ class Sender:
         self._finish_soon()
 
     def _reroute(self) -> None:
-        dead = dict.fromkeys([*self._repair.suspects, *self._closed], 0.0)
+        dead = dict.fromkeys([*self.paths.suspects.dead, *self._closed], 0.0)
         if (shunned := self._advised | dead) != self.shunned:
             self.cleared_s |= dict.fromkeys(self.shunned.keys() - shunned.keys(), self.now())
             self.shunned = shunned
