@@ -83,7 +83,7 @@ class Scouts:
         """Where switches hash. All of a group's `hosts` may be doing the same."""
         fabric, room = self._fabric, 0.0
         for number in range(min(max(tuning.VOLLEYED_SCOUTS // max(hosts, 1), 2), tuning.VOLLEY)):
-            out = fabric.detour(self._me, target, self._random) if number % 2 else find({})
+            out = fabric.detour(self._me, target, self._random) if number % 3 else find({})
             if out:
                 room += hosts * tuning.SCOUT_BYTES / fabric.describe(out).rate_bytes_per_s
                 if room > tuning.VOLLEY_S:
