@@ -3,18 +3,21 @@
 import numpy as np
 import pytest
 
+from timeweave.model.topology import Host, Link, Topology
 from timeweave.protocol.coordinate.blame import Samples
 from timeweave.protocol.coordinate.evidence import Evidence
 from timeweave.protocol.coordinate.links import Links
+from timeweave.protocol.coordinate.switches import Switches
 from timeweave.protocol.coordinate.throughput import Counts
 from timeweave.pump.tables import COUNT
 
 RATE, FRAME_BYTES, ROUND_S, DELAY_S = 12.5e6, 32 << 10, 0.04, 0.2
+PAIR = Topology((Host("a"), Host("b")), (Link("a", "b", 1.0),))
 
 
 def estimate(carried, offered):
     """Of a link whose frames are all late. The arguments and the result are shares of its rate."""
-    links = Links(np.full(2, RATE), np.full(2, np.inf), np.ones(2))
+    links = Links(np.full(2, RATE), np.full(2, np.inf), np.ones(2), Switches(PAIR, np.arange(2)))
     size, no = carried * RATE * ROUND_S, np.zeros(2, bool)
     samples = Samples(np.full(4, DELAY_S), np.ones(4, bool), np.ones(4, int), np.zeros(4, int))
     for now in np.arange(1, 40) * ROUND_S:

@@ -100,6 +100,7 @@ class Report(msgspec.Struct, array_like=True, tag=16):
     doing: list[Doing]
     frames: Frames
     blind_share: float = 0.0  # of its lanes on which switches hash, those whose route is not known
+    strays: bool = False  # it has given up on the coordinator that it should follow
 
 
 class Deal(IntEnum):
@@ -132,6 +133,7 @@ class Advice(msgspec.Struct, array_like=True, tag=17):
     at_s: float  # when it was made, on the receiver's clock
     heard: bool  # the receiver's report came in this round
     paces: list[Pace]
+    dead_switches: list[int] = []  # whose links `slow` leaves out
 
 
 class Seed(msgspec.Struct, array_like=True, tag=18):

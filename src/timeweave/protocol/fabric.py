@@ -92,6 +92,12 @@ class Fabric:
         stops = [0, *(i + 1 for i, link in enumerate(path) if head[link] < hosts)]
         return [path[start:end] for start, end in pairwise(stops)]
 
+    def sure_links(self, path: Path) -> Path:
+        """Those that a datagram cannot fail to take. Where switches hash, they are its ports."""
+        if self.knows_routes:
+            return path
+        return tuple(link for leg in self.legs(path) for link in (leg[0], leg[-1]))
+
     def describe(self, path: Path) -> Description:
         if path not in self._descriptions:
             if len(self._descriptions) > MAX_CACHED_PATHS:

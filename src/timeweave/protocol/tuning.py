@@ -138,6 +138,8 @@ TRUSTED_ROUNDS = (
 RELAPSE_S, MOST_TRUSTED_ROUNDS = 5.0, 1024  # four times as many, if it is found slow again so soon
 LATE_FRAMES, LATE_STEPS = 12, 6  # in a row, which show a slow link to steps too short to fill it
 LATE_S = 0.7  # such a run needs no more steps: reports that wait in its queue spoil every window
+SWITCH_CABLES = 2  # dead ones, from which a switch may be dead itself: one is only a cut
+SWITCH_ROUNDS = 2  # if it was offered frames in so many and passed none; a step's first has none
 
 # Draining
 KEPT_QUEUES = 2  # times a late frame's wait; chance alone makes queues of that
@@ -179,6 +181,7 @@ BUNDLE_QUEUES = 1.5  # times the usual queue, since a bundle's links never fill 
 BUNDLE_ROUNDS = 3  # times as long, so that their delays' spread does not pass for a change of rate
 FLOOR_ROUNDS, FLOOR_QUEUES = 4, 2  # over which a plain count of what crossed is averaged
 BUNDLE_MARGIN = 0.5  # times the blur, for a first fall: its floor already guards a bundle
+BUNDLE_FALL = 2 / 3  # of its estimate, at the least: frames lost on one link make it seem slower
 BUNDLE_RISE = 0.04  # in a round, of a slow bundle that has no queue; 0.1 overshoots
 FEW_HOSTS = 16  # a group of no more has too few connections for a hash to split them evenly
 REDIAL_ROUNDS = 3  # a lane that is overdue for so many is surely dialled again, and seldom for one

@@ -12,6 +12,7 @@ import numpy as np
 from timeweave.model.topology import Topology
 from timeweave.protocol import tuning
 from timeweave.protocol.coordinate.links import Links
+from timeweave.protocol.coordinate.switches import Switches
 from timeweave.protocol.fabric import Fabric
 
 
@@ -54,7 +55,8 @@ class Bundles:
         usable = fabric.efficiency * (1 - tuning.ACKNOWLEDGEMENTS)
         cables = np.maximum(sizes, topology.bond)  # a bond is a bundle too
         slack = np.where(cables > 1, cables * tuning.BUNDLE_QUEUES, 1)
-        self.links = Links(self._total * usable, ceiling[leader].clip(1e-9) * usable, slack)
+        rates = self._total * usable, ceiling[leader].clip(1e-9) * usable
+        self.links = Links(*rates, slack, Switches(topology, leader))
 
     def factors(self, by_link: np.ndarray) -> np.ndarray:
         """The share left of each bundle, from that of each link."""

@@ -177,6 +177,8 @@ class Coordinator:
         # would cost more processor still. Steps then keep their pace and their routes.
         stall_s = sorted(host.report.stall_s for host in fresh)[len(fresh) * 2 // 3]
         starved = stall_s > tuning.STALL_S or self.links.slump.lasts
+        if self._has_only_strays(fresh):
+            self._flows, starved = {}, True
         self.links.slump.pass_round(took_s)
         if starved:
             self.links.rest()
@@ -198,6 +200,14 @@ class Coordinator:
         going_on = {host.report.host for host in fresh if host.goes_on(self._round_s)}
         self._awaited, self._sending = going_on or set(heard), heard
         self._turn_at(now + (1 + tuning.LATE_ROUNDS) * self._round_s + self._queue_s)
+
+    def _has_only_strays(self, fresh: list[Reporter]) -> bool:
+        """Most hosts still reach another coordinator. A few would take its links for their own."""
+        if not all(host.report.strays for host in fresh):
+            return False
+        since_s = self._world.now() - tuning.SILENT_S
+        strays = sum(host.heard_s > since_s for host in self._hosts.values())
+        return 2 * strays < min((d.hosts for host in fresh for d in host.report.doing), default=0)
 
     def _changes_view(self, hosts: list[Reporter]) -> bool:
         """Whether it must begin, or may cease, to take bundles for links."""
@@ -362,10 +372,11 @@ class Coordinator:
             pack(fuller, even[leader[fuller]]),
             self._bundles.blind,
         )
+        dead_switches = np.flatnonzero(links.switches.lost).tolist()
         for host in hosts:
             report = host.report
             own = [paces[doing.flow] for doing in report.doing if doing.flow in paces]
-            advice = Advice(*common, now - host.offset_s, report.host in heard, own)
+            advice = Advice(*common, now - host.offset_s, report.host in heard, own, dead_switches)
             self._post(report.way_back, advice)
 
     def _count_use(self, flows: Iterable[Traffic]) -> None:
@@ -381,7 +392,7 @@ class Coordinator:
 
     def _slow_links(self) -> dict[int, float]:
         factors, usual = self.links.factors, self.links.usual
-        slow = np.flatnonzero(factors < tuning.SLOW * usual)
+        slow = np.flatnonzero((factors < tuning.SLOW * usual) & ~self.links.switches.links)
         slow = slow[np.argsort(factors[slow], kind="stable")[:MOST_SLOW]]
         # In coarse steps, so that hosts seldom see a change.
         left = 2 ** (np.round(4 * np.log2(factors[slow].clip(1e-9))) / 4) * (factors[slow] > 0)

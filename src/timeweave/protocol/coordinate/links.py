@@ -12,21 +12,24 @@ from dataclasses import replace
 import numpy as np
 
 from timeweave.protocol import tuning
-from timeweave.protocol.coordinate.blame import Blame, Samples
+from timeweave.protocol.coordinate.blame import Blame, Samples, opposite
 from timeweave.protocol.coordinate.crossings import Late, Quick
 from timeweave.protocol.coordinate.evidence import Evidence
 from timeweave.protocol.coordinate.floors import Floors
 from timeweave.protocol.coordinate.probes import Outlook, Probes
 from timeweave.protocol.coordinate.slump import Slump
+from timeweave.protocol.coordinate.switches import Switches
 from timeweave.protocol.coordinate.throughput import Throughput
 
 
 class Links:
     """Rates count frames and their headers, and leave room for acknowledgements."""
 
-    def __init__(self, nominal: np.ndarray, ceiling: np.ndarray, slack: np.ndarray) -> None:
+    def __init__(
+        self, nominal: np.ndarray, ceiling: np.ndarray, slack: np.ndarray, switches: Switches
+    ) -> None:
         """`slack` is how many times the usual queue keeps each one busy."""
-        count, self._slack = len(nominal), slack
+        count, self._slack, self.switches = len(nominal), slack, switches
         self.nominal, self._ceiling = nominal, np.minimum(ceiling, nominal * tuning.MOST_FACTOR)
         self.rate = nominal.copy()  # of a dead link, what it will have if it comes back
         self._floors, self.slump = Floors(count), Slump(nominal)
@@ -126,11 +129,14 @@ class Links:
 
     def revive(self, link: int) -> None:
         if self.dead[link]:
-            self.blame.clear(link)
-            self._throughput.rounds[link] = 0
-            self.dead[link] = False
-            # A deep link's silence is as likely to have been its queue, which must not be excused.
-            self._mending_s[link] = tuning.POLICY.prod_until_s * ~self._deep[link]
+            self._revive(np.r_[link, self.switches.revive(np.array([link]))])
+
+    def _revive(self, links: np.ndarray) -> None:
+        self.blame.clear(links)
+        self._throughput.rounds[links] = 0
+        self.dead[links] = False
+        # A deep link's silence is as likely to have been its queue, which must not be excused.
+        self._mending_s[links] = tuning.POLICY.prod_until_s * ~self._deep[links]
 
     def learn(self, seen: Evidence, round_s: float) -> None:
         self._mending_s -= seen.took_s
@@ -164,7 +170,10 @@ class Links:
         strained = blame.busy & (~deep | (self.drain > 0) | (self.rate >= self.nominal))
         in_doubt = (blame.level > 0) | self.probes.on | (self.rate < self.nominal) | self.dead
         counted = np.flatnonzero((frames > 0) & seen.counts.whole & in_doubt)
+        was_dead = self.dead.copy()
         strained[counted] |= self._learn_rates(counted, seen)
+        if len(back := np.flatnonzero(was_dead & ~self.dead)):
+            self._revive(self.switches.revive(back))
         self._learn_deaths(frames, patience_s, seen)
         visible = self._learn_healing(own_s, use, seen)
         self._learn_slowness(waits, patience_s, size, seen)
@@ -242,6 +251,7 @@ class Links:
         falls = delivered[worst] < short[links]
 
         found = np.maximum(1 / byte_s[worst], by_queue)
+        found = np.maximum(found, tuning.BUNDLE_FALL * rate * (self._slack[links] > 1))
         exact = (
             busy
             & (
@@ -288,8 +298,14 @@ class Links:
         patience_s = tuning.LATEST * patience_s + 2 * back_s + seen.round_trip_s + tuning.STALL_S
         patience_s += blame.least_s * self._deep  # frames that crawl arrive in bunches
         patience_s += seen.unheard * tuning.SILENT_S  # that host may only have stalled
-        self.dead |= blame.busy & (self._silent_s > patience_s)
+        died = blame.busy & (self._silent_s > patience_s) & ~self.dead
+        # A cable's other direction carries the acknowledgements, so it is of no use alone.
+        self.dead |= died | opposite(died & ~self.crawled) & silent
         self.unproven |= self.dead
+        crossed = frames > 0
+        crossed[seen.samples.links[seen.samples.arrived[seen.samples.owners]]] = True
+        cut = self.dead & ~self.crawled
+        self.dead[self.switches.learn(cut, seen.offered > 0, crossed, seen.took_s)] = True
 
     def _learn_healing(self, own_s: np.ndarray, use: np.ndarray, seen: Evidence) -> np.ndarray:
         """The only way to clear a link with room to spare, and the quickest for a slow one.

@@ -106,11 +106,12 @@ class WaySearch:
     def avoid(self, bad: dict[int, float]) -> None:
         if bad != self._bad:
             self._bad = bad
-            if penalty(self.trip.links, bad) and not self.trip.by_address:
+            sure = self._site.fabric.sure_links
+            if penalty(sure(self.trip.links), bad) and not self.trip.by_address:
                 tries = 0 if self._site.fabric.knows_routes else self._tries
                 self._take(self._choose())
                 self._tries = tries  # other links may be the same ones
-            elif self._spare and penalty(self._spare.links, bad):
+            elif self._spare and penalty(sure(self._spare.links), bad):
                 self._spare = None
 
     @property

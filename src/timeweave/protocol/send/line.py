@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
+from functools import partial
 from math import inf
 from random import Random
 
 from timeweave.protocol import tuning
-from timeweave.protocol.fabric import Fabric, Way, both_ways, penalty
+from timeweave.protocol.fabric import Fabric, Penalties, Way, both_ways, penalty
+from timeweave.protocol.scouts import Scouts
 from timeweave.protocol.slices import Path
 from timeweave.protocol.suspects import Search, Suspects, add_prices
 
@@ -16,9 +18,9 @@ GIVE_UP_S, RETRY_S = tuning.SILENT_S, 10.0  # for a coordinator
 
 
 class Line:
-    def __init__(self, fabric: Fabric, suspects: Suspects, me: int) -> None:
-        self._fabric, self._suspects, self._me = fabric, suspects, me
-        self.coordinator = -1
+    def __init__(self, fabric: Fabric, suspects: Suspects, scouts: Scouts, me: int) -> None:
+        self._fabric, self._suspects, self._scouts, self._me = fabric, suspects, scouts, me
+        self.coordinator, self.strays = -1, False  # whether that is not its first choice
         self.way: Way | None = None
         self.way_back: Way = b""
         self.round_trip_s, self.rate_bytes_per_s = 0.0, inf
@@ -26,6 +28,7 @@ class Line:
         self._unanswered = self._salt = 0
         self._asked_s = inf  # since when it has had no answer
         self._out: Path = ()
+        self._scouted_s = inf  # since when a scout's way would be news
         self._silent_s: dict[int, float] = {}  # when each coordinator was given up
         self._slow: Mapping[int, float] = {}
 
@@ -37,26 +40,41 @@ class Line:
         if answers:
             if self._unanswered > 1:
                 self._suspects.end(Search(coordinator, False))
-            self._unanswered = 0
+            self._unanswered, self._scouted_s = 0, inf
         return True
 
-    def prepare(self, names: Sequence[str], slow: Mapping[int, float], now: float) -> None:
-        """Choose the coordinator and the way for the next report."""
+    def prepare(
+        self, names: Sequence[str], hosts: int, slow: Mapping[int, float], now: float
+    ) -> None:
+        """Choose the coordinator and the way for the next report, one of so many `hosts`'."""
         if now > self._asked_s + GIVE_UP_S and self._unanswered > UNANSWERED:
             self._silent_s[self.coordinator], self._asked_s = now, inf
         index = self._fabric.topology.index
         nodes = [index[name] for name in names if name in index] or [self._me]
         best = min(nodes, key=lambda node: max(self._silent_s.get(node, -inf), now - RETRY_S))
         self._unanswered, self._asked_s = self._unanswered + 1, min(self._asked_s, now)
+        self.strays = best != nodes[0]
         struck = self._unanswered > 1 and not self._unanswered % 2
         if struck:
             search = Search(self.coordinator, False)
             links = self._suspects.implicated(self._links, search.target)
             self._suspects.lose(search, self._out, links, now)
-        crosses = slow is not self._slow and penalty(self._links, both_ways([slow]))
+        sure = self._fabric.sure_links(self._links)
+        crosses = slow is not self._slow and penalty(sure, both_ways([slow]))
         self._slow = slow
-        if best != self.coordinator or struck or crosses:
+        if proof := self._scouts.proof(best, self._scouted_s):
+            self.coordinator, self._scouted_s = best, inf
+            self._take(proof.out, proof.back, proof.salt)
+        elif best != self.coordinator or struck or crosses:
             self._choose(best)
+            if self._unanswered > 1 and best != self._me and not self._fabric.knows_routes:
+                self._scouted_s = now
+                self._scouts.volley(best, partial(self._find, best), hosts)
+
+    def _find(self, coordinator: int, penalties: Penalties) -> Path | None:
+        self._salt += 1
+        penalties = add_prices(penalties, both_ways([self._slow]))
+        return self._fabric.find(self._me, coordinator, penalties, self._salt)
 
     def _choose(self, coordinator: int) -> None:
         fabric, self._salt = self._fabric, self._salt + 1
@@ -68,8 +86,12 @@ class Line:
         penalties = add_prices(lost, dead + both_ways([self._slow]))
         out = fabric.find(self._me, coordinator, penalties, self._salt)
         back = fabric.retrace(out, penalties, self._salt) if out else ()
+        self._take(out, back, self._salt)
+
+    def _take(self, out: Path | None, back: Path | None, salt: int) -> None:
+        fabric = self._fabric
         self._out, self._links = out or (), (*(out or ()), *(back or ()))
-        self.way = None if out is None else fabric.way(out, self._salt)
-        self.way_back = fabric.way(back or (), self._salt)
+        self.way = None if out is None else fabric.way(out, salt)
+        self.way_back = fabric.way(back or (), salt)
         self.round_trip_s = fabric.describe(out or ()).round_trip_s
         self.rate_bytes_per_s = fabric.describe(out or ()).rate_bytes_per_s or inf

@@ -27,7 +27,7 @@ TESTERS, PEERS_TRIED = 16, 8  # hosts that look for a route over a dead link in 
 
 
 class Rehash:
-    def __init__(self, world: World, paths: Paths, revive: Callable[[int], None]) -> None:
+    def __init__(self, world: World, paths: Paths, revive: Callable[[list[int]], None]) -> None:
         self._world, self._paths, self._revive = world, paths, revive
         self._random = Random(paths.me)
         self._tested_s = self._explored_s = -inf
@@ -89,8 +89,9 @@ class Rehash:
         prices, across = fabric.prices(dead), []
         assert prices is not None
         for routes in (fabric.routes(me, peer) for peer in some if peer != me):
-            across += list(routes[prices[routes].sum(axis=1) == 1])
+            # A route through a dead switch has two such links.
+            across += list(routes[np.isin(prices[routes].sum(axis=1), (1, 2))])
         if across:
             route = fabric.table.route_of(self._random.choice(across))
-            link = next(link for link in route if link in dead)
-            self._world.test_lane(fabric.describe(route).way, partial(self._revive, link))
+            links = [link for link in route if link in dead]
+            self._world.test_lane(fabric.describe(route).way, partial(self._revive, links))

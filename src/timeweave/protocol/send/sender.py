@@ -36,8 +36,8 @@ class Sender:
         self, world: World, paths: Paths, post: Callable[[Way | None, Message], None]
     ) -> None:
         self._world, self.now, self.paths, self._post = world, world.now, paths, post
-        self.line = Line(paths.fabric, paths.suspects, paths.me)
         self.scouts = Scouts(world, paths.fabric, paths.suspects, paths.me, post)
+        self.line = Line(paths.fabric, paths.suspects, self.scouts, paths.me)
         self.debts = Debts(paths.fabric.table.host_count)
         self._repair, self._effort = Repair(paths, self.scouts), paths.fabric.effort
         self._rehash = None if paths.fabric.knows_routes else Rehash(world, paths, self._revive)
@@ -106,14 +106,17 @@ class Sender:
         if not self.line.heard(advice.coordinator, advice.heard):
             return
         self._effort.begin_turn()
-        self._advised, self._round_s, self._watched = advice.slow, advice.round_s, advice.watched
-        self._slow_s = self.now() if advice.slow else self._slow_s
+        table, slow = self.paths.fabric.table, advice.slow
+        for switch in advice.dead_switches:
+            slow = slow | dict.fromkeys(table.links_in[switch] + table.links_out[switch], 0.0)
+        self._advised, self._round_s, self._watched = slow, advice.round_s, advice.watched
+        self._slow_s = self.now() if slow else self._slow_s
         self.paths.bonds.suspect(advice.slow)
         if self._rehash:
             self._world.hold_routes(not advice.bundled)
             self.paths.bundled = advice.bundled
             if advice.bundled:
-                self._rehash.explore(advice.slow, self.now())
+                self._rehash.explore(slow, self.now())
         paces = {pace.flow: pace for pace in advice.paces}
         for sending in self._open:
             if pace := paces.get(sending.flow.id):
@@ -130,8 +133,9 @@ class Sender:
             self._alarm_s = inf
             self._wake_at(max(due_s, self.now(), self._quiet_until_s))
 
-    def _revive(self, link: int) -> None:
-        self._post(self.line.way, Echo(self.paths.fabric.topology.wiring, link, b""))
+    def _revive(self, links: list[int]) -> None:
+        for link in links:
+            self._post(self.line.way, Echo(self.paths.fabric.topology.wiring, link, b""))
 
     def forget_advice(self) -> None:
         self._advised, self._round_s = {}, 0.0
@@ -233,12 +237,13 @@ class Sender:
         if doing:
             frames = self._frames(counts, samples, np.concatenate(overdue), summary)
             line = self.line
-            line.prepare(steered[-1].flow.party.coordinators, self.shunned, now)
+            party = steered[-1].flow.party
+            line.prepare(party.coordinators, len(party.roster.hosts), self.shunned, now)
             round_trip_s = max(sending.dealer.choices.round_trip_s for sending in steered)
             head = self.paths.fabric.topology.wiring, self.paths.me, now, line.way_back
             blind = self._world.blind_share() if self._rehash else 0.0
             times_s = line.round_trip_s / 2, round_trip_s, stall_s
-            self._post(line.way, Report(*head, *times_s, doing, frames, blind))
+            self._post(line.way, Report(*head, *times_s, doing, frames, blind, line.strays))
             least_s = max(self._least_gap_s(steered, now), min(4 * stall_s, 1))
             self._quiet_until_s = now + least_s
             gap_s = max(gap_s, 1.2 * self._round_s or self._hosts_gap_s(steered), least_s)
