@@ -85,7 +85,10 @@ class Scouts:
         for number in range(min(max(tuning.VOLLEYED_SCOUTS // max(hosts, 1), 2), tuning.VOLLEY)):
             out = fabric.detour(self._me, target, self._random) if number % 3 else find({})
             if out:
-                room += hosts * tuning.SCOUT_BYTES / fabric.describe(out).rate_bytes_per_s
+                shared = min(
+                    fabric.rate[out[-1]] / max(hosts, 1), fabric.describe(out).rate_bytes_per_s
+                )
+                room += tuning.SCOUT_BYTES / shared
                 if room > tuning.VOLLEY_S:
                     return
                 self._send(out)

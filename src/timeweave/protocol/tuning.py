@@ -186,6 +186,12 @@ BUNDLE_RISE = 0.04  # in a round, of a slow bundle that has no queue; 0.1 oversh
 FEW_HOSTS = 16  # a group of no more has too few connections for a hash to split them evenly
 REDIAL_ROUNDS = 3  # a lane that is overdue for so many is surely dialled again, and seldom for one
 EXPLORED = 0.03  # of the lanes through a bundle that has lost a link, that race again in a round
+SILENT_TRIPS = (
+    1.5  # usual round trips, after which a lane may be dead, or only in the longest queue
+)
+LOST_RUN, LOSING_SHARE = 2, 0.02  # reports in a row, that so many of the hosts lose to a dead link
+LOSING_S = 2.0  # for which that is told: by then a frame has been sent on most lanes
+SWEPT_LANES, SWEEP_GAP_S = 128, 3.0  # idle ones that then race in one look; and between such sweeps
 SOONER_BY_NEIGHBOUR = 0.5  # of a path's lateness, for it to go by another address
 LATE_MEMORY_S = 10.0  # after which a late address is tried again
 
@@ -220,4 +226,4 @@ TRACE_ROUNDS = 64  # each finds one dead leg, and together they take a third of 
 MUTE_S = 30.0  # for which a leg that lost a scout is avoided: as long as any search may last
 VOLLEY = 12  # scouts; if a quarter of all hashes work both ways, 1 volley in 30 finds none
 VOLLEYED_SCOUTS = 512  # of all a group's hosts together, which may all be seeking one root
-VOLLEY_S = 0.05  # of the slowest link's time, for those: a tenth of the wait for a ping
+VOLLEY_S = 0.05  # of its port's time, for those: a tenth of the wait for a ping

@@ -299,8 +299,9 @@ class Links:
         patience_s += blame.least_s * self._deep  # frames that crawl arrive in bunches
         patience_s += seen.unheard * tuning.SILENT_S  # that host may only have stalled
         died = blame.busy & (self._silent_s > patience_s) & ~self.dead
-        # A cable's other direction carries the acknowledgements, so it is of no use alone.
-        self.dead |= died | opposite(died & ~self.crawled) & silent
+        # A cable's other direction carries the acknowledgements, so it is of no use alone. But a
+        # port that has begun to crawl is as silent as a dead one, and may be a host's only way.
+        self.dead |= died | opposite(died & ~self.crawled) & silent & self.switches.is_trunk
         self.unproven |= self.dead
         crossed = frames > 0
         crossed[seen.samples.links[seen.samples.arrived[seen.samples.owners]]] = True

@@ -28,7 +28,7 @@ class Switches:
             switches.append(ends[own])
             links.append(np.flatnonzero(own))
         self._switch, self._link = np.concatenate(switches), np.concatenate(links)  # in pairs
-        self._is_trunk = np.minimum(topology.tail, topology.head) >= hosts
+        self.is_trunk = np.minimum(topology.tail, topology.head) >= hosts
         self._losing_rounds = np.zeros(nodes, np.int64)  # since a frame last crossed it
         self._trusted_s = np.zeros(nodes)  # for which its links are judged one by one
         self.lost = np.zeros(nodes, bool)
@@ -45,7 +45,7 @@ class Switches:
             # Its neighbour's death says nothing of it, and ports alone may be of stopped hosts.
             cables = np.repeat((dead & ~self._of(self.lost)).reshape(-1, 2).any(axis=1), 2)
             found &= self._count(cables) >= 2 * tuning.SWITCH_CABLES
-            found &= self._count(cables & self._is_trunk) > 0
+            found &= self._count(cables & self.is_trunk) > 0
             self.lost |= found
         return self._link[found[self._switch]]
 
