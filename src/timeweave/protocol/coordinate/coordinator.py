@@ -205,8 +205,10 @@ class Coordinator:
         self._turn_at(now + (1 + tuning.LATE_ROUNDS) * self._round_s + self._queue_s)
 
     def _has_only_strays(self, fresh: list[Reporter]) -> bool:
-        """Most hosts still reach another coordinator. A few would take its links for their own."""
-        if not all(host.report.strays for host in fresh):
+        """Where switches hash, a few hosts may lose their coordinator by chance. Advice for them
+        alone would give them all the links, and rate those by what the others have left.
+        """
+        if self.fabric.knows_routes or not all(host.report.strays for host in fresh):
             return False
         since_s = self._world.now() - tuning.SILENT_S
         strays = sum(host.heard_s > since_s for host in self._hosts.values())
