@@ -45,6 +45,7 @@ from timeweave.pump.tables import COUNT
 from timeweave.remote.messages import LinkReport
 
 FORGET_S = 60.0  # a flow
+IDLE_ECHO_S = 0.25  # between echoes across dead links, while no step sends
 MOST_SLOW = 32  # links in one advice
 MOST_NAMED = 16  # links in one line of the log
 OVERTAKEN = 32  # a report's counts are of use until so many later ones have come
@@ -173,6 +174,8 @@ class Coordinator:
                 self._tell_controllers(took_s)
                 self._echoes.send(set(self._hosts), self._beliefs.unproven)
                 self._turn_at(now + self._round_s)
+            elif self.links.dead.any():
+                self._world.after(IDLE_ECHO_S, partial(self._echo_while_idle, now))
             return
         self._round += 1
         heard = {host.report.host for host in fresh}
@@ -203,6 +206,13 @@ class Coordinator:
         going_on = {host.report.host for host in fresh if host.goes_on(self._round_s)}
         self._awaited, self._sending = going_on or set(heard), heard
         self._turn_at(now + (1 + tuning.LATE_ROUNDS) * self._round_s + self._queue_s)
+
+    def _echo_while_idle(self, since_s: float) -> None:
+        """So that a link which comes back between two steps serves the next from its start."""
+        is_idle = self._turned_s == since_s and self._world.now() < since_s + FORGET_S
+        if is_idle and self.links.dead.any():
+            self._echoes.send(set(self._hosts), self._beliefs.unproven)
+            self._world.after(IDLE_ECHO_S, partial(self._echo_while_idle, since_s))
 
     def _has_only_strays(self, fresh: list[Reporter]) -> bool:
         """Where switches hash, a few hosts may lose their coordinator by chance. Advice for them
