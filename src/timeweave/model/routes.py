@@ -31,11 +31,13 @@ class RouteTable:
         """Past `kept_paths`, it forgets those that it has listed."""
         self._topology, self._kept_paths, self._path_count = topology, kept_paths, 0
         self.host_count = len(topology.hosts)
-        self.tail: list[int] = topology.tail.tolist()
-        self.head: list[int] = topology.head.tolist()
+        # One object for each link's or node's number, which all lists, paths and trees share.
+        self._numbers = np.arange(max(len(topology.tail), len(topology.names))).astype(object)
+        self.tail: list[int] = self._numbers[topology.tail].tolist()
+        self.head: list[int] = self._numbers[topology.head].tolist()
         self.links_out: list[list[int]] = [[] for _ in topology.names]
         self.links_in: list[list[int]] = [[] for _ in topology.names]
-        for link in topology.rate.nonzero()[0].tolist():
+        for link in self._numbers[topology.rate.nonzero()[0]].tolist():
             self.links_out[self.tail[link]].append(link)
             self.links_in[self.head[link]].append(link)
         size = len(topology.switches)
@@ -51,11 +53,6 @@ class RouteTable:
     @cached_property
     def graph(self) -> Graph:
         return Graph(self._topology)
-
-    @cached_property
-    def _numbers(self) -> np.ndarray:
-        """One object for each link's or node's number, so that paths and trees share them."""
-        return np.arange(max(len(self.tail), len(self.links_out))).astype(object)
 
     def class_count(self, last: int) -> int:
         return len(self.trees(last)) if self._needs_trees else self.graph.class_count(last)

@@ -31,8 +31,8 @@ TOO_LONG = 100.0  # the penalty of a link by which no answer would come in time
 MAX_TOO_LONG = 9  # such links in one search, so that together they cost less than a forbidden one
 FAR_RELAYS = 0.25  # of a detour's, since no pair of two small racks' addresses may work
 TREE_VARIANTS = 8
-MAX_CACHED_NODES = 1 << 16
-MAX_CACHED_PATHS = 1 << 15
+MAX_TREE_BYTES, KEY_ITEM_BYTES = 1 << 20, 130  # of those that are kept, with their keys
+MAX_CACHED_PATHS = 1 << 13
 KEPT_TRUNK_PATHS = 1 << 12
 
 
@@ -55,6 +55,11 @@ def salted(way: Way, salt: int) -> Way:
     return bytes(lanes)
 
 
+def _sharing_equals(values: np.ndarray) -> list[float]:
+    distinct, which = np.unique(values, return_inverse=True)
+    return list(distinct.astype(object)[which])
+
+
 class Description(NamedTuple):
     way: Way
     round_trip_s: float
@@ -67,16 +72,16 @@ class Fabric:
         self.topology, self.mtu = topology, mtu
         self.table = RouteTable(topology, KEPT_TRUNK_PATHS)
         self.effort = Effort()
-        self.rate: list[float] = topology.rate.tolist()
+        self.rate = _sharing_equals(topology.rate)
         self._rates, self._top_rate = np.append(topology.rate, inf), max(self.rate, default=0)
         self._has_thin_links = any(0 < rate < tuning.THIN * self._top_rate for rate in self.rate)
         self.capped = frozenset((topology.ceiling < inf).nonzero()[0].tolist())
         self.efficiency = (mtu - TCP_IP_BYTES) / (mtu + ETHERNET_BYTES)
-        self.latency_s: list[float] = (topology.latency_ps / 1e12).tolist()
+        self.latency_s = _sharing_equals(topology.latency_ps / 1e12)
         self._lane_of = lane_of
         self._descriptions: dict[Path, Description] = {}
         self._trees: dict[object, np.ndarray] = {}
-        self._noise = np.random.RandomState()
+        self._tree_bytes, self._noise = 0, np.random.RandomState()
 
     @cached_property
     def knows_routes(self) -> bool:
@@ -274,8 +279,9 @@ class Fabric:
         self.effort.spend(tuning.PRICED_LINK_US * (len(penalties) + len(no_relay)))
         if key not in self._trees:
             nodes, links = len(self.table.links_out), len(self.rate)
-            if len(self._trees) * max(nodes, len(penalties)) > MAX_CACHED_NODES:
-                self._trees.clear()
+            self._tree_bytes += 4 * nodes + KEY_ITEM_BYTES * (len(penalties) + len(no_relay))
+            if self._tree_bytes > MAX_TREE_BYTES:
+                self._trees, self._tree_bytes = {}, 0
             costs = np.where(np.arange(nodes) < self.table.host_count, float(RELAY_COST), 0.0)
             costs[list(no_relay)] = inf
             costs[source] = RELAY_COST

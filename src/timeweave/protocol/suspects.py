@@ -21,6 +21,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 from math import inf
 from random import Random
 from typing import NamedTuple
@@ -49,6 +50,8 @@ class Losses:
     by_link: Counter[int] = field(default_factory=Counter)
     paths: deque[Path] = field(default_factory=partial(deque, maxlen=REMEMBERED_FAILURES))
     last_s: float = -inf
+    by_outsiders: int = 0  # of them, those that hosts outside its group were to relay
+    group: Collection[str] = ()
 
 
 class Search(NamedTuple):
@@ -115,14 +118,26 @@ class Suspects:
 
     # What tries to one peer have met
 
-    def lose(self, search: Search, path: Path, links: Iterable[int], now: float) -> None:
-        """A try by this path has had no answer, and these links may be why."""
+    def lose(
+        self,
+        search: Search,
+        path: Path,
+        links: Iterable[int],
+        now: float,
+        group: Collection[str] = (),
+    ) -> None:
+        """A try by this path has had no answer, and these links may be why.
+
+        Relays that are outside the `group` may all have been lost together.
+        """
         losses = self._losses.get(search)
         if not losses or now > losses.last_s + tuning.PARDON_S:
             losses = self._losses[search] = Losses()
         losses.by_link.update(links)
         losses.paths.append(path)
-        losses.last_s = now
+        losses.last_s, names = now, self._fabric.topology.names
+        if group and any(names[node] not in group for node in self._fabric.describe(path).relays):
+            losses.by_outsiders, losses.group = losses.by_outsiders + 1, group
 
     def implicated(self, links: Path, target: int, since_s: float = inf) -> set[int]:
         """Their cables, and every way into their relays, less what frames have since crossed."""
@@ -157,7 +172,13 @@ class Suspects:
 
     def exploring(self, search: Search, random: Random, since_s: float = inf) -> dict[int, float]:
         """By one search's own evidence alone, less what frames have crossed `since_s`."""
-        counts = self._losses[search].by_link if search in self._losses else {}
+        losses, table = self._losses.get(search) or Losses(), self._fabric.table
+        counts: Mapping[int, int] = losses.by_link
+        if losses.by_outsiders:
+            inside = set(map(self._fabric.topology.index.get, losses.group))
+            ways_in = (table.links_in[n] for n in range(table.host_count) if n not in inside)
+            shared = dict.fromkeys(chain.from_iterable(ways_in), losses.by_outsiders)
+            counts = shared | {link: n + shared.get(link, 0) for link, n in counts.items()}
         if since_s < inf:
             most = max(counts.values(), default=0)
             counts = {link: n for link, n in counts.items() if self._crossed_s(link) < since_s}

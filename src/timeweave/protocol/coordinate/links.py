@@ -303,6 +303,10 @@ class Links:
         # port that has begun to crawl is as silent as a dead one, and may be a host's only way.
         self.dead |= died | opposite(died & ~self.crawled) & silent & self.switches.is_trunk
         self.unproven |= self.dead
+        # Frames that a cut loses are missed at every link before it, which would then seem slow.
+        cutting = blame.busy & (self._silent_s > 0) & (died | ~self.dead) & ~self.crawled
+        if (cutting & self.switches.is_trunk).any():
+            self._busy_rounds[~cutting & ~self._slow] = 0
         crossed = frames > 0
         crossed[seen.samples.links[seen.samples.arrived[seen.samples.owners]]] = True
         cut = self.dead & ~self.crawled

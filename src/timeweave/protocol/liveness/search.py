@@ -64,7 +64,7 @@ class WaySearch:
     def spare(self) -> Trip:
         trip = self.trip
         if self._spare is None:
-            self._spare = self._choose(() if self._tries else self._implicated(trip, ()))
+            self._spare = self._choose(() if self._tries else self._implicated(trip))
         return self._spare
 
     def describe(self) -> list[str]:
@@ -83,7 +83,7 @@ class WaySearch:
         before, spare = self.trip, self._tried.pop(sent_s, None)
         if by_spare and spare:
             self._take(spare)
-            self._spare = self._choose(self._implicated(before, ()) + self._implicated(spare, ()))
+            self._spare = self._choose(self._implicated(before) + self._implicated(spare))
         elif self._tries:
             self._take(before)
         return self._trip != before
@@ -93,7 +93,7 @@ class WaySearch:
         now, sender, tried = self._site.world.now(), self._sender, self.spare
         for trip in (tried,) if self._tries else (self.trip, tried):
             search = Search(self._target, False)
-            sender.paths.suspects.lose(search, trip.out, self._implicated(trip, survivors), now)
+            sender.paths.suspects.lose(search, trip.out, self._implicated(trip), now, survivors)
         self._tries, self._spare = self._tries + 1, None
         self._scouted_s = min(self._scouted_s, now)
         if not tried.out:
@@ -127,16 +127,8 @@ class WaySearch:
             self._sender.paths.suspects.end(Search(self._target, False))
         self._trip, self._spare, self._tries, self._scouted_s = trip, None, 0, inf
 
-    def _implicated(self, trip: Trip, survivors: Collection[str]) -> list[int]:
-        """Relays that are not among a group's `survivors` may all have been lost together."""
-        fabric, table = self._site.fabric, self._site.fabric.table
-        own = self._sender.paths.suspects.implicated(trip.links, self._target)
-        ends = {fabric.topology.index.get(host) for host in (self._site.host, self._host)}
-        heads = {table.head[link] for link in trip.links}
-        relays = {node for node in heads - ends if node < table.host_count}
-        known = {fabric.topology.index.get(host) for host in survivors} if relays else set()
-        lost = set(range(table.host_count)) - known if known and relays - known else ()
-        return [*own, *(link for node in lost for link in table.links_in[node])]
+    def _implicated(self, trip: Trip) -> list[int]:
+        return list(self._sender.paths.suspects.implicated(trip.links, self._target))
 
     def _find(self, prices: Penalties) -> Path | None:
         site = self._site
