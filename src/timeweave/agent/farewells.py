@@ -22,7 +22,7 @@ class Farewells:
     def __init__(self, file: Path) -> None:
         self._file = file
         self._latest: FIFOCache[str, Holding] = FIFOCache(MAX_LAUNCHES)  # by launch
-        with contextlib.suppress(OSError, msgspec.DecodeError):
+        with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeError):
             for each in msgspec.msgpack.decode(file.read_bytes(), type=list[Holding]):
                 self.note(each.group, each.ranks)
 

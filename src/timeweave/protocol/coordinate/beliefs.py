@@ -44,6 +44,9 @@ class Beliefs:
         usual_s = np.maximum(tuning.LASTING_FRAMES * links.frame_s, tuning.LASTING_S).clip(0, 2)
         dead_s = np.minimum(usual_s, tuning.DEAD_S) + tuning.LATEST * links.longest_queue_s
         dead_s[was_slow] = tuning.LONGEST_QUEUE_S
+        # No frame may take a link that its plan avoids, so its return is as urgent as its end.
+        is_back = (self.told == 0) & (factors == 1) & links.switches.is_trunk
+        usual_s[is_back] = usual_s[is_back].clip(0, tuning.DEAD_S)
         lasting = self._steady_s > np.where(links.dead, dead_s, usual_s)
         off = _differ(factors, self.told) | ((factors == 1) & (self.told != 1))
         may_crawl = links.unproven & (self.told == 0) & (self._steady_s < UNPROVEN_S)

@@ -129,7 +129,14 @@ class Links:
 
     def revive(self, link: int) -> None:
         if self.dead[link]:
-            self._revive(np.r_[link, self.switches.revive(np.array([link]))])
+            self._revive(np.array([link]))
+            self._revive_switches(np.array([link]))
+
+    def _revive_switches(self, working: np.ndarray) -> None:
+        """Their other links need no echoes of their own, since no crawling had silenced them."""
+        links = np.setdiff1d(self.switches.revive(working), working)
+        self._revive(links)
+        self.unproven[links] = False
 
     def _revive(self, links: np.ndarray) -> None:
         self.blame.clear(links)
@@ -173,7 +180,7 @@ class Links:
         was_dead = self.dead.copy()
         strained[counted] |= self._learn_rates(counted, seen)
         if len(back := np.flatnonzero(was_dead & ~self.dead)):
-            self._revive(self.switches.revive(back))
+            self._revive_switches(back)
         self._learn_deaths(frames, patience_s, seen)
         visible = self._learn_healing(own_s, use, seen)
         self._learn_slowness(waits, patience_s, size, seen)
