@@ -100,7 +100,7 @@ class Report(msgspec.Struct, array_like=True, tag=16):
     doing: list[Doing]
     frames: Frames
     blind_share: float = 0.0  # of its lanes on which switches hash, those whose route is not known
-    strays: bool = False  # it has given up on the coordinator that it should follow
+    strays: bool = False  # where switches hash: it has given up on its first coordinator
 
 
 class Deal(IntEnum):

@@ -218,7 +218,7 @@ class Coordinator:
         """Where switches hash, a few hosts may lose their coordinator by chance. Advice for them
         alone would give them all the links, and rate those by what the others have left.
         """
-        if self.fabric.knows_routes or not all(host.report.strays for host in fresh):
+        if not all(host.report.strays for host in fresh):
             return False
         since_s = self._world.now() - tuning.SILENT_S
         strays = sum(host.heard_s > since_s for host in self._hosts.values())
@@ -388,7 +388,9 @@ class Coordinator:
             self._bundles.blind,
         )
         self._lost_s = {host: s for host, s in self._lost_s.items() if s > now - tuning.LOSING_S}
-        ways_died = len(self._lost_s) >= max(tuning.LOSING_SHARE * len(hosts), 2)
+        ways_died = self._bundles.blind and len(self._lost_s) >= max(
+            tuning.LOSING_SHARE * len(hosts), 2
+        )
         faults = np.flatnonzero(links.switches.lost).tolist(), ways_died
         for host in hosts:
             report = host.report

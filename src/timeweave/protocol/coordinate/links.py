@@ -258,7 +258,8 @@ class Links:
         falls = delivered[worst] < short[links]
 
         found = np.maximum(1 / byte_s[worst], by_queue)
-        found = np.maximum(found, tuning.BUNDLE_FALL * rate * (self._slack[links] > 1))
+        is_bundle = (self._slack > 1) & self.switches.is_trunk
+        found = np.maximum(found, tuning.BUNDLE_FALL * rate * is_bundle[links])
         exact = (
             busy
             & (

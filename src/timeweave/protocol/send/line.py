@@ -53,7 +53,7 @@ class Line:
         nodes = [index[name] for name in names if name in index] or [self._me]
         best = min(nodes, key=lambda node: max(self._silent_s.get(node, -inf), now - RETRY_S))
         self._unanswered, self._asked_s = self._unanswered + 1, min(self._asked_s, now)
-        self.strays = best != nodes[0]
+        self.strays = best != nodes[0] and not self._fabric.knows_routes
         struck = self._unanswered > 1 and not self._unanswered % 2
         if struck:
             search = Search(self.coordinator, False)
