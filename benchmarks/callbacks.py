@@ -22,15 +22,16 @@ from typing import Any, cast
 import click
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks import clusters
-from timeweave.agent.lanes import Directory
+from timeweave.agent.lanes import Directory, prepare
 from timeweave.model.membership import Member, Membership
 from timeweave.model.topology import Host, Link, Switch, Topology
-from timeweave.protocol.advice import Advice, Deal, Pace, Steering, pack
+from timeweave.protocol.advice import Advice, Deal, Message, Pace, Report, Steering, pack
 from timeweave.protocol.calls import HostCall, RankCall, Roster
 from timeweave.protocol.exchange.exchange import Exchange
-from timeweave.protocol.fabric import Fabric
+from timeweave.protocol.fabric import Fabric, Way
 from timeweave.protocol.liveness.peers import Watcher
 from timeweave.protocol.node import Node
 from timeweave.protocol.slices import EDGE, LINK, PackedEdges, PackedSlice, Slice, Summary
@@ -95,6 +96,7 @@ class Alone:
         self._meter, self._now_s, self._order = meter, 1.0, count()
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self.pump = Pump(1, threads=0)
+        self.report: Report | None = None  # the latest
 
     def __getattr__(self, name: str) -> Any:
         return lambda *_: 0
@@ -139,7 +141,9 @@ class Scene:
         self.world = world = Alone(meter)
         self._directory = Directory(7421)
         cluster = Cluster(1, msgspec.Raw(topology.to_json()), address_base="10.0.0.0")
-        self.fabric = fabric = self._directory.fabric(cluster)
+        prepare(cluster)  # as an agent does, on another thread
+        with meter("a new topology"):
+            self.fabric = fabric = self._directory.fabric(cluster)
         self.nodes = list(range(0, len(topology.hosts), len(topology.hosts) // hosts))[:hosts]
         self.names = [topology.names[node] for node in self.nodes]
         self.node = Node(cast(World, world), self.names[0], 1, b"k" * 32, fabric)
@@ -156,7 +160,14 @@ class Scene:
             exchange.steer(Steering((self.names[1],), wiring=wiring))
             self.step = exchange.start(0, call, "v", lambda: None)
             self.step.confirm()
-            (self.sending,) = self.node.site.steer.sender(wiring)._open
+            sender = self.node.site.steer.sender(wiring)
+            (self.sending,), post = sender._open, sender._post
+
+            def note(way: Way | None, message: Message) -> None:
+                self.world.report = message if isinstance(message, Report) else self.world.report
+                post(way, message)
+
+            sender._post = note
 
         def load() -> None:
             self.node.services.shelf.want(partial(self.world.after, 0, start), ["v"])
@@ -169,13 +180,24 @@ class Scene:
     def advise(self, kind: str, slow: dict[int, float], for_s: float) -> None:
         """With these links slow, and a new deal in every round."""
         wiring = self.fabric.topology.wiring
-        use = pack(np.array(list(slow)), np.full(len(slow), 1.5))
+        use = pack(np.array(list(slow), int), np.full(len(slow), 1.5))
         for _ in range(round(for_s / ROUND_S)):
             paces = [Pace(self.sending.flow.id, 0, 0.1, 0, 0, Deal.BY_USE)]
             head = wiring, self.nodes[1], next(self._rounds), ROUND_S, True
             advice = Advice(*head, slow, b"", use, True, self.world.now(), True, paces)
             self.world.after(0, partial(self.node.site.steer.on_message, advice, 0.0))
             self.world.run(kind, ROUND_S)
+
+    def coordinate(self, rounds: int) -> None:
+        """Every host reports what this one last did, but for its own name."""
+        steer, report = self.node.site.steer, self.world.report
+        assert report
+        for serial in range(1, 1 + rounds):
+            frames = replace(report.frames, serial=serial)
+            for node in self.nodes:
+                own = replace(report, host=node, sent_s=self.world.now(), frames=frames)
+                self.world.after(0, partial(steer.on_message, own, self.world.now()))
+            self.world.run("as the coordinator", ROUND_S)
 
     def watch_members(self, most: int) -> None:
         """As their root does."""
@@ -194,6 +216,8 @@ class Scene:
 
     def play(self, buffers: np.ndarray, late_s: float) -> None:
         self.start_step(buffers)
+        self.advise("a healthy step", {}, 1)
+        self.coordinate(5)
         self.advise("a dead spine", dict.fromkeys(self.links_of("p0spine3"), 0.0), 1)
         self.advise("slow uplinks, with no way round", dict.fromkeys(self.own_uplinks(), 0.2), 1)
         self.advise("late peers", {}, late_s)
