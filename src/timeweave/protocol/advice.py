@@ -134,7 +134,6 @@ class Advice(msgspec.Struct, array_like=True, tag=17):
     heard: bool  # the receiver's report came in this round
     paces: list[Pace]
     dead_switches: list[int] = []  # whose links `slow` leaves out
-    ways_died: bool = False  # several hosts have just lost runs of reports
 
 
 class Seed(msgspec.Struct, array_like=True, tag=18):

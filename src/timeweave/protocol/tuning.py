@@ -186,12 +186,6 @@ BUNDLE_RISE = 0.04  # in a round, of a slow bundle that has no queue; 0.1 oversh
 FEW_HOSTS = 16  # a group of no more has too few connections for a hash to split them evenly
 REDIAL_ROUNDS = 3  # a lane that is overdue for so many is surely dialled again, and seldom for one
 EXPLORED = 0.03  # of the lanes through a bundle that has lost a link, that race again in a round
-SILENT_TRIPS = (
-    1.5  # usual round trips, after which a lane may be dead, or only in the longest queue
-)
-LOST_RUN, LOSING_SHARE = 2, 0.02  # reports in a row, that so many of the hosts lose to a dead link
-LOSING_S = 2.0  # for which that is told: by then a frame has been sent on most lanes
-SWEPT_LANES, SWEEP_GAP_S = 128, 3.0  # idle ones that then race in one look; and between such sweeps
 SOONER_BY_NEIGHBOUR = 0.5  # of a path's lateness, for it to go by another address
 LATE_MEMORY_S = 10.0  # after which a late address is tried again
 

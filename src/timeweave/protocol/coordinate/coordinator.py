@@ -85,7 +85,6 @@ class Coordinator:
         self._meter = meter
         self._world, self.fabric, self._me, self._post = world, fabric, me, post
         self._hosts: dict[int, Reporter] = {}
-        self._lost_s: dict[int, float] = {}  # when hosts were lately found to have lost reports
         self._fresh: list[Reporter] = []  # since the last round
         self._overtaken: list[Reporter] = []  # likewise, but of which only the counts are news
         self._sending: set[int] = set()  # hosts that were sending then
@@ -133,8 +132,6 @@ class Coordinator:
         lost = max(serial - known.report.frames.serial - 1, 0) if known else 0
         missing = {*(known.missing if known else ()), *range(serial - min(lost, OVERTAKEN), serial)}
         missing = {each for each in missing if each >= serial - OVERTAKEN}
-        if lost >= tuning.LOST_RUN:
-            self._lost_s[report.host] = arrived_s
         stalled_s = known.stalled_s if known else -inf
         stalled_s = arrived_s if report.stall_s > tuning.STALL_S else stalled_s
         host = Reporter(report, arrived_s, offset_s, lost, missing, stalled_s)
@@ -387,15 +384,11 @@ class Coordinator:
             pack(fuller, even[leader[fuller]]),
             self._bundles.blind,
         )
-        self._lost_s = {host: s for host, s in self._lost_s.items() if s > now - tuning.LOSING_S}
-        ways_died = self._bundles.blind and len(self._lost_s) >= max(
-            tuning.LOSING_SHARE * len(hosts), 2
-        )
-        faults = np.flatnonzero(links.switches.lost).tolist(), ways_died
+        dead_switches = np.flatnonzero(links.switches.lost).tolist()
         for host in hosts:
             report = host.report
             own = [paces[doing.flow] for doing in report.doing if doing.flow in paces]
-            advice = Advice(*common, now - host.offset_s, report.host in heard, own, *faults)
+            advice = Advice(*common, now - host.offset_s, report.host in heard, own, dead_switches)
             self._post(report.way_back, advice)
 
     def _count_use(self, flows: Iterable[Traffic]) -> None:

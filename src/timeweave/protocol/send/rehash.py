@@ -2,9 +2,7 @@
 
 A coordinator that sees only bundles sets the pace, and the split within a bundle is made here.
 A lane whose frames are overdue may be dialled again, and lands where the handshake is quickest.
-If a lane falls silent while hosts lose their reports, idle lanes may cross the same dead link. So
-those are all dialled again, before each costs a frame its timeout.
-Where switches hash no ports, a late path goes by one of the receiver's `neighbours` instead.
+Where switches hash no ports, its path goes by one of the receiver's `neighbours` instead.
 """
 
 from __future__ import annotations
@@ -20,7 +18,6 @@ from timeweave.protocol import tuning
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.world import World
-from timeweave.pump.pump import Lane
 
 EXPLORE_S = 6.0  # after a bundle last had half of its rate or less
 EXPLORE_GAP_S = 0.08  # fast links have rounds far shorter than handshakes are worth
@@ -35,15 +32,12 @@ class Rehash:
         self._random = Random(paths.me)
         self._tested_s = self._explored_s = -inf
         self._halved_s: dict[int, float] = {}
-        self.ways_died = False  # as the coordinator says: queues alone lose no run of reports
-        self._swept_s, self._unswept = -inf, list[Lane]()
 
     def look(
         self,
         steps: Sequence[Sending],
         overdue: Sequence[np.ndarray],
         round_s: float,
-        usual_s: float,
         slow: Mapping[int, float],
     ) -> None:
         """If all that are late moved at once, they would only carry their queue to another link."""
@@ -56,7 +50,6 @@ class Rehash:
         neighbours, now = self._paths.neighbours, self._world.now()
         if self._paths.bundled:
             neighbours.note(ages_s, now)
-            self._sweep(np.concatenate(overdue), max(usual_s, tuning.STALL_S), now)
         sure_s = tuning.REDIAL_ROUNDS * max(round_s, tuning.STALL_S)
         for number, age_s in ages_s.items():
             # A neighbour costs no race, and is taken only if it is known to be better.
@@ -65,17 +58,6 @@ class Rehash:
                     neighbours.move(number, choices[number], slow, now)
                 elif draw < (age_s / sure_s) ** 4:
                     self._redial(number)
-
-    def _sweep(self, overdue: np.ndarray, usual_s: float, now: float) -> None:
-        paths, limit_s = self._paths, tuning.SILENT_TRIPS * usual_s
-        silent = np.minimum(overdue["age_s"], overdue["lane_idle_s"]) > limit_s
-        if self.ways_died and silent.any() and now > self._swept_s + tuning.SWEEP_GAP_S:
-            self._unswept = self._unswept or list(dict.fromkeys(paths.lanes))
-        for lane in self._unswept[-tuning.SWEPT_LANES :]:
-            self._swept_s = now
-            if paths.net.pump.silent_s(lane) == inf and not self._world.ignores_ports(lane):
-                self._world.redial(lane)
-        del self._unswept[-tuning.SWEPT_LANES :]
 
     def _redial(self, number: int) -> None:
         if not self._world.ignores_ports(lane := self._paths.lanes[number]):

@@ -114,7 +114,7 @@ class Sender:
         self.paths.bonds.suspect(advice.slow)
         if self._rehash:
             self._world.hold_routes(not advice.bundled)
-            self.paths.bundled, self._rehash.ways_died = advice.bundled, advice.ways_died
+            self.paths.bundled = advice.bundled
             if advice.bundled:
                 self._rehash.explore(slow, self.now())
         paces = {pace.flow: pace for pace in advice.paces}
@@ -230,7 +230,7 @@ class Sender:
         self._effort.begin_turn()
         overdue = [self._repair.look(sending, self.shunned, now) for sending in steered]
         if self._rehash:
-            self._rehash.look(steered, overdue, self._round_s, self._repair.usual_s, self.shunned)
+            self._rehash.look(steered, overdue, self._round_s, self.shunned)
             self._rehash.test(self._advised, steered[-1].dealer.choices.nodes, now)
         self._reroute()
         doing = [doing for sending in steered if (doing := sending.doing())]
