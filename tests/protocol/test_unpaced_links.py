@@ -31,7 +31,7 @@ def estimate(carried, offered):
         seen = Evidence(
             samples, counts, paced, paced == 0, no, no, no, 0, 0, False, False, 0.01, ROUND_S
         )
-        links.learn(seen, ROUND_S)
+        list(links.learn(seen, ROUND_S))
     return links.factors[0]
 
 

@@ -192,6 +192,7 @@ LATE_MEMORY_S = 10.0  # after which a late address is tried again
 # A callback's work, in microseconds of an idle core (effort.py; benchmarks.callbacks checks them)
 TURN_US = 12_000.0  # with the piece that passes it and a look's own work, well under 50 ms
 TURN_GAP_S = 0.004  # before a turn that only finishes the last, so that other callbacks run
+WHOLE_HOSTS, WHOLE_LINKS = 256, 8192  # up to which a coordinator ends a round in one callback
 SEARCH_US, SEARCHED_LINK_US = 30.0, 0.03  # of the cheapest paths from a host
 ROUTES_US, LISTED_ROUTE_US = 60.0, 0.4  # of all routes to a host
 PRICED_LINK_US = 0.2  # each time that a link's penalty is copied or summed

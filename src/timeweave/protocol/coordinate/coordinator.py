@@ -6,7 +6,8 @@ nothing that matters: another learns the same within a few rounds.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 from math import inf
@@ -85,6 +86,7 @@ class Coordinator:
         self._meter = meter
         self._world, self.fabric, self._me, self._post = world, fabric, me, post
         self._hosts: dict[int, Reporter] = {}
+        self._parts: Iterator[None] = iter(())  # of the round that is ending
         self._fresh: list[Reporter] = []  # since the last round
         self._overtaken: list[Reporter] = []  # likewise, but of which only the counts are news
         self._sending: set[int] = set()  # hosts that were sending then
@@ -159,6 +161,18 @@ class Coordinator:
     def _turn(self, due_s: float) -> None:
         if due_s != self._due_s:
             return
+        deque(self._parts, maxlen=0)  # what is left of the last round
+        self._parts = self._end_round()
+        self._go_on(self._parts)
+
+    def _go_on(self, parts: Iterator[None]) -> None:
+        """A large round takes several callbacks."""
+        for _ in parts:
+            if len(self._hosts) > tuning.WHOLE_HOSTS or len(self._offered) > tuning.WHOLE_LINKS:
+                self._world.after(0, partial(self._go_on, parts))
+                return
+
+    def _end_round(self) -> Iterator[None]:
         now, fresh, self._fresh, self._due_s = self._world.now(), self._fresh, [], inf
         took_s, self._turned_s = min(now - self._turned_s, 2 * self._round_s), now
         overtaken, self._overtaken = self._overtaken, []
@@ -187,7 +201,9 @@ class Coordinator:
             self.links.rest()
         else:
             counts = self._counts(fresh + overtaken, now)
-            self.links.learn(self._evidence(fresh, counts, now, took_s), self._round_s)
+            evidence = self._evidence(fresh, counts, now, took_s)
+            yield
+            yield from self.links.learn(evidence, self._round_s)
             self._tell_controllers(took_s)
             self._echoes.send(heard, self._beliefs.unproven)
         self._round_s = self._choose_round_s(fresh, stall_s)
@@ -199,9 +215,12 @@ class Coordinator:
             self._start(not self._bundles.blind)
             self._turn_at(now + self._round_s)
             return
-        self._advise(hosts, heard, now, since_s, starved)
+        yield
+        yield from self._advise(hosts, heard, now, since_s, starved)
         going_on = {host.report.host for host in fresh if host.goes_on(self._round_s)}
         self._awaited, self._sending = going_on or set(heard), heard
+        self._awaited -= {host.report.host for host in self._fresh}
+        self._due_s = inf  # a report that came between two parts must not hasten the next round
         self._turn_at(now + (1 + tuning.LATE_ROUNDS) * self._round_s + self._queue_s)
 
     def _echo_while_idle(self, since_s: float) -> None:
@@ -341,7 +360,7 @@ class Coordinator:
 
     def _advise(
         self, hosts: list[Reporter], heard: set[int], now: float, since_s: float, frozen: bool
-    ) -> None:
+    ) -> Iterator[None]:
         links, round_s, leader = self.links, self._round_s, self._bundles.leader
         allowance = links.allowance
         flows = self._paced = {
@@ -385,7 +404,9 @@ class Coordinator:
             self._bundles.blind,
         )
         dead_switches = np.flatnonzero(links.switches.lost).tolist()
-        for host in hosts:
+        for count, host in enumerate(hosts):
+            if not count % tuning.WHOLE_HOSTS:
+                yield
             report = host.report
             own = [paces[doing.flow] for doing in report.doing if doing.flow in paces]
             advice = Advice(*common, now - host.offset_s, report.host in heard, own, dead_switches)

@@ -7,6 +7,7 @@ than it was offered, and rises only to what has crossed. A busy link that delive
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -145,7 +146,8 @@ class Links:
         # A deep link's silence is as likely to have been its queue, which must not be excused.
         self._mending_s[links] = tuning.POLICY.prod_until_s * ~self._deep[links]
 
-    def learn(self, seen: Evidence, round_s: float) -> None:
+    def learn(self, seen: Evidence, round_s: float) -> Iterator[None]:
+        """It pauses wherever a large round may give way to other callbacks."""
         self._mending_s -= seen.took_s
         seen = replace(seen, excused=seen.excused | (self._mending_s > 0))
         blame, samples, deep = self.blame, seen.samples, self._deep
@@ -158,6 +160,7 @@ class Links:
         self.frame_bytes += (frames > 0) * (size / frames.clip(1) - self.frame_bytes) / 4
         self.frame_bytes = self.frame_bytes.clip(tuning.MIN_FRAME_BYTES)
         self._learn_scale(use)
+        yield
 
         frame_s = self.own_frame_s
         least_s = max(seen.noise_s, tuning.JITTER_S * (not seen.lossy))
@@ -182,6 +185,7 @@ class Links:
         if len(back := np.flatnonzero(was_dead & ~self.dead)):
             self._revive_switches(back)
         self._learn_deaths(frames, patience_s, seen)
+        yield
         visible = self._learn_healing(own_s, use, seen)
         self._learn_slowness(waits, patience_s, size, seen)
         self._press_bundles(use * (frames > 0), patience_s)

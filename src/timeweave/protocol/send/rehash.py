@@ -22,8 +22,8 @@ from timeweave.protocol.world import World
 EXPLORE_S = 6.0  # after a bundle last had half of its rate or less
 EXPLORE_GAP_S = 0.08  # fast links have rounds far shorter than handshakes are worth
 USUAL_SHARE = 0.1  # of that exploring, on other bundles
-TEST_GAP_S = 1.0
-TESTERS, PEERS_TRIED = 16, 8  # hosts that look for a route over a dead link in each gap
+TEST_GAP_S = 0.25
+TESTERS, PEERS_TRIED = 4, 8  # hosts that look for a route over a dead link in each gap
 
 
 class Rehash:
