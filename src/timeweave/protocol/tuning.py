@@ -147,6 +147,7 @@ DRAIN_ROUNDS = 2  # a longer queue is drained over so many
 SHALLOW_DRAIN = 0.6  # the part of a drain that hosts' backlogs fill; a deep queue fills it all
 SLOW_SPARE = 0.05  # of a deep link that is far slower than the others, which is left unused
 DEEP_EXCESS = 0.015  # and of any other, which is offered on top, to make up for any idle moment
+ENDING_FRAMES, ENDING_DRAIN_FRAMES = 2, 8  # a slow link's queue near a step's end; and its drain
 MOST_DRAIN = 0.9
 LONG_DRAIN = 0.25  # a link whose queue needs this much is full, whatever its estimate says
 

@@ -193,6 +193,10 @@ class Links:
             self._crawled_s[undone] = np.inf
         self._probe(use, frame_s, strained, visible, seen)
         self._learn_drain(frame_s, deep, seen.waiting_bytes, round_s)
+        # A step would wait at its end for the queue that a probe has left, however short.
+        excess = (blame.least_s / frame_s - tuning.ENDING_FRAMES) / tuning.ENDING_DRAIN_FRAMES
+        ending = seen.ending & self._lagging
+        self.drain = np.maximum(self.drain, ending * excess.clip(0, tuning.LONG_DRAIN))
 
     def _learn_drain(
         self, frame_s: np.ndarray, deep: np.ndarray, waiting_bytes: float, round_s: float
@@ -211,7 +215,8 @@ class Links:
 
     def _learn_scale(self, use: np.ndarray) -> None:
         """A link that has never been strained is taken to be as much faster as the full ones."""
-        if (pressed := use > tuning.TIGHT * use.max()).any():
+        # A link that is being probed is offered more than its rate, and binds no more for that.
+        if (pressed := use > tuning.TIGHT * min(use.max(), 1)).any():
             self._binding_rate = float(self.rate[pressed].sum())
         self._filled |= (use > tuning.TIGHT) | self.measured & (self.rate < self.nominal)
         full = np.sort(self.factors[self._filled & ~self.dead])
@@ -346,6 +351,10 @@ class Links:
         leaps = ~self._deep[raised] & (rate * tuning.SLOW > self.rate[raised])
         healed = leaps | again | (rate > tuning.HEALED * whole)
         self._set_rates(raised, np.where(healed, whole, rate))
+        if len(raised):  # if both directions of a cable have risen, and one is whole, both are
+            both = self._quick.have_risen & opposite(self._quick.have_risen & ~self._slow)
+            links = np.flatnonzero(both & self._slow)
+            self._set_rates(links, np.maximum(self.usual * self.nominal, self.rate)[links])
         return telling & precise
 
     def _press_bundles(self, use: np.ndarray, patience_s: np.ndarray) -> None:
