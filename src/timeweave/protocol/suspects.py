@@ -41,6 +41,7 @@ class Strikes:
     first_s: float
     last_s: float = -inf
     count: int = 0
+    shared: frozenset[int] = frozenset()  # the nodes that all of their paths passed
 
 
 @dataclass(slots=True)
@@ -81,9 +82,17 @@ class Suspects:
 
     def strike(self, path: Path, since_s: float, now: float) -> None:
         """Frames timed out on a path. The links that one has crossed `since_s` are innocent."""
+        nodes = frozenset(self._fabric.table.head[link] for link in path)
         for link in [link for link in path if self._crossed_s(link) < since_s] or path:
-            strikes = self._struck.setdefault(link, Strikes(now))
+            strikes = self._struck.setdefault(link, Strikes(now, shared=nodes))
+            strikes.shared &= nodes
             strikes.count, strikes.last_s = strikes.count + 1, now
+
+    def explain(self, dead_switches: Collection[int]) -> None:
+        """Strikes that these caused say nothing of other links, nor of theirs once back."""
+        for link, strikes in list(self._struck.items()) if dead_switches else ():
+            if not strikes.shared.isdisjoint(dead_switches):
+                del self._struck[link]
 
     def strikes(self, link: int) -> int:
         return self._struck[link].count if link in self._struck else 0

@@ -174,6 +174,10 @@ class Links:
         standing_s = np.where(self._slack > 1, blame.usual_s, blame.least_s)
         standing = (blame.level > 0) & (standing_s > tuning.STANDING * patience_s)
         waiting = np.where(deep, standing, waiting)
+        # With no pace, a trunk that has only frames from a slow link merely passes on their delay.
+        crossings = np.bincount(samples.links, None, len(use))
+        own = np.bincount(samples.links, samples.counting(self._slow), len(use))
+        waiting &= ~((crossings > 0) & (own == 0) & (seen.offered == 0) & self.switches.is_trunk)
         self._busy_rounds = (self._busy_rounds + 1) * (waiting & ~seen.excused)
 
         # A deep link that is kept full has a queue whatever its rate, unless that needs draining.

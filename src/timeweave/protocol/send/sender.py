@@ -107,6 +107,7 @@ class Sender:
             return
         self._effort.begin_turn()
         table, slow = self.paths.fabric.table, advice.slow
+        self.paths.suspects.explain(advice.dead_switches)
         for switch in advice.dead_switches:
             slow = slow | dict.fromkeys(table.links_in[switch] + table.links_out[switch], 0.0)
         self._advised, self._round_s, self._watched = slow, advice.round_s, advice.watched
