@@ -125,10 +125,16 @@ class Choices:
         unusual = slow or haste > 1 or excess > 1
         return self._limits(slow, haste, max(excess, 1)) if unusual else self._as_planned
 
-    def spares(self, dead: frozenset[int]) -> np.ndarray | None:
-        """A route's. With few routes, they are further connections along the same ones."""
-        if not self._reflexes:
+    def spares(self, slow: Mapping[int, float]) -> np.ndarray | None:
+        """A route's. With few routes, they are further connections along the same ones.
+
+        A host whose ports are all slow needs them too. A deal evens out a whole step's bytes, so
+        the port that slowed with the most left to send would be busy long after the others.
+        """
+        ports = self.fabric.table.links_out[self.paths.me]
+        if not self._reflexes and not (len(ports) > 1 and all(map(slow.get, ports))):
             return None
+        dead = frozenset(link for link, left in slow.items() if not left)
         if not self._spares:
             self._spares = dead, np.full((self.fabric.table.host_count, SPARES), -1, np.int32)
             self._unspared = list(self._of_peer)[::-1]

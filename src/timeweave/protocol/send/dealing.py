@@ -119,7 +119,7 @@ class Dealer:
             if choices.paths.bundled and neighbours.changes:
                 tied = self._ties is not None and self._ties["leader"] >= 0
                 numbers = np.where(tied, numbers, neighbours.apply(numbers, choices, slow))
-            spares = choices.spares(frozenset(link for link, left in slow.items() if not left))
+            spares = choices.spares(slow)
             numbers, spares = (
                 bypasses.apply(numbers),
                 None if spares is None else bypasses.apply(spares),
