@@ -12,7 +12,7 @@ from tests.simulation.job import Violation, require
 from timeweave.model.faults import Fault
 
 TOPOLOGY, STRUCK = switches.fabric(0), 10
-LEVEL = pytest.mark.xfail(strict=True, raises=Violation, reason="healthy steps take 0.5% longer")
+LEVEL = pytest.mark.xfail(strict=True, raises=Violation, reason="healthy steps are no sooner")
 
 
 def least_blind_s(network):
@@ -25,7 +25,7 @@ def least_blind_s(network):
     return max(switches.PAIR_BYTES * n / network.wires["rate"][k] for k, n in loads.items())
 
 
-@pytest.mark.parametrize("seed", [pytest.param(1, marks=LEVEL), 2, 3, 4])
+@pytest.mark.parametrize("seed", [1, 2, 3, 4, pytest.param(6, marks=LEVEL)])
 def test_steps_are_sooner_than_any_blind_sender_could_be(seed):
     job = clusters.whole_cluster(TOPOLOGY, "all-to-all", switches.PAIR_BYTES * len(TOPOLOGY.hosts))
     faults, shares = switches.slow_uplink(TOPOLOGY, STRUCK), []

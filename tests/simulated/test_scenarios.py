@@ -6,12 +6,11 @@ from benchmarks import clusters
 from benchmarks.link_faults import link_fault, uplinks
 from benchmarks.simulated import Scene, simulate
 from tests.client.ranks import star
-from tests.simulation.job import Violation, require
+from tests.simulation.job import require
 
 RACKS = clusters.leaf_spine(racks=4, servers=4, spines=2)
 UPLINKS = uplinks(RACKS)
 STRUCK, HEALED, STEPS = 1, 4, 7
-MISNAMES = pytest.mark.xfail(strict=True, raises=Violation, reason="a cut's neighbour looks slow")
 
 pytestmark = [
     pytest.mark.parametrize("seed", range(10)),
@@ -38,9 +37,7 @@ def test_healthy_links_are_kept_full_and_none_is_blamed(slowdown, size, seed):
 
 
 @pytest.mark.parametrize("factor", [0.25, 0])
-def test_a_bad_uplink_is_named_and_avoided_until_it_heals(slowdown, size, seed, factor, request):
-    if factor == 0 and (slowdown, seed) in [(8, 9), (300, 0)]:
-        request.applymarker(MISNAMES)
+def test_a_bad_uplink_is_named_and_avoided_until_it_heals(slowdown, size, seed, factor):
     link = UPLINKS[-1 - seed % len(UPLINKS)]
     fault = link_fault(RACKS, link, factor, at_step=STRUCK, at_fraction=0.3, until_step=HEALED)
     steps = run(slowdown, size, seed, steps=STEPS, faults=[fault])

@@ -93,7 +93,6 @@ def test_a_cut_link_is_still_found_among_other_jobs_frames(after_a_cut):
     assert ratio < 2 and believed >= cable
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a healthy port is rated at 15%")
 def test_no_healthy_link_is_named_beside_the_cut_one(after_a_cut):
     _, believed, cable = after_a_cut
     assert believed == cable
