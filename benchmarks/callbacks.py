@@ -25,7 +25,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks import clusters
-from timeweave.agent.lanes import Directory, prepare
+from timeweave.agent.lanes import Directory, prepare_fabric
 from timeweave.model.membership import Member, Membership
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.protocol.advice import Advice, Deal, Message, Pace, Report, Steering, pack
@@ -141,7 +141,7 @@ class Scene:
         self.world = world = Alone(meter)
         self._directory = Directory(7421)
         cluster = Cluster(1, msgspec.Raw(topology.to_json()), address_base="10.0.0.0")
-        prepare(cluster)  # as an agent does, on another thread
+        prepare_fabric(cluster)  # as an agent does, on another thread
         with meter("a new topology"):
             self.fabric = fabric = self._directory.fabric(cluster)
         self.nodes = list(range(0, len(topology.hosts), len(topology.hosts) // hosts))[:hosts]
@@ -214,13 +214,18 @@ class Scene:
         table, links = self.fabric.table, self.links_of("p0r0a", "p0r0b")
         return [k for k in links if min(table.tail[k], table.head[k]) >= table.host_count]
 
-    def play(self, buffers: np.ndarray, late_s: float) -> None:
+    def play(self, buffers: np.ndarray, late_s: float) -> Iterator[str]:
+        """It says when it is at a point worth measuring."""
+        yield "with no step"
         self.start_step(buffers)
         self.advise("a healthy step", {}, 1)
-        self.coordinate(5)
+        yield "in a step"
         self.advise("a dead spine", dict.fromkeys(self.links_of("p0spine3"), 0.0), 1)
         self.advise("slow uplinks, with no way round", dict.fromkeys(self.own_uplinks(), 0.2), 1)
         self.advise("late peers", {}, late_s)
+        yield "after faults"
+        self.coordinate(5)
+        yield "as the coordinator"
         self.watch_members(len(self.names))
         self.world.run("late peers, and silent members", late_s)
 
@@ -246,11 +251,10 @@ def main(pods: int, hosts: int, late_s: float, memory: bool) -> None:
     scene = Scene(topology, hosts, timed)
     gc.freeze()  # as an agent does
     gc.set_threshold(20_000)
-    held = tracemalloc.get_traced_memory()[0]
-    scene.play(buffers, late_s)
+    for point in scene.play(buffers, late_s):
+        if memory:
+            click.echo(f"{point:32} {tracemalloc.get_traced_memory()[0] / 1e6:5.1f} MB")
     if memory:
-        after = tracemalloc.get_traced_memory()[0]
-        click.echo(f"{held / 1e6:.1f} MB with no step, and {after / 1e6:.1f} MB after all faults")
         return
     for kind, some_s in times_s.items():
         click.echo(

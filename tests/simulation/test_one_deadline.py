@@ -297,7 +297,7 @@ def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(
 
 
 @pytest.mark.xfail(strict=True, reason="that loss cannot be noticed in time, and has its own 30 s")
-@pytest.mark.parametrize(("victim", "at_s", "seed"), [(2, 29.5, None), (0, 24, 2)])
+@pytest.mark.parametrize(("victim", "at_s", "seed"), [(2, 29.5, None), (0, 24, 13)])
 def test_so_does_one_that_loses_it_just_before_they_end(victim, at_s, seed):
     """In the second, the root's last words reach the slow host late, and that waits 7 s more."""
     job = start(star(), "all-to-all", 170_000)

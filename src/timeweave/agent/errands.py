@@ -13,7 +13,7 @@ from urllib.parse import quote
 
 import msgspec
 
-from timeweave.agent.lanes import Directory, unpack_lane
+from timeweave.agent.lanes import Directory, prepare_fabric, unpack_lane
 from timeweave.agent.line import Line
 from timeweave.agent.surveyor import Surveyor
 from timeweave.agent.threads import crew
@@ -256,7 +256,9 @@ class Errands:
                 return cluster
 
     async def _load_fabric(self) -> Fabric:
-        cluster = self._cluster = await self._load_cluster()
+        cluster = await self._load_cluster()
+        await crew.run(prepare_fabric, cluster)
+        self._cluster = cluster
         fabric = self.directory.fabric(cluster)
         self.on_locations(self.directory.locations(fabric))
         return fabric

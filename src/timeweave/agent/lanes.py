@@ -44,7 +44,7 @@ def _topology(text: bytes, slowdown: float) -> Topology:
     return decode_topology(text).slowed(slowdown)
 
 
-def prepare(cluster: Cluster) -> None:
+def prepare_fabric(cluster: Cluster) -> None:
     """The part of `Directory.fabric` that takes long in a large cluster. Any thread may do it."""
     topology = _topology(bytes(cluster.topology), cluster.slowdown)
     for cached in "wiring", "head", "rate", "latency_ps", "address", "relay_buffer":

@@ -74,7 +74,9 @@ class Fabric:
         self.effort = Effort()
         self.rate = _sharing_equals(topology.rate)
         self._rates, self._top_rate = np.append(topology.rate, inf), max(self.rate, default=0)
-        self._has_thin_links = any(0 < rate < tuning.THIN * self._top_rate for rate in self.rate)
+        self._has_thin_links = bool(
+            topology.rate[topology.rate < tuning.THIN * self._top_rate].any()
+        )
         self.capped = frozenset((topology.ceiling < inf).nonzero()[0].tolist())
         self.efficiency = (mtu - TCP_IP_BYTES) / (mtu + ETHERNET_BYTES)
         self.latency_s = _sharing_equals(topology.latency_ps / 1e12)
@@ -94,8 +96,8 @@ class Fabric:
 
     def legs(self, path: Path) -> list[Route]:
         head, hosts = self.table.head, self.table.host_count
-        stops = [0, *(i + 1 for i, link in enumerate(path) if head[link] < hosts)]
-        return [path[start:end] for start, end in pairwise(stops)]
+        ends = [i for i, link in enumerate(path, 1) if head[link] < hosts]
+        return [path[start:end] for start, end in pairwise([0, *ends])]
 
     def sure_links(self, path: Path) -> Path:
         """Those that a datagram cannot fail to take. Where switches hash, they are its ports."""
@@ -110,8 +112,8 @@ class Fabric:
             legs = self.legs(path)
             self._descriptions[path] = Description(
                 b"".join(map(self._lane_of, legs)),
-                2 * sum(self.latency_s[link] for link in path),
-                min((self.rate[link] for link in path), default=0),
+                2 * sum(map(self.latency_s.__getitem__, path)),
+                min(map(self.rate.__getitem__, path), default=0),
                 [self.table.head[leg[-1]] for leg in legs[:-1]],
             )
         return self._descriptions[path]

@@ -69,6 +69,13 @@ class Paths:
             self.bonds.consider(path)
         return number
 
+    def drop_lanes(self, switches: Collection[int]) -> None:
+        """These are back, but TCP would go on backing off on the connections through them."""
+        ways_in = {link for switch in switches for link in self.fabric.table.links_in[switch]}
+        for path, lane in zip(self.paths, self.lanes, strict=True) if ways_in else ():
+            if not ways_in.isdisjoint(path) and not self.fabric.describe(path).relays:
+                self.net.pump.reset(lane)
+
     def diverse_routes(self, node: int, count: int, avoided: Collection[int] = ()) -> list[Path]:
         """Some shortest routes to a host. Each shares as few links as it can with those before it.
 

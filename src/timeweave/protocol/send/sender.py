@@ -45,6 +45,7 @@ class Sender:
         self._open: dict[Sending, tuple[float, bool]] = {}  # when it began, and if it is long
         self.paced_count = 0
         self._advised: dict[int, float] = {}  # slow links, as the coordinator has them
+        self._dead_switches: set[int] = set()  # likewise
         self._closed: tuple[int, ...] = ()
         self.shunned: Mapping[int, float] = {}  # the share left of all links known to be bad
         self.cleared_s: dict[int, float] = {}  # when links last ceased to be among those
@@ -108,6 +109,8 @@ class Sender:
         self._effort.begin_turn()
         table, slow = self.paths.fabric.table, advice.slow
         self.paths.suspects.explain(advice.dead_switches)
+        self.paths.drop_lanes(self._dead_switches.difference(advice.dead_switches))
+        self._dead_switches = set(advice.dead_switches)
         for switch in advice.dead_switches:
             slow = slow | dict.fromkeys(table.links_in[switch] + table.links_out[switch], 0.0)
         self._advised, self._round_s, self._watched = slow, advice.round_s, advice.watched
