@@ -36,4 +36,4 @@ numbers in the same order as the Python did. On 66 fabrics, the trees, routes, s
 A turn is 12 ms of work. What is left goes on 4 ms later, and not at the next look: a look comes once a round, which is 0.2 s or more at 1,024 hosts.
 A search is skipped when the direct route pays only for ports that every path must take, which is the case of a late peer.
 
-FIGURES
+`python -m benchmarks.callbacks` has the figures, and docs/benchmarks.md quotes them.

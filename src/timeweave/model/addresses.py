@@ -45,7 +45,7 @@ class AddressPlan:
         for link, (tail, head) in enumerate(zip(table.tail, table.head, strict=True)):
             if head < table.host_count <= tail:
                 self.ports.setdefault(tail, []).append(link)
-            has_trunks |= min(tail, head) >= table.host_count
+            has_trunks |= tail >= table.host_count <= head
         self.class_slots = CLASS_SLOTS if has_trunks and not self.hashed else 1
         self._place = {link: i for links in self.ports.values() for i, link in enumerate(links)}
         self._replies: dict[int, tuple[list[Tree], dict[Route, int]]] = {}
