@@ -37,10 +37,31 @@ With `async_finish`, DeepEP returns tensors of their final shape and each expert
 the counts are not known that early. A list that waits when it is read would not do, since `torch.tensor` reads a list's memory directly. So that form
 first exchanges counts, in one small all-to-all. With `defer_epilogue` it needs none.
 
+A group's calls run in order, so a `previous_event` of the same group is not waited for. At first that gave a wrong answer, which a reviewing model found:
+a combine laid out expanded weights on the caller's thread, while the dispatch before it had yet to write them. Counting ids had the same hole. Both now wait for
+whichever call writes the tensor, with or without an event.
+
 Megatron-core always passes `deterministic=True`. In DeepEP that fixes the order of the received rows, so here it does not ask for
 [ordered sums](same-bits.md), which would make a large combine take up to three times as long.
 
 ## Results
+
+`python -m benchmarks.overlap`, on two racks of two one-rank hosts at slowdown 200, with five such testbeds at once on 32 cores. The table gives the share of the exchange that two micro-batches
+hid, in each of three runs. The first run's machine was short of processor time. The last combine has nothing to hide behind, so 94% is the most. The target was 85%.
+
+| Interface | 1,024 tokens of 2 KiB | 128 tokens |
+|---|---|---|
+| `group.start` | 93, 89, 91 | 68, 72, 77 |
+| PyTorch, forward and backward | 90, 91, 92 | 91, 78, 70 |
+| The same, multiplying matrices in place of sleeping | 92, 85, 88 | |
+| DeepEP's, with `defer_epilogue` | 90, 86, 88 | 77, 81, 74 |
+| DeepEP's, with counts first | 84, 81, 83 | 51, 62, 54 |
+
+Small calls miss the target. The likely causes are the third step, which the blocking call that they are measured against does not take, and the exchange of counts, which blocks.
+Neither has been timed by itself.
+
+On four unshaped hosts in those runs, a blocking dispatch of 2,048 tokens took 17 to 18 ms where 0.4.0 took 14, and its combine 16 to 17 against 13 to 14, leaving out the first run. With 4 tokens the dispatch took
+2.8 and 3.8 ms against 2.5. The commits differ in much else. On two hosts and two cores, this client, the one before it and 0.4.0 could not be told apart, so the cause is not known.
 
 The trainers ran on hosts `r[2-3]s[0-1]` of `examples/small`, one rank each, at slowdown 1000, with all processes on two cores. The second rack is older,
 and one of its uplinks is degraded. Times are median steps of one run, in seconds.

@@ -139,6 +139,21 @@ def check_that_a_deferred_dispatch_waits_for_nobody():
             check_received(b, *event.wait()[:3])
 
 
+def check_that_outputs_in_flight_are_read_only_once_they_are_written():
+    """Rank 0 passes them on while the others are late."""
+    b, buffer, options = draw(3), deep_ep.ElasticBuffer(world), {"async_with_compute_stream": True}
+    x, ids, weights = b.x[b.own], b.ids[b.own], b.weights[b.own]
+    handle = buffer.dispatch(x, ids, weights, num_experts=EXPERTS, do_expand=True)[3]
+    time.sleep(0.2 * bool(rank))
+    rows, _, row_weights, _, _ = buffer.dispatch(x, None, 3 * weights, handle=handle, **options)
+    same(ended(buffer.combine(rows, handle, row_weights, **options))[1], 3 * weights * (ids >= 0))
+
+    handle = buffer.dispatch(x, ids, num_experts=EXPERTS)[3]
+    time.sleep(0.2 * bool(rank))
+    row_ids = buffer.dispatch(x, handle=handle, **options)[1]
+    same(deep_ep.Buffer(world).get_dispatch_layout(row_ids, EXPERTS)[2][:LOCAL], b.counts.int())
+
+
 def check_that_a_failed_combine_marks_its_sums():
     buffer, ids = deep_ep.ElasticBuffer(dist.new_group(timeout=MINUTE)), torch.arange(EXPERTS)[None]
     rows, _, _, handle, _ = buffer.dispatch(ids.float(), ids, num_experts=EXPERTS)
@@ -195,6 +210,7 @@ for batch in draw(0), draw(3), draw(5, popular=LOCAL):
     for mode, do_expand in product([(False, False), (True, False), (True, True)], (False, True)):
         check_second_version(batch, *mode, do_expand)
 check_that_a_deferred_dispatch_waits_for_nobody()
+check_that_outputs_in_flight_are_read_only_once_they_are_written()
 check_that_a_failed_combine_marks_its_sums()
 check_that_a_combine_reads_weights_only_after_its_previous_event()
 for is_async in False, True:

@@ -20,10 +20,12 @@ from collections import deque
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import partial
 
+from torch import Tensor
+
 from timeweave.client.arguments import overlap, poison
 from timeweave.client.torch import entering, registry
 from timeweave.client.torch.collectives import Part
-from timeweave.client.torch.operands import Footprint
+from timeweave.client.torch.operands import Footprint, Operands
 from timeweave.client.torch.unfinished import Unfinished
 from timeweave.client.torch.usher import Usher, Wake
 from timeweave.client.torch.work import Obstacles, Work
@@ -56,6 +58,14 @@ def admit(work: Work) -> Obstacles:
                 "a signal's handler cannot use a tensor of the call that it interrupted"
             )
     return obstacles
+
+
+def wait_until_written(tensor: Tensor) -> None:
+    """Before reading it outside any call. Raises CollectiveError if a call that writes it fails."""
+    operands = Operands((), [tensor])
+    for each in _unfinished.near(operands):
+        if each.operands.clashes(operands) and not (each.excused and each.has_ended):
+            each.wait()
 
 
 class Order:

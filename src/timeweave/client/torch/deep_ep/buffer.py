@@ -72,7 +72,7 @@ class Buffer(BufferBase):
         allocate_on_comm_stream: bool = False,
     ) -> tuple[Tensor, None, Tensor, Tensor, EventOverlap]:
         """Tokens for each rank, None, tokens for each expert, and each token's ranks."""
-        with self._calling(previous_event, reads_now=True):
+        with self._calling(previous_event):
             by_expert, in_rank = exchange.count_tokens(topk_idx, num_experts, self.group_size)
         return in_rank.sum(dim=0, dtype=torch.int32), None, by_expert, in_rank, self.capture()
 
@@ -97,7 +97,7 @@ class Buffer(BufferBase):
 
         With a `handle`, only the first and the last are given.
         """
-        with self._calling(previous_event, reads_now=handle is None):
+        with self._calling(previous_event):
             routing, mode = None, Mode.BACKGROUND if async_finish else Mode.BLOCKING
             if num_worst_tokens:
                 raise InputError("num_worst_tokens, for CUDA graphs, is not built")

@@ -38,14 +38,11 @@ class BufferBase:
     get_comm_stream = unbuilt("CUDA streams")
 
     @contextlib.contextmanager
-    def _calling(self, previous_event: Event, reads_now: bool = False) -> Iterator[None]:
-        """A mistake in the arguments breaks the group, so that no rank is left waiting.
-
-        `reads_now` says that this thread reads an input, which that event's call may yet write.
-        """
+    def _calling(self, previous_event: Event) -> Iterator[None]:
+        """A mistake in the arguments breaks the group, so that no rank is left waiting."""
         with self._runner.refusing():
             if isinstance(previous_event, EventHandle | EventOverlap):
-                previous_event.precede(None if reads_now else self._runner)
+                previous_event.precede(self._runner)
             elif previous_event is not None:
                 raise InputError(f"previous_event is a {type(previous_event).__name__}")
             yield

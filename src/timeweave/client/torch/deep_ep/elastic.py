@@ -91,8 +91,7 @@ class ElasticBuffer(BufferBase):
 
         With `defer_epilogue` it returns just the event, whose wait returns the rest.
         """
-        before = self._calling(previous_event, reads_now=handle is None and not defer_epilogue)
-        with before, self._calling(previous_event_before_epilogue):
+        with self._calling(previous_event), self._calling(previous_event_before_epilogue):
             routing, mode = None, _mode(async_with_compute_stream, defer_epilogue)
             if handle is None:
                 layout = num_experts, 1 if expert_alignment is None else expert_alignment, do_expand
@@ -130,8 +129,7 @@ class ElasticBuffer(BufferBase):
 
         With `defer_epilogue` it returns just the event, whose wait returns the rest.
         """
-        before = self._calling(previous_event, reads_now=topk_weights is not None)
-        with before, self._calling(previous_event_before_epilogue):
+        with self._calling(previous_event), self._calling(previous_event_before_epilogue):
             mode = _mode(async_with_compute_stream, defer_epilogue)
             sums, event = exchange.combine(self._runner, handle, x, topk_weights, bias, mode)
         return _returned(lambda: sums, event, mode)

@@ -21,7 +21,7 @@ class EventHandle:
             self._work.wait()
             self._work = None
 
-    def precede(self, runner: Runner | None) -> None:
+    def precede(self, runner: Runner) -> None:
         """As the `previous_event` of a call. A group's own calls are in order anyway."""
         if self._work and self._work.runner is not runner:
             self.current_stream_wait()
@@ -48,7 +48,7 @@ class EventOverlap:
             raise ValueError("this event has a hook already")
         self._hook = hook_after_wait
 
-    def precede(self, runner: Runner | None) -> None:
+    def precede(self, runner: Runner) -> None:
         if self.event:
             self.event.precede(runner)
 

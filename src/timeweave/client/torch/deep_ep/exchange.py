@@ -22,6 +22,7 @@ from timeweave.client.experts.handle import Handle
 from timeweave.client.torch.deep_ep.events import EventHandle, EventOverlap
 from timeweave.client.torch.experts import sending
 from timeweave.client.torch.experts.sending import Call, Received, Routing, Started, check_tensors
+from timeweave.client.torch.order import wait_until_written
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.tensors import view
 from timeweave.errors import InputError
@@ -76,6 +77,7 @@ class EPHandle:
 def count_tokens(topk_idx: Tensor, num_experts: int, size: int) -> tuple[Tensor, Tensor]:
     """How many tokens chose each expert, and whether each token goes to each rank."""
     check_tensors(topk_idx=topk_idx)
+    wait_until_written(topk_idx)
     table = read_placement(num_experts, None, size)
     read_ids(view(topk_idx), [len(topk_idx)], table.count)
     ids = topk_idx.long()
@@ -154,6 +156,8 @@ def combine(
     call = sending.combining(runner, route, x, into=sums)
     calls = [replace(call, finish=partial(_add, call.finish, terms))]
     if weights is not None:
+        if handle.do_expand:  # then they are read here, and not in the call's turn
+            wait_until_written(weights)
         weights = sending.by_choice(route, weights)
         weight_sums = weights.new_empty(len(sums), *weights.shape[1:])
         calls.append(sending.combining(runner, route, weights, purpose="weights", into=weight_sums))
