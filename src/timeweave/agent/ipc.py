@@ -75,7 +75,7 @@ class Attach(msgspec.Struct, tag=True):
     """Take part in a group's generation as these ranks. Once on a connection, with no answer."""
 
     membership: Membership
-    ranks: tuple[int, ...]  # launch ids, ascending
+    ranks: tuple[int, ...]  # rank ids, ascending
     arrival_timeout_s: Timeout = 30.0
     can_reform: bool = True  # if not, no reform need hear of a commit
     generation: Size = 0  # as its program counts, which sees no resumption
@@ -136,7 +136,7 @@ class EndMessages(msgspec.Struct, tag=True):
     """These ranks will make no more routes of this family. Whoever waits in one is told why."""
 
     family: str
-    ranks: tuple[int, ...]  # launch ids
+    ranks: tuple[int, ...]  # rank ids
     reason: str
     unreachable: tuple[str, ...] = ()
     departure: Departure = Departure.NONE

@@ -154,7 +154,7 @@ def _limit(traffic: Traffic, by_host: bool) -> int:
 
 
 class Payload:
-    """The buffers of one process. `own` and `members` are ranks' launch ids.
+    """The buffers of one process. `own` and `members` are ranks' rank ids.
 
     With `by_host` they are hosts instead, each with all its ranks' bytes in one buffer.
     """

@@ -22,7 +22,7 @@ EXACT_SUM = 256  # bfloat16 holds every whole number up to this
 
 
 class Tokens(msgspec.Struct, frozen=True):
-    """Hosts are positions in the workload, and ranks are launch ids."""
+    """Hosts are positions in the workload, and ranks are rank ids."""
 
     experts: Experts
     ranks: tuple[int, ...]  # of each host

@@ -49,7 +49,7 @@ class Resumption:
 
     @property
     def problem(self) -> str:
-        """The controllers speak of launch ids, and a call's error of the group's ranks."""
+        """The controllers speak of rank ids, and a call's error of the group's ranks."""
         members, (theirs, *quoted) = self._seat.members, self.joiner.waiting.partition(QUOTING)
         ranks = {launch_id: rank for rank, launch_id in enumerate(members)}
         by_id = [ranks.get(each, each) for each in range(max(members) + 1)]

@@ -147,7 +147,7 @@ class MeasuredLink(msgspec.Struct):
 
 class LateRank(msgspec.Struct):
     job: str
-    rank: int  # a launch id
+    rank: int  # a rank id
     host: str
     late_s: float  # after its group's median host, as a moving mean
     planned_s: float  # of that group's steps

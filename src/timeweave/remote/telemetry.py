@@ -30,7 +30,7 @@ def name_members(membership: Membership) -> str:
 
 class LateHost(msgspec.Struct):
     host: str
-    rank: int  # the launch id of the one that called last
+    rank: int  # the rank id of the one that called last
     late_s: float  # after the group's median host, less what other groups are to blame for
 
 
@@ -64,7 +64,7 @@ class SlowStep(msgspec.Struct):
     took_s: float
     planned_s: float
     late_host: str  # which called last
-    late_rank: int  # a launch id
+    late_rank: int  # a rank id
     late_s: float  # after the first
     planning_s: float  # from then until there was a schedule
     last_host: str  # to hold its result
@@ -81,7 +81,7 @@ class OpenCall(msgspec.Struct):
     step: int
     call: str  # empty until all of the host's ranks have called
     waited_s: float
-    ranks: list[int]  # the launch ids of those that have
+    ranks: list[int]  # the rank ids of those that have
     planned_s: float | None  # once it has a schedule
     held: bool  # the host has its result
 
@@ -98,7 +98,7 @@ class Wait(msgspec.Struct):
     call: str
     waited_s: float
     waits_for: Awaited = "ranks"
-    ranks: list[int] = []  # the launch ids that have not called
+    ranks: list[int] = []  # the rank ids that have not called
     hosts: list[str] = []  # theirs, or those that lack data
 
 

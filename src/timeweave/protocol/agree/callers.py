@@ -31,7 +31,7 @@ class Callers:
         self._timeouts_s: dict[Client, float] = {}
         self.can_reform = False  # whether any of them may ever ask for that
         self.open_count = 0  # clients with a call queued
-        self.last_rank = 0  # the launch id of the one that called last
+        self.last_rank = 0  # the rank id of the one that called last
         # By the identities of its ranks' calls. An entry goes with the first of them.
         self._joined: dict[tuple[int, ...], tuple[HostCall, object]] = {}
 

@@ -63,7 +63,7 @@ class Vote(Datagram, tag=0):
     balance: int
     table_ready: int
     waited_us: int  # since the host's last rank called
-    last_rank: int  # its launch id
+    last_rank: int  # its rank id
     shared: bool = False  # it has gone to other members too
     can_reform: bool = True
     wary: bool = False  # its host has lately lost a message, so answer by both ways
@@ -159,7 +159,7 @@ class Summons(Datagram, tag=5):
     group: int
     position: int
     launch: str
-    ranks: tuple[int, ...]  # launch ids
+    ranks: tuple[int, ...]  # rank ids
     way_back: Way
     asked_s: float  # on the asker's clock
     family: str = ""  # of the group, if it is a route
@@ -169,7 +169,7 @@ class Summons(Datagram, tag=5):
 class Absence(Datagram, tag=6):
     group: int
     source: int
-    lost: tuple[int, ...]  # launch ids that no process holds
+    lost: tuple[int, ...]  # rank ids that no process holds
     silent_s: float
     absent: str = ""  # its ranks that have not called, for a person
     arrival_timeout_s: float = 0.0

@@ -19,7 +19,7 @@ def too_slow(moved_s: float, planned_s: float, cause: str) -> str:
 
 
 def lost_ranks(roster: Roster, position: int, ids: Iterable[int], since_s: float) -> Trouble:
-    """The processes of these launch ids are frozen or gone, though their agent is well."""
+    """The processes of these rank ids are frozen or gone, though their agent is well."""
     member = roster.membership.members[position]
     ranks = [roster.firsts[position] + member.ranks.index(i) for i in ids]
     reason = (

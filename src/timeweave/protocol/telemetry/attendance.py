@@ -31,7 +31,7 @@ class Attended(NamedTuple):
     launch: str
     group: int
     step: int
-    called_s: dict[int, float]  # by launch id
+    called_s: dict[int, float]  # by rank id
     committed_s: float
 
 
@@ -46,7 +46,7 @@ class Attendance:
         self._launch, self._group, self._log = launch_of(roster.membership), roster.id, log
         ids = roster.membership.members[roster.me].ranks
         self._ids = dict(zip(roster.ranks(roster.me), ids, strict=True))
-        self.called_s: dict[int, float] = {}  # in the open step, by launch id; the earliest first
+        self.called_s: dict[int, float] = {}  # in the open step, by rank id; the earliest first
         self._since_s = float("-inf")
 
     def called(self, ranks: Iterable[int], now: float) -> None:
