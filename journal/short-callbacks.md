@@ -36,4 +36,5 @@ numbers in the same order as the Python did. On 66 fabrics, the trees, routes, s
 A turn is 12 ms of work. What is left goes on 4 ms later, and not at the next look: a look comes once a round, which is 0.2 s or more at 1,024 hosts.
 A search is skipped when the direct route pays only for ports that every path must take, which is the case of a late peer.
 
-`python -m benchmarks.callbacks` has the figures, and docs/benchmarks.md quotes them.
+A coordinator of over 256 hosts or 8,192 links ends a round in several callbacks: the longest went from 93 ms to 28. A new topology is decoded on another thread.
+`python -m benchmarks.callbacks` measures all of these, with scripted peers.

@@ -30,7 +30,7 @@ Datagrams name their whole way, so a host can address one to itself through othe
 
 | Case | Without | With |
 |---|---|---|
-| Two hosts of a torus with 18 of 36 frozen, and one winding way | The step fails | It finishes, on 8 seeds of 8 |
+| Two hosts of a torus with 17 of 36 frozen, and one winding way | The step fails | It finishes, on 8 seeds of 8 |
 | A reform's 4 s to reach its anchor beside one dead spine of two: trials that leave a host out | 182 of 1,000 | 0 |
 | The same, where switches ignore ports | 293 | 7, and 4 with two thirds of a volley sent by other addresses |
 
@@ -76,5 +76,5 @@ and cost 5% beside a slow uplink. Commit c4c3fc8 has it.
 - A plan forbids the links that were dead when it was made, so the step in which a switch returns takes 1.35 to 1.5. Senders cannot tell those links from the ones that an operator forbids.
 - An uplink that falls to a quarter costs its first step 1.5 to 1.8.
 - A flapping link has no rule of its own. Each time that it goes down, the frames across it wait for a timeout.
-- Several tests of one seed sit near their limits, and a few more bytes in a datagram deal them all anew. On other seeds, a quarter of the runs of a slow uplink pass the limit of 1.1,
+- Several tests of one seed sit near their limits, and a few more bytes in a datagram deal them all anew. On other seeds, a quarter of the runs of a slow uplink exceed the limit of 1.1,
   and 4 of 48 fail a step whose port healed during a restart. Both shares were the same before these changes.
