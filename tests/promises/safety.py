@@ -345,6 +345,9 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
     for generation in history.generations.values():
         crosses_links = any(len(set(join.hosts)) > 1 for join in generation.joins)
         sizes: dict[str, set[tuple[str, int]]] = defaultdict(set)
+        if generation.group in history.under_run:  # whose first call, of digests, is not recorded
+            for version in filter(short.get, short):
+                sizes[version].add(("all-gather", 0))
         borrowed: set[tuple[str, ...]] = set()
         for _, step in sorted(generation.steps.items()):
             for call in (call for call in step.calls.values() if call.outcome == "returned"):
