@@ -93,6 +93,8 @@ def report_times(history: History) -> Iterator[tuple[float, str, str]]:
             continue
         generation = history.generations[called.group, called.generation]
         for outage in history.outages:
+            if outage.start > end or outage.end < generation.joins[0].at:
+                continue
             if set(outage.victims_in(generation)).isdisjoint(generation.hosts):
                 continue
             # Undoing a kill brings back no rank of this generation.
