@@ -184,13 +184,15 @@ class Driver:
             for job in self._jobs:
                 self._launch(job)
             settled = self._settle(len(OPENING)) and self._run_twins()
-            self._launch(self._intruder)
             self._publisher.start()
             drawn, injected = itertools.islice(self._draw(), self._settings.skip, None), 0
             while settled and injected < self._settings.faults:
                 blows = next(drawn)
                 if sum(blow.fault.controller is not None for blow in blows) > 1:
                     self._settle(len(OPENING))  # with no controller, a first call could get no plan
+                if not self._intruder.launch or not self._intruder.launch.pids():
+                    self._stop(self._intruder)  # as when all of its hosts were killed at once
+                    self._launch(self._intruder)
                 injected += len(blows)
                 self._set_due(STEPS_A_FAULT * min(injected, self._settings.faults))
                 self._episode(blows)

@@ -5,11 +5,13 @@ from __future__ import annotations
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
+from math import inf
 
 from tests.promises import liveness, record
 from tests.promises.history import History
 
 STALL_LIMIT_S = liveness.REPORT_LIMIT_S + liveness.GO_ON_LIMIT_S
+LONGEST_TRY_S = 150.0  # a wait to connect, and an episode that holds its hosts down
 
 
 def _who(event: record.RankEvent) -> str:
@@ -107,6 +109,10 @@ def late_ranks_told(history: History) -> Iterator[str]:
 
 
 def second_launch_stays_out(history: History) -> Iterator[str]:
+    """That shows nothing unless it was still trying at the end."""
+    tried_at = max((event.at for event in history.all(record.Intruded)), default=-inf)
+    if any(ending.at > tried_at + LONGEST_TRY_S for ending in history.all(record.Ending)):
+        yield "the second launch had stopped trying"
     for event in history.all(record.Intruded):
         if event.admitted:
             yield f"a second launch's process on {event.host} was admitted at {event.at}"

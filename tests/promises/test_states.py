@@ -89,6 +89,7 @@ DOCTORED = [
     ("late_ranks_told", drop("told")),
     ("late_ranks_told", change("told", at=57)),
     ("late_ranks_told", add(record.TooLate("the job has ended", **who(2, 11)))),
+    ("second_launch_stays_out", drop("intruder")),
     ("second_launch_stays_out", change("intruder", admitted=True)),
     ("harmless_faults_cost_only_time", together(PAUSED, drop("lost"))),
     ("harmless_faults_cost_only_time", together(PAUSED, change("join 1 0", members=ALL))),
