@@ -9,6 +9,7 @@ import pytest
 import timeweave
 from tests.recovery.counting import add_up, assert_one_state, train
 from tests.recovery.scene import star
+from timeweave.client.group import join_launch
 
 pytestmark = pytest.mark.cluster
 
@@ -76,9 +77,9 @@ def runs_under_one_name(rank, is_second):
     options = {"state_dir": rank.folder / "state", "job": "job", "launch": "train"}
     if is_second:
         rank.say("second")
-        rank.put("intruded", timeweave.connect(60, **options).hosts)
+        rank.put("intruded", join_launch(60, admit=True, **options).hosts)
         return
-    group, flag = timeweave.connect(**options), np.zeros(1, int)
+    group, flag = join_launch(admit=True, **options), np.zeros(1, int)
     while not flag[0]:
         group.all_reduce(flag, np.array([int(rank.has("now"))]))
         rank.say("first")
