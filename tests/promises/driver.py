@@ -18,7 +18,7 @@ import msgspec
 
 from benchmarks.clusters import leaf_spine, torus
 from tests.promises import episodes, record
-from tests.promises.elastic import DUE_FILE
+from tests.promises.elastic import DUE_FILE, HOLD_FILE
 from tests.promises.episodes import LOCAL_HOST, LOCAL_RANKS, Blow, Episodes, ProcessFault, RankFault
 from tests.promises.publisher import Publisher
 from tests.promises.workload import OPENING
@@ -34,6 +34,7 @@ SETTLE_LIMIT_S = 90.0
 TORCH_HOSTS = 3
 STEPS_A_FAULT = 4  # of `run`. A job that gets ahead of this makes its steps longer
 SPARE_STEPS = 40  # more than it can get ahead
+INTRUDING_S = 4.0  # in which a launch reforms, and would admit a process that waits
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "stop": signal.SIGTERM}
 SUPERVISOR = "sh", "-c", 'while :; do "$@"; sleep 0.5; export TIMEWEAVE_RESTARTED=1; done', "sh"
 REFORMING = ("run", "shrink")  # the programs that outlive an error
@@ -164,6 +165,7 @@ class Driver:
         self._jobs += [Job(f"{name}.shrink", own, "shrink", name) for name, own in jobs.items()]
         first = self._jobs[0].hosts
         self._intruder = Job("intruder", [first[0], first[-1]], "intruder", "job0")
+        self._intruded_at: dict[str, float] = {}  # by host
         self._steps = STEPS_A_FAULT * settings.faults + SPARE_STEPS
         if settings.torch:
             self._jobs.append(Job("torch", hosts[:: len(hosts) // TORCH_HOSTS][:3], "torch"))
@@ -190,9 +192,7 @@ class Driver:
                 blows = next(drawn)
                 if sum(blow.fault.controller is not None for blow in blows) > 1:
                     self._settle(len(OPENING))  # with no controller, a first call could get no plan
-                if not self._intruder.launch or not self._intruder.launch.pids():
-                    self._stop(self._intruder)  # as when all of its hosts were killed at once
-                    self._launch(self._intruder)
+                self._keep_intruding()
                 injected += len(blows)
                 self._set_due(STEPS_A_FAULT * min(injected, self._settings.faults))
                 self._episode(blows)
@@ -206,27 +206,42 @@ class Driver:
         self._follow()
         self._publisher.finish()
 
+    def _keep_intruding(self) -> None:
+        """A launch ends when all of its hosts are killed at once."""
+        if not self._intruder.launch or not self._intruder.launch.pids():
+            self._stop(self._intruder)
+            self._launch(self._intruder)
+
     def _set_due(self, steps: int) -> None:
         (new := self._folder / f"{DUE_FILE}.new").write_text(str(steps))
         new.replace(self._folder / DUE_FILE)
 
     def _end(self) -> None:
-        """The jobs under `run` do their last steps while a host is down, and then it comes back."""
+        """The jobs under `run` do their last steps without a host's ranks, which then come back.
+
+        Meanwhile the second launch is alone in asking for one of their places.
+        """
         jobs = [job for job in self._jobs if job.program == "run"]
         for job in self._jobs:
             if job.program != "run":
                 self._stop(job)
         host = jobs[0].hosts[-1]
+        (hold := self._folder / HOLD_FILE).touch()
+        self._keep_intruding()
         number = self._inject(Blow(Fault("kill-host", host=host.name), 0, None, (host.name,)))
         for job in jobs:
             self._write(record.Ending(job.group, self._steps, host.name))
+        self._undo(number)
+        back_at = time.time()
+        self._wait(lambda: self._intruded_at.get(host.name, 0) > back_at, HOLD_LIMIT_S)
+        self._wait(lambda: False, INTRUDING_S)
         self._set_due(self._steps)
 
         def ended(but_for: int) -> bool:
             return all(len(j.ended) == j.ranks - but_for * (host in j.hosts) for j in jobs)
 
         self._wait(lambda: ended(host.ranks), SETTLE_LIMIT_S + self._steps)
-        self._undo(number)
+        hold.unlink()
         self._wait(lambda: ended(0), HOLD_LIMIT_S)
 
     def _draw(self) -> Episodes:
@@ -424,6 +439,8 @@ class Driver:
     def _follow(self) -> None:
         jobs = {job.group: job for job in self._jobs}
         for event in self._reader.new_events():
+            if isinstance(event, record.Intruded):
+                self._intruded_at[event.host] = event.at
             if not isinstance(event, record.RankEvent) or not (job := jobs.get(event.group)):
                 continue
             job.pids[event.rank] = event.pid

@@ -23,6 +23,7 @@ from tests.promises.workload import BRIEF_BLOCK_BYTES, Order
 
 PARTS = {"weights": 4096, "moments": 2048, "counts": 2}  # the last: updates applied, and steps due
 DUE_FILE = "due"  # the steps that the driver would like done by now, so that they last the run
+HOLD_FILE = "hold"  # while it exists, a process that has restarted does not call `run`
 STEPS_TO_DOUBLE = 4  # a job that is this much further ahead makes twice the calls in a step
 
 
@@ -57,6 +58,8 @@ class Trainer:
         """A process that has restarted passes in arrays of its own, which must not count."""
         state = _new_state(os.getpid() if os.environ.get("TIMEWEAVE_RESTARTED") else 0)
         self._steps = steps
+        while self._due_file.with_name(HOLD_FILE).exists():
+            time.sleep(0.05)
         self._rank.note(record.Joining)
         try:
             timeweave.run(state, self._compute, self._apply, steps, on_failure=self._note_failure)

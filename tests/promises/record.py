@@ -182,7 +182,7 @@ class Launched(Event):
 
 
 class Ending(Event):
-    """The driver lets a job under `run` do its last steps, and holds one host down meanwhile."""
+    """The driver lets a job under `run` do its last steps, and keeps one host's ranks out."""
 
     group: str
     steps: int
