@@ -304,11 +304,12 @@ class Driver:
         )
 
     def _place_of(self, job: Job) -> dict[str, str]:
+        """With its credential, since the groups of each credential have names of their own."""
         name = job.launch.processes[0].environment["TIMEWEAVE_LAUNCH"]
         return {
             "RIVAL": name,
             "RIVAL_HOSTS": job.host_of_each_rank,
-            "CLUSTER": str(self._bed.folder),
+            "RIVAL_DIR": str(self._bed.folder / "launches" / name),
         }
 
     def _stop(self, job: Job) -> None:

@@ -133,7 +133,12 @@ def intrude(rank: Rank) -> None:
         rank.note(record.Intruded, False)
         try:
             timeweave.run(
-                _new_state(0), enter, enter, steps=1 << 40, state_dir=os.environ["CLUSTER"], **place
+                _new_state(0),
+                enter,
+                enter,
+                steps=1 << 40,
+                state_dir=os.environ["RIVAL_DIR"],
+                **place,
             )
         except timeweave.TimeweaveError:
             time.sleep(0.5)
