@@ -416,7 +416,8 @@ class Driver:
         settled = self._wait(recovered, SETTLE_LIMIT_S)
         groups, crashed = [job.group for job in self._jobs], self._bed.describe().crashed
         ready = settled or self._bed.controllers_ready()
-        self._write(record.Settled(healed_at, groups, ready, crashed, self._settings.controllers))
+        controllers = self._settings.controllers
+        self._write(record.Settled(healed_at, groups, ready, crashed, controllers, not settled))
         return settled
 
     @staticmethod

@@ -218,7 +218,7 @@ def nothing_crashes(history: History) -> Iterator[str]:
 
 def run_is_whole(history: History) -> Iterator[str]:
     """A run that stopped short has fewer violations to show, so it must not pass."""
-    if not history.all(record.Labelled):
+    if not history.all(record.Labelled) or any(s.in_vain for s in history.all(record.Settled)):
         yield "the driver or the publisher stopped before the end"
 
 

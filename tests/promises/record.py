@@ -213,6 +213,7 @@ class Settled(Event):
     controllers_ready: bool
     crashed: list[str]
     controllers: int = 3
+    in_vain: bool = False  # it gave up, and so injects no more faults
 
 
 class Asked(Event):

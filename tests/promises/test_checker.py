@@ -297,6 +297,7 @@ DOCTORED = [
     ("controllers_answer", add(record.Queued("idle", 24, False, at=1))),
     ("controllers_answer", add(record.Fetched("v", "unavailable", at=1))),
     ("run_is_whole", drop("labels")),
+    ("run_is_whole", change("settle", in_vain=True)),
     ("exact", change("both end 0", got=lambda events: events["both call 0"].sent)),
     ("exact", change("behind end 2", got=lambda events: events["last end 0"].got)),
     ("exact", together(IN_PLACE, change("shrink 1", in_place=[1]))),
