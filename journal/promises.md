@@ -12,6 +12,8 @@ python -m tests.promises run out/a --hosts 16 --faults 100 --seed 1 --jobs 2 --t
 python -m tests.promises check out/a
 ```
 
+[Checking `run`](checking-run.md) says how this changed when `run` replaced the admission of ranks by hand.
+
 ## What is promised, and how it is checked
 
 The checks are functions in `tests/promises/safety.py` and `liveness.py`.
