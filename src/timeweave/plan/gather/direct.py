@@ -21,7 +21,7 @@ from timeweave.verify.bound import transfer_bound
 
 MANY_LINKS, MANY_LINKS_A_HOST = 512, 16  # usable ones, in the part of the cluster that it needs
 GOOD_ENOUGH = 1.02  # of what the links, latency and the cost of messages allow
-PASSABLE = 2.0  # the same, when it is out of time
+PASSABLE = 1.25  # the same, when it is out of time
 MOST_HURRIED_LINKS = 4096  # beyond them, even a flood's first lanes take over a second
 
 
