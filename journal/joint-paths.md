@@ -54,6 +54,15 @@ Under skew, I loaded the routes of `rails-training` with five steps' real counts
 
 The steady 1.25 was the clue: gradients are a fifth of a host's bytes and had some of its ports to themselves, so a hot receiver's tokens crowded the others.
 
+A planned ratio is a poor guide between the two methods. In the simulator, 32 hosts on 8 worn rails, slowed 30 times, ran six steps of about 512 MiB:
+
+| Schedule | Planned | Median step, all-gather | Reduce-scatter |
+|---|---|---|---|
+| Flooded lanes | 1.02 to 1.04 | 1.9 | 2.7 to 2.9 |
+| Joint paths, with no relay | 1.05 to 1.06 | 1.12 | 1.11 |
+
+So a plan for agents keeps direct joint paths up to 1.1. That rests on this one fabric, and on no real bytes.
+
 ## What failed
 
 - **Holding varying pairs still for the first passes** changed nothing, and is gone.

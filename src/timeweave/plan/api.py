@@ -38,7 +38,7 @@ LIST_SCHEDULED = ((1_300, TIGHT), (5_000, 1.025))
 # and up to this many if latency and the cost of messages come to this share of the bound.
 MAX_SMALL_DELIVERIES, SMALL_SHARE = 270_000, 0.05
 MAX_DIRECT_DELIVERIES = 2048**2  # between the two limits, only the textbook shapes are tried
-GOOD_JOINT_PATHS = 1.03  # a ratio
+GOOD_JOINT_PATHS = 1.1  # a ratio
 MAX_RETIMED_SENDS = 150_000
 MOST_SENDS_A_DELIVERY = 16
 LATENCY_SHARE = 0.25  # of the bound; above it, which path is shortest matters as much as load

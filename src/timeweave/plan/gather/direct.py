@@ -14,13 +14,16 @@ from timeweave.errors import InputError
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
-from timeweave.plan.build import finish_s, route_latency_ps
+from timeweave.plan.build import finish_s, parents_of, route_latency_ps
 from timeweave.plan.joint import plan_jointly
 from timeweave.plan.options import Options
 from timeweave.verify.bound import transfer_bound
 
 MANY_LINKS, MANY_LINKS_A_HOST = 512, 16  # usable ones, in the part of the cluster that it needs
 GOOD_ENOUGH = 1.02  # of what the links, latency and the cost of messages allow
+# The same, for agents and with no relay. On simulated rails, such a plan at 1.06 ran at 1.12 of its
+# bound, and a flood planned at 1.02 ran at 1.9 or more.
+GOOD_FOR_AGENTS = 1.1
 PASSABLE = 1.25  # the same, when it is out of time
 MOST_HURRIED_LINKS = 4096  # beyond them, even a flood's first lanes take over a second
 
@@ -45,6 +48,9 @@ def needs_no_rival(schedule: Schedule, options: Options) -> bool:
     ideal_s = transfer_bound(workload, schedule.certificate)
     least_s = max(ideal_s, workload.message_cost_s * (len(workload.hosts) - 2)) + 2 * flight_s
     ratio = finish_s(schedule) / least_s
-    if ratio <= GOOD_ENOUGH or not options.expired():
-        return bool(ratio <= GOOD_ENOUGH)
+    is_direct = (parents_of(schedule)[0] < 0).all()
+    if ratio <= (GOOD_FOR_AGENTS if options.streamed and is_direct else GOOD_ENOUGH):
+        return True
+    if not options.expired():
+        return False
     return bool(ratio <= PASSABLE or np.count_nonzero(workload.rate) > MOST_HURRIED_LINKS)
