@@ -9,7 +9,7 @@ names are those of its time. [The manual](../README.md#documentation) describes 
 |---|---|
 | Schedules | [the file](schedule-file.md), [the verifier](verifier.md), [periods](periods.md), [importing topologies](importers.md) |
 | Planning an all-to-all | [the method](all-to-all-planner.md), [relays](relays.md), [varying counts](varying-counts.md), [keeping routes](sticky-routes.md) |
-| Planning the others | [all-gather](gather-method.md), [reduce-scatter's buffers](reduce-scatter-buffers.md), [experts](experts.md), [several groups](groups-together.md), [hundreds of groups](joint-paths.md) |
+| Planning the others | [all-gather](gather-method.md), [reduce-scatter's buffers](reduce-scatter-buffers.md), [experts](experts.md), [several groups](groups-together.md) |
 | Planning at the edges | [small messages](small-messages.md), [the cost of frames](frames-in-plans.md), [small jobs](small-jobs.md), [the exact solver](exact-solver.md), [time limits](time-limits.md), [placement](placement.md) |
 | Moving bytes | [the rules in one place](loop-rules.md), [reflexes](reflexes.md), [a link's rate](link-rates.md), [silent peers](silent-peers.md), [the pump](pump.md), [a host's cost](hosts.md), [memory traffic](memory-traffic.md), [trees and relays](trees.md), [hosts outside a job](outside-hosts.md), [the loop on shared links](shared-links.md), [groups at their joint bound](ending-together.md), [TCP and UDP](transport.md), [steering over ECMP](steering.md), [real switches](real-switches.md), [first steps](first-steps.md), [queued calls](queued-calls.md), [the survey](survey.md), [bonds](bonds.md), [packing](packing.md) |
 | Agreeing | [the commit](agreement.md), [lost votes](lost-votes.md), [a fault's date](fault-dates.md), [one timer](one-timer.md), [the direct schedule](direct-schedule.md), [finding the root](finding-the-root.md), [reforming](reform.md), [restarting an agent](restarts.md), [between generations](between-generations.md) |
