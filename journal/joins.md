@@ -55,7 +55,7 @@ So their handshakes are limited to 100 a second too. It then took 35%, in one ru
 | The line, the relay and admission | 2,048 real ranks connect. 4,096 scripted agents did not finish registering in 120 s, on six busy cores |
 | The topology is fetched apart, and compressed once | They registered, but the leader lost the lead every 21 s of a reform (six busy cores) |
 | At most 64 requests from lines in a turn of the loop; a long turn sheds HTTP requests; fewer collections. The rendezvous became cheaper at the same time | One leader throughout. Connected in 0.9 to 1.3 s, reformed in 4.4 to 5.1 s, and all back 16.5 to 17.6 s after the leader's death |
-| An idle connection from each agent to each follower | Not yet timed |
+| An idle connection from each agent to each follower | All back after 3.2 s, in one run. The scripted agents' threads also stopped thrashing then, so the gain is not all this change's. Another run, on a machine whose host was busy, had reached the failover when its 75 s ran out |
 
 ## What failed, and wrong guesses
 
@@ -67,6 +67,8 @@ So their handshakes are limited to 100 a second too. It then took 35%, in one ru
 - An idle leader still takes twice the tenth of a core that was aimed at. About half is the kernel's and uvloop's work for each
   connection, so only fewer messages can close the gap. Gathering heartbeats by rack was not built. A gatherer would also have to report
   its agents' closed connections, from which the leader learns of deaths.
+- With three controllers on three shared cores, 4,096 agents that start at once still make the lead change hands, with or without the
+  idle connections: of five such runs, four had not ended after 100 s. Handshakes and the controllers' own talk share one loop.
 - The first benchmark took 12 to 17 s to connect, since each forked rank imported the client after the clock had started.
 
 ## A bug that a new seed found
