@@ -70,13 +70,13 @@ python -m tests.promises run out/d --hosts 8 --faults 45 --seed 6 --processes --
 |---|---|---|---|---|---|---|---|---|
 | a | 7ace231 | 201 | 840 | 3,393 | 0 | 2 | 23.5 s | **14.4 s** |
 | b | 0be6e67 | 72 | 320 | 1,337 | 0 | 9, of which 3 are one failure | 24.6 s | **13.1 s** |
-| c, its first part | 1daef08 | 75 | 152 | 888 | 0 | 1 | 23.2 s | **10.2 s** |
-| d, its first part | 1daef08 | 31 | 76 | 512 | 0 | 0 | 23.0 s | 9.0 s |
+| c | 1daef08 | 132 | 560 | 1,915 | 0 | 1 | 23.2 s | **10.2 s** |
+| d | 1daef08 | 47 | 220 | 827 | 0 | 0 | 23.0 s | 9.0 s |
 
-In a and b, one launch met every fault. Nine ranks ended with one state, and the two that came back later were told that the job had ended. Only c and d had a second launch that could meet the first.
+In each, one launch met every fault. Nine ranks ended with one state, and the two that came back later were told that the job had ended. Only c and d had a second launch that could meet the first.
 Two more tries gave no evidence: one was stopped to repair the recorder, and in the other a starved cluster never got to its first fault.
 
-Of 77 other reproductions of earlier bugs in calls, groups, messages, deadlines and the store, 75 were right, on three commits from 0be6e67 on. Two gave no verdict on the overloaded cores:
+Of 87 other reproductions of earlier bugs, 85 were right, on four commits from 0be6e67 on. Two gave no verdict on the overloaded cores:
 one of 1,000 subgroups, and one of a paused follower.
 
 ## What they found
