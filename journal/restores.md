@@ -29,10 +29,10 @@ the restore, and confirmed it. Confirming also makes a false alarm, such as a `c
 Until then a group may reform with all its members, but not under `run`. A member may have missed its admission to a generation
 in which replacements were half, and they may have gone on from a checkpoint.
 
-Subgroups have no record until they reform, so a missing record proves nothing. They are judged by their launch's, and only if they were made in
-the generation that was confirmed, or later, since an older one may have ranks that nobody has asked.
+Subgroups have no record until they reform, so a missing record proves nothing. They are judged by their launch's, and only if they were made after
+the generation that was confirmed. An older one may have ranks that nobody has asked. At first those of the confirmed generation counted too, but a half that
+went on and closed before the restore leaves no trace, and the other half then went on as well.
 
-**What is left.** A rollback to a snapshot of a running controller, or of a whole machine, is not noticed unless the operator deletes `origin`. And a subgroup's half that
-went on and closed before the restore leaves no trace, so its other half may go on afterwards.
+**What is left.** A rollback to a snapshot of a running controller, or of a whole machine, is not noticed unless the operator deletes `origin`.
 
 **Tests.** `tests/client/simulation/test_lost_records.py` and `tests/storage/test_epochs.py`.

@@ -283,7 +283,7 @@ def test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing(
     assert not any(finish(job)) or job.network.now < slowed_s + 30
 
 
-@pytest.mark.parametrize("seed", [None, 6, 7])
+@pytest.mark.parametrize("seed", [None, 2, 6, 7])
 @pytest.mark.parametrize("victim", [0, 2])
 def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(victim, seed):
     job = start(star(), "all-to-all", 170_000)  # planned for 2 s, and slowed to 35 s

@@ -96,11 +96,10 @@ def test_ranks_that_were_all_replaced_do_not_confirm_their_own_generation(hosts)
         assert stepped_s["old"] < frozen_s and stepped_s["new"] > stage.kernel.now() - 2
 
 
-def survivors_of(disturb, lost_after_s, in_subgroup=False):
+def survivors_of(disturb, lost_after_s):
     """Half of the hosts are lost for good, so long after `disturb(cluster)`."""
 
     def work(group):
-        group = group.subgroup(range(4)) if in_subgroup else group
         group.barrier()
         stage.sleep(5 + lost_after_s)
         return group.reform().members
@@ -116,12 +115,53 @@ def survivors_of(disturb, lost_after_s, in_subgroup=False):
         return stage.results(programs[:2])
 
 
-@pytest.mark.parametrize("in_subgroup", [False, True], ids=["launch", "subgroup"])
-def test_a_launch_that_a_restore_has_not_touched_may_still_lose_half(in_subgroup):
+def test_a_launch_that_a_restore_has_not_touched_may_still_lose_half():
     def disturb(cluster):
         restore(cluster, dict(cluster.entries))
 
-    assert survivors_of(disturb, 8, in_subgroup) == [(0, 1)] * 2
+    assert survivors_of(disturb, 8) == [(0, 1)] * 2
+
+
+def test_so_may_a_subgroup_that_it_makes_once_it_has_reformed():
+    def work(group):
+        stage.sleep(12)
+        group.reform()
+        subgroup = group.subgroup(range(4))
+        subgroup.barrier()
+        stage.sleep(13)
+        return subgroup.reform().members
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4))
+        stage.kernel.run(4)
+        restore(stage.cluster, dict(stage.cluster.entries))
+        stage.kernel.run(16)
+        for rank in 2, 3:
+            stage.kill(rank, programs[rank])
+        stage.cluster.kill_leader()
+        assert stage.results(programs[:2]) == [(0, 1)] * 2
+
+
+def test_half_of_a_subgroup_does_not_go_on_after_the_other_half_has_and_has_closed():
+    def work(group):
+        with group.subgroup(range(4)) as subgroup:
+            subgroup.barrier()
+            stage.sleep(5 if group.rank < 2 else 80)
+            subgroup.arrival_timeout_s = 10
+            try:
+                members = subgroup.reform().members
+            except CollectiveError as error:
+                members = "restored from a backup" in str(error)
+        stage.sleep(150)
+        return members
+
+    with staged(4) as stage:
+        programs = stage.launch(work, range(4))
+        stage.kernel.run(2)
+        backup = dict(stage.cluster.entries)
+        stage.kernel.run(50)
+        restore(stage.cluster, backup)
+        assert stage.results(programs, 400) == [(0, 1), (0, 1), True, True]
 
 
 def test_with_the_store_intact_half_go_on_under_a_leader_that_never_heard_the_rest():

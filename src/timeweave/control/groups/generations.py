@@ -82,7 +82,7 @@ class Record(msgspec.Struct, frozen=True):
     ended: int | None = None  # the generation in which it finished, as its program counts
     earlier: dict[str, int | None] = {}  # the same for earlier launches, by id
     epoch: str = ""  # in which a launch's record is known to be current; see `restores`
-    current_since: int = 0  # the generation in which that became known
+    current_since: int = 0  # the first generation whose subgroups are current too
 
     def is_own(self, join: Join) -> bool:
         """Whether it has been in the present launch, or shows its id."""

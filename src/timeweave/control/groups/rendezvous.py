@@ -133,7 +133,7 @@ class Rendezvous:
                 if not (record := meeting.record) or record.epoch == epoch:
                     return
                 if await restores.is_confirmed(record, self._sightings, self._archive):
-                    await self._write(group, meeting, restores.in_epoch(record, epoch))
+                    await self._write(group, meeting, restores.confirmed(record, epoch))
         self._confirmed.discard(group)
 
     async def launches(self) -> list[LaunchInfo]:

@@ -6,6 +6,7 @@ a new *epoch* of the store, and a launch's record is *current* only if it bears 
 1. A launch that starts in this epoch is current.
 2. So is one whose recorded generation still works for every rank, by its agent's word, if no host
    has a later generation of it or of a subgroup. One that has failed may have been replaced whole.
+   Only the subgroups of its later generations are current.
 3. Until then its groups reform or resume only with every member, and not under `run`, whose members
    cannot know whether replacements have gone on without them.
 """
@@ -36,6 +37,12 @@ def in_epoch(record: Record, epoch: str) -> Record:
         return record
     generation = record.membership.generation - record.resumptions
     return replace(record, epoch=epoch, current_since=generation)
+
+
+def confirmed(record: Record, epoch: str) -> Record:
+    """Half of one of its subgroups may have gone on and closed, which leaves no trace."""
+    current = in_epoch(record, epoch)
+    return replace(current, current_since=current.current_since + 1)
 
 
 def objection(record: Record, joins: Sequence[Join]) -> Wait | None:
