@@ -345,7 +345,11 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
     for generation in history.generations.values():
         crosses_links = any(len(set(join.hosts)) > 1 for join in generation.joins)
         sizes: dict[str, set[tuple[str, int]]] = defaultdict(set)
-        if generation.group in history.under_run:  # whose first call, of digests, is not recorded
+        # The first call of `run`, of digests, is not recorded, and may have had to borrow.
+        first_at = min((step.start for step in generation.steps.values()), default=0.0)
+        if generation.group in history.under_run and _may_wait_in_vain(
+            history, generation, first_at
+        ):
             for version in filter(short.get, short):
                 sizes[version].add(("all-gather", 0))
         borrowed: set[tuple[str, ...]] = set()

@@ -389,6 +389,21 @@ def test_a_doctored_record_is_caught(promise, doctor):
     assert promise in checker.violations(History(events.values()))
 
 
+@pytest.mark.parametrize(
+    "doctor",
+    [
+        on_direct(short_bytes=8, took_s=1.1, submitted="other"),
+        together(on_direct(8, 1.1), drop("first contr", "second contr")),
+    ],
+)
+def test_a_false_label_is_caught_under_run_too(doctor):
+    events = right_record()
+    doctor(events)
+    history = History(events.values())
+    history.under_run = {generation.group for generation in history.generations.values()}
+    assert list(safety.fallbacks_labelled(history))
+
+
 def test_every_check_has_a_doctored_record():
     checks = {check.__name__ for check in safety.CHECKS + liveness.CHECKS}
     assert checks == {promise for promise, _ in DOCTORED}
