@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 import timeweave
+from tests.client.entering import join_launch
 from tests.recovery.counting import add_up, assert_one_state, train
 from tests.recovery.scene import star
-from timeweave.client.group import join_launch
 
 pytestmark = pytest.mark.cluster
 
