@@ -92,6 +92,7 @@ one of 1,000 subgroups, and one of a paused follower.
 
 - The first port dropped the fallback to an error's own `counted` after a refused start, and so reported a missing verdict. It is back.
 - `fallbacks_labelled` objected to a label that is right. A call may borrow a version that has served a call of another size, and `run`'s unrecorded comparison is such a call.
+  The first excuse for it passed any false label on a direct schedule under `run`, as a reviewing model showed. It now needs a fault that hid the leader.
 - The second launch had a credential of its own, under which its name was another, so it never met the first. It also died and came back with the real rank. The planted bug showed that.
 - The second launch also ended for good once both of its hosts were killed at once, early in the first record. It is now started again, and the check fails if it has stopped trying.
 - A record whose driver had given up before its first fault had no violations. It now has one.

@@ -46,6 +46,8 @@ Only the whole was timed. These shares are worked out from the table above.
 | Setting up, in a fresh clone | 148 s on 32 busy cores, and 144 s on 2 | |
 | `.ci/run` on 32 cores, most of which other work kept busy | Stopped after 20 minutes, since a broken test hung | Failed: see below |
 | The parts of `.ci/run` on 2 cores, spread over three pairs of cores | About 78 minutes in sum | Passed |
+| `.ci/run` in a fresh clone of cb5db03, on 32 cores with light other work | 655 s | 8 of about 6,400 tests failed. Two expected an old message, and six were simulations on one seed whose outcome changes with the size of a datagram |
+| The same of dcd2936, on 32 idle cores | 621 s | One file had a stale import. All else passed |
 
 On 2 cores the sum is 144 s to set up, 90 s without PyTorch and for the demo, 490 s on the newest PyTorch, 40 s for mypy, 630 s for the other tests, and 3,270 s for the cluster tests
 with the simulations beside them. Each pair of cores ran half of those last two. That leaves little room below 90 minutes, so slow cluster tests cost most there.

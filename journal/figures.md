@@ -59,3 +59,14 @@ undo its wrong estimates more slowly.
 | 32 | 128 MiB | 9c54b75 | 1.27 | 4 | 1.014 | 1.21 |
 | 32 | 1 GiB | 2911d2b | 1.019 | 1 | 1.010 | |
 | 32 | 1 GiB | 9c54b75 | 1.016 | none | | |
+
+## The main job at 42b3d56, beside 0.4.0
+
+`real_bytes larchmont --steps 6` and `unshaped 4KiB --hosts 8`, in turn, on 32 virtual cores. Other tenants took much of the host in the first two pairs, so
+the runs show neither a gain nor a loss, and the manual does not quote them. No byte was wrong.
+
+| Pair | Seconds that the cores waited for the host: 0.4.0; 42b3d56 | Median over the bound | Worst step | A small PyTorch call, ms |
+|---|---|---|---|---|
+| 1 | 1,395; 953 | 1.75; 2.21 | 3.86; 4.31 | 2.79; 3.99 |
+| 2 | 581; 656 | 1.43; 1.33 | 1.92; 1.49 | 4.70; 1.81 |
+| 3 | 40; 3 | 1.11; 1.08 | 1.19; 1.24 | 2.01; 1.92 |
