@@ -79,7 +79,19 @@ Two more tries gave no evidence: one was stopped to repair the recorder, and in 
 Of 87 other reproductions of earlier bugs, 85 were right, on four commits from 0be6e67 on. Two gave no verdict on the overloaded cores:
 one of 1,000 subgroups, and one of a paused follower.
 
-## What they found
+## On the last source
+
+These ran on dcd2936, each on five cores of its own, with `--hosts 8 --faults 40`. Each launch made 200 steps of `run`, and ended with one state in which each was applied once.
+
+| Flags | Faults | Collectives | Violations | Longest wait for an error | Longest to go on |
+|---|---|---|---|---|---|
+| `--seed 11 --messages --subgroups` | 43 | 721 | 0 | 23.2 s | 7.4 s |
+| `--seed 12 --processes --subgroups --messages --brief-s 14` | 41 | 743 | 0 | 22.8 s | 8.2 s |
+| `--seed 13 --ecmp --experts` | 43 | 469 | 0 | 23.0 s | 4.0 s |
+| `--seed 14 --restarts --messages` | 41 | 489 | 0 | 16.8 s | 6.3 s |
+| `--seed 15 --torch --controllers 5` | 43 | 2,286 | 0 | 23.0 s | 5.0 s |
+
+## What the first four found
 
 - **A new group can wait for ever for a schedule that has been collected.** A pair of ranks inherited an old subgroup's direct schedule 9 s after the controllers had collected it.
   The fetch was refused again and again, the pair's own schedule was held back behind it, and a step failed after 28 s with no fault in force. Only a long job has enough versions.

@@ -76,3 +76,6 @@ So their handshakes are limited to 100 a second too. It then took 35%, in one ru
 The relay's random delays moved the simulator's draws, and the story of a cut that heals before the reform failed. On the old code it
 passed on 4 seeds of 30. A blamed host was not waited for, though its ranks gave signs of life, since only ranks that had come could
 show that their host was back. Its agent now tries the anchor for them, and the story passes on all 30.
+
+On an idle machine of 32 cores, three runs of 256 real hosts at 59b23dd connected in 1.2 to 1.6 s, made a first step in 4.5 to 5.9 s, and went on 4.6, 5.2 and 5.2 s after the kill.
+One earlier run, on a host that others kept busy, had taken 4.3, 9.7 and 5.7 s.
