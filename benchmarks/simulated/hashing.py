@@ -1,5 +1,5 @@
 """Switches that hash, under the agent's real dialer. The search for source ports is left out:
-either every route's port is known, or the switches are silent and none ever is.
+no route's port is ever known, unless the scene has `known_routes`.
 """
 
 from __future__ import annotations
@@ -115,5 +115,6 @@ def dialer_of(host: Host, silent: bool) -> Dialer:
         return host.network.native.sim_attach(sock.fileno(), lane)
 
     dialer = Dialer(_TimedPump(host), attach, host.name, b"", Path())
-    dialer._steering = _PortBook(host.network, not (silent or host.network.ignores_ports))
+    is_full = host.network.known_routes and not (silent or host.network.ignores_ports)
+    dialer._steering = _PortBook(host.network, is_full)
     return dialer

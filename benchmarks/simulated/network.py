@@ -43,7 +43,7 @@ def mirror(route: Route) -> Route:
 class Network:
     def __init__(self, native: ctypes.CDLL, scene: Scene) -> None:
         self.native, self.seed, self.random = native, scene.seed, Random(scene.seed)
-        self.ignores_ports = scene.ignores_ports
+        self.ignores_ports, self.known_routes = scene.ignores_ports, scene.known_routes
         topology = self.topology = scene.topology.slowed(scene.slowdown)
         links, hosts, wires = len(topology.rate), len(topology.hosts), ctypes.c_void_p()
         require(links <= MOST_LINKS, f"the simulator takes at most {MOST_LINKS // 2:,} links")

@@ -39,6 +39,7 @@ class Scene:
     group_hosts: int = 0  # with experts: so many hosts in a row are a group; 0 for all
     combine: bool = False  # with experts: in place of the dispatch
     silent_switches: bool = False  # where they hash: so no connection is ever steered
+    known_routes: bool = False  # where they hash: every route's port was found beforehand
     ignores_ports: bool = False  # where they hash: by addresses alone, as the agents know
     warm_up_steps: int = 1
     seed: int = 1

@@ -25,7 +25,7 @@ def dead(step):
 @pytest.mark.parametrize("switch", ["spine1", "leaf2a"])
 @pytest.mark.parametrize("topology", [RACKS, clusters.hashed(RACKS)], ids=["static", "ecmp"])
 def test_all_of_its_links_and_no_others_are_dead_until_it_is_back(topology, switch):
-    steps = steps_of(topology, switch)
+    steps = steps_of(topology, switch, known_routes=True)
     assert dead(steps[HEALED - 1]) == set(steps[HEALED - 1].true)
     assert all(dead(step) <= set(steps[STRUCK].true) for step in steps)
     assert not dead(steps[-1])

@@ -74,7 +74,7 @@ def test_only_known_ports_steer_a_connection_where_switches_hash(silent):
         carried = simulation.network.wires["bytes"]
         shares.append(carried[spine].sum() / carried.sum())
 
-    assert simulate(Scene(workload, steps=1, silent_switches=silent), note).ok
+    assert simulate(Scene(workload, steps=1, known_routes=not silent), note).ok
     assert (shares[-1] > 0.05) == silent
 
 
