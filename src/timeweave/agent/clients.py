@@ -28,6 +28,7 @@ from timeweave.agent.requests import SharedMemory, check_membership
 from timeweave.agent.sockets import GREETING_WAIT_S
 from timeweave.agent.sounding import Sounding
 from timeweave.errors import InputError, TimeweaveError
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure, Membership
 from timeweave.protocol.agree.group import Group
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
@@ -108,6 +109,7 @@ class Connection:
         resumable: bool = False,
         departure: Departure = Departure.NONE,
         agent_gone: bool = False,
+        cause: Cause | None = None,
     ) -> None:
         self.group, self._told_to_resume = "", resumable
         self.ended = True
@@ -115,9 +117,10 @@ class Connection:
         if resumable:
             self._door.note_interruption()
         reason = reason[: ipc.MAX_REASON_LENGTH]
-        verdict = ipc.Failed(reason, certain, unreachable, resumable, departure, agent_gone)
+        verdict = ipc.Failed(reason, certain, unreachable, resumable, departure, agent_gone, cause)
         while len(_encode(verdict)) > ipc.MAX_ANSWER_BYTES:
             verdict.unreachable = verdict.unreachable[: len(verdict.unreachable) // 2]
+            verdict.cause = cause and Cause(cause.kind, cause.ranks)
         self._send(verdict)
 
     def beat(

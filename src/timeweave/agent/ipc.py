@@ -11,6 +11,7 @@ from typing import Annotated
 
 import msgspec
 
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure, Membership
 from timeweave.model.routing import TokenKind
 from timeweave.model.workload import Collective
@@ -175,6 +176,7 @@ class Failed(msgspec.Struct, tag=True):
     resumable: bool = False  # an agent is restarting in order: go on with the same members
     departure: Departure = Departure.NONE
     agent_gone: bool = False  # a host refuses connections, or has another agent
+    cause: Cause | None = None
 
 
 class Beat(msgspec.Struct, tag=True):

@@ -63,7 +63,7 @@ class Sounding:
         return self._is_here or (self._test.reached if self._test else None)
 
     async def _begin(self) -> None:
-        host, incarnation, _, fresh, _ = self.anchor
+        host, incarnation, _, fresh, *_ = self.anchor
         members = tuple(Member(*agent, ()) for agent in ((host, incarnation), *fresh))
         with contextlib.suppress(TimeweaveError):  # then this host has no evidence to give
             await self._door.prepare(Membership("", "", 0, members))

@@ -36,6 +36,7 @@ from timeweave.client.pending import Pending
 from timeweave.client.resuming import Resumption
 from timeweave.client.turns import Turns
 from timeweave.errors import CollectiveError, TimeweaveError
+from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
 from timeweave.remote.rendezvous import sendable, shorten
@@ -45,6 +46,7 @@ TICK_S = 0.5  # how often the group's thread looks at an idle connection
 ABORT_ANSWER_S = 0.2
 IDLE_MEMORY_S = 30
 SIGN_DELAY_S = 0.1
+OWN_AGENT_S = 1.5  # beyond a short limit on silence, since other hosts can give a better verdict
 DOUBT_S = 4.0  # after a resumption, for which a failure may be another restart in disguise
 JUST_STEPPED_S = 5.0
 PARENT_READ_S = 0.1  # for a parent group's thread to read what has come
@@ -73,6 +75,7 @@ class _Wishes:
 
     reason: str | None = None  # why this process is breaking the group
     departure = Departure.NONE  # if that is only since it is going
+    kind: Kind = "other"
     aborted_s = math.inf
     hurry = False  # no call need wait for the link inside its host
     hung_up = False  # so the agent may not have let go of the buffers
@@ -283,6 +286,7 @@ class Channel:
         reason = f"{self.seat.who} {what_it_did}"
         self._wishes.aborted_s = min(self._wishes.aborted_s, time.monotonic())
         if self.failure is None and self._wishes.reason is None:
+            self._wishes.kind = "left" if departure else "aborted"
             self._wishes.departure, self._wishes.reason = departure, reason
             # The agent names the rank.
             words = f"it {what_it_did}"[: ipc.MAX_REASON_LENGTH]
@@ -389,7 +393,7 @@ class Channel:
         """Act on one packet. False if none came. Raises _Ended."""
         inbox, deadline = self.agent.inbox, self._deadline
         if not inbox and not self.agent.fetch(timeout_s, spin):
-            if timeout_s and deadline.note_silence(timeout_s):
+            if timeout_s and deadline.note_silence(timeout_s, self._patience_s):
                 self._give_up(f"is frozen: {deadline.silent_s:.0f} s silent")
             return False
         message = decode(inbox[0]) if inbox[0] else None
@@ -411,9 +415,18 @@ class Channel:
         inbox.popleft()
         return True
 
+    @property
+    def _patience_s(self) -> float:
+        """With a silent agent. It owes no word until it has made the group and has had the call."""
+        calls, its = self.ledger.open, self.seat.membership
+        is_owed = calls and calls[0].sent and self.ledger.committed > its.committed_step
+        return min(its.silence_s + OWN_AGENT_S, SILENCE_S) if is_owed else SILENCE_S
+
     def _give_up(self, what_it_does: str) -> None:
         trouble = self._deadline.trouble
         reason = f"the agent of host {self.agent.host} {what_it_does}"
+        if not self._wishes.reason:
+            self._wishes.kind = "slow" if trouble or self._deadline.is_overrun else "silent"
         if self._deadline.is_overrun:  # which need not be this agent's fault
             reason = OVERRUN
             words = f"it gave up: {trouble}; and {reason}" if trouble else f"it gave up: {reason}"
@@ -485,11 +498,15 @@ class Channel:
         if not verdict:
             self.agent.hang_up()
             self._read_last_facts()
+        is_orphan = not (verdict or wishes.reason)
         self._end(verdict, agent_let_go)
         if verdict and has_agent:  # else nobody should wait for this rank
             while not self._bell.until(lambda: wishes.closed, SIGN_DELAY_S):
                 if not self.seat.show_life(self.failure, self.unreachable, self.departure):
                     break
+        elif is_orphan and self.seat.identity.can_reform and not self._parent:
+            time.sleep(SIGN_DELAY_S)  # in which the rest of a host that is being killed ends too
+            self.seat.outlive(self.agent.incarnation)
 
     def _serve(self) -> ipc.Failed | None:
         """Read whenever no caller does. Returns the verdict, if any, still holding `_reading`."""
@@ -645,6 +662,14 @@ class Channel:
                 elif isinstance(message, ipc.Decided | ipc.Committed):
                     self.ledger.committed = message.step
 
+    def _cause(self, verdict: ipc.Failed | None) -> Cause:
+        own, kind = self.seat.identity, self._wishes.kind
+        if verdict and not self._wishes.reason:
+            return verdict.cause or Cause()
+        if kind == "slow":
+            return Cause(kind)
+        return Cause(kind if self._wishes.reason else "dead", own.ranks, (own.host,))
+
     def _end(self, verdict: ipc.Failed | None, agent_let_go: bool) -> None:
         reason = verdict.reason if verdict else self.agent.last_words
         reason = reason or f"the agent of host {self.agent.host} died"
@@ -655,6 +680,7 @@ class Channel:
                 self.fault_s = min(self.fault_s, self._attempt.silent_since_s)
             self.failed_calls += len(calls)
             self.unreachable = self.ledger.unreachable = verdict.unreachable if verdict else ()
+            self.ledger.cause = self._cause(verdict)
             if verdict and not self._wishes.reason:
                 self.departure = verdict.departure
             self.failure = self.ledger.met.failure = reason = self._wishes.reason or reason

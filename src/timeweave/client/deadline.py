@@ -71,11 +71,11 @@ class Deadline:
         self._ready_s = min(self._ready_s, beat.ready_s)
         return self.left_s <= 0 or self.is_overrun
 
-    def note_silence(self, waited_s: float) -> bool:
+    def note_silence(self, waited_s: float, limit_s: float = SILENCE_S) -> bool:
         """True if another such wait would be too long."""
         self._spend()
         self.silent_s += waited_s
-        return self.silent_s + waited_s > SILENCE_S or self.left_s < waited_s or self.is_overrun
+        return self.silent_s + waited_s > limit_s or self.left_s < waited_s or self.is_overrun
 
     def interrupt(self, has_calls: bool, moving: bool = False) -> float:
         """An agent restarts. Returns by when the group must have resumed, if it is in trouble."""

@@ -8,6 +8,7 @@ import itertools
 import os
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from math import inf
 from types import TracebackType
@@ -40,7 +41,7 @@ from timeweave.client.pending import Receipt
 from timeweave.client.reformed import Reformed, Removed
 from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError
-from timeweave.model.membership import Departure, Member, Membership
+from timeweave.model.membership import LEAST_SILENCE_S, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.credentials import group_prefix
 from timeweave.remote.rendezvous import (
     Answer,
@@ -97,9 +98,22 @@ def _read_timeout(seconds: float) -> float:
     return min(float(seconds), ipc.MAX_TIMEOUT_S)
 
 
+def _read_silence(seconds: float | None) -> float:
+    name = "TIMEWEAVE_SILENCE_S" if seconds is None else "silence_s"
+    given = (os.environ.get(name) or SILENCE_S) if seconds is None else seconds
+    with suppress(TypeError, ValueError):
+        if 0 < float(given) <= SILENCE_S:
+            return max(float(given), LEAST_SILENCE_S)
+    raise InputError(
+        f"{name} is {given!r}, not a positive number of at most {SILENCE_S:g}, "
+        "which lets every call fail within 30 s"
+    )
+
+
 def connect(
     arrival_timeout_s: float = 30.0,
     *,
+    silence_s: float | None = None,
     state_dir: str | os.PathLike[str] | None = None,
     host: str | None = None,
     job: str | None = None,
@@ -114,9 +128,10 @@ def connect(
 
     A rank that is later than `arrival_timeout_s`, here or at any call, raises CollectiveError on
     the others. A rank that has restarted can join its launch again only through `timeweave.run`.
+    A host or rank that is silent for `silence_s` is lost: TIMEWEAVE_SILENCE_S, or else 20.
     A program that never calls `reform()` may say so, which shortens short calls.
     """
-    patience_s = _read_timeout(arrival_timeout_s)
+    patience_s, silence_s = _read_timeout(arrival_timeout_s), _read_silence(silence_s)
     identity = identify(state_dir, host, job, launch, ranks, size, launch_id)
     identity = replace(identity, can_reform=can_reform)
     # Groups that are open at the same time need different names, and the same on every rank.
@@ -130,7 +145,9 @@ def connect(
     names = (f"{stem}:{number}" for number in itertools.count())  # a slash leads to a subgroup
     name = next(name for name in names if name not in taken)
     request = Join(identity.job, name, "", identity.host, 0, identity.ranks, identity.size)
-    request = msgspec.structs.replace(request, patience_s=patience_s, launch_id=identity.launch_id)
+    request = msgspec.structs.replace(
+        request, patience_s=patience_s, silence_s=silence_s, launch_id=identity.launch_id
+    )
     if _join:  # for `run`
         group = _join(identity, request)
     else:
@@ -412,8 +429,8 @@ class Group:
         )
         identity = replace(self._identity, ranks=own)
         agent = self._channel.reach_agent(failure)
-        launch = self._channel.seat.first.launch
-        answer = Answer(Membership(identity.job, group, 0, members, launch=launch))
+        its = self._channel.seat.first
+        answer = Answer(Membership(identity.job, group, 0, members, -1, its.launch, its.silence_s))
         subgroup = Group(identity, request, (agent, answer), parent=self)
         offspring.add(key, subgroup._channel)
         self._subgroups = [each for each in self._subgroups if not each._has_bequeathed]
@@ -444,8 +461,16 @@ class Group:
             raise InputError("timeweave.run reforms by itself: let the error leave compute()")
         return self._reform(min_size, discard=discard)
 
-    def _reform(self, min_size: int = 0, *, admit: bool = False, discard: bool = False) -> Reformed:
-        """With `admit`, which is for `run`, processes that lack the state may enter."""
+    def _reform(
+        self,
+        min_size: int = 0,
+        *,
+        admit: bool = False,
+        discard: bool = False,
+        parts: int = 0,
+        holds: tuple[int, ...] = (),
+    ) -> Reformed:
+        """`admit`, `parts` and `holds` are for `run`, and as in `Join`."""
         self._channel.check_process()
         if self._closed:
             raise CollectiveError("the group is closed")
@@ -454,7 +479,7 @@ class Group:
         entering = self._entering
         if entering is None or entering.error or (not self._admission and self._has_been_used):
             self._admission = self._admission or self._ask_to_reform(
-                min_size=min_size, admit=admit, discard=discard
+                min_size=min_size, admit=admit, discard=discard, parts=parts, holds=holds
             )
             entering = self._entering = Shielded(self._enter_reformed)
         try:
@@ -485,6 +510,7 @@ class Group:
             old.failure,
             progress=old.ledger.progress,
             unreachable=old.unreachable or pairs.unreachable or next(filter(None, blames), ()),
+            frozen=self._frozen_ranks(),
             messages=pairs.last_messages(),
             doubts=pairs.doubts(),
             departure=departure,
@@ -494,6 +520,13 @@ class Group:
             **options,
         )
         return self._joiner.join(request)
+
+    def _frozen_ranks(self) -> tuple[int, ...]:
+        """As its own error says, or that of a subgroup."""
+        ledger = self._channel.ledger
+        books = [ledger, *(each.book for each in ledger.met.in_question())]
+        causes = (it.cause for it in books if isinstance(it, Ledger) and not it.unreachable)
+        return next((cause.ranks for cause in causes if cause.kind == "silent"), ())
 
     def _complete_closes(self) -> None:
         for subgroup in self._subgroups:

@@ -297,6 +297,10 @@ class Seat:
         agents = tuple(member.incarnation for member in self.membership.members)
         return self._joiner.inquire(self.request(ready=False, inquiry=agents))
 
+    def outlive(self, incarnation: int) -> None:
+        """Its agent has crashed. A reform should give the next one time to start."""
+        self.new_joiner().ask_once(self.request(orphaned=True, incarnation=incarnation), GREETING_S)
+
     def somebody_waits(self) -> bool:
         """Whether a reform would now admit a process. It may block for some seconds."""
         peek = self.request(peeks=True, protocol=ipc.PROTOCOL)

@@ -30,6 +30,7 @@ from timeweave.client.memory import take_back
 from timeweave.client.operations import Operation
 from timeweave.client.pending import Pending, Receipt
 from timeweave.errors import CollectiveError, OutcomeUnknown
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import Progress
 
@@ -72,6 +73,7 @@ class Ledger:
         self.whole_step = committed_step  # the last step of the latest call that can count
         self.met = ErrorsMet()
         self.unreachable: tuple[str, ...] = ()
+        self.cause = Cause()  # of its generation's end
         self.open: deque[OpenCall] = deque()
         self.unsent: deque[OpenCall] = deque()  # those with a step that the agent has yet to get
         self.unknown: list[OpenCall] = []  # those that raised OutcomeUnknown

@@ -3,12 +3,17 @@
 from __future__ import annotations
 
 from enum import IntEnum
+from typing import Annotated
 
 import msgspec
 
 from timeweave.cached import cached_property
 
 QUORUM = 0.5  # the share of a group that may go on without the rest
+SILENCE_S = 20.0  # after which a host or a rank is lost, at the latest; a pause of 15 s must pass
+LEAST_SILENCE_S = 0.25  # a healthy process can take nearly as long to prove that it is alive
+
+Silence = Annotated[float, msgspec.Meta(ge=LEAST_SILENCE_S, le=SILENCE_S)]
 
 
 class Departure(IntEnum):
@@ -34,6 +39,7 @@ class Membership(msgspec.Struct, frozen=True, dict=True):
     members: tuple[Member, ...]  # in rank order; the first one's agent is the root
     committed_step: int = -1  # the last step of earlier generations that counts
     launch: str = ""  # random, and new each time that a launch starts under the group's name
+    silence_s: Silence = SILENCE_S
 
     @cached_property
     def size(self) -> int:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from math import inf
 from typing import Protocol, TypeVar
 
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure, Membership
 from timeweave.pump.pump import Lane, Pump
 from timeweave.remote.messages import GroupReport, LinkReport
@@ -83,6 +84,7 @@ class Client(Protocol):
         resumable: bool = False,
         departure: Departure = Departure.NONE,
         agent_gone: bool = False,
+        cause: Cause | None = None,
     ) -> None:
         """`resumable` says that an agent is restarting in good order, and nothing went wrong."""
 

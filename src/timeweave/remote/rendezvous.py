@@ -11,7 +11,7 @@ from urllib.parse import quote, unquote
 
 import msgspec
 
-from timeweave.model.membership import Departure, Membership
+from timeweave.model.membership import SILENCE_S, Departure, Membership, Silence
 
 PATH = "/v1/groups/join"
 PRESENCE_PATH = "/v1/groups/presence"
@@ -55,6 +55,7 @@ class Anchor(NamedTuple):
     survivors: tuple[str, ...] = ()  # the hosts that have come
     fresh: tuple[tuple[str, int], ...] = ()  # their agents that the others may have yet to hear of
     round: int = 0  # each asks for a new try
+    silence_s: Silence = SILENCE_S  # the group's limit
 
 
 class Progress(msgspec.Struct, frozen=True, gc=False):
@@ -122,6 +123,11 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     launch_id: str = ""  # that its process was given, without which it replaces nobody
     peeks: bool = False  # it only asks whether a replacement waits
     ends: int | None = None  # it only says that its launch finished, in this generation
+    silence_s: Silence = SILENCE_S  # a generation takes the longest that its ranks ask for
+    frozen: tuple[int, ...] = ()  # the rank ids that its agent blamed, on hosts that are well
+    orphaned: bool = False  # it only says that it has outlived its agent
+    parts: int = 0  # of its job's state, each of which some rank that goes on must hold
+    holds: tuple[int, ...] = ()  # those that it does
 
     @property
     def departs(self) -> bool:

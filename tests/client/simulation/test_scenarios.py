@@ -91,7 +91,8 @@ def a_rank_is_busy_while_the_rest_reform():
 
 
 def a_rank_turns_busy_inside_a_reform():
-    with running(hosts=5, size=5) as job:
+    """A reform that knew its lost host to be dead would be over by then."""
+    with patch.object(attendance.Attendance, "are_dead", nothing), running(hosts=5, size=5) as job:
         job.kill("h3")
         until(job, lambda: all(rank.doing == "reform" for rank in job.healthy))
         job.run(0.5)

@@ -13,9 +13,9 @@ from cachetools import TTLCache
 
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.deaths import Deaths
-from timeweave.control.groups.generations import Record
+from timeweave.control.groups.generations import Absent, Record
 from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, Sightings
-from timeweave.model.membership import Member
+from timeweave.model.membership import SILENCE_S, Member
 from timeweave.remote.rendezvous import PAUSE_S, POLL_S, Join, Seated, launch_name
 
 SIGN_LIFE_S = 2 * POLL_S
@@ -27,6 +27,10 @@ def is_rootless(record: Record, failed: Iterable[Join]) -> bool:
     """Whether no rank of the first host is known to have seen the generation end."""
     root = set(record.membership.members[0].ranks)
     return all(root.isdisjoint(join.ranks) for join in failed)
+
+
+def _frozen(failed: Iterable[Join]) -> set[int]:
+    return set[int]().union(*{join.frozen for join in failed})
 
 
 class Attendance:
@@ -87,7 +91,7 @@ class Attendance:
         beyond = blame.beyond.difference(back)
         blamed = beyond.union(blame.by_anyone).difference(back)
         heeded = (j for j in signs if j.host not in (blamed if j.stranded else beyond))
-        alive = {rank for join in heeded for rank in join.ranks}
+        signed, alive = {rank for join in heeded for rank in join.ranks}, set[int]()
         # One that is busy may have yet to hear that it is in this generation.
         oldest = max(old.generation - 1 - record.resumed, 0)
         lost = [rank for member in absent for rank in member.ranks if rank not in came]
@@ -126,16 +130,31 @@ class Attendance:
                     alive.update(member.ranks)
             if is_new:
                 alive.update(self._yet_to_make(old.group, member))
-        return alive
+        alive.difference_update(*(member.ranks for member in self._dead(absent, failed)))
+        if old.silence_s < SILENCE_S:  # then an agent's list can be older than the silence
+            alive -= _frozen(failed)
+        return alive | signed
 
-    def are_dead(self, record: Record, came: set[int], exited: Collection[int]) -> bool:
-        """Whether the ranks that have not come are all known never to."""
-        return all(
-            self._deaths.is_host_dead(member.host, member.incarnation)
-            or all(rank in came or rank in exited for rank in member.ranks)
-            for member in record.membership.members
-            if not came.issuperset(member.ranks)
-        )
+    def explain(
+        self, record: Record, came: set[int], exited: Collection[int], failed: Sequence[Join]
+    ) -> Absent:
+        """What is known of the ranks that have not come."""
+        old, settled = record.membership, came.union(exited)
+        absent = [member for member in old.members if not settled.issuperset(member.ranks)]
+        if self.are_dead(absent, failed):
+            return Absent.DEAD
+        living = set(absent).difference(self._dead(absent, failed))
+        settled |= _frozen(failed)
+        _, blamed = Blame(old, failed).judge(())
+        are_silent = all(each.host in blamed or settled.issuperset(each.ranks) for each in living)
+        return Absent.SILENT if are_silent else Absent.UNEXPLAINED
+
+    def are_dead(self, members: Sequence[Member], failed: Sequence[Join]) -> bool:
+        return len(self._dead(members, failed)) == len(members)
+
+    def _dead(self, members: Iterable[Member], failed: Sequence[Join]) -> list[Member]:
+        is_missed = any(join.failure for join in failed)
+        return [m for m in members if self._deaths.is_host_dead(m.host, m.incarnation, is_missed)]
 
     def _may_yet_hear(self, seat: Seated) -> bool:
         """Its time runs from when a reform first found its call held up."""

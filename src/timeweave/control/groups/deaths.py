@@ -25,6 +25,7 @@ MEMORY_S = 30.0
 PROMPT_S = HEARTBEAT_EVERY_S + SILENCE_S / 2  # a later closing may be a live agent's timeout
 RESTART_S = 22.0  # for which ranks wait for an agent that has stopped in order
 GRACE_S = 2.5  # in which a live agent, or a rank on its host, would have been heard again
+ORPHANS_S = 0.3  # in which ranks that have outlived their agent say so
 
 
 def _table() -> TTLCache:
@@ -46,6 +47,7 @@ class Deaths:
         self._hung_up_s = -inf  # the latest of those, since most looks can then be spared
         self._latest: dict[str, tuple[int, float]] = {}  # each host's, and since when
         self._orderly: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # agents that stopped so
+        self._outlived: TTLCache[int, None] = _table()  # agents, by some of their ranks
 
     def hear_agent(self, host: str, incarnation: int, connection: object, stopping: bool) -> bool:
         """Returns whether `connection` is new, and so has yet to be watched."""
@@ -80,10 +82,17 @@ class Deaths:
     def has_ended(self, incarnation: int, for_s: float = GRACE_S) -> bool:
         return time.monotonic() > self._ended_s.get(incarnation, inf) + for_s
 
-    def is_host_dead(self, host: str, incarnation: int) -> bool:
-        """Its agent has crashed, and has had no successor in the time that one takes to speak."""
+    def note_orphan(self, incarnation: int) -> None:
+        self._outlived[incarnation] = None
+
+    def is_host_dead(self, host: str, incarnation: int, is_missed: bool = False) -> bool:
+        """Its agent has crashed, and has had no successor in the time that one takes to speak.
+
+        If a failed call shows that it `is_missed`, only ranks that live on are worth that time.
+        """
         is_last = self._latest.get(host, (None,))[0] == incarnation
-        return is_last and incarnation not in self._orderly and self.has_ended(incarnation)
+        for_s = ORPHANS_S if is_missed and incarnation not in self._outlived else GRACE_S
+        return is_last and incarnation not in self._orderly and self.has_ended(incarnation, for_s)
 
     def has_stopped_in_order(self, incarnation: int) -> bool:
         return incarnation in self._orderly

@@ -8,10 +8,10 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
 2. Only members start a reform. An outsider lacks their state, so it gets in only if it and all of
    them ask to `admit`, as `run` does.
 3. A reform is decided at once when every member's rank has come.
-4. Otherwise it needs half of the members' ranks or hosts, and GRACE_S with no new arrival
-   (twice that without a strict majority). A majority needs no grace for ranks that are known to
-   be dead. It also waits, up to the arrival timeout, for ranks that are known to be alive. No
-   outsider in their place shortens either wait.
+4. Otherwise it needs half of the members' ranks or hosts, and a grace with no new arrival (see
+   `_grace_s`). It also waits, up to the arrival timeout, for ranks that are known to be alive. No
+   outsider in their place shortens either wait. Nor does a short limit on silence, for ranks that
+   may hold the last copy of a part of the state.
 5. Hosts are left out if they cannot reach the others now (see `muster`), or else for the ranks'
    blame (see `blame`). But half must remain, or `min_size`.
 6. An outsider must have been in the launch, or show its id. If such outsiders stand for every rank,
@@ -28,6 +28,7 @@ from __future__ import annotations
 
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
+from enum import Enum
 from itertools import chain
 from typing import Literal
 
@@ -36,7 +37,7 @@ import msgspec
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.muster import Contacts
 from timeweave.control.groups.verdicts import Owed, settle_messages
-from timeweave.model.membership import QUORUM, Departure, Member, Membership
+from timeweave.model.membership import QUORUM, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import (
     MAX_UNUSED,
@@ -48,11 +49,20 @@ from timeweave.remote.rendezvous import (
 )
 
 GRACE_S = 2.5
+LEAST_GRACE_S = 1.25  # in which a busy rank, or its agent, says that it is alive
 REMEMBERED_GENERATIONS = 256  # besides those that a rank which was left out may come from
 REMEMBERED_LAUNCHES = 8  # under one name, whose late replacements are told that they are late
 MAX_NAMED_HOSTS = 8
 RESTART_STEPS = 10**12  # more than a generation makes in years, and plain to see in a log
 _UNTESTED = Contacts()
+
+
+class Absent(Enum):
+    """What is known of all the members that have not come."""
+
+    UNEXPLAINED = "nothing, of some of them"
+    SILENT = "each is dead, or has been silent for the group's limit"
+    DEAD = "each is dead"
 
 
 class Record(msgspec.Struct, frozen=True):
@@ -134,7 +144,7 @@ def first_record(join: Join) -> Record:
     hosts = join.first_hosts or [""] * len(join.first_members)
     places = zip(hosts, join.first_members, strict=True)
     members = tuple(Member(host, 0, ranks) for host, ranks in places)
-    return Record(Membership(join.job, join.group, 0, members, launch=join.launch))
+    return Record(Membership(join.job, join.group, 0, members, -1, join.launch, join.silence_s))
 
 
 def decide(
@@ -146,6 +156,7 @@ def decide(
     may_be_running: bool = False,
     gave_up: Collection[int] = (),
     contacts: Contacts | None = _UNTESTED,
+    known: Absent = Absent.UNEXPLAINED,
 ) -> Record | Wait:
     """The next generation, or what it still waits for.
 
@@ -182,7 +193,7 @@ def decide(
     members = [join for join in members if not join.resuming]
     outsiders = _admissible(record, members, outsiders)
     return _mixed_protocols(members) or _reform(
-        record, members, outsiders, alive, quiet_s, waited_s, contacts
+        record, members, outsiders, alive, quiet_s, waited_s, contacts, known
     )
 
 
@@ -301,6 +312,7 @@ def _reform(
     quiet_s: float,
     waited_s: float,
     contacts: Contacts | None,
+    known: Absent,
 ) -> Record | Wait:
     # Hosts beyond a split are left out, but they count as having come.
     old, returning = record.membership, ranks_of(members)
@@ -309,7 +321,7 @@ def _reform(
         absent = f"{name_ranks(lost - present or lost)} did not come"
         if not _are_enough(old, members, present):
             return Wait(f"{absent}, and fewer than half may not go on without reform(min_size=...)")
-        if quiet_s < (GRACE_S if _share(old, present) > QUORUM else 2 * GRACE_S):
+        if quiet_s < _grace_s(old.silence_s, known, _share(old, present) > QUORUM):
             return Wait(absent)
         if lost.intersection(alive) and waited_s < max(join.patience_s for join in members):
             return Wait(absent)
@@ -336,7 +348,23 @@ def _reform(
     if not (staying and _are_enough(old, staying, ranks_of(kept))):
         kept = [*members, *outsiders]  # whose calls fail until enough of them reach each other
         suspects = frozenset() if contacts.beyond else suspects  # all blame a root that they lose
+    may_return = (lost and known is not Absent.DEAD) or not returning <= ranks_of(kept)
+    if may_return and waited_s < SILENCE_S - old.silence_s and _lack_a_part(kept):
+        return Wait("a silent rank may hold the last copy of a part of the state")
     return _next(record, kept, step, suspects)
+
+
+def _grace_s(silence_s: float, known: Absent, is_majority: bool) -> float:
+    """Without a majority it is longer, so that the rest would go on first."""
+    if known is Absent.DEAD:
+        return 0.0
+    if known is Absent.SILENT and is_majority:
+        return GRACE_S * silence_s / SILENCE_S
+    return min(GRACE_S, max(silence_s, LEAST_GRACE_S)) * (1 if is_majority else 2)
+
+
+def _lack_a_part(joins: Sequence[Join]) -> bool:
+    return len({part for join in joins for part in join.holds}) < max(j.parts for j in joins)
 
 
 def _are_enough(old: Membership, members: Sequence[Join], ranks: set[int]) -> bool:
@@ -361,7 +389,8 @@ def _next(
     generation = record.membership.generation + 1 if record else 0
     tickets, first = frozenset(join.ticket for join in arrivals), arrivals[0]
     launch = record.membership.launch if record else min(tickets)
-    membership = Membership(first.job, first.group, generation, members, step, launch)
+    silence_s = max(join.silence_s for join in arrivals)
+    membership = Membership(first.job, first.group, generation, members, step, launch, silence_s)
     if record is None:
         return Record(membership, tickets, launch_size=first.launch_size)
     stayed = ranks_of(join for join in arrivals if record.has_member(join))

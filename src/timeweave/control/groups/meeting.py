@@ -256,7 +256,7 @@ class Meeting:
         is_calm = len(came) == len(members) and not any(join.unreachable for join in members)
         if not members or (all_came and is_calm):
             return Contacts()
-        asked = self.muster.anchor
+        asked, self.muster.silence_s = self.muster.anchor, record.membership.silence_s
         blamed, self.muster.suspects = Blame(record.membership, members).judge(record.suspects)
         contacts = self.muster.contacts(members, came, blamed, now)
         if self.muster.anchor != asked:

@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from timeweave.model.membership import SILENCE_S
 from timeweave.remote.rendezvous import POLL_S, Anchor, Join, Presence
 
 MAX_ANCHORS = 3
@@ -52,6 +53,7 @@ class Muster:
     def __init__(self, known: Collection[int] = ()) -> None:
         """`known` are the incarnations of that generation's agents."""
         self.anchor: Anchor | None = None
+        self.silence_s = SILENCE_S  # the group's limit
         self._known = known
         self._since_s = 0.0
         self._outnumbered: list[frozenset[str]] = []  # the sides of earlier anchors
@@ -119,7 +121,9 @@ class Muster:
     def _is_due(self, each: Asking, now_s: float) -> bool:
         """Whether its answer is still worth waiting for."""
         since_s = max(self._since_s, each.first_s)
-        return now_s < min(max(each.last_s, since_s) + QUIET_S, since_s + PATIENCE_S)
+        # A suspect has been silent for the limit already.
+        share = self.silence_s / SILENCE_S if each.join.host in self.suspects else 1
+        return now_s < min(max(each.last_s, since_s) + QUIET_S, since_s + PATIENCE_S * share)
 
     def _candidates(self, members: Sequence[Join], asking: set[str]) -> Collection[str]:
         """Hosts whose side has yet to be found, or else those of the largest side."""
@@ -148,7 +152,7 @@ class Muster:
             first = min(fit, key=lambda j: (j.ticket if self._outnumbered else "", min(j.ranks)))
             hosts = tuple(sorted({each.join.host for each in came}))
             named = hosts * (len(hosts) <= MAX_NAMED_HOSTS)
-            self._ask(Anchor(first.host, first.incarnation, named), now_s)
+            self._ask(Anchor(first.host, first.incarnation, named, (), 0, self.silence_s), now_s)
             self._failed.clear()
         if self.anchor:  # An agent can answer another only if it has its address.
             joins = (each.join for each in came if each.join.incarnation not in self._known)

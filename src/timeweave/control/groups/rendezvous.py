@@ -34,7 +34,7 @@ from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.endings import settle_subgroups
 from timeweave.control.groups.farewells import Farewells
 from timeweave.control.groups.generations import (
-    GRACE_S,
+    Absent,
     Record,
     Wait,
     decide,
@@ -301,6 +301,9 @@ class Rendezvous:
     async def _answer_aside(self, join: Join, hold_s: float) -> bytes:
         if join.inquiry:
             answer = Answer(restarting=self._is_restarting(join))
+        elif join.orphaned:
+            self.deaths.note_orphan(join.incarnation)
+            answer = Answer()
         elif join.peeks:
             await self._offers.until(lambda: self._replacements(join), hold_s)
             answer = Answer(replacements=self._replacements(join))
@@ -452,7 +455,7 @@ class Rendezvous:
         came_s = [each.first_s for each in members] or [now]
         quiet_s, waited_s = now - max(meeting.listening_s, max(came_s)), now - min(came_s)
         alive: set[int] = set()
-        running = False
+        running, absent = False, Absent.UNEXPLAINED
         contacts: Contacts | None = Contacts()
         if record and members and failed:
             tested = [each for each in members if not each.join.resuming]
@@ -466,12 +469,11 @@ class Rendezvous:
             alive = self._attendance.awaited(record, came, joins, signs, failed, *known)
             alive -= exits.keys()
             meeting.rootless = waited_s > ROOTS_TURN_S and is_rootless(record, failed)
-            if self._attendance.are_dead(record, came, exits):
-                quiet_s = max(quiet_s, GRACE_S)
+            absent = self._attendance.explain(record, came, exits, failed)
         elif record and not members:
             alive, running = self._attendance.still_running(record, joins, signs)
         meeting.is_running = bool(members or alive) or any(join.running for join in joins)
-        facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts
+        facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts, absent
         outcome = decide(record, joins, *facts)
         if isinstance(outcome, Record):
             if not record or outcome.membership.launch != record.membership.launch:
@@ -578,7 +580,7 @@ def _needs_reading(meeting: Meeting) -> bool:
 
 def _is_aside(join: Join) -> bool:
     """Whether it only asks or tells something, and wants no place."""
-    return bool(join.inquiry) or join.peeks or join.ends is not None
+    return bool(join.inquiry) or join.peeks or join.orphaned or join.ends is not None
 
 
 def _failure(join: Join) -> str:

@@ -17,7 +17,7 @@ MAX_JOINED = 256
 
 
 def tell(client: Client, verdict: Verdict, certain: bool) -> None:
-    kind = verdict.resumable, verdict.departure, verdict.agent_gone
+    kind = verdict.resumable, verdict.departure, verdict.agent_gone, verdict.cause
     client.failed(verdict.reason, certain, verdict.blamed, *kind)
 
 
@@ -117,6 +117,14 @@ class Callers:
 
     def name(self, client: Client) -> str:
         return f"{name_ranks(self.ranks[client])} on host {self._host}"
+
+    def ids(self, client: Client) -> tuple[int, ...]:
+        return tuple(self._ids[rank - self._own.start] for rank in self.ranks[client])
+
+    def absent_ids(self) -> tuple[int, ...]:
+        """Empty if no rank has called."""
+        called, ranks = self._calls_at(0), zip(self._ids, self._own, strict=True)
+        return tuple(i for i, rank in ranks if called and rank not in called)
 
     def name_absent(self, busy_in: Callable[[Client], str]) -> str:
         if not (absent := set(self._own) - self._calls_at(0).keys()):

@@ -16,6 +16,7 @@ from timeweave.protocol.calls import Roster
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness.peers import Peers
 from timeweave.protocol.liveness.processes import Processes, launch_of, parent_generation
+from timeweave.protocol.liveness.tempo import Tempo
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.site import Site
 from timeweave.remote.rendezvous import family_of
@@ -42,7 +43,12 @@ class Context:
         self.family = family_of(roster.membership.group)
         self.generation = parent_generation(roster.membership)
         self.formed_s = self.now()
-        self.earliest_s = self.formed_s - limits.INHERITED_S  # from which a silence may count
+        self.silence_s = roster.membership.silence_s
+        self.tempo = Tempo.of(self.silence_s)
+        self.watch_s = min(limits.WATCH_S, self.tempo.ping_wait_s)
+        self.processes.hasten(self.tempo)
+        # From which a silence may count.
+        self.earliest_s = self.formed_s - limits.INHERITED_S * self.silence_s / limits.SILENCE_S
         self.carried = Carried(self.formed_s)
         self.survivors = roster.hosts
         self.witnesses = witness_count(roster)
@@ -92,6 +98,7 @@ class Context:
 
     def close(self) -> None:
         self.closed = True
+        self.processes.relax(self.tempo)
         self._queue.clear()
         for timer in self._timers:
             timer.close()

@@ -1,12 +1,16 @@
 """The agreement's constants. Times are wall-clock seconds, and together keep the 30 s promise.
 
-Everyone is told of a trouble after `liveness.timing.WARN_S`.
+Everyone is told of a trouble after `liveness.timing.WARN_S`. A group with a shorter limit on
+silence shortens SILENCE_S, INHERITED_S and ROOT_SILENCE_S in proportion.
 """
 
+from timeweave.model import membership
+
 # How long each trouble may last. All count from its start, so the later ones allow for the earlier.
-SILENCE_S = 20.0  # of a host or a rank; a pause of 15 s must pass
+SILENCE_S = membership.SILENCE_S  # of a host or a rank
 INHERITED_S = 10.0  # of a silence before a group formed; a host that has come back has the rest
 ROOT_SILENCE_S = 23.0  # longer, so that a root that still speaks gets to name the culprit
+ENTERING_S = 4.0  # added to a short limit for an admitted rank, until its agent can vouch for it
 DEAF_S = 24.0  # for a host that the root hears, but that frames do not reach
 TRICKLE_S = 24.0
 LONGEST_TELLING_S = 2.0  # that the last two end sooner, where the verdict must wait in a queue
@@ -61,7 +65,7 @@ SHORT_WAIT_S = 1.0  # of a submitted job's short call, for a controller to name 
 PLAN_WAIT_S = 28.0
 
 # The end of a group
-HALT_S = 0.5  # to make a verdict certain
+HALT_S = 0.5  # to make a verdict certain; or a heartbeat, if that is less
 RETIRE_WAIT_S = 3.0  # for a running step, and then for certainty, when an agent is asked to stop
 NEWS_S = 1.6  # between two restarts, for waiting clients to hear that a rank is still late
 VERDICT_WAIT_S = 1.0  # of a member that knows of a dead host, for the root to say so

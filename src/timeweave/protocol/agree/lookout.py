@@ -10,7 +10,7 @@ from timeweave.protocol.agree.callers import Callers
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.lateness import Lateness
 from timeweave.protocol.agree.messages import Absence, Orders, Verdict
-from timeweave.protocol.agree.reasons import late_ranks, name_slow_links, too_slow
+from timeweave.protocol.agree.reasons import late_ranks, name_slow_links, too_slow, verdict_of
 from timeweave.protocol.agree.trickle import is_out_of_time
 from timeweave.protocol.agree.uplink import Uplink
 from timeweave.protocol.calls import abridge
@@ -18,8 +18,12 @@ from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer
-from timeweave.protocol.liveness.trouble import Trouble, worst
+from timeweave.protocol.liveness.trouble import SILENT, Trouble, worst
 from timeweave.remote.rendezvous import name_ranks
+
+
+def _for_a_root_s(silence_s: float) -> float:
+    return silence_s * limits.ROOT_SILENCE_S / limits.SILENCE_S
 
 
 class Lookout:
@@ -103,6 +107,8 @@ class Lookout:
     def stop(self) -> None:
         self.close_call()
         self._watch.close()
+        if root := self._uplink.root:
+            root.relax(self._uplink.watcher)
 
     def on_absence(self, absence: Absence, arrived_s: float) -> None:
         """From the root's agent, none of whose ranks has made the group."""
@@ -128,13 +134,15 @@ class Lookout:
         silence = self._root_silence(now)
         if self.called_s is not None and not attentive:
             self._watch.set(limits.WATCH_S / 2)
-        elif now > heard_s + timing.WARN_S:
-            self._watch.set(limits.WATCH_S if self.called_s is not None else timing.HEARTBEAT_S)
+        elif now > heard_s + context.tempo.warn_s:
+            self._watch.set(
+                context.watch_s if self.called_s is not None else context.tempo.heartbeat_s
+            )
         elif self.called_s is not None:
             # A call may wait for hours for a late rank, which should cost little.
             calm = uplink.answered and not (self.step or trouble)
             idle = calm and now > self.called_s + timing.WARN_S
-            self._watch.set(timing.HEARTBEAT_S if idle else limits.WATCH_S)
+            self._watch.set(max(context.tempo.heartbeat_s * idle, limits.WATCH_S))
         self._pass_on_all_called()
         self._beat(now, worst([trouble, silence]))
         if attentive and (verdict := self._overdue(now, trouble, silence)):
@@ -170,10 +178,11 @@ class Lookout:
 
     def _root_silence(self, now: float) -> Trouble | None:
         root, heard_s = self._uplink.root, self._uplink.heard_s
-        if not root or now < heard_s + timing.WARN_S:
+        if not root or now < heard_s + self._context.tempo.warn_s:
             return None
         reason, blamed = f"{self._roster.name(0)} fell silent", (self._roster.hosts[0],)
-        silence = Trouble(heard_s, limits.ROOT_SILENCE_S, reason, blamed, root.lag_s)
+        limit_s = _for_a_root_s(root.patience_s(self._context.silence_s, heard_s))
+        silence = Trouble(heard_s, limit_s, reason, blamed, root.lag_s, SILENT)
         ends = self._roster.hosts[0], self._roster.hosts[self._roster.me]
         return self._context.carried.silence(silence, ends, limits.MEMBER_GIVES_UP_S)
 
@@ -192,9 +201,10 @@ class Lookout:
             way = abridge(uplink.root.search.describe()) or "there is none"
             return Verdict(
                 f"host {roster.hosts[roster.me]} heard nothing from {roster.name(0)} for "
-                f"{limits.ROOT_SILENCE_S:.0f} s: one of them is dead, frozen or cut off, "
-                f"or the way is too slow ({way})",
+                f"{_for_a_root_s(self._context.silence_s):g} s: one of them is dead, frozen or "
+                f"cut off, or the way is too slow ({way})",
                 root,
+                cause=SILENT,
             )
         if self.called_s is None:
             return None
@@ -202,15 +212,19 @@ class Lookout:
         if step and uplink.root and is_out_of_time(now, last_look_s, uplink.root, uplink.arrived_s):
             silent = f"{roster.name(0)} had also fallen silent"
             if trouble:
-                return Verdict(f"{trouble.reason}; {silent}", root)
-            return Verdict(too_slow(now - self.moving_s, step.planned_s, silent), root)
+                return Verdict(f"{trouble.reason}; {silent}", root, cause=SILENT)
+            return Verdict(
+                too_slow(now - self.moving_s, step.planned_s, silent), root, cause=SILENT
+            )
         # A trouble from before the call may be over, which the root is about to say.
         lasted = trouble and now > trouble.earliest_s + limits.MEMBER_GIVES_UP_S
         if trouble and lasted and now > self.called_s + timing.WAKING_S:
             if now < uplink.heard_s + timing.WARN_S:
-                return Verdict(trouble.reason, trouble.blamed)
+                return verdict_of(trouble)
             # The root may have been cut off itself, so only its silence is sure.
-            return Verdict(f"{trouble.reason}; then {roster.name(0)} fell silent", root)
+            return Verdict(
+                f"{trouble.reason}; then {roster.name(0)} fell silent", root, cause=SILENT
+            )
         return None if uplink.answered else self._await_root(now, now - self.called_s)
 
     def _await_root(self, now: float, waited_s: float) -> Verdict | None:
@@ -220,7 +234,7 @@ class Lookout:
         settled = now > self._context.formed_s + min(timing.WARN_S, timeout_s - limits.TELLING_S)
         if waited_s > timeout_s - limits.TELLING_S and heard and settled:
             names = f"{name_ranks(roster.ranks(0))} on host {roster.hosts[0]}"
-            return Verdict(late_ranks(names, self._number, timeout_s))
+            return late_ranks(names, roster.membership.members[0].ranks, self._number, timeout_s)
         if (
             self._uplink.root
             and waited_s > limits.WATCH_S

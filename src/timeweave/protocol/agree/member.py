@@ -22,6 +22,7 @@ from typing import NamedTuple, Protocol
 from msgspec.structs import replace
 
 from timeweave.errors import InputError, TimeweaveError
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.callers import Callers
@@ -41,6 +42,7 @@ from timeweave.protocol.agree.messages import (
     Verdict,
     Vote,
 )
+from timeweave.protocol.agree.reasons import MISMATCH, spelled_out
 from timeweave.protocol.agree.shortcut import Shortcut
 from timeweave.protocol.agree.uplink import Uplink
 from timeweave.protocol.agree.versions import outgrows
@@ -52,7 +54,7 @@ from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness.timing import WARN_S
-from timeweave.protocol.liveness.trouble import Trouble, shift
+from timeweave.protocol.liveness.trouble import SILENT, Trouble, shift
 from timeweave.protocol.telemetry.attendance import Attendance
 from timeweave.protocol.telemetry.recent import Record
 from timeweave.protocol.world import Client
@@ -157,7 +159,9 @@ class Member:
     def leave(self, client: Client, verdict: Verdict) -> None:
         """The verdict's reason says what the client did."""
         if client in self.callers.ranks:
-            self._break(replace(verdict, reason=f"{self.callers.name(client)} {verdict.reason}"))
+            reason = f"{self.callers.name(client)} {verdict.reason}"
+            own = Cause("left" if verdict.departure else "aborted", self.callers.ids(client))
+            self._break(replace(verdict, reason=reason, cause=SILENT if verdict.blamed else own))
 
     def retire(self, reason: str) -> None:
         """Ask the root to end the group between steps."""
@@ -168,7 +172,9 @@ class Member:
         reason = f"{self._roster.name(position)} is dead: its agent has stopped"
         if position and (silent_s := self._context.now() - self._uplink.heard_s) > WARN_S:
             reason += f", after {self._roster.name(0)} had been silent for {silent_s:.0f} s"
-        verdict = Verdict(reason, agent_gone=True)
+        verdict = Verdict(
+            reason, agent_gone=True, cause=Cause("dead", (), (self._roster.hosts[position],))
+        )
         if not position:
             if not self.told:
                 self._uplink.spread_loss()
@@ -227,7 +233,7 @@ class Member:
         if not call or call.counts is None or counts.step != self.number:
             return
         if problem := call.disagreement(counts.source, counts.counts):
-            self._break(Verdict(problem))
+            self._break(Verdict(problem, cause=MISMATCH))
 
     def on_recount(self, recount: Recount, _: float) -> None:
         """The even step cannot have become whole: no frame of the other host's fits it."""
@@ -316,7 +322,7 @@ class Member:
         try:
             call = self._call = self.ahead.call if self.ahead else callers.join(calls)
         except InputError as error:
-            self._break(Verdict(str(error)))
+            self._break(Verdict(str(error), cause=MISMATCH))
             return
         self.state, label = PLANNING, "" if call.tokens else calls[0].label
         self.history.append(Record(self.number, call.signature, self._now(), label=label))
@@ -517,13 +523,16 @@ class Member:
         self._call = self.step = self.ahead = None
         self.lookout.stop()
         self._exchange.close()
-        self.callers.fail(verdict, certain or not self._vote)
+        self.callers.fail(self.for_clients(verdict), certain or not self._vote)
         self._context.shelf.want(self._on_slice, ())
         self._linger.set(limits.FAREWELL_S)
         if not (self._orders and self._orders.verdict) and not self.told:
             self._uplink.insist()
         else:
             self._uplink.expect()
+
+    def for_clients(self, verdict: Verdict) -> Verdict:
+        return replace(verdict, cause=spelled_out(verdict, self._roster, self.slow_links))
 
     @property
     def way_to_root(self) -> Way | None:

@@ -9,6 +9,7 @@ from math import inf
 
 import msgspec
 
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure, Membership
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.datagrams import Datagram
@@ -28,7 +29,7 @@ class Table(msgspec.Struct, array_like=True, gc=False):
     steering: Steering = Steering()
 
 
-class Verdict(Datagram):
+class Verdict(Datagram, omit_defaults=True):
     """Why a group ends."""
 
     reason: str
@@ -36,6 +37,7 @@ class Verdict(Datagram):
     resumable: bool = False  # an agent is restarting in good order
     departure: Departure = Departure.NONE
     agent_gone: bool = False  # a host refuses connections, or has another agent
+    cause: Cause = Cause()  # beside the `blamed`
 
 
 class Call(Datagram):
@@ -166,7 +168,7 @@ class Summons(Datagram, tag=5):
     generation: int | None = None  # of the launch, in which a subgroup was made
 
 
-class Absence(Datagram, tag=6):
+class Absence(Datagram, tag=6, omit_defaults=True):
     group: int
     source: int
     lost: tuple[int, ...]  # rank ids that no process holds
@@ -177,6 +179,7 @@ class Absence(Datagram, tag=6):
     wants_membership: bool = False  # it is the root's agent, and would start the root
     called: bool = False  # all of its ranks have after all, and its status is on its way
     asked_s: float = 0.0  # as in the summons
+    absent_ids: tuple[int, ...] = ()  # of the `absent`, unless they are all of its ranks
 
 
 class Founding(Datagram, tag=11):

@@ -2,12 +2,30 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
 
-from timeweave.protocol.agree import limits
+from timeweave.model.cause import MOST_NAMED, Cause
+from timeweave.protocol.agree.messages import Verdict
 from timeweave.protocol.calls import Roster, abridge
 from timeweave.protocol.liveness.trouble import Trouble
 from timeweave.remote.rendezvous import name_ranks
+
+MISMATCH, NO_SCHEDULE = Cause("mismatch"), Cause("no-schedule")
+
+
+def verdict_of(trouble: Trouble) -> Verdict:
+    return Verdict(trouble.reason, trouble.blamed, cause=trouble.cause)
+
+
+def spelled_out(verdict: Verdict, roster: Roster, slow_links: Callable[[], list[str]]) -> Cause:
+    """For the clients: each host's ranks, each rank's host, and the links that may be why."""
+    cause, members = verdict.cause, roster.membership.members
+    named, ids = {*cause.hosts, *verdict.blamed}, set(cause.ranks)
+    culprits = [each for each in members if each.host in named or not ids.isdisjoint(each.ranks)]
+    ranks = cause.ranks or tuple(rank for each in culprits for rank in each.ranks)
+    hosts = tuple(each.host for each in culprits)
+    links = tuple(slow_links()) if cause.kind in ("slow", "silent") else ()
+    return Cause(cause.kind, ranks[:MOST_NAMED], hosts[:MOST_NAMED], links[:MOST_NAMED])
 
 
 def name_slow_links(links: list[str]) -> str:
@@ -18,16 +36,19 @@ def too_slow(moved_s: float, planned_s: float, cause: str) -> str:
     return f"too slow: after {moved_s:.0f} s of a step planned for {planned_s:.2g} s, {cause}"
 
 
-def lost_ranks(roster: Roster, position: int, ids: Iterable[int], since_s: float) -> Trouble:
+def lost_ranks(
+    roster: Roster, position: int, ids: Sequence[int], since_s: float, limit_s: float
+) -> Trouble:
     """The processes of these rank ids are frozen or gone, though their agent is well."""
     member = roster.membership.members[position]
     ranks = [roster.firsts[position] + member.ranks.index(i) for i in ids]
     reason = (
         f"{name_ranks(ranks)} on host {member.host} gave no sign of life for "
-        f"{limits.SILENCE_S:.0f} s: its process is frozen or gone"
+        f"{roster.membership.silence_s:g} s: its process is frozen or gone"
     )
-    return Trouble(since_s, limits.SILENCE_S, reason)
+    return Trouble(since_s, limit_s, reason, cause=Cause("silent", tuple(ids)))
 
 
-def late_ranks(names: str, step: int, timeout_s: float) -> str:
-    return f"late: {names} did not call step {step} within {timeout_s:g} s of the other ranks"
+def late_ranks(names: str, ids: Iterable[int], step: int, timeout_s: float) -> Verdict:
+    reason = f"late: {names} did not call step {step} within {timeout_s:g} s of the other ranks"
+    return Verdict(reason, cause=Cause("late", tuple(ids)[:MOST_NAMED]))

@@ -9,6 +9,7 @@ from statistics import median_low
 
 import msgspec
 
+from timeweave.model.cause import MOST_NAMED, Cause
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.messages import Absence, Orders, Reminder, Status, Summons, Table
@@ -18,7 +19,7 @@ from timeweave.protocol.calls import abridge
 from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer, Watcher
-from timeweave.protocol.liveness.trouble import Trouble, shift, worst
+from timeweave.protocol.liveness.trouble import SILENT, Trouble, shift, worst
 from timeweave.remote.rendezvous import name_ranks
 
 
@@ -30,7 +31,7 @@ class Roll:
         self._context, self._roster = context, context.roster
         members = context.roster.membership.members
         group = self._roster.id, len(members), context.survivors
-        self._watcher = Watcher(*group, trouble, on_change, on_change)
+        self._watcher = Watcher(*group, trouble, on_change, on_change, context.tempo)
         self._peers = {
             position: context.peers.watch((member.host, member.incarnation), self._watcher)
             for position, member in enumerate(members)
@@ -41,7 +42,7 @@ class Roll:
         self._round_trip_s, self._measured_s = 0.0, -inf
         self.gap_s = 0.0  # the least between two rounds of questions to all
         self._timeouts_s = [0.0] * len(members)
-        self.absent: dict[int, str] = {}  # for a person: each one's ranks that have not called
+        self.absent: dict[int, Absence] = {}  # of those with ranks that have not called
         self._deaf: dict[int, Trouble | None] = {}  # these two as each last told, in this step
         self._gone: dict[int, Trouble | None] = {}
         self._roll_call: dict[int, float] | None = None  # when each first answered it
@@ -87,7 +88,7 @@ class Roll:
 
     def note_absence(self, absence: Absence, arrived_s: float) -> None:
         source, context = absence.source, self._context
-        self.absent[source], self._timeouts_s[source] = absence.absent, absence.arrival_timeout_s
+        self.absent[source], self._timeouts_s[source] = absence, absence.arrival_timeout_s
         # A rank that no process has ever held may be about to join.
         since_s = context.formed_s if absence.silent_s == inf else arrived_s - absence.silent_s
         self._gone[source] = self._lost(source, dict.fromkeys(absence.lost, since_s))
@@ -178,14 +179,15 @@ class Roll:
     def arrival_timeout_s(self) -> float:
         return max(self._timeouts_s)
 
-    def name_absent(self, positions: Iterable[int]) -> str:
-        """All of a host's ranks, if it has yet to say which."""
-        roster = self._roster
-        names = [
-            self.absent.get(i) or f"{name_ranks(roster.ranks(i))} on host {roster.hosts[i]}"
-            for i in positions
-        ]
-        return abridge(names)
+    def name_absent(self, positions: Iterable[int]) -> tuple[str, list[int]]:
+        """For a person, and by their ids. All of a host's ranks, if it has yet to say which."""
+        roster, names, ids = self._roster, [], list[int]()
+        for i in positions:
+            told = self.absent.get(i)
+            whole = f"{name_ranks(roster.ranks(i))} on host {roster.hosts[i]}"
+            names.append((told and told.absent) or whole)
+            ids += (told and told.absent_ids) or roster.membership.members[i].ranks
+        return abridge(names), ids
 
     def quiet_s(self, now: float) -> float:
         """The longest that nothing has come from any one host, however old."""
@@ -204,7 +206,9 @@ class Roll:
 
     def is_lost(self, position: int) -> bool:
         arrived_s = self._peers[position].arrived_s if position else -inf
-        return self._context.now() > arrived_s + limits.LAST_SLOWNESS_S
+        return self._context.now() > arrived_s + min(
+            limits.LAST_SLOWNESS_S, self._context.silence_s
+        )
 
     def out_of_time(self, now: float, last_look_s: float) -> int | None:
         """The position of a host whose silence fails a slowed step now, if any."""
@@ -219,10 +223,14 @@ class Roll:
                 self._roster.hosts if len(silence.blamed) == len(self._peers) else silence.blamed
             )
             silence = self._context.carried.silence(silence, hosts, limits.ROOT_GIVES_UP_S)
-        return worst([silence, *self._gone.values(), *self._frozen(now)])
+        losses = [each for each in (silence, *self._gone.values(), *self._frozen(now)) if each]
+        if (loss := worst(losses)) and loss.cause.ranks:  # a reform should wait for none of them
+            ids = sorted({rank for each in losses for rank in each.cause.ranks})[:MOST_NAMED]
+            return msgspec.structs.replace(loss, cause=Cause("silent", tuple(ids)))
+        return loss
 
     def _frozen(self, now: float) -> Iterator[Trouble | None]:
-        context, since_s = self._context, now - timing.WARN_S
+        context, since_s = self._context, now - self._context.tempo.warn_s
         for position, member in enumerate(self._roster.membership.members):
             if doubts := self._peers[position].ranks if position else context.processes.doubts:
                 alive_s = {i: doubts.get((context.launch, i), now) for i in member.ranks}
@@ -231,8 +239,18 @@ class Roll:
     def _lost(self, position: int, alive_s: dict[int, float]) -> Trouble | None:
         if not alive_s:
             return None
-        since_s = max(min(alive_s.values()), self._context.earliest_s)
-        return shift(lost_ranks(self._roster, position, alive_s, since_s), 0, self._lag_s(position))
+        context = self._context
+        since_s = max(min(alive_s.values()), context.earliest_s)
+        limit_s = context.silence_s + context.clock.stood_still_s(since_s)
+        if position:
+            limit_s = self._peers[position].patience_s(context.silence_s, since_s)
+        is_admitted = context.generation is None or self._roster.membership.generation
+        if is_admitted and since_s <= context.formed_s:
+            limit_s += limits.ENTERING_S
+        lost = lost_ranks(
+            self._roster, position, [*alive_s], since_s, min(limit_s, limits.SILENCE_S)
+        )
+        return shift(lost, 0, self._lag_s(position))
 
     def deafness(self) -> Trouble | None:
         troubles = [trouble for trouble in self._deaf.values() if trouble]
@@ -246,19 +264,20 @@ class Roll:
         peers, earliest_s = self._peers, self._context.earliest_s
         since_s = max(min((peer.heard_s for peer in peers.values()), default=now), earliest_s)
         self._context.carried.note_heard(since_s)
-        if since_s > now - timing.WARN_S:
+        warn_s, silence_s = self._context.tempo.warn_s, self._context.silence_s
+        if since_s > now - warn_s:
             return None
         # Hosts that are lost together were last heard a heartbeat or so apart.
-        before_s = min(since_s + timing.WARN_S, now - timing.WARN_S)
+        before_s = min(since_s + warn_s, now - warn_s)
         silent = [position for position, peer in peers.items() if peer.heard_s <= before_s]
-        if 2 * sum(p.heard_s < now - timing.WARN_S for p in peers.values()) > len(peers) + 1:
+        if 2 * sum(p.heard_s < now - warn_s for p in peers.values()) > len(peers) + 1:
             self._cut_off_s = now
-        names, for_s = self._name(silent), limits.SILENCE_S
-        reason = f"{names} gave no sign of life for {for_s:.0f} s: dead, frozen or cut off"
+        names, for_s = self._name(silent), peers[silent[0]].patience_s(silence_s, since_s)
+        reason = f"{names} gave no sign of life for {silence_s:g} s: dead, frozen or cut off"
         lag_s = max(map(self._lag_s, silent))
         if 2 * len(silent) > len(self._roster.hosts):  # which is far likelier to be its own fault
             reason = (
-                f"{self._roster.name(0)} was cut off from most of the group for {for_s:.0f} s: "
+                f"{self._roster.name(0)} was cut off from most of the group for {silence_s:g} s: "
                 f"it heard nothing from {names}"
             )
         elif self._cut_off_s > since_s:  # so it could not have heard them then
@@ -273,10 +292,14 @@ class Roll:
         elif links_are_slow:  # from behind a long enough queue, nothing arrives in time
             reason += f", or too slow to be heard over {way}"
         blamed = tuple(self._roster.hosts[i] for i in silent)
-        return Trouble(since_s, for_s, reason, blamed, lag_s)
+        return Trouble(since_s, for_s, reason, blamed, lag_s, SILENT)
 
     def _name(self, positions: list[int]) -> str:
         return abridge([self._roster.name(position) for position in positions])
+
+    def relax(self) -> None:
+        for peer in self._peers.values():
+            peer.relax(self._watcher)
 
     def close(self) -> None:
         self._watcher.close()

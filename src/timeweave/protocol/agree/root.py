@@ -29,6 +29,7 @@ from timeweave.protocol.agree.messages import (
     Verdict,
     Vote,
 )
+from timeweave.protocol.agree.reasons import MISMATCH
 from timeweave.protocol.agree.reminders import Reminders
 from timeweave.protocol.agree.roll import Roll
 from timeweave.protocol.agree.round import Round, Stage
@@ -77,6 +78,7 @@ class Root:
         self._verdict: Verdict | None = None  # from HALTING on
         self._certain = False
         self.untold: set[int] = set()  # from ENDED on
+        self._may_tell = set(self._everyone)  # hosts that live, and have yet to answer a verdict
         self._ended_s = self._repeat_s = 0.0
 
         self.watch = Watch(context, self, member, summon_own)
@@ -172,6 +174,7 @@ class Root:
             self.round.doomed = True
         if status.fault:
             self.fail(status.fault)
+            self._note_last_word(status.source)
         if self.phase is not RUNNING:
             self._settle()
             return
@@ -229,7 +232,7 @@ class Root:
     def _check_calls(self, now: float) -> None:
         step = self.round
         if reason := step.mismatch():
-            self.fail(Verdict(reason), doomed=True)
+            self.fail(Verdict(reason, cause=MISMATCH), doomed=True)
         elif sum(call.balance for call in step.calls.values()) % 2**64:
             step.enter(Stage.AUDITING, now)
             step.doomed = True
@@ -469,13 +472,29 @@ class Root:
             return
         self.phase, self._verdict = HALTING, verdict
         self.watch.stop()
+        self._may_tell -= {
+            i for i in self._everyone if self._roster.hosts[i] in verdict.cause.hosts
+        }
         self._settle()
         if self.phase is HALTING:
             self._tell(self._everyone)
             self._repeat_soon()
             # No 30 s are running in an orderly restart, so it can wait for slow answers.
             patient_s = limits.RETIRE_WAIT_S + 2 * self.roll.round_trip_s()
-            self._halt.set(patient_s if verdict.resumable else limits.HALT_S)
+            halt_s = min(limits.HALT_S, self._context.tempo.heartbeat_s)
+            self._halt.set(patient_s if verdict.resumable else halt_s)
+
+    def _note_last_word(self, position: int) -> None:
+        """Once all survivors have answered, only a vote that is under way can tell more."""
+        self._may_tell.discard(position)
+        if (
+            self.phase is HALTING
+            and not self._may_tell
+            and self._verdict
+            and self._verdict.agent_gone
+        ):
+            wait_s = self._context.patience_s + 2 * self.roll.round_trip_s()
+            self._halt.set(max(min(wait_s, self._halt.due_s - self._now()), 0))
 
     def _settle(self) -> None:
         step = self.round
@@ -494,6 +513,7 @@ class Root:
         roster, site = self._roster, self._context.site
         self.phase, self._ended_s = ENDED, self._now()
         self.watch.stop()
+        self.roll.relax()
         self._tell(self._everyone)
         # Those that are lost ask when they are back. One behind a full queue may not get through.
         blamed = set(self._verdict.blamed if self._verdict else ())
@@ -506,6 +526,7 @@ class Root:
     def forget(self, position: int) -> None:
         """A host has had the final verdict, or is gone."""
         self.untold.discard(position)
+        self._note_last_word(position)
 
     def close(self) -> None:
         self.roll.close()

@@ -40,7 +40,7 @@ class Uplink:
         self._retry = context.timer(self._repeat)
         self._retry_s = timing.HEARTBEAT_S
         self.watcher = Watcher(context.roster.id, len(context.roster.hosts), context.survivors)
-        self.watcher.on_back = partial(context.run, self.insist)
+        self.watcher.on_back, self.watcher.tempo = partial(context.run, self.insist), context.tempo
         root = context.roster.membership.members[0]
         agent = root.host, root.incarnation
         self.root = context.peers.watch(agent, self.watcher) if context.roster.me else None

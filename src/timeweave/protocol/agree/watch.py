@@ -10,12 +10,12 @@ from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.member import Member
 from timeweave.protocol.agree.messages import Summons, Verdict
-from timeweave.protocol.agree.reasons import late_ranks, too_slow
+from timeweave.protocol.agree.reasons import MISMATCH, NO_SCHEDULE, late_ranks, too_slow, verdict_of
 from timeweave.protocol.agree.roll import Roll
 from timeweave.protocol.agree.round import Round, Stage
 from timeweave.protocol.agree.versions import Versions
 from timeweave.protocol.liveness import timing
-from timeweave.protocol.liveness.trouble import Trouble, shift, worst
+from timeweave.protocol.liveness.trouble import SILENT, Trouble, shift, worst
 
 
 class Watched(Protocol):
@@ -121,18 +121,18 @@ class Watch:
             self._timer.set(limits.WATCH_S / 2 if root.is_awaited else limits.WATCH_S)
             return
         if root.is_awaited:
-            self._timer.set(limits.WATCH_S if trouble else self._calm_gap_s(now))
+            self._timer.set(self._context.watch_s if trouble else self._calm_gap_s(now))
         elif trouble and now < trouble.since_s + limits.MEMBER_GIVES_UP_S:
-            self._timer.set(timing.HEARTBEAT_S)  # a host may have thousands of idle groups
+            self._timer.set(self._context.tempo.heartbeat_s)  # a host may have many idle groups
         unwanted = not self._own.callers.ranks  # no client of its own would ever end it
         step, pace = root.round, self._context.carried.pace
         if (silent := root.roll.out_of_time(now, pace.date_s + pace.last_look_s(step))) is not None:
             roster = self._context.roster
             cause = f"{roster.name(silent)} had also fallen silent"
             reason = too_slow(now - step.stage_s, step.planned_s, cause)
-            root.fail(Verdict(reason, (roster.hosts[silent],)))
+            root.fail(Verdict(reason, (roster.hosts[silent],), cause=SILENT))
         elif (root.is_awaited or unwanted) and (overdue := self._overdue(now)):
-            root.fail(Verdict(overdue.reason, overdue.blamed))
+            root.fail(verdict_of(overdue))
         elif root.round.first_call_s is not None:
             self._check_stage(now, root.round.first_call_s)
         if not self._stopped:
@@ -153,11 +153,12 @@ class Watch:
         if step.stage is Stage.PLANNING:
             self._check_plan(waited_s)
         elif step.stage is Stage.AUDITING and waited_s > limits.AUDIT_WAIT_S:
-            root.fail(Verdict("counts do not match: a rank sends what another does not expect"))
+            reason = "counts do not match: a rank sends what another does not expect"
+            root.fail(Verdict(reason, cause=MISMATCH))
         elif step.stage is not Stage.CALLING:
             return
         elif waited_s > limits.MISMATCH_WAIT_S and (reason := step.mismatch()):
-            root.fail(Verdict(reason), doomed=True)
+            root.fail(Verdict(reason, cause=MISMATCH), doomed=True)
         else:
             self._check_arrivals(now, first_call_s)
 
@@ -194,7 +195,7 @@ class Watch:
         is_urgent = calling or self.owes_news
         gap_s = max(limits.WATCH_S / 2 if is_urgent else limits.SUMMONS_S, roll.gap_s)
         if late and now > due_s:
-            root.fail(Verdict(late_ranks(roll.name_absent(late), step.number, timeout_s)))
+            root.fail(late_ranks(*roll.name_absent(late), step.number, timeout_s))
         elif now > max(step.summoned_s + gap_s, first_call_s + limits.WATCH_S / 2):
             step.summoned_s = now
             roll.summon(step.calls, self._summon_own)
@@ -202,10 +203,11 @@ class Watch:
     def _check_plan(self, waited_s: float) -> None:
         root = self._root
         if error := root.versions.errors.get(root.round.key):
-            root.fail(Verdict(f"no schedule: {error}"))
+            root.fail(Verdict(f"no schedule: {error}", cause=NO_SCHEDULE))
         elif waited_s > root.versions.patience_s(root.round.key) and root.borrow():
             return
         elif waited_s > limits.PLAN_WAIT_S:
             behind = root.roll.name_behind(root.versions.table)
             cause = f"{behind} could not fetch it" if behind else "the controllers published none"
-            root.fail(Verdict(f"no schedule after {limits.PLAN_WAIT_S:.0f} s: {cause}"))
+            reason = f"no schedule after {limits.PLAN_WAIT_S:.0f} s: {cause}"
+            root.fail(Verdict(reason, cause=NO_SCHEDULE))

@@ -13,6 +13,7 @@ from functools import partial
 from math import inf
 from statistics import median_low
 
+from timeweave.model.membership import SILENCE_S
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.knocks import Knocks
@@ -28,6 +29,7 @@ from timeweave.protocol.liveness.messages import (
 )
 from timeweave.protocol.liveness.processes import Processes, Rank
 from timeweave.protocol.liveness.search import WaySearch, avoiding
+from timeweave.protocol.liveness.tempo import USUAL, Tempo, Tempos
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.liveness.trouble import Trouble, shift
 from timeweave.protocol.site import Site
@@ -45,8 +47,9 @@ class Watcher:
     host_count: int
     survivors: Sequence[str]  # its hosts
     trouble: Callable[[], Trouble | None] | None = None  # only a root has one to ask
-    on_doubt: Callable[[], None] = _nothing  # silent for WARN_S, or other ranks are in doubt
+    on_doubt: Callable[[], None] = _nothing  # silent for `warn_s`, or other ranks are in doubt
     on_back: Callable[[], None] = _nothing  # perhaps by another way; messages may have been lost
+    tempo: Tempo = USUAL
 
     def close(self) -> None:
         self.on_doubt = self.on_back = _nothing
@@ -57,7 +60,8 @@ class Peer:
     def __init__(self, peers: Peers, agent: Agent) -> None:
         self._peers, self._site, self._now = peers, peers.site, peers.clock.now
         self.agent = agent
-        self.watchers: dict[Watcher, None] = {}
+        self.watchers: dict[Watcher, Tempo] = {}
+        self._tempos = Tempos()
         self._rooted = 0  # of their groups, those whose root it is
         self.heard_s = self._now()  # the latest time at which it was certainly alive
         self.arrived_s = self.heard_s  # of its latest message, however old that was
@@ -81,7 +85,8 @@ class Peer:
         self.round_trip_s = 0.0
         self.gap_s = 0.0  # the least between two questions
         self._host_count = 0  # of the largest group that it has shared
-        self._pinging = self._doubted = self._warned = False
+        self._pinging = self._doubted = False
+        self._warned: set[Tempo] = set()  # whose watchers have been told of the present silence
         self._wait_s = inf  # for the latest ping's answer
         self._ping = Timer(peers.clock, self._on_ping_timer)
         self._reassurance, self._reassured_s = Timer(peers.clock, self._send_reassurance), -inf
@@ -116,21 +121,37 @@ class Peer:
         usual_s = trip.round_trip_s + timing.DEEPEST_QUEUES_BYTES / trip.rate_bytes_per_s
         return self._prompt_s if usual_s < timing.JAMMED_S else inf
 
+    def patience_s(self, silence_s: float, since_s: float) -> float:
+        """How long a silence from then on may last, in a group with that limit.
+
+        A way must have time to carry answers, and this agent to hear them.
+        """
+        way_s = timing.ROUND_TRIPS * (self.gap_s + self.search.trip.round_trip_s)
+        return min(max(silence_s, way_s) + self._peers.clock.stood_still_s(since_s), SILENCE_S)
+
     def beware(self) -> None:
         """A message to or from it has been lost."""
         self.wary_s = self._now() + timing.WARY_S
 
     def add(self, watcher: Watcher) -> None:
-        self.watchers[watcher] = None
+        self.watchers[watcher] = watcher.tempo
         self._rooted += not watcher.trouble
         self._host_count = max(self._host_count, watcher.host_count)
         if not watcher.trouble and not self.round_trip_s:
             self.round_trip_s = min(self.search.trip.round_trip_s, timing.LONGEST_RETRY_S)
             self._measure_gap()
+        if self._tempos.add(watcher.tempo) and self._ping.due_s > self._now() + self._interval_s:
+            self._ping.cancel()
         self._ping.ensure(self._interval_s)
 
+    def relax(self, watcher: Watcher) -> None:
+        """Its group has ended, and last words are in no hurry."""
+        self._tempos.remove(self.watchers[watcher])
+        self._tempos.add(USUAL)
+        self.watchers[watcher] = USUAL
+
     def remove(self, watcher: Watcher) -> None:
-        del self.watchers[watcher]
+        self._tempos.remove(self.watchers.pop(watcher))
         self._rooted -= not watcher.trouble
         if not self.watchers:
             self._ping.close()
@@ -178,9 +199,10 @@ class Peer:
 
     @property
     def _interval_s(self) -> float:
+        tempo = self._tempos.briskest
         if self._rooted:
-            return min(max(timing.HEARTBEAT_S, self.gap_s), timing.LONGEST_RETRY_S)
-        return max(timing.HEARTBEAT_S, 2 * self.gap_s) + timing.PING_WAIT_S
+            return min(max(tempo.heartbeat_s, self.gap_s), timing.LONGEST_RETRY_S)
+        return max(tempo.heartbeat_s, 2 * self.gap_s) + tempo.ping_wait_s
 
     def _measure_gap(self) -> None:
         """A way may be slower than its rate, so the gap grows with the queue that pings meet."""
@@ -199,7 +221,7 @@ class Peer:
         """A message that waited at a paused relay does not show that its sender is still there."""
         asked_s = max(beat.echo_s, self._made_s)
         fresh_s = min(arrived_s, asked_s + timing.STALE_S)
-        left_s = asked_s + timing.HEARTBEAT_S * isinstance(beat, Ping)  # or later
+        left_s = asked_s + self._tempos.briskest.heartbeat_s * isinstance(beat, Ping)  # or later
         self.arrived_s = arrived_s
         self._note_delay(left_s, arrived_s)
         # It left after what it echoes, and before it came.
@@ -215,10 +237,11 @@ class Peer:
                 self._note(doubts, arrived_s, fresh_s, max(left_s, left_at_s))
         if fresh_s > max(arrived_s - timing.TOO_OLD_S, self.heard_s):
             self.heard_s, self.lag_s = fresh_s, max(fresh_s - left_s, 0.0)
-        back = self._warned and self.heard_s > self._now() - timing.WARN_S
-        self._warned &= not back
-        for watcher in list(self.watchers) if back or found else ():
-            watcher.on_back()
+        back = {tempo for tempo in self._warned if self.heard_s > self._now() - tempo.warn_s}
+        self._warned -= back
+        for watcher, tempo in list(self.watchers.items()) if back or found else ():
+            if found or tempo in back:
+                watcher.on_back()
 
     def _note_delay(self, left_s: float, arrived_s: float) -> None:
         """A pause shows no queue: its echoes are either the same again, or come all at once."""
@@ -263,13 +286,14 @@ class Peer:
         for by_spare, trip in enumerate(trips):
             ping = Ping(peers.me, self.agent, reply, bool(by_spare), now, self._echo_s, doubts)
             self._site.post(trip.way, ping)
-        longest_s = timing.PING_WAIT_S + min(self.round_trip_s, timing.PING_WAIT_S)
+        longest_s = self._tempos.briskest.ping_wait_s + min(self.round_trip_s, timing.PING_WAIT_S)
         self._wait_s = min(2 * self._wait_s, longest_s)
         self._measure_gap()
         self._ping.set(max(self._wait_s, self.gap_s))
-        if not self._warned and now > self.heard_s + timing.WARN_S:
-            self._warned = True
-            for watcher in list(self.watchers):
+        due = {tempo for tempo in self._tempos if now > self.heard_s + tempo.warn_s} - self._warned
+        self._warned |= due
+        for watcher, tempo in list(self.watchers.items()) if due else ():
+            if tempo in due:
                 watcher.on_doubt()
 
     def _note_unanswered(self, now: float) -> None:
@@ -282,7 +306,7 @@ class Peer:
         self._searched_s = now
         if both_failed:
             self.search.unanswered(next(reversed(self.watchers)).survivors)
-        if now > self.heard_s + timing.HEARTBEAT_S:
+        if now > self.heard_s + self._tempos.briskest.heartbeat_s:
             trip = self.search.spare if both_failed else self.search.trip
             if trip.way:
                 self._peers.knocks.knock(self.agent, trip.relays)

@@ -14,6 +14,7 @@ from cachetools import LRUCache
 
 from timeweave.model.membership import Membership
 from timeweave.protocol.liveness import timing
+from timeweave.protocol.liveness.tempo import Tempo, Tempos
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.world import Client
 
@@ -51,6 +52,15 @@ class Processes:
         self._doubts: dict[Rank, float] = {}
         self._entered: LRUCache[Rank, list[int]] = LRUCache(REMEMBERED_RANKS)  # ascending
         self._asked_s = -inf
+        self._tempos = Tempos()
+
+    def hasten(self, tempo: Tempo) -> None:
+        """Ask at least so often, until a `relax` with the same."""
+        if self._tempos.add(tempo):
+            self._poll.set(0)
+
+    def relax(self, tempo: Tempo) -> None:
+        self._tempos.remove(tempo)
 
     def replace(self, launch: str, ids: Iterable[int], generation: int) -> None:
         """A new process is about to hold these ranks, from this generation of its launch on."""
@@ -114,16 +124,16 @@ class Processes:
 
     def _ask_all(self) -> None:
         self._asked_s = now = self._now()
-        alive_s, before = self._alive_s, self._doubts
+        alive_s, before, tempo = self._alive_s, self._doubts, self._tempos.briskest
         for rank, holders in self._holders.items():
             alive_s[rank] = max(alive_s[rank], now - next(reversed(holders)).silent_s())
-        frozen = {rank: at_s for rank, at_s in alive_s.items() if at_s < now - timing.DOUBT_S}
+        frozen = {rank: at_s for rank, at_s in alive_s.items() if at_s < now - tempo.doubt_s}
         self._doubts = frozen | {
             rank: at_s
             for rank, at_s in self._left_s.items()
             if timing.DOUBT_S < now - at_s < timing.LEFT_S
         }
         if alive_s:
-            self._poll.set(timing.URGENT_PULSE_S if frozen else timing.PULSE_S)
+            self._poll.set(min(timing.URGENT_PULSE_S if frozen else inf, tempo.pulse_s))
         if any(rank in alive_s and rank not in frozen for rank in before):
             self.on_revived()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from math import inf
@@ -15,6 +16,11 @@ class Clock:
         self.now, self.after = world.now, world.after
         self.woke_s = -inf  # from its latest stall
         self._waking_s = timing.WAKING_S
+        self._hiccups = deque([(-inf, 0.0)], timing.HICCUPS)  # when each ended, and its length
+
+    def stood_still_s(self, since_s: float) -> float:
+        """For how long this agent is known to have been unable to listen."""
+        return sum(min(for_s, end_s - since_s) for end_s, for_s in self._hiccups if end_s > since_s)
 
     @property
     def attentive(self) -> bool:
@@ -23,7 +29,10 @@ class Clock:
 
     def note_wake(self, planned_s: float) -> None:
         """An agent that keeps stalling must not put off every deadline for ever."""
-        if (now := self.now()) > max(planned_s, self.woke_s) + timing.STALL_S:
+        now = self.now()
+        if (late_s := now - max(planned_s, self._hiccups[-1][0])) > timing.HICCUP_S:
+            self._hiccups.append((now, late_s))
+        if now > max(planned_s, self.woke_s) + timing.STALL_S:
             again = planned_s < self.woke_s + timing.STEADY_S
             shorter_s = max(self._waking_s / 2, timing.LEAST_WAKING_S)
             self.woke_s, self._waking_s = now, shorter_s if again else timing.WAKING_S

@@ -2,6 +2,7 @@
 
 WARN_S = 3.0  # a silence or other trouble that has lasted this long is passed on
 HEARTBEAT_S = 1.0  # a busy rank must hear of a dead root before a reform's grace runs out
+HEARTBEATS = 8  # in a limit on silence, at the least: it must leave time to find another way
 PULSE_S, URGENT_PULSE_S = 1.0, 0.1  # between looks at the clients' processes; with one in doubt
 DOUBT_S = 2.0  # after a rank's last proof of life, from which heartbeats name it
 LEFT_S = 30.0  # and until which they do, if no process holds it
@@ -13,6 +14,8 @@ TOO_OLD_S = 13.0  # it then proves nothing, or a way that is nearly too slow cou
 REFUSAL_AGE_S = 0.25  # a refusal may be from before a group this new, and its host's present agent
 SEARCHES_PER_S = 40  # for ways to silent hosts; each takes a millisecond or more
 STALL_S = 0.75  # a timer that is this late shows that the agent itself has stalled
+HICCUP_S, HICCUPS = 0.01, 256  # a shorter stall that still lengthens a limit, and how many are kept
+ROUND_TRIPS = 4  # of a slow way, that a short limit on silence is lengthened to
 WAKING_S = 1.5  # after which it listens for this long before it blames others
 LEAST_WAKING_S = 0.1  # that time is halved at each stall in a row, down to this
 STEADY_S = 5.0  # without a stall, which ends such a row

@@ -11,15 +11,19 @@ from collections.abc import Iterable
 
 import msgspec
 
+from timeweave.model.cause import Cause
 from timeweave.protocol.liveness.timing import MOST_SLACK_S
 
+SLOW, SILENT = Cause("slow"), Cause("silent")
 
-class Trouble(msgspec.Struct, array_like=True, frozen=True):
+
+class Trouble(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     since_s: float  # on its holder's clock; in a message, from the time of sending
     limit_s: float  # how long it may last
     reason: str  # what the ranks are told once it has
     blamed: tuple[str, ...] = ()  # hosts that are silent, or that data does not reach
     slack_s: float = 0.0  # how much earlier it may have begun, since news of it took time
+    cause: Cause = SLOW
 
     @property
     def earliest_s(self) -> float:
@@ -43,4 +47,4 @@ def worst(troubles: Iterable[Trouble | None]) -> Trouble | None:
     first = min(found, key=lambda trouble: trouble.due_s)
     since_s = min(trouble.since_s for trouble in found)
     slack_s = since_s - min(trouble.earliest_s for trouble in found)
-    return Trouble(since_s, first.due_s - since_s, first.reason, first.blamed, slack_s)
+    return Trouble(since_s, first.due_s - since_s, first.reason, first.blamed, slack_s, first.cause)
