@@ -71,6 +71,15 @@ class Topology:
         return self.tail.reshape(-1, 2)[:, ::-1].ravel()
 
     @cached_property
+    def racks(self) -> dict[str, int]:
+        """By host: the first switch that it is plugged into, or else its own node."""
+        first = np.full(len(self.names), len(self.names))
+        is_uplink = self.head >= len(self.hosts)
+        np.minimum.at(first, self.tail[is_uplink], self.head[is_uplink])
+        nodes = np.where(first < len(first), first, np.arange(len(first))).tolist()
+        return {host.name: node for host, node in zip(self.hosts, nodes, strict=False)}
+
+    @cached_property
     def wire_rate(self) -> np.ndarray:
         """Bytes a second that each link is said to carry; 0 for a one-way link's absent half."""
         gbps = [(k.gbps, (k.back_gbps or k.gbps) * k.duplex) for k in self.links]

@@ -22,6 +22,7 @@ PAUSE_S = 20.0  # between two signs of life, if a pause of 15 s falls there
 MAX_FAILURE_LENGTH = 500
 QUOTING = ", which said: "  # in an answer, before a rank's own error
 ROUTES = ".messages"
+BACKGROUND = "+background"  # in the name of a subgroup that leaves the links to all other calls
 MAX_UNASKED_HOSTS = 16  # of a subgroup whose members every request lists
 MAX_UNUSED = 4096  # subgroups with no step, that a request or a resumption lists
 
@@ -100,6 +101,8 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     min_size: int = 0  # if set, this many ranks may go on even as a minority
     ready: bool = True  # False: "I am alive; wait for me", after a failure unless `resuming`
     admit: bool = False  # it is under `run`, which gives the state to ranks that lack it
+    spares: int = 0  # the rank ids that its launch has beyond `launch_size`
+    keeps_ranks: bool = False  # once it has been a member, it cannot take other ranks
     discard: bool = False  # its program can drop a step that lost ranks may have returned from
     resuming: bool = False  # an agent is restarting, and its program has seen no failure
     withdrawn: bool = False  # forget this ticket, unless it has been admitted
@@ -133,6 +136,11 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     def departs(self) -> bool:
         """It will not resume."""
         return self.resuming and self.withdrawn and bool(self.failure)
+
+    @property
+    def is_spare(self) -> bool:
+        """It has yet to be given a place."""
+        return bool(self.spares) and self.ranks[0] >= self.launch_size > 0
 
     def following(self, last: Answer) -> Join:
         """As it is sent after that answer. One rank's list of a subgroup serves for all.
@@ -169,6 +177,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     restarting: bool = False  # answers an `inquiry`
     launch_id: str = ""  # in an admission to a whole launch: what a replacement must show
     is_first: bool = False  # that admission is to the launch's first generation
+    ranks: tuple[int, ...] = ()  # the ids that it gives the caller, in a launch with spares
     running: bool = False  # the caller's launch is alive, and may yet admit it
     may_admit: bool = False  # by its record, whether or not it shows life
     replacements: tuple[int, ...] = ()  # to one that `peeks`: ranks that a reform would admit
