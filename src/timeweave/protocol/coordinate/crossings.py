@@ -30,11 +30,6 @@ class Quick:
         rounds = 4 * self._trusted_rounds[relapsed]
         self._trusted_rounds[relapsed] = rounds.clip(0, tuning.MOST_TRUSTED_ROUNDS)
 
-    @property
-    def have_risen(self) -> np.ndarray:
-        """The links that they have lately raised."""
-        return self._raised_s < tuning.RELAPSE_S
-
     def trusts(self, samples: Samples, whole: np.ndarray, roomy: np.ndarray) -> np.ndarray:
         """Frames can look quick on a link that is still slow: delays count from the quickest so
         far, and a token bucket passes a burst at once. So they count only where hosts have seen

@@ -51,6 +51,7 @@ class Links:
         self._silent_s = np.zeros(count)  # for how long it has had blame, and no frame has crossed
         self._mending_s = np.zeros(count)  # in which connections across it may still be backed off
         self._low_s = np.zeros(count)  # the least that its frames have lately waited
+        self._slow_both_ways = np.zeros(count, bool)  # and neither has been whole since
         self._quick, self._late = Quick(count), Late(count)
 
     @property
@@ -184,7 +185,7 @@ class Links:
         strained = blame.busy & (~deep | (self.drain > 0) | (self.rate >= self.nominal))
         in_doubt = (blame.level > 0) | self.probes.on | (self.rate < self.nominal) | self.dead
         counted = np.flatnonzero((frames > 0) & seen.counts.whole & in_doubt)
-        was_dead = self.dead.copy()
+        was_dead, was_below = self.dead.copy(), self.rate < self.nominal
         strained[counted] |= self._learn_rates(counted, seen)
         if len(back := np.flatnonzero(was_dead & ~self.dead)):
             self._revive_switches(back)
@@ -196,6 +197,7 @@ class Links:
         if len(undone := self.slump.undo(self.rate)):
             self._crawled_s[undone] = np.inf
         self._probe(use, frame_s, strained, visible, seen)
+        self._heal_cables(was_below & (self.rate >= self.nominal))
         self._learn_drain(frame_s, deep, seen.waiting_bytes, round_s)
         # A step would wait at its end for the queue that a probe has left, however short.
         excess = (blame.least_s / frame_s - tuning.ENDING_FRAMES) / tuning.ENDING_DRAIN_FRAMES
@@ -355,11 +357,15 @@ class Links:
         leaps = ~self._deep[raised] & (rate * tuning.SLOW > self.rate[raised])
         healed = leaps | again | (rate > tuning.HEALED * whole)
         self._set_rates(raised, np.where(healed, whole, rate))
-        if len(raised):  # if both directions of a cable have risen, and one is whole, both are
-            both = self._quick.have_risen & opposite(self._quick.have_risen & ~self._slow)
-            links = np.flatnonzero(both & self._slow)
-            self._set_rates(links, np.maximum(self.usual * self.nominal, self.rate)[links])
         return telling & precise
+
+    def _heal_cables(self, healed: np.ndarray) -> None:
+        """A cable that was slow both ways heals both ways, though queues elsewhere may hide one."""
+        links = np.flatnonzero(opposite(healed & self._slow_both_ways) & (self.drain == 0))
+        self._set_rates(links, np.maximum(self.nominal, self.rate)[links])
+        below = self.rate < self.nominal
+        self._slow_both_ways |= self._slow & opposite(self._slow)
+        self._slow_both_ways &= below & opposite(below)
 
     def _press_bundles(self, use: np.ndarray, patience_s: np.ndarray) -> None:
         """A slow bundle gains as late lanes leave its slow link, so it is raised until some are."""
