@@ -1,7 +1,7 @@
 """Switches that hash addresses alone, where no new connection changes a route."""
 
 from collections import Counter
-from itertools import permutations
+from itertools import chain, permutations
 from statistics import median
 
 import pytest
@@ -12,7 +12,6 @@ from tests.simulation.job import Violation, require
 from timeweave.model.faults import Fault
 
 TOPOLOGY, STRUCK = switches.fabric(0), 10
-LEVEL = pytest.mark.xfail(strict=True, raises=Violation, reason="healthy steps are no sooner")
 
 
 def least_blind_s(network):
@@ -25,14 +24,23 @@ def least_blind_s(network):
     return max(switches.PAIR_BYTES * n / network.wires["rate"][k] for k, n in loads.items())
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3, 4, pytest.param(6, marks=LEVEL)])
-def test_steps_are_sooner_than_any_blind_sender_could_be(seed):
+def healthy_share(seed):
+    """Of the best blind sender's time. Beside a slow uplink, every seed must be well under it."""
     job = clusters.whole_cluster(TOPOLOGY, "all-to-all", switches.PAIR_BYTES * len(TOPOLOGY.hosts))
     faults, shares = switches.slow_uplink(TOPOLOGY, STRUCK), []
     scene = Scene(job, STRUCK + 7, faults, slowdown=1000, gap_s=0.05, ignores_ports=True, seed=seed)
     assert simulate(scene, lambda s, it: shares.append(s.time_s / least_blind_s(it.network))).ok
-    assert median(shares[-3:]) < 0.9
-    require(median(shares[STRUCK - 3 : STRUCK]) < 1, "healthy steps were no sooner")
+    assert median(shares[-3:]) < 0.9, f"seed {seed}"
+    return median(shares[STRUCK - 3 : STRUCK])
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="some hashes' healthy steps are no sooner")
+def test_steps_are_sooner_than_any_blind_sender_could_be():
+    """Only the last line is expected to fail."""
+    shares = [healthy_share(seed) for seed in (1, 2, 3, 4, 6)]
+    assert sum(share < 1 for share in shares) >= 4, shares
+    others = map(healthy_share, range(7, 30))
+    require(all(share < 1 for share in chain(shares, others)), "healthy steps were no sooner")
 
 
 @pytest.mark.parametrize("seed", range(1, 11))

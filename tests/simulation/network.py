@@ -30,6 +30,8 @@ REDIAL_S = 0.05
 class Network:
     """Links are queues with a rate and a latency; `factor` 0 drops what comes."""
 
+    datagram_extra_bytes = 0  # on the wire; see `luck`
+
     def __init__(self, topology: Topology, seed: int, controller, host_type=None) -> None:
         self.topology, self.random, self.controller = topology, Random(seed), controller
         self.now = 0.0
@@ -363,12 +365,13 @@ class Host:
             if node := target.node:
                 target.post(partial(node.on_datagram, network.damage(data), target.now()), node)
 
+        size = len(data) + network.datagram_extra_bytes
         if network.random.random() < network.loss:  # then it is lost, or late, or comes twice
             for _ in range(network.random.choice([0, 0, 1, 2])):
-                late = partial(network.carry, route, len(data), arrive)
+                late = partial(network.carry, route, size, arrive)
                 network.at(network.now + network.random.expovariate(2), late)
         else:
-            network.carry(route, len(data), arrive)
+            network.carry(route, size, arrive)
 
     def reach(self, membership, done: Callable[[], object]) -> None:
         self.after(0, done)

@@ -6,6 +6,7 @@ import pytest
 from tests.simulation.crawling import run_crawling
 from tests.simulation.healing import LongCall
 from tests.simulation.job import Job, Violation, require
+from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
 
@@ -15,12 +16,14 @@ def still_open(reason):
 
 
 @still_open("its date is taken to be later than the slowing")
+@with_any_luck
 def test_a_long_call_behind_a_crawling_port_fails_in_time():
     run_crawling(1081)
 
 
 @still_open("one connection starves for 24 s")
 @pytest.mark.parametrize("seed", [1079, 1083])
+@with_any_luck
 def test_a_call_that_keeps_to_its_limit_behind_one_finishes(seed):
     run_crawling(seed)
 
@@ -46,6 +49,7 @@ def test_calls_whose_common_host_only_receives_have_its_time_between_them():
 
 
 @still_open("its rate leaves out only its longest pause")
+@with_any_luck
 def test_two_pauses_late_in_a_long_step_cost_only_time():
     job = LongCall(8)
     job.pause(1, 6.5, 12.5)

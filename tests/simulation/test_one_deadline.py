@@ -10,6 +10,7 @@ import pytest
 
 from tests.simulation.healing import LongCall
 from tests.simulation.job import Job
+from tests.simulation.luck import with_any_luck
 from tests.simulation.test_deadlines import FAULT_S as STEPPING_S
 from tests.simulation.test_deadlines import (
     cut_off,
@@ -298,6 +299,7 @@ def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(
 
 @pytest.mark.xfail(strict=True, reason="that loss cannot be noticed in time, and has its own 30 s")
 @pytest.mark.parametrize(("victim", "at_s", "seed"), [(2, 29.5, None), (0, 24, 13)])
+@with_any_luck
 def test_so_does_one_that_loses_it_just_before_they_end(victim, at_s, seed):
     """In the second, the root's last words reach the slow host late, and that waits 7 s more."""
     job = start(star(), "all-to-all", 170_000)
