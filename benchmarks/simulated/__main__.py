@@ -36,6 +36,10 @@ def line(step: Step, links: bool) -> str:
         sorted(step.reported.items(), key=lambda it: it[1]),
     )
     notes = [f"{len(slow)} reported:"] * bool(slow) + [f"{k} {v:g}" for k, v in slow[:2]]
+    if step.busiest_s:
+        notes += ["| Python ms:", *(f"{k} {v * 1e3:.0f}," for k, v in step.busiest_s.items())]
+        notes += [f"usual {step.usual_busy_s * 1e3:.0f},"]
+        notes += [f"longest callback {step.longest_callback_s * 1e3:.0f}"]
     if links:
         notes += [f"| {k} dropped {v:.0f}" for k, v in step.most_drops.items()]
         notes += [f"| {k} queued {v * 1e3:.3g} ms" for k, v in step.longest_queues_s.items()]
@@ -69,6 +73,11 @@ def line(step: Step, links: bool) -> str:
     "--latency-factor", default=1.0, type=POSITIVE, help="True latencies over the file's."
 )
 @click.option("--rto-ms", default=200.0, type=POSITIVE, help="TCP's least timeout.")
+@click.option(
+    "--processor-factor",
+    type=NOT_NEGATIVE,
+    help="Agents' Python takes so many times its time here; 0 only counts it. Else it is free.",
+)
 @click.option("--fault", "faults", multiple=True, help="One more, as JSON.")
 @click.option("--churn", "churns", is_flag=True, help="Random links fail or slow, and recover.")
 @click.option("--skewed", is_flag=True, help="Experts' counts, reshuffled at every step.")

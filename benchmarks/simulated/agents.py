@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from contextlib import ExitStack
+from ctypes import c_void_p
 from functools import partial
 from math import inf
 
@@ -15,6 +16,7 @@ from benchmarks.simulated.hashing import Socket
 from benchmarks.simulated.host import Host
 from benchmarks.simulated.library import substituted
 from benchmarks.simulated.network import Network
+from benchmarks.simulated.processor import BusyHost, on_this_thread, timed_pumps
 from benchmarks.simulated.ranks import Client, Group, calls_of
 from benchmarks.simulated.scene import Scene
 from benchmarks.simulated.senders import Outcome
@@ -29,12 +31,19 @@ class Agents:
     def __init__(self, scene: Scene, network: Network, stack: ExitStack) -> None:
         self.hosts: list[Host] = network.hosts
         stack.callback(lambda: [host.pump.close() for host in self.hosts])
-        loop = EventLoop(network)
+        loop = EventLoop(network, on_this_thread)
         stack.enter_context(loop.running())
         stack.enter_context(substituted("timeweave.agent", sockets.dial, partial(Socket, network)))
         self.controller = Controller(loop)
+        make = partial(Host, silent=scene.silent_switches)
+        if scene.processor_factor is not None:
+            stack.enter_context(timed_pumps(network))
+            make = partial(BusyHost, scene=scene)
         for index in range(len(scene.topology.hosts)):
-            self.hosts.append(Host(network, self.controller, index, scene.silent_switches))
+            self.hosts.append(make(network, self.controller, index))
+        addresses = [host.pump.address for host in self.hosts]
+        self._pumps = (c_void_p * len(addresses))(*addresses)
+        network.native.sim_foresee(self._pumps, len(addresses))
         network.run(inf, loop.start(self.controller.open(scene, self.hosts)).done)
         self._network, self._plain = network, scene.sender == "plain"
         self.await_plans()

@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from contextvars import Context
-from functools import partial
 from types import SimpleNamespace
 
 from benchmarks.simulated.library import substituted
@@ -17,16 +16,23 @@ from benchmarks.simulated.network import Network
 class EventLoop(asyncio.BaseEventLoop):
     """It never runs by itself: its callbacks are among the network's events."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, adopt: Callable[[Callable], Callable]) -> None:
+        """`adopt` is given each callback that is no task's, and returns what to call instead."""
         super().__init__()
-        self._network, self._tasks = network, set()
+        self._network, self._tasks, self._adopt = network, set(), adopt
+        self._writers: set[int] = set()
 
     def time(self) -> float:
         return self._network.now
 
     def call_at(self, when: float, callback: Callable, *args, context: Context | None = None):
         handle = asyncio.TimerHandle(when, callback, args, self, context)
-        self._network.at(when, lambda: handle.cancelled() or handle._run())
+
+        def run() -> None:
+            if not handle.cancelled():
+                handle._run()
+
+        self._network.at(when, run if context is not None else self._adopt(run))
         return handle
 
     def call_soon(self, callback: Callable, *args, context: Context | None = None):
@@ -34,9 +40,11 @@ class EventLoop(asyncio.BaseEventLoop):
 
     def add_writer(self, fd: int, callback: Callable, *args) -> None:
         """A descriptor is a pipe, which is writable once it has connected."""
-        self._network.connecting[fd] = partial(callback, *args)
+        self._writers.add(fd)
+        self._network.connecting[fd] = self._adopt(lambda: fd in self._writers and callback(*args))
 
     def remove_writer(self, fd: int) -> None:
+        self._writers.discard(fd)
         self._network.connecting.pop(fd, None)
 
     def run_in_executor(self, executor: object, func: Callable, *args) -> asyncio.Future:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Mapping
 from contextlib import ExitStack, closing
 from dataclasses import replace
 from pathlib import Path
+from statistics import median
 
 import msgspec
 import numpy as np
@@ -18,6 +19,7 @@ from benchmarks.simulated.blind import Blind
 from benchmarks.simulated.faults import Faults
 from benchmarks.simulated.library import simulated_pump
 from benchmarks.simulated.network import COUNTERS, Network
+from benchmarks.simulated.processor import BusyHost
 from benchmarks.simulated.scene import Scene
 from benchmarks.simulated.senders import Outcome, Sender
 from benchmarks.simulated.tokens import Routed
@@ -29,7 +31,7 @@ from timeweave.model.mix import Mix
 from timeweave.model.workload import Workload
 from timeweave.testbed.wires import PAYLOAD_EFFICIENCY
 
-LISTED_LINKS = 5
+LISTED_LINKS, LISTED_HOSTS = 5, 3
 PATIENCE_S, PATIENCE_BOUNDS = 120.0, 60  # for a step, whichever is longer
 COLLECT_EVERY_STEPS = 8
 
@@ -50,7 +52,11 @@ class Step(StepResult, kw_only=True, omit_defaults=False):
     reported: dict[str, float]  # the same, as the controllers believe it
     most_drops: dict[str, float]  # by link
     longest_queues_s: dict[str, float]
-    wall_s: float  # this process's time on it: the only figure that a seed does not replay
+    wall_s: float  # this process's time on it, which a seed does not replay
+    # Nor these, of agents' Python, which only a scene with a `processor_factor` has.
+    busiest_s: dict[str, float] = msgspec.field(default_factory=dict)  # by host
+    usual_busy_s: float = 0.0  # the median of the job's hosts
+    longest_callback_s: float = 0.0
 
 
 def simulate(scene: Scene, on_step: Callable[[Step, Simulation], object] | None = None) -> Result:
@@ -133,7 +139,21 @@ class Simulation:
             most_drops=self._largest(network.wires["drops"]),
             longest_queues_s=self._largest(network.wires["longest_s"]),
             wall_s=time.process_time() - began_s,
+            **self._take_processor_times(),
         )
+
+    def _take_processor_times(self) -> dict:
+        if not (hosts := [host for host in self.network.hosts if isinstance(host, BusyHost)]):
+            return {}
+        busiest = sorted(hosts, key=lambda host: -host.busy_s)[:LISTED_HOSTS]
+        times = {
+            "busiest_s": {host.name: host.busy_s for host in busiest},
+            "usual_busy_s": median(hosts[index].busy_s for index in self._scene.calls.hosts),
+            "longest_callback_s": max(host.longest_s for host in hosts),
+        }
+        for host in hosts:
+            host.busy_s = host.longest_s = 0.0
+        return times
 
     def _calls(self, step: int) -> Mapping[str, Workload | Routed]:
         """By group, with the counts of that step."""

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -41,6 +42,9 @@ class Scene:
     silent_switches: bool = False  # where they hash: so no connection is ever steered
     known_routes: bool = False  # where they hash: every route's port was found beforehand
     ignores_ports: bool = False  # where they hash: by addresses alone, as the agents know
+    # Agents' Python takes so many times what that clock shows. With 0 it is only counted.
+    processor_factor: float | None = None
+    processor_clock: Callable[[], float] = time.thread_time
     warm_up_steps: int = 1
     seed: int = 1
 

@@ -3,6 +3,7 @@
  * Events within one tick, which is shorter than a full packet at 100 Gb/s, happen in the order in
  * which they were scheduled. That spares a sort, and keeps every connection's packets in order.
  */
+#include "foresight.h"
 #include "simulator.h"
 
 #define TICK_S (1.0 / (1 << 21))
@@ -109,9 +110,13 @@ static void prefetch(size_t i) {
     int count = 0;
     for (const Chunk *chunk = slots[i].first; chunk && count <= MOST - CHUNK_ITEMS; chunk = chunk->next) {
         const Item *item = chunk->items, *end = item + (chunk->next ? CHUNK_ITEMS : filled[i]);
-        for (; item < end; item++) landing[count] = item, count += !(item->links >> 16 | item->kind);
+        for (; item < end; item++) {
+            landing[count] = item, count += !(item->links >> 16 | item->kind | item->fours);
+            if (item->kind == WAKE) foresee(item->subject, NULL);
+        }
     }
     tcp_prefetch(landing, count);
+    fetch_foreseen();
     for (const Chunk *chunk = slots[(i + 1) % TICKS].first; chunk; chunk = chunk->next) fetch(chunk, sizeof *chunk);
 }
 
@@ -162,7 +167,7 @@ API int64_t sim_run(double until_s) {
 
 /* Forgets the last simulation. `wires` gets the new one's links, for Python to fill in. */
 API State *sim_reset(int host_count, int link_count, uint64_t seed, Wire **wires) {
-    clock_reset(), tcp_reset(), hosts_reset(host_count);
+    clock_reset(), foresight_reset(), tcp_reset(), hosts_reset(host_count);
     *wires = links_reset(link_count);
     all = (State){.random = seed};
     return &all;

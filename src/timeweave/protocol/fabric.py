@@ -68,9 +68,12 @@ class Description(NamedTuple):
 
 
 class Fabric:
-    def __init__(self, topology: Topology, lane_of: Callable[[Route], Lane], mtu: int) -> None:
+    def __init__(
+        self, topology: Topology, lane_of: Callable[[Route], Lane], mtu: int, sharers: int = 1
+    ) -> None:
+        """In a simulation, so many `sharers` have the one fabric, which keeps routes for all."""
         self.topology, self.mtu = topology, mtu
-        self.table = RouteTable(topology, KEPT_TRUNK_PATHS)
+        self.table = RouteTable(topology, sharers * KEPT_TRUNK_PATHS)
         self.effort = Effort()
         self.rate = _sharing_equals(topology.rate)
         self._rates, self._top_rate = np.append(topology.rate, inf), max(self.rate, default=0)
