@@ -58,7 +58,7 @@ class Network:
         self.wires["latency_s"] = topology.latency_ps / 1e12 * scene.latency_factor
         at_host = topology.tail < hosts
         self.wires["room_bytes"] = np.where(at_host, HOST_QUEUE_BYTES, scene.queue_bytes)
-        self.fabric = Fabric(topology, self.lane_of, MTU)
+        self.fabric = Fabric(topology, self.lane_of, MTU, sharers=hosts)
         self.hosts: list = []
         self.connecting: dict[int, Callable[[], object]] = {}  # what to call, by pipe
         self.resends = 0  # frames, in the runs that have stopped

@@ -3,6 +3,7 @@
  * It counts in packets, and only frames' heads travel. A timer runs only on a connection that has
  * lost something, so no timeout is spurious. Both ends learn of a close at once.
  */
+#include "foresight.h"
 #include "simulator.h"
 
 #include <errno.h>
@@ -108,6 +109,7 @@ void tcp_prefetch(const Item **items, int count) {
         const Socket *socket = tcp_socket(items[i]->subject ^ 1);
         fetch(message, sizeof(Message) + sizeof(Header));
         if (socket->handle) host_prefetch(socket);
+        if (message && socket->handle) foresee(socket->host, message->head);
     }
 }
 
