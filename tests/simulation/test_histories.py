@@ -18,6 +18,7 @@ from tests.simulation.history import (
     versions,
 )
 from tests.simulation.job import Violation
+from tests.simulation.luck import with_any_luck
 from timeweave.protocol.agree import member, root, shortcut, votes
 from timeweave.protocol.exchange import compiled, step
 from timeweave.pump import library, pump
@@ -49,6 +50,7 @@ def test_a_history_with_gateways_that_once_broke_a_promise(seed):
 
 
 @pytest.mark.xfail(strict=True, raises=Violation, reason="a very slow link that keeps breaking")
+@with_any_luck
 def test_a_history_whose_harmless_fault_still_fails_a_step():
     run_history(504081)
 
