@@ -2,6 +2,9 @@
  *
  * It counts in packets, and only frames' heads travel. A timer runs only on a connection that has
  * lost something, so no timeout is spurious. Both ends learn of a close at once.
+ *
+ * Sockets have Linux's default buffers. A receiver first offers 64 KiB, and then twice what has come
+ * in a round trip, up to half of `tcp_rmem`'s 6 MiB. That binds before `tcp_wmem`'s 4 MiB does.
  */
 #include "foresight.h"
 #include "simulator.h"
@@ -14,6 +17,7 @@
 #define STUCK_S 10.0 /* the agent's TCP_USER_TIMEOUT */
 
 enum { MOST_PIPES = 1 << 26, FIRST_WINDOW = 10, QUICK_ACKS = 16, SMALL_BLOCK_BYTES = 192 };
+enum { FIRST_OFFER = (64 << 10) / MSS, SPARE_OFFER = 16, MOST_OFFER = (3 << 20) / MSS };
 
 enum { UNSENT, OUT, GONE, SACKED };
 typedef struct {
@@ -34,7 +38,8 @@ typedef struct {
     Message *first, *final;
     uint32_t first_last; /* `first->last`, which spares reading it for every packet */
     uint32_t mask, una, next, end, received, serial, heard, recover, timed, timer, way;
-    int flying, gone, owed, most_flying;
+    uint32_t used_until; /* `limited` and `most_flying` hold until this is acknowledged */
+    int flying, gone, owed, most_flying, offer; /* the last is the receiver's window */
     float cwnd, ssthresh, srtt_s;
     uint8_t backoff, fours;
     bool open : 1, established : 1, wounded : 1, probed : 1, limited : 1, delaying : 1;
@@ -162,6 +167,12 @@ static void shrink_if_idle(Pipe *pipe) {
     }
 }
 
+/* The window grows only while it is being used. */
+static void note_use(Pipe *pipe, bool limited) {
+    if (pipe->una >= pipe->used_until || limited || (!pipe->limited && pipe->flying > pipe->most_flying))
+        pipe->limited = limited, pipe->most_flying = pipe->flying, pipe->used_until = pipe->next;
+}
+
 /* What the window allows, and `extra` packets more. */
 static void transmit(Pipe *pipe, int extra) {
     if (!pipe->established || !pipe->open) return;
@@ -170,17 +181,14 @@ static void transmit(Pipe *pipe, int extra) {
     for (uint32_t seq = pipe->gone ? pipe->una : pipe->next; seq != pipe->end; seq++) {
         Packet *one = packet(pipe, seq);
         if (one->state != GONE && one->state != UNSENT) continue;
-        if (pipe->flying >= (int)pipe->cwnd && extra-- <= 0) {
-            pipe->limited = true;
-            break;
-        }
+        if ((int)(seq - pipe->una) >= pipe->offer || (pipe->flying >= (int)pipe->cwnd && extra-- <= 0)) break;
         if (one->state == GONE) pipe->gone--, all.retransmissions++, host_repeat(&pipe->socket);
         else pipe->next = seq + 1, fresh = true, all.packets++;
         one->state = OUT, one->sent = ++pipe->serial, pipe->flying++, pipe->sent_s = all.now_s;
         if (!pipe->timed) pipe->timed = one->sent, pipe->timed_s = all.now_s;
         emit(pipe, SEGMENT, seq, one);
     }
-    if (pipe->flying > pipe->most_flying) pipe->most_flying = pipe->flying;
+    if (fresh || pipe->flying >= (int)pipe->cwnd) note_use(pipe, pipe->flying >= (int)pipe->cwnd);
     if (idle || (fresh && may_probe(pipe))) set_timer(pipe);
 }
 
@@ -219,6 +227,8 @@ static void on_ack(Pipe *pipe, uint32_t serial) {
         if (!lost && !pipe->probed && !pipe->backoff) pipe->srtt_s += ((float)(all.now_s - pipe->timed_s) - pipe->srtt_s) / 8;
         pipe->timed = 0;
     }
+    int offer = LESSER(2 * pipe->most_flying + SPARE_OFFER, MOST_OFFER);
+    if (offer > pipe->offer) pipe->offer = LESSER(offer, pipe->offer + 2 * delivered);
     bool recovering = pipe->una < pipe->recover;
     if ((lost || pipe->probed) && !recovering) halve(pipe);
     else grow(pipe, (float)delivered, recovering);
@@ -226,7 +236,7 @@ static void on_ack(Pipe *pipe, uint32_t serial) {
     while (pipe->una != pipe->next && packet(pipe, pipe->una)->state == SACKED) pipe->una++;
     if (una != pipe->una) pipe->backoff = 0, pipe->moved_s = all.now_s;
     pipe->probed = false;
-    if (pipe->una == pipe->end) pipe->limited = false, pipe->most_flying = 0, drop_ring(pipe);
+    if (pipe->una == pipe->end) drop_ring(pipe);
     if (una != pipe->una || lost) set_timer(pipe);
     if (pipe->gone || pipe->next != pipe->end) transmit(pipe, lost && !recovering);
 }
@@ -315,7 +325,7 @@ API uint32_t sim_connect(uint32_t source, uint32_t target, uint32_t there, uint3
     if (pipe_count == MOST_PIPES) abort();
     for (int i = 0; i < 2; i++) {
         Pipe *pipe = &pipes[pipe_count++];
-        *pipe = (Pipe){.open = true, .cwnd = FIRST_WINDOW, .ssthresh = 1e9f, .due_s = INFINITY,
+        *pipe = (Pipe){.open = true, .cwnd = FIRST_WINDOW, .offer = FIRST_OFFER, .ssthresh = 1e9f, .due_s = INFINITY,
                        .armed_s = INFINITY, .moved_s = all.now_s, .sent_s = all.now_s,
                        .way = i ? back : there, .socket.host = i ? target : source};
         pipe->links = way_links(pipe->way, 0, &pipe->fours);
