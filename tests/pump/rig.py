@@ -41,7 +41,9 @@ class Host:
     def path(self, *hosts):
         return self.net.add_path(hosts[-1], hosts, self.way(*hosts), 0.0, 1e9)
 
-    def start(self, builder, buffers, paths, step=0, tag=0, flags=0, window=inf, limit_s=inf):
+    def start(
+        self, builder, buffers, paths, step=0, tag=0, flags=0, window=inf, limit_s=inf, **packing
+    ):
         """The run has `whole` and `lost`, which say whether it has reported that."""
         program = builder.build()
         windows = np.full(self.net.link_count, window)
@@ -49,7 +51,9 @@ class Host:
         views = Buffers([buffer.view(np.uint8).data for buffer in buffers])
         reports = (lambda name=name: setattr(run, name, True) for name in ("whole", "lost"))
         name = GROUP, step, tag, self.number
-        run = Run(program, self.net, route, views, name, flags, (0, 1, limit_s), *reports)
+        run = Run(
+            program, self.net, route, views, name, flags, (0, 1, limit_s), *reports, **packing
+        )
         run.whole, run.lost = run.born_whole, False
         return run
 

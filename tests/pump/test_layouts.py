@@ -19,6 +19,7 @@ from timeweave.pump import library, tables
 
 HEADERS = Path(library.__file__).with_name("native")
 C_TYPES = {"f4": "float", "f8": "double"}
+POINTERS = {("Codec", name) for name, kind in library.Codec._fields_ if kind is ctypes.c_void_p}
 
 
 def c_type(dtype):
@@ -52,7 +53,7 @@ def layout(record, dtype):
     for name, (kind, offset) in dtype.fields.items():
         field = f"(({record} *)0)->{name}"
         yield f"offsetof({record}, {name}) == {offset} && sizeof({field}) == {kind.itemsize}"
-        if kind.kind in "iuf":
+        if kind.kind in "iuf" and (record, name) not in POINTERS:
             yield f"_Generic({field}, {c_type(kind)}: 1, default: 0)"
 
 

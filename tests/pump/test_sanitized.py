@@ -13,17 +13,18 @@ import pytest
 import timeweave.pump
 
 SOURCES = Path(timeweave.pump.__file__).with_name("native")
+CODEC = SOURCES.parent / "packing/native"
 HARNESSES = Path(__file__).with_name("harness")
 SEEDS = range(1, 1 + int(os.environ.get("PUMP_SEEDS", "2")))
 MEMORY = "address,undefined"
 
 
-def findings(name, sanitizers, rounds, folder, native=SOURCES):
+def findings(name, sanitizers, rounds, folder, natives=(SOURCES, CODEC)):
     """What the harness counted with each seed. It aborts if it, or a sanitizer, finds a fault."""
     flags = ["-O1", "-g", "-pthread", f"-fsanitize={sanitizers}", "-fno-sanitize-recover=all"]
     flags += "-Wall", "-Wextra", "-Wconversion", "-Wshadow", "-Werror"
-    sources = [HARNESSES / f"{name}.c", *native.glob("*.c")]
-    flags += "-I", SOURCES, "-I", native
+    sources = [HARNESSES / f"{name}.c", *(c for native in natives for c in native.glob("*.c"))]
+    flags += "-I", SOURCES, "-I", CODEC
     subprocess.run(["cc", *flags, *sources, "-o", folder / name, "-lm"], check=True)
     for seed in SEEDS:
         # Older sanitizers cannot cope with the wider address randomisation of newer kernels.
@@ -38,6 +39,7 @@ def findings(name, sanitizers, rounds, folder, native=SOURCES):
 def test_threads_survive_resets_reroutes_and_sudden_stops(sanitizers, tmp_path):
     for counts in findings("stress", sanitizers, 100, tmp_path):
         assert counts["exact"] > 100 and counts["stopped"] > 20 and counts["resends"] > 20
+        assert counts["packed"] > 20
 
 
 @pytest.mark.parametrize("sanitizers", [MEMORY, "thread"])
@@ -52,5 +54,5 @@ def test_absurd_tables_and_frames_touch_no_other_memory(tmp_path):
 
 
 def test_the_codec_is_exact_and_damaged_codes_touch_no_other_memory(tmp_path):
-    for counts in findings("packing", MEMORY, 1000, tmp_path, SOURCES.parent / "packing/native"):
+    for counts in findings("packing", MEMORY, 1000, tmp_path, [CODEC]):
         assert min(counts.values()) > 200

@@ -156,7 +156,7 @@ def run_history(
             return matrix * (rng.random((ranks, ranks)) < 0.7)
         return random.choice([0, 1, 509, 512, random.randrange(BLOCK_BYTES // 8)])
 
-    job = (TokenJob if experts else Job)(
+    job = partial(TokenJob if experts else Job, packs=True)(
         network, STEPS, shape, dtype, skew_s=random.choice([0, 0.01, 0.5]), can_reform=can_reform
     )
     kinds = random.sample(HARMLESS, random.choice([1, 2, 3]))

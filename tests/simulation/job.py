@@ -136,10 +136,12 @@ class Job:
         membership: Membership | None = None,
         can_reform=True,
         workload: Workload | None = None,
+        packs=False,
     ) -> None:
         """The ranks of the host at position `without` make the group only at `join`.
 
-        Each client keeps `queued` calls in flight.
+        Each client keeps `queued` calls in flight. Data that is not summed is noise, so that its
+        size sets a step's time, unless it `packs`.
         """
         self.network, self.step_count, self._shape = network, steps, shape
         self.dtype, self.skew_s, self.queued = np.dtype(dtype), skew_s, queued
@@ -147,6 +149,7 @@ class Job:
         self.workload = workload = workload or network.controller.current.schedule.workload
         self.size, self.can_reform = sum(workload.ranks), can_reform
         self.steps: dict[int, StepData] = {}
+        self._packs = packs
         self._rng = np.random.default_rng(network.random.getrandbits(32))
         firsts = np.cumsum((0, *workload.ranks)).tolist()
         self.hosts = [network.hosts[index] for index in workload.hosts]
@@ -192,7 +195,12 @@ class Job:
             if collective == "reduce-scatter":
                 op = self.network.random.choice(["sum", "sum", "avg", "max"])
             self.steps[number] = StepData(
-                [(self._rng.random(size) * 120).astype(dtype) for size, _ in sizes],
+                [
+                    (self._rng.random(size) * 120).astype(dtype)
+                    if op or self._packs
+                    else self._rng.integers(0, 256, size * dtype.itemsize, np.uint8).view(dtype)
+                    for size, _ in sizes
+                ],
                 [np.full(size, 127, dtype) for _, size in sizes],
                 counts,
                 op,

@@ -148,7 +148,7 @@ def _tell(story: Story, can_reform: bool) -> str:
         "arrival_timeout_s": ARRIVAL_TIMEOUT_S,
         "can_reform": can_reform,
     }
-    make = partial(Job, network, shape=lambda step: sizes[step % 2], **options)
+    make = partial(Job, network, shape=lambda step: sizes[step % 2], packs=True, **options)
     story.jobs.append(main := make(random.choice([4, 12])))
     if random.random() < 0.3:
         story.jobs.append(make(2, name="other launch"))

@@ -134,7 +134,8 @@ def sum_repeats(patch):
 
 
 def skip_checksums(patch):
-    rebuild_pump(patch, "header.checksum == pump->hash(payload, header.length, pump->seed)", "true")
+    check = "header.checksum == pump->hash(frame + head, header.length, pump->seed)"
+    rebuild_pump(patch, check, "true", "codes.c")
 
 
 def seeds_of(collective):

@@ -12,17 +12,37 @@ typedef struct {
     bool rung;
 } Host;
 
+enum { LEAST_PACKED_BYTES = 1024 }; /* as in the real codec */
+
 uint8_t frame_room[2 * MAX_FRAME_BYTES];
 static Host *hosts;
 static int host_count;
+static double packed_ratio;
 
 void hosts_reset(int count) {
     for (int i = 0; i < host_count; i++) free(hosts[i].pipes);
     free(hosts);
+    packed_ratio = 1;
     hosts = zeroed((size_t)(host_count = count) * sizeof(Host));
 }
 
+/* From now on, every frame that is packed shrinks to this share of its size. At 1, all are noise. */
+API void sim_pack_to(double ratio) { packed_ratio = ratio; }
+
+#pragma GCC diagnostic ignored "-Wunused-parameter"
+
+static void *no_packer(int variant) { return &packed_ratio; }
+
+static size_t shrink(void *packer, int kind, size_t offset, const uint8_t *payload, size_t length, uint8_t *code) {
+    return packed_ratio < 1 && length >= LEAST_PACKED_BYTES ? (size_t)((double)length * packed_ratio) : 0;
+}
+
+static bool expand(void *packer, const uint8_t *code, size_t size, uint8_t *payload, size_t length) {
+    return memcpy(payload, PAYLOAD_MARK, sizeof PAYLOAD_MARK);
+}
+
 API void sim_host(uint32_t index, Pump *pump, double epoch_s, double drift) {
+    pump->codec.create = no_packer, pump->codec.encode = shrink, pump->codec.decode = expand;
     hosts[index] = (Host){.pump = pump, .epoch_s = epoch_s, .drift = drift, .wake_s = INFINITY};
 }
 
@@ -60,7 +80,9 @@ void host_receive(uint32_t pipe, const uint8_t *head, size_t head_size) {
     if (!socket->handle) attach(pipe, tcp_socket(pipe ^ 1)->lane);
     Pump *pump = enter(socket->host);
     Connection *connection = connection_of(pump, socket->handle);
-    memcpy(frame_room, head, head_size), memcpy(frame_room + head_size, PAYLOAD_MARK, sizeof PAYLOAD_MARK);
+    uint32_t plain_length = (uint32_t)header_of(head).checksum; /* with which a packed payload begins */
+    memcpy(frame_room, head, head_size), memcpy(frame_room + head_size, &plain_length, sizeof plain_length);
+    memcpy(frame_room + head_size + sizeof plain_length, PAYLOAD_MARK, sizeof PAYLOAD_MARK);
     if (connection) frame_receive(pump, connection, frame_room, pump->now_s);
 }
 

@@ -17,7 +17,9 @@
 #pragma GCC diagnostic ignored "-Wunused-parameter"
 
 void space_read(const Run *run, int64_t at, uint8_t *into, size_t length) {}
-const uint8_t *space_view(const Run *run, int64_t at, uint8_t *spare, size_t length) { return spare; }
+const uint8_t *space_view(const Run *run, int64_t at, uint8_t *spare, size_t length) {
+    return spare ? memcpy(spare, PAYLOAD_MARK, LESSER(sizeof PAYLOAD_MARK, length)) : NULL;
+}
 void space_scatter(const Run *run, int64_t at, const uint8_t *from, size_t length) {}
 void space_settle(const Run *run) {}
 void space_write(const Run *run, int64_t at, const uint8_t *from, size_t length) {}
@@ -28,7 +30,7 @@ void sum_terms(const Run *run, const Row *row, uint8_t *partial) {
     memcpy(partial, PAYLOAD_MARK, LESSER(sizeof PAYLOAD_MARK, (size_t)row->length));
 }
 void sum_add(Arithmetic arithmetic, uint8_t *partial, const uint8_t *addend, size_t length) {}
-void sum_tokens(const Run *run, const Row *row, uint8_t *sums) {}
+void sum_tokens(const Run *run, const Row *row, uint8_t *sums) { sum_terms(run, row, sums); }
 void tokens_place(const Run *run, const Row *row, const uint8_t *payload) {}
 void tokens_work(const Run *run, const Row *row) {}
 void sum_finish(const Run *run, const Row *row, const uint8_t *partial) {}
@@ -38,10 +40,10 @@ void *copy_up_to_payload(void *to, const void *from, size_t length) {
     return memmove(to, from, mark ? (size_t)(mark - (const uint8_t *)from) + sizeof PAYLOAD_MARK : length);
 }
 
-/* It stands in for the checksums too, and only spreads the names of connections. */
+/* It spreads the names of connections. A payload's checksum is its length, which hosts.c relies on. */
 API uint64_t sim_hash(const void *bytes, size_t length, uint64_t seed) {
     uint64_t words[2];
-    if (seed || length != NAME_BYTES) return 0;
+    if (seed || length != NAME_BYTES) return length;
     memcpy(words, bytes, sizeof words);
     uint64_t sum = __builtin_bswap64(words[0]) * 0x9e3779b97f4a7c15u + words[1];
     return (sum ^ sum >> 32) * 0x9e3779b97f4a7c15u >> 32;

@@ -131,7 +131,7 @@ def _pool(dtype: np.dtype, limit: int) -> np.ndarray:
     """Whole numbers within `limit` of zero, or, with no limit, any bits."""
     rng, length = np.random.default_rng(0), POOL_PLACES + PIECE_ELEMENTS
     if limit:
-        return rng.integers(-limit, limit + 1, length, np.int32).astype(dtype)
+        return tensors.whole_numbers(limit, length, dtype)
     return np.frombuffer(rng.bytes(length * dtype.itemsize), dtype)
 
 
@@ -201,6 +201,8 @@ class Payload:
         receivers = EVERYONE if collective == "all-gather" else self._members
         for rank, data, counts in zip(self._own, self.datas, self._blocks_sent, strict=True):
             self._walk(FILL, data, self._pool, rank, receivers, counts)
+            if self._limit and not self._is_tensor:
+                tensors.scatter(data.reshape(len(counts), counts[0]))
 
     @property
     def _blocks_sent(self) -> np.ndarray:
@@ -233,6 +235,7 @@ class Payload:
             # Each addition, here and in the call, is off by at most half of `eps` of this sum.
             slack = len(counts) * np.finfo(np.float32).eps * sum_of(abs(self._terms))
             return tensors.wrong_sum_bytes(out, total, slack)
+        total = tensors.scattered_sums(total) if self._limit else total
         right = total.astype(out.dtype, copy=False)
         return int(np.count_nonzero(out.view(np.uint8) != right.view(np.uint8)))
 

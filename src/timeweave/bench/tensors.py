@@ -5,6 +5,8 @@
 
 from __future__ import annotations
 
+from functools import lru_cache
+
 import ml_dtypes
 import numpy as np
 
@@ -13,6 +15,7 @@ RANDOM = "random"
 SPREADS = {"activations": (0.3, 0.6), "gradients": (1.0, 0.4)}
 PAYLOADS = (RANDOM, *SPREADS)
 ROW_ELEMENTS = 1024
+SCATTERED_POWERS = -120, 100  # so that no sum of up to 2 ** 24 is subnormal or infinite
 FP8_BLOCK_ELEMENTS = 128  # share one scale, as in DeepSeek-V3's dispatch
 
 
@@ -39,6 +42,32 @@ def values(payload: str, dtype: np.dtype, elements: int) -> np.ndarray:
     rows = tensor(payload, elements)
     cast = as_fp8(rows).view(dtype) if dtype == np.uint8 else rows.astype(dtype)
     return cast.ravel()[:elements]
+
+
+def whole_numbers(most: int, count: int, dtype: np.dtype) -> np.ndarray:
+    """Random ones, within `most` of zero. None is zero, which has no exponent to `scatter`."""
+    rng = np.random.default_rng(0)
+    return (rng.integers(1, most + 1, count) * rng.choice((-1, 1), count)).astype(dtype)
+
+
+def scatter(rows: np.ndarray) -> np.ndarray:
+    """Multiplies each column of such floats by its own power of two, in place.
+
+    Their sums stay exact, but look like noise to a codec. Small whole numbers would pack.
+    """
+    bits = rows.view(f"i{rows.itemsize}")
+    bits += _powers(rows.shape[-1]).astype(bits.dtype) << ml_dtypes.finfo(rows.dtype).nmant
+    return rows
+
+
+def scattered_sums(totals: np.ndarray) -> np.ndarray:
+    """What sums of whole numbers become, if their terms are scattered."""
+    return np.ldexp(totals.astype(np.float32, copy=False), _powers(totals.shape[-1]))
+
+
+@lru_cache(8)
+def _powers(count: int) -> np.ndarray:
+    return np.random.default_rng(0).integers(*SCATTERED_POWERS, count, np.int8)
 
 
 def default_dtype(payload: str) -> str:

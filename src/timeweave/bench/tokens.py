@@ -123,9 +123,8 @@ def _pool(payload: str, dtype: np.dtype, width: int, limit: int) -> np.ndarray:
     """A row for each place. Random ones are whole numbers, of which any `limit` sum exactly."""
     if payload != tensors.RANDOM:
         return sliding_window_view(tensors.values(payload, dtype, POOL_PLACES + width), width)
-    most = max(EXACT_SUM // limit, 1)
-    values = np.random.default_rng(0).integers(-most, most + 1, POOL_PLACES + width)
-    return sliding_window_view(values.astype(dtype), width)
+    most = EXACT_SUM if dtype == np.uint8 else max(EXACT_SUM // limit, 1)  # bytes wrap
+    return sliding_window_view(tensors.whole_numbers(most, POOL_PLACES + width, dtype), width)
 
 
 def _differing(out: np.ndarray, expected: np.ndarray) -> int:
@@ -145,6 +144,7 @@ class TokenPayload:
         experts, dtype = tokens.experts, tokens.dtype
         self._pool = _pool(payload, dtype, experts.token_bytes // dtype.itemsize, experts.top_k)
         self._rounds = tokens.combine and payload != tensors.RANDOM and dtype != np.uint8
+        self._scatters = payload == tensors.RANDOM and dtype != np.uint8
         self.placement = tokens.placement(len(group))
         self.outs: list[np.ndarray] = []  # whatever the call returned, rank by rank
 
@@ -182,6 +182,7 @@ class TokenPayload:
 
     def _wrong_sum_bytes(self, out: np.ndarray, tokens: np.ndarray) -> int:
         total, dtype = self._sum(tokens), self.tokens.dtype
+        total = tensors.scattered_sums(total) if self._scatters else total
         if not self._rounds or (out.shape, out.dtype) != (total.shape, dtype):
             return _differing(out, total.astype(dtype))
         # A partial sum may be rounded to the rows' type after any term.
@@ -195,7 +196,8 @@ class TokenPayload:
             (len(tokens), self._pool.shape[1]), np.float32 if self._rounds else np.int32
         )
         for column, counts in zip(ranks.T, new.T, strict=True):
-            total[counts] += of(self._rows(tokens[counts], column[counts]).astype(total.dtype))
+            rows = self._pool[self._places(tokens[counts], column[counts])]
+            total[counts] += of(rows.astype(total.dtype))
         return total
 
     def _places(self, tokens: np.ndarray, maker: np.ndarray | int) -> np.ndarray:
@@ -208,7 +210,8 @@ class TokenPayload:
 
     def _rows(self, tokens: np.ndarray, maker: np.ndarray | int) -> np.ndarray:
         """Those that a rank makes of these tokens, or for -1 the tokens themselves."""
-        return self._pool[self._places(tokens, maker)]
+        rows = self._pool[self._places(tokens, maker)]
+        return tensors.scatter(rows) if self._scatters else rows
 
     def _weights(self, tokens: np.ndarray) -> np.ndarray:
         return (self._places(tokens, -1)[:, None] + self._ids[tokens]).astype(np.float32)

@@ -56,6 +56,15 @@ class Limits(ctypes.Structure):
     )
 
 
+class Codec(ctypes.Structure):
+    _fields_ = (
+        *((name, c_void_p) for name in ("create", "destroy", "encode", "decode")),
+        *((name, c_int64) for name in ("variant", "kinds", "sum_kind")),
+        *((f"{name}_frames", c_int64) for name in ("kind", "noise", "recent")),
+        ("margin", c_double),
+    )
+
+
 class Progress(ctypes.Structure):
     _fields_ = (
         ("position_s", c_double),
@@ -65,6 +74,12 @@ class Progress(ctypes.Structure):
         ("received_bytes", c_int64),
         ("resends", c_int64),
         ("held_bytes", c_int64),
+        ("scarce_sent_bytes", c_int64),
+        ("saved_sent_bytes", c_int64),
+        ("scarce_received_bytes", c_int64),
+        ("saved_received_bytes", c_int64),
+        ("trips_s", c_double),
+        ("lags_s", c_double),
     )
 
 
@@ -102,6 +117,7 @@ P = c_void_p
 # Each function's result, and then its arguments.
 _SIGNATURES = {
     "new": (P, P, c_uint64, c_int, Limits),
+    "codec": (None, P, P),
     "free": (None, P),
     "has_memory": (c_int, c_int64),
     "doorbell": (c_int, P),
@@ -130,6 +146,7 @@ _SIGNATURES = {
     "group_close": (None, P, c_uint64),
     "start": (P, P, P, P, c_char_p, c_uint32, P),
     "pace": (None, P, P, c_double, c_double, c_double),
+    "pack": (None, P, P, c_char_p),
     "route": (c_int, P, P, c_char_p),
     "unanswered": (c_int, P, P, c_double, P, c_int),
     "tie": (None, P, P, c_double),

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from timeweave.pump.library import Limits
+from timeweave.pump import packing
+from timeweave.pump.library import Codec, Limits
 
 LIMITS = Limits(
     early_room_bytes=32 << 20,  # for frames whose step has not begun here
@@ -21,4 +22,15 @@ LIMITS = Limits(
     stuck_s=3.0,  # a full relay gives up a connection that has taken nothing for this long
     feed_s=100e-6,  # between looks at an input that its rank is still copying
     held_s=30.0,  # for which a relay keeps the terms of a step that sends it no more
+)
+
+CODEC = Codec(
+    *packing.FUNCTIONS,
+    variant=packing.VARIANTS[-1],
+    kinds=len(packing.Kind),
+    sum_kind=packing.Kind.float32,  # as which a relay packs the sums that it has made
+    kind_frames=512,  # between trials of every kind of float, which so add 1% to the encoding
+    noise_frames=16,  # that would not pack, in a row; then only one in so many is tried
+    recent_frames=8,  # by which a run judges how well its data packs now
+    margin=1.03,  # by which they may be larger than the pace counts on, before it slows
 )

@@ -23,7 +23,7 @@ from timeweave.pump.library import (
     native,
     require_memory,
 )
-from timeweave.pump.limits import LIMITS
+from timeweave.pump.limits import CODEC, LIMITS
 from timeweave.pump.program import Program
 from timeweave.pump.tables import (
     COUNT,
@@ -42,7 +42,8 @@ Lane = bytes  # names one route's connection; only whoever dials can read it
 _WHOLE, _LOST, _DIAL, _BROKEN, _OUTPUT, _STARVED = range(6)
 _EVENT = struct.Struct(f"Qii{NAME_BYTES}s4x")
 _ROUTE = struct.Struct("PPPPd")
-_START = struct.Struct(f"QQIIqddd{_ROUTE.size}sP")
+_PACKING = struct.Struct("Pd")
+_START = struct.Struct(f"QQIIqddd{_ROUTE.size}sP{_PACKING.size}s")
 _DIALLED = bytes(NAME_BYTES - LANE_BYTES)
 _FED = int(Flags.FED)
 _MOST_LINKS = 1 << 24
@@ -97,6 +98,8 @@ class Pump(_Handle):
         self.address = native.pump_new(HASH, seed, threads, LIMITS)
         if not self.address:
             raise TimeweaveError("the pump cannot start: too few descriptors or threads")
+        native.pump_codec(self.address, ctypes.byref(CODEC))
+        self.threads = threads
         self.doorbell: int = native.pump_doorbell(self.address)  # readable: call `dispatch`
         # A hint to the thread that watches the doorbell: a short step goes on, or has just ended.
         self.stay_awake: Callable[[bool], None] = lambda _: None
@@ -287,16 +290,21 @@ class Run:
         pace: tuple[float, float, float],  # position, speed and limit
         on_whole: Callable[[], None],
         on_lost: Callable[[], None],
+        scarce: np.ndarray | None = None,
+        ratio: float = 1.0,
     ) -> None:
+        """It packs the frames that cross links marked in `scarce`. `ratio` is as in `expect`."""
         pump = self._pump = net.pump
-        self._program, self.net, self._buffers = program, net, buffers
+        self.program, self.net, self._buffers = program, net, buffers
         self.on_whole, self.on_lost = on_whole, on_lost
         self.route = self._checked(route)
         require_memory(len(program.rows))
         self._serial = next(pump.serials) % 2**32
-        start = _START.pack(
-            *name, flags & ~_FED | buffers.flags, *pace, route.packed, buffers.address
-        )
+        if scarce is not None and (scarce.dtype != bool or scarce.shape != (net.link_count,)):
+            raise TimeweaveError("a step's scarce links do not fit its net")
+        self._scarce, self._scarce_at = scarce, 0 if scarce is None else address_of(scarce)
+        flags, packing = flags & ~_FED | buffers.flags, _PACKING.pack(self._scarce_at, ratio)
+        start = _START.pack(*name, flags, *pace, route.packed, buffers.address, packing)
         self._address = buffers.count == program.buffer_count and native.pump_start(
             pump.address, program.address, net.address, start, self._serial, _whole
         )
@@ -309,7 +317,7 @@ class Run:
     def _checked(self, route: Route) -> Route:
         net, sizes = self.net, (len(route.paths), len(route.shares), len(route.windows))
         spares_fit = route.spares is None or len(route.spares) == SPARES * net.host_count
-        if sizes != (len(self._program.sends), net.link_count, net.link_count) or not spares_fit:
+        if sizes != (len(self.program.sends), net.link_count, net.link_count) or not spares_fit:
             raise TimeweaveError("a step's routes do not fit its tables")
         return route
 
@@ -319,6 +327,10 @@ class Run:
     def pace(self, speed: float, limit_s: float = inf, shift_s: float = 0.0) -> None:
         """Go on at `speed` seconds of the timetable a second, up to its `limit_s`."""
         self._call(native.pump_pace, shift_s, speed, limit_s)
+
+    def expect(self, ratio: float) -> None:
+        """Its pace counts on frames that pack to this share. It slows while they are larger."""
+        self._call(native.pump_pack, _PACKING.pack(self._scarce_at, ratio))
 
     def reroute(self, route: Route) -> None:
         """For the sends that have not left."""
@@ -351,16 +363,16 @@ class Run:
 
     def kept(self) -> np.ndarray:
         """The rows that now hold a partial sum."""
-        holds = np.zeros(len(self._program.rows), bool)
+        holds = np.zeros(len(self.program.rows), bool)
         self._call(native.pump_kept, holds.ctypes.data)
-        return self._program.rows[holds]
+        return self.program.rows[holds]
 
     def stop(self, retire: bool) -> bytes:
         """Returns once its buffers are no longer touched, with a LOGGED record for each send.
 
         If `retire`, later frames of its step are acknowledged and dropped.
         """
-        log = bytes(len(self._program.sends) * LOGGED.itemsize)
+        log = bytes(len(self.program.sends) * LOGGED.itemsize)
         if self._address:
             self.resends = self._call(native.pump_stop, log, retire)
             del self._pump.runs[self._serial], self._buffers, self.on_whole, self.on_lost

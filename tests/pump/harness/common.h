@@ -2,6 +2,7 @@
 #pragma once
 
 #include "internal.h"
+#include "packing.h"
 
 #include <stdio.h>
 
@@ -46,6 +47,13 @@ static inline uint64_t hash(const void *bytes, size_t length, uint64_t seed) {
 static inline Limits limits_with(int64_t early_room_bytes) {
     return (Limits){early_room_bytes, 1 << 20, 24 << 10, 24 << 10, 256 << 10, 16 << 10, 4 << 10,
                     50e-6, 0.004, 0.05, 300e-6, 20e-6, 40e-6, 3, 100e-6, 0.5};
+}
+
+static inline void give_codec(Pump *pump) {
+    Codec codec = {(void *)packer_new, (void *)packer_free, (void *)pack_encode, (void *)pack_decode,
+                   PACK_VARIANTS - 1, PACK_KINDS, PACK_FLOAT32, 5, 2, 3, 1.03};
+    while (!pack_variant_runs((int)codec.variant)) codec.variant--;
+    pump_codec(pump, &codec);
 }
 
 /* Its queues are short, so that windows, turns and stalls all occur. */

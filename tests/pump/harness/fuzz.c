@@ -121,12 +121,14 @@ static void forge(Pump *pump, uint64_t handle, const uint8_t *frame, size_t size
     memcpy(&header, frame, sizeof header);
     for (int left = 1 + below(3); left; left--) mutate(&header, sizeof header);
     if (one_in(3)) header.kind = (uint8_t)below(5);
+    if (one_in(4)) header.packed = !header.packed;
     if (one_in(4)) header.hop = (uint16_t)below(3), header.hops = (uint16_t)below(3);
     size_t length = LESSER((size_t)header.length, (size_t)1 << 16), head = head_bytes(&header);
     uint8_t *copy = zeroed(head + length);
     memcpy(copy, frame, LESSER(size, head + length));
     if (header.hops && one_in(2)) memcpy(copy + sizeof header, &handle, sizeof handle);
-    if (header.kind == DATA) header.checksum = hash(copy + head, length, pump->seed);
+    if (header.packed && one_in(2)) mutate(copy + head, LESSER(length, (size_t)8));
+    if (header.kind == DATA && !header.packed) header.checksum = hash(copy + head, length, pump->seed);
     frame_seal(pump, header, copy);
     push_in_pieces(pump, handle, copy, head + length);
     free(copy);
@@ -150,16 +152,18 @@ static void echo(Pump *pump, uint64_t handle, bool rough) {
 static void replay(Pump *pump, Net *net, Program *program, uint64_t step) {
     static const float windows[LINKS] = {64, 64, 1e6f, 1e6f}, shares[LINKS] = {0, 1e4f, 1e6f, 1e9f};
     static const int32_t spares[SPARES] = {2, 0, -1, 1};
+    static const uint8_t scarce[LINKS] = {1, 1, 0, 0};
     int64_t buffers[2 * BUFFERS];
     int32_t paths[MAX_ROWS];
     for (int i = 0; i < BUFFERS; i++) {
         uint8_t *memory = malloc((size_t)(buffers[2 * i + 1] = program->extents[i]));
         scramble(memory, (size_t)program->extents[i]);
+        for (int64_t at = one_in(4) ? program->extents[i] : 0; at < program->extents[i]; at++) memory[at] &= 0x83; /* so it packs */
         buffers[2 * i] = (intptr_t)memory;
     }
     for (int i = 0; i < MAX_ROWS; i++) paths[i] = below(PATHS);
     Route route = {paths, shares, windows, one_in(3) ? NULL : spares, 0.01};
-    Start start = {GROUP, step, 1, 0, below(8), 0, 1, INFINITY, route, buffers};
+    Start start = {GROUP, step, 1, 0, below(8), 0, 1, INFINITY, route, buffers, {one_in(4) ? NULL : scarce, 1}};
     Run *run = pump_start(pump, program, net, &start, (uint32_t)step, NULL);
     CHECK(run);
     bool rough = one_in(2);
@@ -187,6 +191,7 @@ static void replay(Pump *pump, Net *net, Program *program, uint64_t step) {
 static void play(int rounds) {
     enum { EARLY_BYTES = 1 << 14 };
     Pump *pump = pump_new(hash, any(), 0, limits_with(EARLY_BYTES));
+    give_codec(pump);
     Net *net = pump_net(pump, LINKS, 1, &policy);
     const uint8_t lanes[PATHS][LANE_BYTES] = {{0}, {1}, {2}};
     for (int hops = 1; hops <= PATHS; hops++)

@@ -34,7 +34,7 @@ typedef struct {
 typedef struct {
     uint64_t number;
     int frames, length, flags;
-    bool sums, tied, doomed;
+    bool sums, tied, doomed, packs;
     time_t since;
     Part parts[HOSTS];
 } Step;
@@ -46,7 +46,7 @@ static int listener;
 static const float narrow[HOSTS] = {1 << 16, 1 << 16, 1 << 16}, wide[HOSTS] = {1e9f, 1e9f, 1e9f};
 static const float shares[HOSTS] = {1e6f, 1e8f, 1e9f};
 static int32_t spares[HOSTS * SPARES];
-static int64_t exact, stopped, resends;
+static int64_t exact, stopped, resends, packed;
 
 static uint32_t serial_of(int group) { return (uint32_t)(steps[group].number * GROUPS) + (uint32_t)group; }
 
@@ -70,6 +70,11 @@ static Route any_route(const Part *part) {
     return (Route){part->paths, shares, one_in(2) ? narrow : wide, one_in(3) ? NULL : spares, 0.002};
 }
 
+static Packing any_packing(void) {
+    static const uint8_t all[HOSTS] = {1, 1, 1}, some[HOSTS] = {0, 1, 1};
+    return (Packing){one_in(5) ? NULL : one_in(3) ? some : all, one_in(2) ? 1 : 0.7};
+}
+
 static void dial(int host, const uint8_t *lane) {
     struct sockaddr_in address;
     socklen_t size = sizeof address;
@@ -87,9 +92,11 @@ static void dial(int host, const uint8_t *lane) {
     pump_attach(pumps[lane[0]], name, far, NULL, 0);
 }
 
+/* In a step that packs, stretches with the exponent of 1 take turns with noise. */
 static uint32_t element(int group, int sender, int receiver, size_t index) {
     if (steps[group].tied && !steps[group].sums) receiver = 0;
-    return (uint32_t)(mixed(serial_of(group) * 16u + (uint32_t)(sender * HOSTS + receiver)) + index * 2654435761u);
+    uint32_t bits = (uint32_t)(mixed(serial_of(group) * 16u + (uint32_t)(sender * HOSTS + receiver)) + index * 2654435761u);
+    return steps[group].packs && index / 30011 % 3 < 2 ? (bits & 0x807FFFFFu) | 0x3F800000u : bits;
 }
 
 static void tie(const Step *step, Part *part, int host) {
@@ -142,7 +149,7 @@ static void begin(int group) {
     static const int flags[] = {0, URGENT | TINY, URGENT | TINY | SHORT, SHORT, SHORT | LAZY, WIDE, WIDE};
     Step *step = &steps[group];
     *step = (Step){step->number + 1, 1 + below(MAX_FRAMES), lengths[below(COUNT(lengths))],
-                   flags[below(COUNT(flags))], one_in(2), one_in(2), one_in(3), time(NULL), {}};
+                   flags[below(COUNT(flags))], one_in(2), one_in(2), one_in(3), !one_in(4), time(NULL), {}};
 }
 
 static void start(int group, int host) {
@@ -155,7 +162,7 @@ static void start(int group, int host) {
     part->data = (uint8_t *)data, part->out = calloc(size, 1), part->started = true;
     int64_t buffers[] = {(intptr_t)part->data, (int64_t)size, (intptr_t)part->out, (int64_t)size};
     Start how = {(uint64_t)group, step->number, 7, (uint32_t)host, step->flags, 0, 1, INFINITY,
-                 any_route(part), buffers};
+                 any_route(part), buffers, any_packing()};
     CHECK((part->run = pump_start(pumps[host], part->program, nets[host], &how, serial_of(group), NULL)));
     pump_tie(pumps[host], part->run, 0.01);
 }
@@ -164,6 +171,9 @@ static void stop(int group, int host) {
     Step *step = &steps[group];
     Part *part = &step->parts[host];
     Logged log[MAX_ROWS];
+    Progress progress;
+    pump_progress(pumps[host], part->run, &progress);
+    packed += part->whole && progress.saved_received_bytes;
     resends += pump_stop(pumps[host], part->run, log, 1);
     const uint32_t *out = (const uint32_t *)(void *)part->out;
     size_t block = (size_t)step->length / 4 * (size_t)step->frames;
@@ -197,6 +207,7 @@ static void meddle(Part *part, int host) {
     uint8_t name[NAME_BYTES] = {(uint8_t)below(HOSTS + 1), (uint8_t)below(2)}, kept[MAX_ROWS];
     Progress progress;
     Route route;
+    Packing packing;
     switch (below(24)) {
     case 0: name[LANE_BYTES] = (uint8_t)below(HOSTS + 2), pump_reset(any, name, 0); break;
     case 1: repair(part, host, 0); break;
@@ -205,7 +216,8 @@ static void meddle(Part *part, int host) {
     case 4: pump_summary(pump, nets[host], (Count[HOSTS]){0}, (Sample[SAMPLES]){0}, &(Summary){0}); break;
     case 5: pump_progress(pump, part->run, &progress), pump_kept(pump, part->run, kept); break;
     case 6: pump_open(pump, name, 1); break;
-    case 7:
+    case 7: packing = any_packing(), pump_pack(pump, part->run, &packing); break;
+    case 8:
         for (int i = 0; i < part->sends; i++) part->paths[i] = part->paths[i] / WAYS * WAYS + below(WAYS);
         route = any_route(part);
         CHECK(pump_route(pump, part->run, &route));
@@ -247,6 +259,7 @@ int main(int count, char **arguments) {
     struct pollfd bells[HOSTS + 1];
     for (int host = 0; host <= HUB; host++) {
         CHECK((pumps[host] = pump_new(hash, 5, 4, limits_with(1 << 20))));
+        give_codec(pumps[host]);
         bells[host] = (struct pollfd){.fd = pump_doorbell(pumps[host]), .events = POLLIN};
         pump_relay_room(pumps[host], host == HUB ? 1 << 24 : 0);
         if (host == HUB) break;
@@ -267,6 +280,6 @@ int main(int count, char **arguments) {
         Part *part = &steps[i / HOSTS].parts[i % HOSTS];
         if (part->run) free(part->data), free(part->out), pump_program_free(part->program);
     }
-    printf("{\"exact\": %lld, \"stopped\": %lld, \"resends\": %lld}\n", (long long)exact,
-           (long long)stopped, (long long)resends);
+    printf("{\"exact\": %lld, \"stopped\": %lld, \"resends\": %lld, \"packed\": %lld}\n", (long long)exact,
+           (long long)stopped, (long long)resends, (long long)packed);
 }

@@ -8,6 +8,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.calls import HostCall
 from timeweave.protocol.exchange.compiled import Compiled
 from timeweave.protocol.send.flow import Flow
+from timeweave.protocol.send.packing import scarce_links
 from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.telemetry.recent import Sent
@@ -37,6 +38,12 @@ class Step:
         buffers = call.buffers
         if compiled.scratch:
             buffers = Buffers([*call.data, *call.out, *compiled.scratch])
+        packing, scarce = flow.packing, None
+        if packing.begin(number, compiled.could_pack):
+            as_planned = compiled.as_planned and packing.near_plan
+            scarce = scarce_links(compiled.dealer.choices, as_planned)
+        self._could_pack, ratio = compiled.could_pack, packing.ratios.sent
+        self._confirmed_s: float | None = None
         lead, speed = flow.opening(
             compiled.speed, compiled.lead, compiled.work_bytes, sender.paced_count
         )
@@ -54,7 +61,7 @@ class Step:
             debts, now = sender.debts, sender.now()
             crowd, groups = flow.party.steering.crowd, sender.open_groups | {self._group}
             self._began_s, self._capped_s = now, debts.part(compiled.capped_s, crowd, groups, now)
-            span_s = self._capped_s / compiled.share
+            span_s = self._capped_s * ratio / compiled.share
             lead, speed = debts.opening(self._group, span_s, lead, speed, now)
             least = min(least, speed)
             paced |= crowd > 1 and span_s > tuning.MIN_ROUND_S
@@ -69,8 +76,12 @@ class Step:
             pace,
             self._became_whole,
             sender.repair_soon,
+            scarce.links if scarce else None,
+            ratio,
         )
-        self._sending = Sending(self._run, flow, compiled.dealer, number, pace, least, not paced)
+        self._sending = Sending(
+            self._run, flow, compiled.dealer, number, pace, least, not paced, scarce
+        )
         if compiled.brief:  # it waits for no go-ahead
             self._sending.confirm()
         self.whole = self._sending.whole = self._run.born_whole  # if so, `on_whole` is not called
@@ -111,6 +122,8 @@ class Step:
         return 1 - (1 - now.received_bytes / expected) * (1 - held / 2)
 
     def confirm(self) -> None:
+        if self._could_pack and self._confirmed_s is None:
+            self._confirmed_s = self._sender.now()
         self._sending.confirm()
         if self._program.ties is not None:  # until now, terms may have waited for a late host
             hold_s = min(max(self.planned_s, tuning.LEAST_HOLD_S), tuning.MOST_HOLD_S)
@@ -129,11 +142,16 @@ class Step:
     def close(self, committed: bool) -> None:
         """Returns once the ranks' buffers are no longer touched."""
         if self._sender.remove(self._sending):
-            if self._capped_s and committed:
-                advised_s = self._sender.now() + self._sending.advised_left_s
-                self._sender.debts.charge(self._group, self._began_s, self._capped_s, advised_s)
-            log, lengths = self._run.stop(retire=committed), self._program.send_lengths
             paths, now_s = self._sender.paths.paths, self._sender.now()
+            packing = self._sending.flow.packing
+            if committed and self._confirmed_s is not None:
+                time = (now_s - self._confirmed_s) / max(self.planned_s, self._capped_s)
+                packing.end(self._sending.step, self._run.progress(), time)
+            if self._capped_s and committed:
+                advised_s = now_s + self._sending.advised_left_s
+                used_s = self._capped_s * packing.ratios.sent
+                self._sender.debts.charge(self._group, self._began_s, used_s, advised_s)
+            log, lengths = self._run.stop(retire=committed), self._program.send_lengths
             self.sent = Sent(self.sent_bytes, self.topology, paths, now_s, log, lengths)
             del self._on_whole
 

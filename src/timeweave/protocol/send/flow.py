@@ -11,6 +11,7 @@ from xxhash import xxh32_intdigest
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Pace, Steering
 from timeweave.protocol.calls import Roster
+from timeweave.protocol.send.packing import Packing
 
 MOST_HASTE, REMEMBERED_STEPS = 64, 8
 
@@ -37,7 +38,8 @@ class Flow:
     def __init__(self, party: Party, tag: int) -> None:
         self.party, self.id = party, (party.roster.id ^ tag) % 2**48
         self._steps: dict[int, tuple[float, int]] = {}  # the latest: planned speed, and bytes
-        self._alone_bytes_per_s = 0.0
+        self.packing = Packing()
+        self._alone_bytes_per_s = 0.0  # on the wire
         self._opening_share = 0.0  # of that, as its latest advised step began
         self._advised_step, self._round_s = -1, tuning.MIN_ROUND_S
         self.haste = (
@@ -59,9 +61,11 @@ class Flow:
         likely to begin with it. If more do, advice waits in their queue, so above its planned speed
         it relies on its lead for part of the first round.
         """
+        ratio = self.packing.ratios.sent
+        planned /= ratio
         if not self._alone_bytes_per_s:
             return lead / (1 + rivals), planned / (1 + rivals)
-        alone = self._alone_bytes_per_s / max(sent_bytes, 1)
+        alone = self._alone_bytes_per_s / (max(sent_bytes, 1) * ratio)
         speed = alone * self._opening_share
         lead *= self._opening_share * min(planned / speed, 1) ** 0.25
         if speed > 1.1 * planned:
@@ -79,9 +83,11 @@ class Flow:
         if pace.step not in self._steps:
             return
         planned, sent_bytes = self._steps[pace.step]
-        self.haste = 1 << round(log2(min(max(pace.speed / planned, 1), MOST_HASTE)))
+        ratio = self.packing.ratios.sent
+        self.packing.note_speed(over_planned := pace.speed * ratio / planned)
+        self.haste = 1 << round(log2(min(max(over_planned, 1), MOST_HASTE)))
         if pace.alone:
-            self._alone_bytes_per_s = pace.alone * sent_bytes
+            self._alone_bytes_per_s = pace.alone * sent_bytes * ratio
             if pace.step != self._advised_step or pace.position < tuning.OPENING:
                 share = pace.speed / pace.alone
                 self._advised_step, self._opening_share = pace.step, 1 if share > 0.8 else share

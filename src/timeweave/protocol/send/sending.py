@@ -8,8 +8,10 @@ from math import inf
 import numpy as np
 
 from timeweave.protocol.advice import Doing, Pace
+from timeweave.protocol.send import packing
 from timeweave.protocol.send.dealing import Dealer
 from timeweave.protocol.send.flow import Flow
+from timeweave.pump.library import Progress
 from timeweave.pump.pump import Run
 
 
@@ -23,13 +25,16 @@ class Sending:
         pace: tuple[float, float, float],
         least_speed: float,
         brief: bool,
+        scarce: packing.Scarce | None,
     ) -> None:
+        """`scarce` is None unless its frames are packed."""
         self.run, self.flow, self.dealer, self.step, self.brief = run, flow, dealer, step, brief
         _, self._speed, self._limit = pace
         self._least_speed = least_speed
         self._held = 0.0  # how far advice has put the timetable back, in all
         self.whole, self._reports, self._advised = False, True, False
         self.confirmed = brief
+        self._scarce, self._sampled, self._expected = scarce, packing.NOTHING, flow.packing.ratios
         self.refused_s: dict[int, float] = {}  # when each peer last had no room for a frame
 
     def confirm(self) -> None:
@@ -63,6 +68,9 @@ class Sending:
         # No advice may hold a step for longer than its slowest pace would take.
         self._held += max(-shift, 0)
         self.run.pace(self._speed, self._limit, shift if shift > 0 or self._held < 1 else 0)
+        if self._expected is not self.flow.packing.ratios:
+            self._expected = self.flow.packing.ratios
+            self.run.expect(self._expected.sent)
 
     def doing(self) -> Doing | None:
         """None while it only waits for other hosts."""
@@ -77,7 +85,24 @@ class Sending:
         what = flow.id, len(party.roster.hosts), party.job, party.steering.weight, self.step
         dealer, speed = self.dealer, self._speed * (progress.position_s < self._limit)
         span_s = dealer.paced.span_s * dealer.paced.as_planned
-        return Doing(*what, position, speed, dealer.load, dealer.moved, dealer.dealt, span_s)
+        load, moved = dealer.load, dealer.moved
+        if self._scarce:
+            ratios = self._sample(progress)
+            load, moved = (ratios.on_wire(each, self._scarce) for each in (load, moved))
+            span_s *= ratios.sent
+        return Doing(*what, position, speed, load, moved, dealer.dealt, span_s)
+
+    def _sample(self, progress: Progress) -> packing.Ratios:
+        """Its data may have changed since the step began."""
+        known, before, program = self.flow.packing, self._sampled, self.run.program
+        new_bytes = max(
+            progress.scarce_sent_bytes - before.scarce_sent_bytes,
+            progress.scarce_received_bytes - before.scarce_received_bytes,
+        )
+        if new_bytes >= min(packing.SAMPLE_BYTES, packing.SAMPLE_SHARE * program.sent_bytes):
+            known.ratios = known.ratios.after(progress, before, packing.WITHIN_A_STEP)
+            self._sampled = progress
+        return known.ratios
 
     def deaf_peers(self, for_s: float, now: float) -> dict[int, float]:
         frames = self.run.unanswered(0.0 if self.run.progress().resends else for_s)

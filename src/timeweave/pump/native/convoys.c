@@ -8,6 +8,8 @@
  * Terms have it as their sum. A relay adds them in the order of their places, and tells the senders
  * of those that must wait. It passes on only a whole span, so any two sums that reach the receiver
  * are disjoint, or else one contains the other.
+ *
+ * A relay that adds decodes each term, and packs the sum again. Riders have the length on the wire.
  */
 #include "internal.h"
 
@@ -197,9 +199,9 @@ static Part *add(Pump *pump, Part *left, Part *right) {
     buffer_give(pump, left->head);
     left->head = head;
     left->end = right->end;
-    unlock_for(pump, header.length);
+    unlock_for(pump, left->payload->length);
     Arithmetic arithmetic = {.type = header.type, .op = header.op};
-    sum_add(arithmetic, left->payload->bytes, right->payload->bytes, header.length);
+    sum_add(arithmetic, left->payload->bytes, right->payload->bytes, left->payload->length);
     lock(pump);
     part_free(pump, right);
     return left;
@@ -228,12 +230,27 @@ static bool is_added_here(const uint8_t *convoy) {
     return header_of(convoy).type != NO_SUM && span_at(convoy, false).count != span_at(convoy, true).count;
 }
 
+/* Gives a whole span its checksum, and packs it if its terms were to be. */
+static void finish(Pump *pump, Part *part) {
+    Header header = header_of(part->head->bytes);
+    Buffer *sum = part->payload, *code = header.scarce ? buffer_try(pump, sum->length) : NULL;
+    header.length = (uint32_t)sum->length, header.packed = false;
+    unlock_for(pump, sum->length);
+    header.checksum = pump->hash(sum->bytes, sum->length, pump->seed);
+    if (code && code_write_sum(pump, sum->bytes, &header, code->bytes))
+        memcpy(sum->bytes, code->bytes, sum->length = header.length);
+    lock(pump);
+    buffer_give(pump, code);
+    memcpy(part->head->bytes, &header, sizeof header);
+    EACH_RIDER(rider, part->head->bytes) memcpy(rider + offsetof(Header, length), &header.length, sizeof header.length);
+}
+
 static void add_on(Pump *pump, Arrival from, const uint8_t *convoy, Buffer *payload) {
     Header header = header_of(convoy);
     Span own = span_at(convoy, false), whole = span_at(convoy, true);
     Part *part = zeroed(sizeof(Part));
     *part = (Part){
-        .name = {header.group, header.step, header.tag, header.key, header.length, whole.first, whole.count},
+        .name = {header.group, header.step, header.tag, header.key, (int64_t)payload->length, whole.first, whole.count},
         .first = own.first,
         .end = (int64_t)own.first + own.count,
         .head = pass_riders(pump, from, convoy, NULL),
@@ -248,24 +265,21 @@ static void add_on(Pump *pump, Arrival from, const uint8_t *convoy, Buffer *payl
         hold(pump, part);
         return;
     }
-    header = header_of(part->head->bytes);
-    unlock_for(pump, header.length);
-    header.checksum = pump->hash(part->payload->bytes, header.length, pump->seed);
-    lock(pump);
-    memcpy(part->head->bytes, &header, sizeof header);
+    finish(pump, part);
     send_on(pump, part->lane, part->head, part->payload);
     part->head = NULL;
     part_free(pump, part);
 }
 
-static int relay(Pump *pump, Arrival from, const uint8_t *convoy) {
-    size_t length = header_of(convoy).length;
+/* `content` is the convoy itself, or its plain copy if it is added here. */
+static int relay(Pump *pump, Arrival from, const uint8_t *convoy, const uint8_t *content) {
+    size_t length = header_of(content).length;
     if (!relay_makes_room(pump, length)) return NO_ROOM;
     Buffer *payload = buffer_try(pump, length);
     if (!payload) return NO_ROOM;
     pump->relayed_bytes += (int64_t)(payload->relayed = length);
     unlock_for(pump, length);
-    memcpy(payload->bytes, convoy + head_size(convoy), length);
+    memcpy(payload->bytes, content + head_size(content), length);
     lock(pump);
     (is_added_here(convoy) ? add_on : copy_on)(pump, from, convoy, payload);
     return 0;
@@ -278,11 +292,11 @@ bool convoy_is_for(const uint8_t *convoy, int position) {
     return true;
 }
 
-static Task *receiver(Run *run, const uint8_t *rider) {
+static Task *receiver(Run *run, const uint8_t *rider, uint32_t length) {
     Header header = header_of(rider);
     int index = receiver_of(run->program, header.source, header.key);
     const Row *row = index < 0 ? NULL : &run->program->rows[index];
-    return row && (uint32_t)row->length == header.length && row->target < 0 ? &run->tasks[index] : NULL;
+    return row && (uint32_t)row->length == length && row->target < 0 ? &run->tasks[index] : NULL;
 }
 
 /* A sum replaces those of its terms that came alone. None has been added yet if any is still to come,
@@ -291,6 +305,7 @@ static Task *receiver(Run *run, const uint8_t *rider) {
 void convoy_place(Pump *pump, Run *run, const uint8_t *convoy) {
     const uint8_t *first = convoy + sizeof(Header), *payload = convoy + head_size(convoy);
     Header header = header_of(first);
+    header.length = header_of(convoy).length;
     if (first + size_of(convoy, first) == payload) {
         frame_place(pump, run, &header, payload);
         return;
@@ -303,13 +318,13 @@ void convoy_place(Pump *pump, Run *run, const uint8_t *convoy) {
     lock(pump);
     bool known = header_of(convoy).type != NO_SUM, is_news = false;
     EACH_RIDER(rider, convoy) {
-        Task *task = receiver(run, rider);
+        Task *task = receiver(run, rider, header.length);
         known &= task != NULL;
         is_news |= task && task->stage != DONE;
     }
     EACH_RIDER(rider, convoy) {
         if (!known || !is_news) break;
-        Task *task = receiver(run, rider);
+        Task *task = receiver(run, rider, header.length);
         buffer_give(pump, task->kept);
         task->kept = sum, sum = NULL;
         if (task->stage == DONE) continue;
@@ -325,13 +340,12 @@ void convoy_receive(Pump *pump, Connection *from, const uint8_t *convoy, double 
     if (!is_sound(convoy)) return;
     Header header = header_of(convoy), first = header_of(convoy + sizeof header);
     bool passing = first.hop < first.hops;
-    bool intact = (passing && !is_added_here(convoy)) ||
-                  header.checksum == pump->hash(convoy + head_bytes(&header), header.length, pump->seed);
+    const uint8_t *content = (passing && !is_added_here(convoy)) ? convoy : code_read(pump, convoy);
     lock(pump);
     from->heard_s = arrived_s;
-    int cause = !intact   ? DAMAGED
-                : passing ? relay(pump, (Arrival){from->handle, arrived_s}, convoy)
-                          : frame_deliver(pump, convoy);
+    int cause = !content  ? DAMAGED
+                : passing ? relay(pump, (Arrival){from->handle, arrived_s}, convoy, content)
+                          : frame_deliver(pump, content);
     if (cause || !passing) answer_all(pump, from, convoy, cause, arrived_s);
     unlock(pump);
 }

@@ -172,6 +172,7 @@ void frame_place(Pump *pump, Run *run, const Header *header, const uint8_t *payl
 
 void frame_unload(Pump *pump, Run *run, const uint8_t *frame) {
     Header header = header_of(frame);
+    code_note_received(run, &header);
     if (header.kind == CONVOY) convoy_place(pump, run, frame);
     else frame_place(pump, run, &header, frame + head_bytes(&header));
 }
@@ -204,15 +205,14 @@ int frame_deliver(Pump *pump, const uint8_t *frame) {
 void frame_receive(Pump *pump, Connection *from, const uint8_t *frame, double arrived_s) {
     Header header;
     memcpy(&header, frame, sizeof header);
-    const uint8_t *payload = frame + head_bytes(&header);
     bool readable = header.hop <= header.hops && header.check == head_check(pump, &header, frame);
     if (readable && header.kind == CONVOY) {
         convoy_receive(pump, from, frame, arrived_s);
         return;
     }
     bool passing = header.hop < header.hops, carries = header.kind == DATA;
-    bool intact = readable && (passing || header.kind != DATA ||
-                               header.checksum == pump->hash(payload, header.length, pump->seed));
+    const uint8_t *plain = frame;
+    bool intact = readable && (passing || !carries || (plain = code_read(pump, frame)));
     lock(pump);
     if (readable) from->heard_s = arrived_s, from->heard = true;
     if (readable && header.kind >= ACKNOWLEDGEMENT) {
@@ -224,7 +224,7 @@ void frame_receive(Pump *pump, Connection *from, const uint8_t *frame, double ar
         if (!readable) header.hop = 0;
         int cause = !intact   ? DAMAGED
                     : passing ? relay(pump, from, header, frame, arrived_s)
-                              : frame_deliver(pump, frame);
+                              : frame_deliver(pump, plain);
         if (cause || !passing) frame_answer(pump, from, header, frame, cause, arrived_s);
     }
     unlock(pump);

@@ -64,7 +64,10 @@ enum { HELD = CUT + 1 }; /* a refusal's cause: the relay keeps this term until t
  * the low bits of the time at which it came, in STAMP_S.
  */
 typedef struct {
-    uint32_t size_check; /* of the next two, so that only damage to them costs the connection */
+    union {
+        uint32_t size_check;  /* of the next two, so that only damage to them costs the connection */
+        uint32_t wire_length; /* in the plain copy of a packed frame */
+    };
     uint32_t length;
     uint16_t hops, hop;
     uint32_t check; /* of the header and the lanes */
@@ -77,7 +80,9 @@ typedef struct {
     uint32_t run, row;
     union { uint32_t path; struct { uint16_t type, op; }; }; /* a convoy's arithmetic */
     uint16_t net;
-    uint8_t kind, tiny : 1, waited : 7; /* a term that a relay has held */
+    uint8_t kind, tiny : 1;
+    uint8_t scarce : 1, packed : 1; /* it crosses a link that is worth packing for; and see codes.c */
+    uint8_t waited : 5;             /* a term that a relay has held */
 } Header;
 static_assert(sizeof(Header) == HEADER_BYTES, "it has no padding, which would go unchecked");
 
@@ -210,6 +215,8 @@ typedef struct {
     Stage stage;
     int32_t waits, attempts, lost;
     int32_t own, path; /* the path that Python chose, and the one that it took */
+    int32_t wire_bytes; /* of its payload, as links count it: a guess from its offer until its frame is built */
+    bool goes_plain;   /* it has arrived damaged, which may have been the codec's fault */
     bool pinned;       /* it takes no other */
     bool tied;         /* this attempt is */
     bool answered; /* while BUSY, by way of an earlier attempt */
@@ -222,6 +229,14 @@ typedef struct {
     uint64_t id, floor;
     int position; /* of this host */
 } Group;
+
+/* What a run has learned of its data. */
+typedef struct {
+    int kind;
+    int64_t untried, misses;    /* frames since every kind was tried, and since one was packed */
+    double ratio, recent_bytes; /* as a Packing's, over its latest frames; and their payloads */
+    double asked_speed;
+} Coding;
 
 struct Run {
     Node in_pump, in_group, working;
@@ -241,6 +256,7 @@ struct Run {
     bool starting, stopping, reported_lost;
     bool starved; /* it has been refused memory, and will never be whole */
     Progress progress;
+    Coding coding;
     uint8_t **buffers;
     Feeds *feeds;
     Task tasks[];
@@ -269,6 +285,7 @@ struct Pump {
     double timer_s, lazy_s;
     double calm_s; /* when the threads last had time to spare, or one was last woken */
     Hash hash;
+    Codec codec;
     uint64_t seed;
     Node readable, writable, lazy; /* Connections */
     Node runs, working, nets;
@@ -375,6 +392,23 @@ void frame_pass(uint8_t *frame, uint64_t from, double arrived_s);
 void frame_return(Pump *pump, const uint8_t *frame, int cause);
 void frame_forward(Pump *pump, const uint8_t *lane, Buffer *frame, Buffer *rest);
 bool relay_makes_room(Pump *pump, size_t length);
+
+/* codes.c */
+enum { NO_KIND = -1, ANY_KIND = -2 };
+bool packing_is_sound(const Packing *packing);
+int32_t code_expected_bytes(const Task *task);
+int code_choose(const Pump *pump, const Task *task, Header *header); /* the kind to pack it as */
+void code_note_sent(const Pump *pump, const Task *task, const Header *header, int kind);
+void code_note_received(Run *run, const Header *header);
+void code_brake(const Pump *pump, Run *run);
+/* The rest run without the lock. */
+uint8_t *code_room(size_t length); /* this thread's, until it asks again; NULL if there is no memory */
+/* `payload` has room for the plain bytes. False if they are to go as they are. */
+bool code_write(const Pump *pump, int *kind, size_t offset, const uint8_t *plain, Header *header, uint8_t *payload);
+bool code_write_sum(const Pump *pump, const uint8_t *sum, Header *convoy, uint8_t *payload);
+/* Checks a frame or a convoy. Returns it, or if it is packed its plain copy in the room; NULL if it is damaged. */
+const uint8_t *code_read(const Pump *pump, const uint8_t *frame);
+void code_close(const Pump *pump); /* as a thread ends */
 
 /* convoys.c */
 size_t rider_bytes(int hops, bool is_term);

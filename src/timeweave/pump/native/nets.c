@@ -148,7 +148,7 @@ static void count_sent(Net *net, int number, double length, double sent_s) {
 /* Only its answer tells how far a tied term went, so it is counted as sent then. */
 void net_note_sent(Net *net, const Task *task, const Path *path, double now_s) {
     for (int i = 0; i < path->link_count && !tie_is_term(task); i++)
-        if (tie_pays(task, path, i)) count_sent(net, path->links[i], row_of(task)->length, now_s);
+        if (tie_pays(task, path, i)) count_sent(net, path->links[i], task->wire_bytes, now_s);
 }
 
 static void count(Net *net, int number, double length, double entry_s, double exit_s) {
@@ -288,7 +288,7 @@ void pump_summary(Pump *pump, Net *net, Count *counts, Sample *samples, Summary 
     memcpy(samples, net->samples, (size_t)summary->samples * sizeof *samples);
     EACH(node, &net->blocked) {
         EACH(place, &OWNER(node, Link, blocked)->waiting)
-            summary->waiting_bytes += row_of(OWNER(place, Task, line))->length;
+            summary->waiting_bytes += OWNER(place, Task, line)->wire_bytes;
     }
     EACH(node, &net->counted) {
         const Link *link = OWNER(node, Link, counted);

@@ -122,7 +122,7 @@ void path_take_turn(const Task *task, const Path *path, double now_s) {
         if (!tie_pays(task, path, i)) continue;
         Link *link = &net->links[path->links[i]];
         double bytes_per_s = route->shares[path->links[i]] * link->pace;
-        double turn_s = bytes_per_s > 0 ? fmin(row_of(task)->length / bytes_per_s, route->most_turn_s) : 0;
+        double turn_s = bytes_per_s > 0 ? fmin(task->wire_bytes / bytes_per_s, route->most_turn_s) : 0;
         link->turn_s = fmin(fmax(link->turn_s, now_s), now_s + net->policy.grain_s + turn_s) + turn_s;
     }
 }

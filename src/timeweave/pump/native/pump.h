@@ -113,6 +113,12 @@ typedef struct {
     double backed_up_trips, prod_trips, prod_until_s, patience_trips, most_retry_s;
 } Policy;
 
+/* Which of a run's frames are packed, as codes.c explains. */
+typedef struct {
+    const uint8_t *links; /* for each of the net's, whether it is *scarce*, so that frames across it are; or NULL */
+    double ratio;         /* of their bytes on the wire to their payloads, which the pace counts on */
+} Packing;
+
 typedef struct {
     uint64_t group, step;
     uint32_t tag, source; /* the version and the call; this host's position in the group */
@@ -120,6 +126,7 @@ typedef struct {
     double position_s, speed, limit_s; /* as for `pump_pace` */
     Route route;
     const int64_t *buffers;            /* an address and a length for each */
+    Packing packing;
 } Start;
 
 enum {
@@ -178,6 +185,9 @@ typedef struct {
     int64_t unsent, unacknowledged, missing; /* rows */
     int64_t received_bytes, resends;
     int64_t held_bytes; /* of the terms that relays have held, in all */
+    int64_t scarce_sent_bytes, saved_sent_bytes; /* of payloads across scarce links, and what packing took off them */
+    int64_t scarce_received_bytes, saved_received_bytes;
+    double trips_s, lags_s; /* the sum of those sends' round trips, and of the parts spent waiting for a processor */
 } Progress;
 
 typedef struct {
@@ -196,8 +206,19 @@ typedef struct {
     double grain_s, lazy_s, loan_s, behind_s, slept_s, spin_s, stuck_s, feed_s, held_s;
 } Limits;
 
+/* The functions of packing.h, and numbers that limits.py explains. */
+typedef struct {
+    void *(*create)(int variant);
+    void (*destroy)(void *packer);
+    size_t (*encode)(void *packer, int kind, size_t offset, const uint8_t *payload, size_t length, uint8_t *code);
+    _Bool (*decode)(void *packer, const uint8_t *code, size_t size, uint8_t *payload, size_t length);
+    int64_t variant, kinds, sum_kind, kind_frames, noise_frames, recent_frames;
+    double margin;
+} Codec;
+
 /* With no threads, it works only inside `pump_advance` and `pump_push`. NULL if it cannot start. */
 API Pump *pump_new(Hash hash, uint64_t seed, int threads, Limits limits);
+API void pump_codec(Pump *pump, const Codec *codec); /* before its first connection; without one it packs nothing */
 API void pump_free(Pump *pump);
 /* Whether so much would leave the process headroom. Ask before large nets, programs and runs. */
 API int pump_has_memory(int64_t bytes);
@@ -252,6 +273,8 @@ API Run *pump_start(Pump *pump, Program *program, Net *net, const Start *start, 
                     int *whole);
 /* The timetable jumps `shift_s`, and goes on at `speed` of its seconds a second, up to `limit_s`. */
 API void pump_pace(Pump *pump, Run *run, double shift_s, double speed, double limit_s);
+/* Its links must last as a route's do. The timetable slows by itself while frames are larger than the ratio says. */
+API void pump_pack(Pump *pump, Run *run, const Packing *packing);
 API int pump_route(Pump *pump, Run *run, const Route *route); /* 0 if a path is unknown */
 /* Lists the frames that are lost or older than `age_s`, and prods the connections of the latter. */
 API int pump_unanswered(Pump *pump, Run *run, double age_s, Unanswered *frames, int most);

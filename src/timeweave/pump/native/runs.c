@@ -191,7 +191,7 @@ void run_work(Pump *pump, Run *run) {
 static bool can_start(const Program *program, const Net *net, const Start *start) {
     for (int i = 0; i < program->buffer_count; i++)
         if (start->buffers[2 * i + 1] < program->extents[i]) return false;
-    return start->speed > 0 && route_is_sound(net, &start->route, program->send_count);
+    return start->speed > 0 && packing_is_sound(&start->packing) && route_is_sound(net, &start->route, program->send_count);
 }
 
 static Run *create(Program *program, Net *net, const Start *start) {
@@ -200,6 +200,7 @@ static Run *create(Program *program, Net *net, const Start *start) {
     run->program = program;
     run->net = net;
     run->start = *start;
+    run->coding = (Coding){.ratio = start->packing.links ? start->packing.ratio : 1, .asked_speed = start->speed};
     run->look_s = INFINITY;
     run->progress.unsent = run->progress.unacknowledged = program->send_count;
     run->progress.missing = program->needed_count;
@@ -269,8 +270,9 @@ void pump_pace(Pump *pump, Run *run, double shift_s, double speed, double limit_
     double now_s = clock_s(pump);
     run->start.position_s = run_position_s(run, now_s) + shift_s;
     run->paced_s = now_s;
-    if (speed > 0) run->start.speed = speed;
+    if (speed > 0) run->start.speed = run->coding.asked_speed = speed;
     run->start.limit_s = limit_s;
+    code_brake(pump, run);
     unlock_and_wake(pump);
 }
 

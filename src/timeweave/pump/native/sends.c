@@ -8,15 +8,15 @@ static const double COPIES_S = 0.1; /* a connection that has been stuck for long
 
 static const Path *path_of(const Task *task) { return task->run->net->paths[task->path]; }
 
-/* A relay's buffer holds only payloads. But on a link, a tiny frame costs its header and its answer. */
+/* A relay's buffer holds only payloads, and at their plain size. But on a link, a tiny frame costs its header and its answer. */
 static void charge(Task *task, int sign) {
     Path *path = task->run->net->paths[task->path];
-    int64_t bytes = row_of(task)->length, least = 2 * sizeof(Header);
+    int64_t bytes = task->wire_bytes, least = 2 * sizeof(Header);
     path->flight_bytes += sign * bytes;
     for (int i = 0; i < path->link_count; i++) {
         bool is_buffer = i > path->link_count - path->lane_count;
         if (tie_pays(task, path, i))
-            task->run->net->links[path->links[i]].flight_bytes += sign * (is_buffer || bytes > least ? bytes : least);
+            task->run->net->links[path->links[i]].flight_bytes += sign * (is_buffer ? row_of(task)->length : bytes > least ? bytes : least);
     }
 }
 
@@ -82,6 +82,7 @@ void send_offer(Pump *pump, Task *task) {
         list_remove(&task->line);
         return;
     }
+    task->wire_bytes = code_expected_bytes(task);
     if (tie_follows(task)) return;
     int closed, number = path_choose(task, clock_s(pump), &closed);
     if (number < 0) block(task, &task->run->net->links[closed]);
@@ -211,55 +212,102 @@ static void acknowledge(Pump *pump, Task *task) {
     task_done(pump, task);
 }
 
-static Header stamped(const Pump *pump, Header header, const uint8_t *payload) {
-    header.checksum = pump->hash(payload, header.length, pump->seed);
-    header.sent_s = clock_s(pump);
-    return header;
+static bool is_copied(const Task *task) {
+    Arithmetic arithmetic = task->run->program->arithmetic;
+    return arithmetic.type == NO_SUM && !arithmetic.row_bytes && row_of(task)->partial < 0;
 }
 
-/* Its payload, if that lies whole in a buffer of a large step; or else NULL. */
-static const uint8_t *in_place(const Task *task) {
+/* Its plain bytes: where they lie, or else made in `spare`. */
+static const uint8_t *payload_of(const Task *task, uint8_t *spare) {
     const Run *run = task->run;
     const Row *row = row_of(task);
-    bool plain = run->program->arithmetic.type == NO_SUM && !run->program->arithmetic.row_bytes;
-    if (!plain || row->partial >= 0 || task->tied || !(run->start.flags & WIDE)) return NULL;
-    return space_view(run, row->source, NULL, (size_t)row->length);
+    if (row->partial >= 0) return run->tasks[row->partial].kept->bytes;
+    if (run->program->arithmetic.row_bytes) sum_tokens(run, row, spare);
+    else if (run->program->arithmetic.type != NO_SUM) sum_terms(run, row, spare);
+    else if (row->length) return space_view(run, row->source, spare, (size_t)row->length);
+    return spare;
 }
 
-/* Writes its payload, and returns its header. */
-static Header load(const Pump *pump, const Task *task, Header header, uint8_t *payload) {
-    const Run *run = task->run;
-    const Row *row = row_of(task);
-    if (row->partial >= 0) memcpy(payload, run->tasks[row->partial].kept->bytes, header.length);
-    else if (run->program->arithmetic.row_bytes) sum_tokens(run, row, payload);
-    else if (run->program->arithmetic.type != NO_SUM) sum_terms(run, row, payload);
-    else space_read(run, row->source, payload, header.length);
-    return stamped(pump, header, payload);
+/* Writes its payload, packed as `kind` if that pays, and completes its header. Returns where the
+ * payload is: a plain one that lies whole in a rank's buffer is left there, if it `may_stay`.
+ */
+static const uint8_t *load(const Pump *pump, const Task *task, int *kind, Header *header, uint8_t *payload, bool may_stay) {
+    uint8_t *room = *kind == NO_KIND ? NULL : code_room(header->length);
+    const uint8_t *plain = payload_of(task, room ? room : payload);
+    bool stays = may_stay && is_copied(task) && plain != room;
+    if (room) {
+        header->checksum = pump->hash(plain, header->length, pump->seed);
+        code_write(pump, kind, is_copied(task) ? (size_t)row_of(task)->source : 0, plain, header, payload);
+    }
+    if (!header->packed && !stays && plain != payload) plain = memcpy(payload, plain, header->length);
+    if (!room) header->checksum = pump->hash(plain, header->length, pump->seed);
+    header->sent_s = clock_s(pump);
+    return header->packed ? payload : plain;
 }
 
-static void fill(const Pump *pump, Task **tasks, Header *headers, const size_t *starts, size_t count,
-                 uint8_t *bytes) {
-    if (!starts[0]) {
-        for (size_t i = 0; i < count; i++) {
-            uint8_t *frame = bytes + starts[i];
-            frame_seal(pump, load(pump, tasks[i], headers[i], frame + head_bytes(&headers[i])), frame);
-        }
-        return;
+/* Sends that leave in one write: frames end to end, or else the riders of one convoy. */
+typedef struct {
+    size_t count;
+    Task *tasks[BATCH_FRAMES];
+    Header headers[BATCH_FRAMES];
+    int kinds[BATCH_FRAMES];
+    size_t starts[BATCH_FRAMES + 1]; /* in their buffer, if none is packed */
+} Batch;
+
+static void fill_frames(const Pump *pump, Batch *batch, Buffer *buffer, const Connection *splicer) {
+    uint8_t *frame = buffer->bytes;
+    for (size_t i = 0; i < batch->count; i++) {
+        Header *header = &batch->headers[i];
+        uint8_t *payload = frame + head_bytes(header);
+        memmove(frame + sizeof *header, buffer->bytes + batch->starts[i] + sizeof *header, head_bytes(header) - sizeof *header);
+        const uint8_t *loaded = load(pump, batch->tasks[i], &batch->kinds[i], header, payload, splicer);
+        frame_seal(pump, *header, frame);
+        frame = payload + header->length;
+        if (loaded != payload) splice_send(splicer, buffer, loaded);
     }
-    Header convoy = load(pump, tasks[0], headers[0], bytes + starts[count]);
-    for (size_t i = 0; i < count; i++) {
-        headers[i].checksum = convoy.checksum, headers[i].sent_s = convoy.sent_s;
-        convoy = tie_seat(tasks[i], headers[i], bytes + starts[i]);
+    buffer->length = (size_t)(frame - buffer->bytes);
+}
+
+/* It is packed if any of its riders would be. */
+static void fill_convoy(const Pump *pump, Batch *batch, Buffer *buffer) {
+    size_t head = batch->starts[batch->count];
+    Header convoy = batch->headers[0];
+    int kind = NO_KIND;
+    for (size_t i = 0; i < batch->count; i++) {
+        if (batch->headers[i].scarce) convoy.scarce = true;
+        if (kind == NO_KIND || batch->kinds[i] == ANY_KIND) kind = batch->kinds[i];
     }
-    convoy.hops = (uint16_t)((starts[count] - starts[0]) / LANE_BYTES);
-    frame_seal(pump, convoy, bytes);
+    load(pump, batch->tasks[0], &kind, &convoy, buffer->bytes + head, false);
+    for (size_t i = 0; i < batch->count; i++) {
+        Header *rider = &batch->headers[i];
+        rider->checksum = convoy.checksum, rider->sent_s = convoy.sent_s, rider->length = convoy.length;
+        rider->scarce = convoy.scarce, rider->packed = convoy.packed, batch->kinds[i] = kind;
+        convoy = tie_seat(batch->tasks[i], *rider, buffer->bytes + batch->starts[i]);
+    }
+    convoy.hops = (uint16_t)((head - batch->starts[0]) / LANE_BYTES);
+    frame_seal(pump, convoy, buffer->bytes);
+    buffer->length = head + convoy.length;
+}
+
+/* From here on, its links count the bytes that it really has. */
+static void take_off(Pump *pump, Task *task, const Header *header, int kind) {
+    if (task->wire_bytes != (int32_t)header->length) {
+        charge(task, -1);
+        task->wire_bytes = (int32_t)header->length;
+        charge(task, 1);
+    }
+    code_note_sent(pump, task, header, kind);
+    task->stage = FLYING;
+    task->sent_s = header->sent_s;
+    /* Not at its launch: a frame that waits for a new connection is in no link's queue. */
+    if (!(task->run->start.flags & TINY)) net_note_sent(task->run->net, task, path_of(task), task->sent_s);
 }
 
 static size_t lone_bytes(const Task *task, const Path *path) {
     return sizeof(Header) + (size_t)(path->lane_count - 1) * LANE_BYTES + (size_t)row_of(task)->length;
 }
 
-static size_t wire_bytes(const Task *task) { return task->tied ? tie_bytes(task) : lone_bytes(task, path_of(task)); }
+static size_t room_bytes(const Task *task) { return task->tied ? tie_bytes(task) : lone_bytes(task, path_of(task)); }
 
 static bool is_lazy(const Task *task) {
     const Run *run = task->run;
@@ -283,25 +331,31 @@ static Header header_for(const Task *task) {
     };
 }
 
-/* Frames a connection's first sends. What is left to write is a copy, and never a rank's memory. */
-void send_build(Pump *pump, Connection *connection) {
-    Task *tasks[BATCH_FRAMES];
-    Header headers[BATCH_FRAMES];
-    size_t starts[BATCH_FRAMES + 1] = {0}, count = 0, most = BATCH_BYTES, payload = 0;
+/* Takes a connection's first sends. Returns the room that they need. */
+static size_t gather(Connection *connection, Batch *batch) {
+    size_t *starts = batch->starts, count = starts[0] = 0, most = BATCH_BYTES, payload = 0;
     EACH(node, &connection->sends) {
         Task *task = OWNER(node, Task, line);
         if (count == BATCH_FRAMES) break;
-        if (count && (starts[count] + wire_bytes(task) > most || !tie_joins(tasks[0], task))) break;
+        if (count && (starts[count] + room_bytes(task) > most || !tie_joins(batch->tasks[0], task))) break;
         if (!count && task->tied) /* then they are the riders of one convoy */
             starts[0] = sizeof(Header), most = MAX_HOPS * LANE_BYTES, payload = (size_t)row_of(task)->length;
         list_remove(node);
         task->stage = BUSY;
         task->run->busy++;
-        starts[count + 1] = starts[count] + wire_bytes(task);
-        tasks[count++] = task;
+        starts[count + 1] = starts[count] + room_bytes(task);
+        batch->tasks[count++] = task;
     }
+    return starts[batch->count = count] + payload;
+}
+
+/* Frames a connection's first sends. What is left to write is a copy, and never a rank's memory. */
+void send_build(Pump *pump, Connection *connection) {
+    Batch batch;
+    Task **tasks = batch.tasks;
+    size_t length = gather(connection, &batch), count = batch.count;
     if (!count) return;
-    Buffer *buffer = buffer_try(pump, starts[count] + payload);
+    Buffer *buffer = buffer_try(pump, length);
     for (size_t i = 0; i < count && !buffer; i++) {
         run_starve(pump, tasks[i]->run);
         send_miss(pump, tasks[i], NO_ROOM);
@@ -309,28 +363,21 @@ void send_build(Pump *pump, Connection *connection) {
     }
     if (!buffer) return;
     for (size_t i = 0; i < count; i++) {
-        headers[i] = header_for(tasks[i]);
-        net_address(tasks[i]->run->net, tasks[i]->path, &headers[i], buffer->bytes + starts[i]);
+        batch.headers[i] = header_for(tasks[i]);
+        batch.kinds[i] = code_choose(pump, tasks[i], &batch.headers[i]);
+        net_address(tasks[i]->run->net, tasks[i]->path, &batch.headers[i], buffer->bytes + batch.starts[i]);
     }
-    bool splices = count == 1 && splice_suits(pump, connection, headers[0].length);
-    unlock_for(pump, buffer->length);
-    const uint8_t *spliced = splices ? in_place(tasks[0]) : NULL;
-    if (spliced) {
-        frame_seal(pump, stamped(pump, headers[0], spliced), buffer->bytes);
-        splice_send(connection, buffer, spliced);
-    } else {
-        fill(pump, tasks, headers, starts, count, buffer->bytes);
-    }
+    bool splices = count == 1 && tasks[0]->run->start.flags & WIDE && splice_suits(pump, connection, batch.headers[0].length);
+    unlock_for(pump, length);
+    if (batch.starts[0]) fill_convoy(pump, &batch, buffer);
+    else fill_frames(pump, &batch, buffer, splices ? connection : NULL);
     lock(pump);
     if (list_empty(&connection->out)) connection->moved_s = clock_s(pump);
     /* Answers may have been added meanwhile, which must not cut into a frame. */
     list_put(buffer->written ? connection->out.next : &connection->out, &buffer->node);
     for (size_t i = 0; i < count; i++) {
         Task *task = tasks[i];
-        task->stage = FLYING;
-        memcpy(&task->sent_s, buffer->bytes + starts[i] + offsetof(Header, sent_s), sizeof(double));
-        /* Not at its launch: a frame that waits for a new connection is in no link's queue. */
-        if (!(task->run->start.flags & TINY)) net_note_sent(task->run->net, task, path_of(task), task->sent_s);
+        take_off(pump, task, &batch.headers[i], batch.kinds[i]);
         if (task->answered) acknowledge(pump, task);
         else if (connection->dead) send_miss(pump, task, CUT);
         run_leave(pump, task->run);
@@ -359,6 +406,12 @@ static void note_reached(const Task *task, uint32_t last_leg, double now_s) {
     }
 }
 
+/* A frame waits in its receiver's socket and for the decoder, and its answer in this host's socket. */
+static void note_lag(Run *run, const Header *answer, double arrived_s, double now_s) {
+    run->progress.trips_s += now_s - answer->sent_s;
+    run->progress.lags_s += answer->answered_s - answer->received_s + now_s - arrived_s;
+}
+
 void send_answered(Pump *pump, const uint8_t *frame, double arrived_s) {
     Header header = header_of(frame), *answer = &header;
     Task *task = answered_task(pump, answer);
@@ -367,11 +420,13 @@ void send_answered(Pump *pump, const uint8_t *frame, double arrived_s) {
     if (answer->kind == ACKNOWLEDGEMENT) {
         if (answer->path == (uint32_t)task->path && !answer->tiny && !answer->waited)
             path_adapt(task, clock_s(pump));
+        if (answer->scarce && !answer->waited) note_lag(task->run, answer, arrived_s, clock_s(pump));
         task->acknowledged_s = arrived_s;
         task->answered = true;
         if (task->stage != BUSY) acknowledge(pump, task);
     } else if (task->stage == FLYING && answer->sent_s == task->sent_s) {
         bool known = answer->cause == NO_ROOM || answer->cause == CUT;
+        task->goes_plain |= !known;
         note_reached(task, answer->relay, clock_s(pump));
         send_miss(pump, task, known ? (int)answer->cause : DAMAGED);
     }
@@ -446,7 +501,8 @@ void pump_copy(Pump *pump, Run *run, int row, int number) {
         list_put(&connection->out, &buffer->node);
         Header header = header_for(task);
         net_address(run->net, number, &header, frame);
-        frame_seal(pump, load(pump, task, header, frame + head_bytes(&header)), frame);
+        load(pump, task, &(int){NO_KIND}, &header, frame + head_bytes(&header), false);
+        frame_seal(pump, header, frame);
         run->progress.resends++;
         connection_review(pump, connection);
     }

@@ -174,6 +174,7 @@ static void *work(void *argument) {
     buffer_keep_near(pump, false);
     unlock(pump);
     splice_close();
+    code_close(pump);
     free(scratch);
     return NULL;
 }

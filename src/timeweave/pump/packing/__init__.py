@@ -20,6 +20,12 @@ for _name, _result, *_arguments in (
 ):
     getattr(library, _name).restype, getattr(library, _name).argtypes = _result, _arguments
 
+# In the order of the pump's `Codec`.
+FUNCTIONS = [
+    ctypes.cast(getattr(library, name), c_void_p)
+    for name in ("packer_new", "packer_free", "pack_encode", "pack_decode")
+]
+
 
 class Kind(IntEnum):
     """The elements' type, by numpy's name. Partial sums of 16-bit floats are `float32`."""
