@@ -28,6 +28,12 @@ class JobEnded(CollectiveError):
     """This rank came back after the others had finished the job. Nothing is left for it to do."""
 
 
+class SpareUnused(JobEnded, SystemExit):
+    """The job has ended while this process was a spare. If nothing catches it, it exits with 0."""
+
+    code = 0
+
+
 class StateError(TimeweaveError, RuntimeError):
     """The ranks' states differ, or part of the state is lost and there is no checkpoint."""
 

@@ -381,7 +381,8 @@ class Connection:
         else:
             running = self._door.serves(hello.group)
             welcome = partial(ipc.Welcome, site.host, site.incarnation, ipc.PROTOCOL, running)
-            self._sound(hello.request, lambda reached: self._send(welcome(reached)))
+            rack = site.fabric.topology.racks[site.host]
+            self._sound(hello.request, lambda reached: self._send(welcome(reached, rack)))
         if hello.request and not foreign(owner, hello.request.group):
             self._await_admission(hello.request)
 

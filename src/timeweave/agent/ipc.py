@@ -70,6 +70,7 @@ class Welcome(msgspec.Struct, tag=True):
     protocol: int = 1
     running: bool = False  # some process is in a working generation of Hello's group, on this host
     reaches_anchor: bool | None = None  # that of Hello's request; None if that is not known yet
+    rack: int = 0  # as `Topology.racks` numbers them
 
 
 class Attach(msgspec.Struct, tag=True):

@@ -131,6 +131,12 @@ def up(
 @click.option("--per-host", is_flag=True, help="Start one process a host, holding all its ranks.")
 @click.option("--ranks-per-host", type=click.IntRange(1), help="Use at most this many on a host.")
 @click.option("--rejoin", is_flag=True, help="Start a killed host's ranks again when it is back.")
+@click.option(
+    "--spares",
+    type=click.IntRange(0),
+    default=0,
+    help="Keep this many of the last hosts as spares for timeweave.run.",
+)
 @click.argument("command", nargs=-1, required=True)
 def launch(
     state_dir: Path,
@@ -139,6 +145,7 @@ def launch(
     per_host: bool,
     ranks_per_host: int | None,
     rejoin: bool,
+    spares: int,
     command: tuple[str, ...],
 ) -> None:
     """Run COMMAND once for each rank and wait for all. Exits with 0 only if they all do.
@@ -152,6 +159,7 @@ def launch(
         per_host=per_host,
         ranks_per_host=ranks_per_host,
         rejoin=rejoin,
+        spares=spares,
     )
     received: list[int] = []
 

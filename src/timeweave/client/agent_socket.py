@@ -79,7 +79,7 @@ class AgentSocket:
             try:
                 self._connect(state)
                 if welcome := self.greet("", max(deadline - time.monotonic(), 0.1), None, check):
-                    self.incarnation = welcome.incarnation
+                    self.incarnation, self.rack = welcome.incarnation, welcome.rack
                     return
                 stopping = True
             except BaseException as error:

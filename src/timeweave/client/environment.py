@@ -140,3 +140,19 @@ def identify(
         _read(float, "TIMEWEAVE_RANK_BYTES_PER_S") if limited else 0.0,
         launch_id=launch_id,
     )
+
+
+def count_spares(spares: int | None, identity: Identity) -> int:
+    """How many of the launch's last ranks are spares."""
+    if spares is None:
+        spares = _read(int, "TIMEWEAVE_SPARES") if _values("TIMEWEAVE_SPARES") else 0
+    if not (isinstance(spares, int) and 0 <= spares < identity.size):
+        raise InputError(f"spares is {spares!r}, not a whole number from 0 to {identity.size - 1}")
+    if identity.ranks[0] < identity.size - spares <= identity.ranks[-1]:
+        raise InputError(f"only some of this process's ranks {list(identity.ranks)} are spares")
+    if spares and not identity.launch_id:
+        raise InputError(
+            "a spare must show its launch's id: set TIMEWEAVE_LAUNCH_ID on all ranks, to a value "
+            "that is new for each launch"
+        )
+    return spares

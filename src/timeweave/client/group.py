@@ -44,6 +44,7 @@ from timeweave.errors import CollectiveError, InputError
 from timeweave.model.membership import LEAST_SILENCE_S, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.credentials import group_prefix
 from timeweave.remote.rendezvous import (
+    BACKGROUND,
     Answer,
     Join,
     family_of,
@@ -197,6 +198,9 @@ class Group:
     def _enter(
         self, agent: AgentSocket, answer: Answer, timeout_s: float, parent: Channel | None = None
     ) -> None:
+        if answer.ranks:
+            self._identity = replace(self._identity, ranks=answer.ranks)
+            self._request = msgspec.structs.replace(self._request, ranks=answer.ranks)
         seat = Seat(self._identity, self._request, self._joiner, answer)
         seat.arrival_timeout_s = timeout_s
         self._joiner.enter(agent)
@@ -379,6 +383,7 @@ class Group:
         if chosen.isdisjoint(self._identity.ranks):
             return None
         digest = hashlib.sha256(msgspec.json.encode([name, sorted(chosen)])).hexdigest()[:12]
+        digest += BACKGROUND * (name == BACKGROUND)
         self._subgroup_counts[digest] += 1
         self._descendants.note_subgroup()
         stem = subgroup_stem(self._channel.seat.first, self.generation)

@@ -1,8 +1,8 @@
 """How the ranks of a `run` learn, all at one step, that a process waits to join them.
 
-Nobody can wait while the launch has all of its ranks, so a step's commit is then a barrier.
-Otherwise rank 0 asks the controllers, off the path of the steps, and each commit is an all-to-all
-in which it sends every rank the answer so far.
+Nobody can wait while the launch has all of its ranks and no spares, so a step's commit is then a
+barrier. Otherwise rank 0 asks the controllers, off the path of the steps, and each commit is an
+all-to-all in which it sends every rank the answer so far.
 """
 
 from __future__ import annotations
@@ -29,7 +29,7 @@ class Lookout:
         self._bell, self._commit = Bell(), self._calls.barrier
         self._heard = [np.zeros(1, np.uint8) for _ in group.ranks]
         self._told = [np.zeros(group.size * (rank == 0), np.uint8) for rank in group.ranks]
-        if group.size < self._seat.identity.size:
+        if group.size < self._seat.identity.size or group._request.spares:
             out_counts, in_counts = np.zeros((2, len(group.ranks), group.size), np.int64)
             out_counts[:, 0], in_counts[0] = 1, group.rank == 0
             arrays = self._heard, self._told, out_counts, in_counts

@@ -8,38 +8,48 @@
 4. Any failure ends the generation, with its subgroups and messages.
 5. A process that was not in the generation before holds nothing.
 6. `run` returns only once it has seen that all ranks' digests agree.
+7. A sharded state makes steps only while the launch has all of its ranks.
 """
 
 from __future__ import annotations
 
+import dataclasses
 import logging
 import os
 import time
 from collections import Counter
-from collections.abc import Callable
-from contextlib import closing
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from functools import cache, partial
 from math import inf
-from typing import Any, Generic, TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 
-from timeweave.client.environment import Identity
+from timeweave.client.environment import Identity, count_spares
 from timeweave.client.group import Group, connect
 from timeweave.client.joining import Joiner
 from timeweave.client.lookout import Lookout
-from timeweave.client.recovery import Restore, compare, recover
+from timeweave.client.recovery import Keeper, Replicas, Restore, share_flag
 from timeweave.client.reformed import Reformed
-from timeweave.client.state import NOT_HELD, Number, State
-from timeweave.errors import CollectiveError, InputError, JobEnded, OutcomeUnknown, StateError
-from timeweave.remote.rendezvous import Answer, Join
+from timeweave.client.shards import Shards
+from timeweave.client.state import Number, State
+from timeweave.errors import (
+    CollectiveError,
+    InputError,
+    JobEnded,
+    OutcomeUnknown,
+    SpareUnused,
+    StateError,
+)
+from timeweave.remote.rendezvous import Answer, Join, name_ranks
 
 T = TypeVar("T")
 Update = TypeVar("Update")
 
 MAX_FAILURES = 20  # in a row with no step between, which no passing fault explains
-RETRY_S = 0.1  # before asking to join again
+RETRY_S = 0.1  # before asking again to join, or whether a missing rank has come
 ANNOUNCE_S = 10.0  # for telling the controllers of the end, which may need a new leader
 
 log = logging.getLogger(__name__)
@@ -62,6 +72,7 @@ def run(
     *,
     restore: Restore | None = None,
     on_failure: Callable[[CollectiveError], object] | None = None,
+    spares: int | None = None,
     min_size: int = 0,
     rejoin_timeout_s: float = 300.0,
     **keywords: Any,
@@ -75,6 +86,7 @@ def run(
     - `restore(state)` fills the arrays from a checkpoint and returns its step, or returns None.
       It is called as the launch starts, and whenever no rank holds the state.
     - `on_failure(error)` is told of each failure that ends a generation.
+    - `spares` is how many of the launch's last ranks wait to take a lost host's place.
     - `min_size` is as in `Group.reform`.
     - `rejoin_timeout_s` is how long a rank tries to rejoin a launch that shows no sign of life.
 
@@ -83,29 +95,68 @@ def run(
     """
     if not isinstance(state, State):
         raise InputError(f"state must be a timeweave.State, not {type(state).__name__}")
+    last = read_steps(steps)
+    with (
+        joined(spares, rejoin_timeout_s, keywords) as group,
+        closing(Loop(group, state, last, restore, on_failure, min_size, rejoin_timeout_s)) as loop,
+    ):
+        while loop.begin_step():
+            _step(loop, compute, apply)
+
+
+def _step(
+    loop: Loop, compute: Callable[[Group, State], Update], apply: Callable[[State, Update], object]
+) -> None:
+    try:
+        loop.state.lock()
+        try:
+            update = compute(loop.group, loop.state)
+            loop.group._finish_calls()
+        finally:
+            loop.state.unlock()
+    except CollectiveError as error:
+        loop.fail(error)
+    else:
+        if loop.commit():
+            apply(loop.state, update)
+
+
+def read_steps(steps: int | None) -> float:
     if steps is not None and not (isinstance(steps, int | np.integer) and steps >= 0):
         raise InputError(f"steps is {steps!r}, not a whole number of at least 0")
+    return inf if steps is None else steps
+
+
+@contextmanager
+def joined(
+    spares: int | None, rejoin_timeout_s: float, keywords: dict[str, Any], keeps_ranks: bool = False
+) -> Iterator[Group]:
+    """The launch's group, once it has admitted this process. A spare waits here.
+
+    With `keeps_ranks`, a process that has held ranks never takes others.
+    """
     if not rejoin_timeout_s >= 0:
         raise InputError(f"rejoin_timeout_s is {rejoin_timeout_s}, not a number of at least 0")
     if not keywords.get("can_reform", True):
         raise InputError("run() reforms after a failure, so it cannot take can_reform=False")
-
     key: tuple[str, tuple[int, ...]] = "", ()
 
     def join(identity: Identity, request: Join) -> Group:
-        nonlocal key
+        nonlocal key, spares
+        spares = count_spares(spares, identity)
+        identity = dataclasses.replace(identity, size=identity.size - spares)
         key, joiner = (stem := request.group.rpartition(":")[0], request.ranks), Joiner(identity)
-        request = replace(request, group=f"{stem}:run{own_endings()[key]}")
+        request = replace(request, group=f"{stem}:run{own_endings()[key]}", spares=spares)
+        request = replace(request, launch_size=identity.size, keeps_ranks=keeps_ranks)
         ask = partial(joiner.join, replace(request, admit=True))
         return Group(identity, request, _persist(joiner, ask, rejoin_timeout_s, has_launch=False))
 
     try:
         with connect(_join=join, **keywords) as group:
-            loop = _Loop(group, state, compute, apply, restore, min_size, rejoin_timeout_s)
-            loop.run(inf if steps is None else steps, on_failure or (lambda _: None))
-    except JobEnded:
+            yield group
+    except JobEnded as error:
         own_endings()[key] += 1
-        raise
+        raise SpareUnused(str(error)) if spares else error from None
     own_endings()[key] += 1
 
 
@@ -126,99 +177,137 @@ def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch:
         time.sleep(RETRY_S)
 
 
-class _Loop(Generic[Update]):
+class Loop:
+    """Its caller repeats `begin_step`, computes, and then calls `fail` or `commit`."""
+
     def __init__(
         self,
         group: Group,
         state: State,
-        compute: Callable[[Group, State], Update],
-        apply: Callable[[State, Update], object],
+        steps: float,
         restore: Restore | None,
+        on_failure: Callable[[CollectiveError], object] | None,
         min_size: int,
         rejoin_timeout_s: float,
     ) -> None:
-        self._group, self._state, self._restore = group, state, restore
-        self._compute, self._apply = compute, apply
+        self.group, self.state, self._steps = group, state, steps
+        self._restore, self._on_failure = restore, on_failure
         self._min_size, self._rejoin_timeout_s = min_size, rejoin_timeout_s
-        self._uncommitted: tuple[float, Update] | None = None  # with the step of its commit
+        self._keeper: Keeper = Shards(group, state) if state.sections else Replicas(group, state)
+        self._lookout: Lookout | None = None  # once this generation has begun
+        self._is_first, self._has_ended = group._is_first, False
         self._failures = 0  # since the last step
-
-    def run(self, steps: float, on_failure: Callable[[CollectiveError], object]) -> None:
-        group, state = self._group, self._state
+        self._gives_up_s = inf  # on the ranks that a sharded state lacks; -inf once it has
         group._family.is_under_run = True
-        if group._is_first and group.rank == 0:
+        if self._is_first and group.rank == 0:
             log.info("a replacement for a rank needs TIMEWEAVE_LAUNCH_ID=%s", group.launch_id)
-        state.mark(NOT_HELD)
-        is_first = group._is_first
-        if is_first and not self._restore:
+        self._keeper.forget()
+        if self._is_first and not restore:
             state.count_as_given(group.generation)
-        while True:
-            failure = None
-            try:
-                recover(group, state, self._restore, is_first)
-                if self._run_generation(steps):
-                    return
-            except CollectiveError as error:
-                self._failures += 1
-                if isinstance(error, InputError) or group._family.is_applying or group._closed:
-                    raise
-                if self._failures >= MAX_FAILURES:
-                    raise CollectiveError(
-                        f"step {state.step} failed {MAX_FAILURES} times in a row: {error}"
-                    ) from error
-                group.abort(str(error))
-                on_failure(failure := error)
-            is_first = False
-            try:
-                self._next_generation(failure)
-            except JobEnded:
-                # Others have seen this rank's digest agree with theirs, and have left.
-                ended = group._joiner.answer.ended
-                if ended is not None and ended <= group.generation and state.number.step == steps:
-                    return
-                raise
 
-    def _run_generation(self, steps: float) -> bool:
-        """Returns whether the job has ended. If not, a rank waits to be admitted."""
-        group, state = self._group, self._state
-        if state.step > steps:
-            raise StateError(f"the state is at step {state.step}, but this rank stops at {steps}")
-        with closing(Lookout(group)) as lookout:
-            while state.step < steps:
-                if lookout.somebody_waits:
-                    return False
-                self._step(lookout)
-        compare(group, state)
-        if group.hosts.index(group._identity.host) == group.rank:
-            group._channel.seat.announce_end(group.generation, ANNOUNCE_S)
+    def begin_step(self) -> bool:
+        """Returns True once the state is ready for a step, and False once the job has ended."""
+        if self.group._family.is_applying:
+            origin, step = self.state.number
+            self.state.mark(Number(origin, step + 1))
+            self.group._family.is_applying = False
+        while not self._has_ended:
+            try:
+                if self._prepare():
+                    return True
+            except CollectiveError as error:
+                self.fail(error)
+            else:
+                if not self._has_ended:
+                    self._next_generation(None)
+        return False
+
+    def commit(self) -> bool:
+        """Whether the step counts. If so, the caller must apply it. Its calls must have ended."""
+        assert self._lookout
+        self._keeper.note_copies()
+        commit = None
+        try:
+            commit = self._lookout.start_commit()
+            commit.wait()
+        except CollectiveError as error:
+            if self.fail(error) < (commit.step if commit else inf):
+                return False
+        self._failures = 0
+        self.state.is_torn = self.group._family.is_applying = True
         return True
 
-    def _step(self, lookout: Lookout) -> None:
-        group, state = self._group, self._state
-        state.lock()
-        try:
-            update = self._compute(group, state)
-            group._finish_calls()
-        finally:
-            state.unlock()
-        commit = lookout.start_commit()
-        self._uncommitted = commit.step, update
-        commit.wait()
-        self._advance(update)
+    def fail(self, error: CollectiveError) -> float:
+        """Go on to the next generation, or raise. Returns the group's last step that counts."""
+        self._failures += 1
+        if isinstance(error, InputError) or self.group._closed or self._gives_up_s == -inf:
+            raise error
+        if self._failures >= MAX_FAILURES:
+            raise CollectiveError(
+                f"step {self.state.step} failed {MAX_FAILURES} times in a row: {error}"
+            ) from error
+        self.group.abort(str(error))
+        if self._on_failure:
+            self._on_failure(error)
+        return self._next_generation(error)
 
-    def _advance(self, update: Update) -> None:
-        state, family = self._state, self._group._family
-        origin, step = state.number
-        self._uncommitted, self._failures, family.is_applying = None, 0, True
-        state.is_torn = True
-        self._apply(state, update)
-        state.mark(Number(origin, step + 1))
-        family.is_applying = False
+    def close(self) -> None:
+        if self._lookout:
+            self._lookout.close()
+        self._lookout = None
 
-    def _next_generation(self, failure: CollectiveError | None) -> None:
-        group, generation = self._group, self._group.generation
+    def _prepare(self) -> bool:
+        """False if the job has ended, or a process waits to be admitted."""
+        group, state, keeper = self.group, self.state, self._keeper
+        if not self._lookout:
+            if state.sections and group.size < group._identity.size:
+                self._await_ranks()
+                return False
+            self._gives_up_s, state.rank = inf, group.members[group.rank]
+            keeper.recover(self._restore, self._is_first)
+            if state.step > self._steps:
+                raise StateError(
+                    f"the state is at step {state.step}, but this rank stops at {self._steps}"
+                )
+            self._lookout = Lookout(group)
+        keeper.start_copies()
+        if state.step < self._steps and not self._lookout.somebody_waits:
+            return True
+        group._finish_calls()  # so that a host which now leaves takes no step with it
+        keeper.note_copies()
+        if state.step == self._steps:
+            keeper.compare()
+            if group.hosts.index(group._identity.host) == group.rank:
+                group._channel.seat.announce_end(group.generation, ANNOUNCE_S)
+            self._has_ended = True
+        return False
+
+    def _await_ranks(self) -> None:
+        """Rule 7. Returns once a process waits to be admitted."""
+        group = self.group
+        self._gives_up_s = min(self._gives_up_s, time.monotonic() + self._rejoin_timeout_s)
+        self._lookout = lookout = Lookout(group)
+        while not any(share_flag(group, time.monotonic() > self._gives_up_s)):
+            time.sleep(RETRY_S)
+            lookout.start_commit().wait()
+            if lookout.somebody_waits:
+                return
+        self._gives_up_s = -inf
+        missing = sorted(set(range(group._identity.size)).difference(group.members))
+        raise CollectiveError(
+            f"the state is sharded, and no spare or replacement took {name_ranks(missing)} "
+            f"within {self._rejoin_timeout_s:g} s"
+        )
+
+    def _next_generation(self, failure: CollectiveError | None) -> float:
+        group, generation = self.group, self.group.generation
+        self.close()
         group._close_subgroups(str(failure or "its generation has ended"))
-        is_unknowable = False
+        self._keeper.note_copies()
+        self._is_first = is_unknowable = False
+        held = self._keeper.holdings()
+        holds = tuple(part for part, is_held in enumerate(held) if is_held)
+        ask = partial(group._reform, self._min_size, admit=True, parts=len(held), holds=holds)
 
         def reform() -> Reformed:
             """A minority may never learn whether a commit counts that lost ranks have applied.
@@ -228,14 +317,21 @@ class _Loop(Generic[Update]):
             nonlocal is_unknowable
             if not is_unknowable:
                 try:
-                    return group._reform(self._min_size, admit=True)
+                    return ask()
                 except OutcomeUnknown:
                     is_unknowable = True
-            return group._reform(self._min_size, admit=True, discard=True)
+            return ask(discard=True)
 
-        outcome = _persist(group._joiner, reform, self._rejoin_timeout_s, has_launch=True)
-        uncommitted, self._uncommitted = self._uncommitted, None
+        try:
+            outcome = _persist(group._joiner, reform, self._rejoin_timeout_s, has_launch=True)
+        except JobEnded:
+            # Others may have seen this rank's digest agree with theirs, and have left.
+            ended = group._joiner.answer.ended
+            if ended is None or ended > generation or self.state.number.step != self._steps:
+                raise
+            self._has_ended = True
+            return -inf
         if outcome.generation != generation + 1:
-            self._state.mark(NOT_HELD)
-        elif uncommitted and uncommitted[0] <= outcome.committed_step + is_unknowable:
-            self._advance(uncommitted[1])
+            self._keeper.forget()
+            return -inf
+        return outcome.committed_step + is_unknowable

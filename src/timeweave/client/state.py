@@ -1,8 +1,9 @@
-"""`State`: the arrays that `run` keeps equal on all ranks, each with the number of its step."""
+"""`State`: the arrays that `run` keeps through failures, each with the number of its step."""
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -22,6 +23,9 @@ class Number(NamedTuple):
 
 
 NOT_HELD = Number(-1, -1)
+
+ShardOf = Callable[[int], int]  # gives the shard that a rank holds
+Sharding = ShardOf | Mapping[str, ShardOf] | None
 
 
 class Part:
@@ -73,21 +77,113 @@ class Part:
         return digest.intdigest() >> 1
 
 
+class Section(ABC):
+    """The parts of a sharded state that are divided among the ranks in the same way."""
+
+    layout = ""  # what must match wherever one shard is saved and loaded
+    varies = False  # its size may change from step to step
+
+    def __init__(self, names: list[str], shard_of: ShardOf) -> None:
+        self.name, self._shard_of = ", ".join(map(repr, names)), shard_of
+
+    def shard_of(self, rank: int) -> int:
+        shard = self._shard_of(rank)
+        if not (isinstance(shard, int | np.integer) and 0 <= shard < 1 << 62):
+            raise InputError(f"shard_of({rank}) is {shard!r}, not a whole number of at least 0")
+        return int(shard)
+
+    @abstractmethod
+    def save(self, allocate: Callable[[int], np.ndarray]) -> int:
+        """Write this process's shard into as many bytes as it needs. Returns their number."""
+
+    @abstractmethod
+    def load(self, data: np.ndarray) -> None:
+        """The reverse. It keeps no reference to `data`."""
+
+
+class _Arrays(Section):
+    def __init__(self, parts: list[Part], shard_of: ShardOf) -> None:
+        super().__init__([part.name for part in parts], shard_of)
+        self._arrays = [part.array for part in parts]
+        self.layout = "\n".join(part.layout for part in parts)
+
+    def save(self, allocate: Callable[[int], np.ndarray]) -> int:
+        data = allocate(sum(array.nbytes for array in self._arrays))
+        for array, saved in self._laid_over(data):
+            saved[...] = array
+        return len(data)
+
+    def load(self, data: np.ndarray) -> None:
+        for array, saved in self._laid_over(data):
+            array[...] = saved
+
+    def _laid_over(self, data: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        for array in self._arrays:
+            yield array, np.ndarray(array.shape, array.dtype, data)
+            data = data[array.nbytes :]
+
+
+def everywhere(rank: int) -> int:
+    return 0
+
+
+def one_each(rank: int) -> int:
+    return rank
+
+
+def divide(
+    replicated: Mapping[str, Any] | None, sharded: Mapping[str, Any] | None, shard_of: Sharding
+) -> dict[ShardOf, list[str]]:
+    """The names that are sharded in each way. Raises InputError for any of `State`'s arguments."""
+    for keyword, given in ("replicated", replicated), ("sharded", sharded):
+        if not isinstance(given, Mapping | None):
+            raise InputError(f"{keyword} must map names to arrays, not be {type(given)}")
+        if odd := [name for name in given or () if not isinstance(name, str)]:
+            raise InputError(f"a part of the state is named {odd[0]!r}, which is not a string")
+    ways: dict[str, ShardOf] = dict.fromkeys(sharded or (), one_each)
+    if both := ways.keys() & (replicated or ()):
+        raise InputError(f"state[{min(both)!r}] is both replicated and sharded")
+    if shard_of is not None:
+        chosen = shard_of if isinstance(shard_of, Mapping) else dict.fromkeys(ways, shard_of)
+        if not (ways and chosen.keys() <= ways.keys() and all(map(callable, chosen.values()))):
+            raise InputError("shard_of must be a function, or map sharded parts to functions")
+        ways |= chosen
+    names: dict[ShardOf, list[str]] = {}
+    for name, way in sorted((ways | dict.fromkeys(replicated or (), everywhere)).items()):
+        names.setdefault(way, []).append(name)
+    return names
+
+
 class State(Mapping[str, np.ndarray]):
-    """Everything that the ranks of a `run` must agree on, as named numpy arrays.
+    """Everything that the ranks of a `run` must keep, as named numpy arrays.
 
     `state[name]` is the array that was passed in. `apply` changes it in place, and `run` overwrites
     it on a rank that joins later. Every rank holds a whole copy of each `replicated` array.
+
+    A `sharded` array is this process's own. If several ranks hold the same shard, `shard_of(rank)`
+    gives each rank's shard a number. It may also map names to such functions.
     """
 
     __eq__, __hash__ = object.__eq__, object.__hash__  # a mapping's would compare arrays
 
-    def __init__(self, replicated: Mapping[str, np.ndarray] | None = None) -> None:
-        if not isinstance(replicated, Mapping | None):
-            raise InputError(f"replicated must map names to arrays, not be {type(replicated)}")
-        self._parts = {name: Part(name, array) for name, array in (replicated or {}).items()}
+    def __init__(
+        self,
+        replicated: Mapping[str, np.ndarray] | None = None,
+        sharded: Mapping[str, np.ndarray] | None = None,
+        shard_of: Sharding = None,
+    ) -> None:
+        ways, arrays = (
+            divide(replicated, sharded, shard_of),
+            {**(replicated or {}), **(sharded or {})},
+        )
+        self._parts = {name: Part(name, array) for name, array in arrays.items()}
         # These are for `run`. The step has a part of its own, so that every state has one.
         self.parts = [*(self._parts[name] for name in sorted(self._parts)), Part("", np.empty(0))]
+        self.sections: list[Section] = [
+            _Arrays([self._parts[name] for name in names], way)
+            for way, names in (ways.items() if sharded else ())
+        ]
+        self.rank = -1  # the id of this process's first rank, once `run` has given it a place
         self._step, self._is_locked = 0, False
         self.is_torn = False  # its arrays have begun to change, and may be of no one step
 

@@ -59,7 +59,9 @@ class Leader:
         self.jobs = Jobs(catalog, cluster, planning, pool)
         self.orders = Orders(cluster, groups, planning)
         self.versions = Versions(catalog, groups, planning)
-        self.rendezvous = Rendezvous(catalog.store, groups.running, catalog.fence)
+        self.rendezvous = Rendezvous(
+            catalog.store, groups.running, catalog.fence, lambda: cluster.drained_hosts
+        )
         self.telemetry = Telemetry()
         self.surveys = Surveys()
         self.descriptions = Descriptions(cluster)

@@ -103,6 +103,7 @@ class Testbed:
         hosts: str | Iterable[str] | None = None,
         ranks_per_host: int | None = None,
         rejoin: bool = False,
+        spares: int = 0,
         env: Mapping[str, str] | None = None,
         stdout: Output = None,
         stderr: Output = None,
@@ -111,7 +112,7 @@ class Testbed:
 
         `hosts` are names or host lists in rank order, `ranks_per_host` caps each one's ranks, and
         `env` adds to this process's environment. With `rejoin`, the ranks of a killed host start
-        again when it comes back.
+        again when it comes back. The last `spares` hosts wait to take a lost host's place.
         """
         bed = self.describe()
         topology = decode_topology(bytes(bed.settings.topology))
@@ -127,7 +128,10 @@ class Testbed:
             chosen = [
                 msgspec.structs.replace(h, ranks=min(h.ranks, ranks_per_host)) for h in chosen
             ]
+        require(0 <= spares < len(chosen), f"{spares} of {len(chosen)} hosts cannot be spares")
         ours = {"TIMEWEAVE_JOB": job}
+        if spares:
+            ours["TIMEWEAVE_SPARES"] = str(sum(host.ranks for host in chosen[-spares:]))
         return Launch(
             self.folder,
             bed,

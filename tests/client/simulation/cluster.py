@@ -143,7 +143,9 @@ class Term(Process):
         super().__init__(cluster.kernel)
         self._entries, self.cut_off = cluster.entries, False
         self._entries["term"] = Entry("term", b"", self.pid)
-        self.rendezvous = rendezvous.Rendezvous(self, cluster.listed.copy, {"term": self.pid})
+        self.rendezvous = rendezvous.Rendezvous(
+            self, cluster.listed.copy, {"term": self.pid}, cluster.drained.copy
+        )
         self.revocations = SimpleNamespace(names={})
         self.catalog = SimpleNamespace(settle=self._travel)
 
@@ -251,6 +253,7 @@ class Cluster:
         self.world, self.entries, self.generations = Process(kernel), {}, {}
         self.agents: dict[str, Agent] = {}
         self.listed: list[str] = []  # groups whose roots have reported a call, and no end
+        self.drained: set[str] = set()
         self._pulses: dict[int, Process] = {}
 
     def start_agent(self, host: str) -> None:

@@ -1,5 +1,7 @@
 """`run` and the shrinking loop under faults: states stay equal, unless a bug is planted."""
 
+from math import inf
+
 import numpy as np
 import pytest
 
@@ -126,12 +128,12 @@ def calls_stay_in_their_generation(monkeypatch):
     monkeypatch.setattr(calls.Calls, "follow", follow)
 
 
-def settling(change):
-    def next_generation(self, failure, real=loop._Loop._next_generation):
-        self._uncommitted = self._uncommitted and change(*self._uncommitted)
+def never_applied(monkeypatch):
+    def next_generation(self, failure, real=loop.Loop._next_generation):
         real(self, failure)
+        return -inf
 
-    return planting(loop._Loop, "_next_generation", next_generation)
+    monkeypatch.setattr(loop.Loop, "_next_generation", next_generation)
 
 
 def parts_are_numbered_first(monkeypatch):
@@ -145,26 +147,32 @@ def parts_are_numbered_first(monkeypatch):
 
 
 def any_call_that_counts_commits(monkeypatch):
-    def step(self, *arguments, real=loop._Loop._step):
-        self._uncommitted = self._group._channel.ledger.numbered + 1, np.zeros(4)
-        real(self, *arguments)
+    def step(self, compute, apply, real=loop._step):
+        def fail(error):
+            if (counted := loop.Loop.fail(self, error)) >= first and not has_computed:
+                apply(self.state, np.zeros(4))
+            return counted
 
-    monkeypatch.setattr(loop._Loop, "_step", step)
+        def computing(*arguments):
+            has_computed.append(compute(*arguments))
+            return has_computed[0]
+
+        first, has_computed, self.fail = self.group._channel.ledger.numbered + 1, [], fail
+        real(self, computing, apply)
+        del self.fail
+
+    monkeypatch.setattr(loop, "_step", step)
 
 
 def a_replacements_arrays_count(monkeypatch):
-    def run(self, *arguments, real=loop._Loop.run):
-        def mark(number, real=self._state.mark):
-            del self._state.mark
-            real(number if self._group._is_first else Number(self._group.generation, 0))
+    def begin(self, group, state, *arguments, real=loop.Loop.__init__):
+        real(self, group, state, *arguments)
+        if not group._is_first:
+            state.mark(Number(group.generation, 0))
 
-        self._state.mark = mark  # the first mark says that the process holds nothing
-        real(self, *arguments)
-
-    monkeypatch.setattr(loop._Loop, "run", run)
+    monkeypatch.setattr(loop.Loop, "__init__", begin)
 
 
-never_applied = settling(nothing)
 BUGS = {
     agents_crash_as_steps_commit: never_applied,
     so_they_do_in_a_loop_that_only_shrinks: planting(

@@ -22,6 +22,7 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
 8. After an agent's orderly restart the group *resumes*, unseen by its program: only with every
    member, and only if none of them has shown its program a failure, or has left.
 9. The same ranks on the same hosts keep their order, so a resumption renumbers nobody.
+10. In a launch with spares, outsiders take the places that `spares` gives them.
 """
 
 from __future__ import annotations
@@ -36,6 +37,7 @@ import msgspec
 
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.muster import Contacts
+from timeweave.control.groups.spares import Place, Spares, lack_a_part, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
 from timeweave.model.membership import QUORUM, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.release import name_release
@@ -93,6 +95,16 @@ class Record(msgspec.Struct, frozen=True):
     earlier: dict[str, int | None] = {}  # the same for earlier launches, by id
     epoch: str = ""  # in which a launch's record is known to be current; see `restores`
     current_since: int = 0  # the first generation whose subgroups are current too
+    vacant: tuple[Place, ...] = ()  # in a launch with spares: the places that lack ranks
+    seated: dict[str, tuple[int, ...]] = {}  # likewise: the ranks that each outsider's ticket got
+
+    def spares(self, joins: Iterable[Join], drained: Collection[str]) -> Spares:
+        """Those of these that wait for any place."""
+        latest = {(join.host, join.ranks): join for join in joins if join.spares}
+        idle = list(filter(self.may_admit, latest.values()))
+        return Spares(
+            places_of(self.membership.members, self.vacant) if idle else (), idle, drained
+        )
 
     def is_own(self, join: Join) -> bool:
         """Whether it has been in the present launch, or shows its id."""
@@ -157,6 +169,7 @@ def decide(
     gave_up: Collection[int] = (),
     contacts: Contacts | None = _UNTESTED,
     known: Absent = Absent.UNEXPLAINED,
+    drained: Collection[str] = (),
 ) -> Record | Wait:
     """The next generation, or what it still waits for.
 
@@ -180,6 +193,7 @@ def decide(
             outsiders.append(join)
     members = _latest(members)
     if record is None or not members:
+        outsiders = [join for join in outsiders if not join.is_spare]
         return _launch(record, outsiders, bool(alive), may_be_running, gave_up)
     if all(join.resuming for join in members):
         if missing := ranks_of(record.membership.members) - ranks_of(members):
@@ -191,9 +205,11 @@ def decide(
             )
         return _mixed_protocols(members) or _resume(record, members)
     members = [join for join in members if not join.resuming]
-    outsiders = _admissible(record, members, outsiders)
+    fit = (join for join in outsiders if join.protocol == members[0].protocol and members[0].admit)
+    spares = record.spares(fit, drained)
+    outsiders = _admissible(record, members, [join for join in outsiders if not join.spares])
     return _mixed_protocols(members) or _reform(
-        record, members, outsiders, alive, quiet_s, waited_s, contacts, known
+        record, members, outsiders, alive, quiet_s, waited_s, contacts, known, spares
     )
 
 
@@ -313,10 +329,11 @@ def _reform(
     waited_s: float,
     contacts: Contacts | None,
     known: Absent,
+    spares: Spares,
 ) -> Record | Wait:
     # Hosts beyond a split are left out, but they count as having come.
     old, returning = record.membership, ranks_of(members)
-    present = returning | ranks_of(outsiders)
+    present = returning | ranks_of(outsiders) | ranks_of(spares.seat(members))
     if lost := ranks_of(old.members) - returning:
         absent = f"{name_ranks(lost - present or lost)} did not come"
         if not _are_enough(old, members, present):
@@ -345,11 +362,13 @@ def _reform(
     left_out = (blamed - contacts.reached) | contacts.beyond | (suspects & record.suspects)
     staying = [join for join in members if join.host not in left_out]
     kept = staying + [join for join in outsiders if join.host not in left_out]
+    kept = spares.complete(kept, unfit=left_out | (spares.hosts - contacts.reached))
     if not (staying and _are_enough(old, staying, ranks_of(kept))):
         kept = [*members, *outsiders]  # whose calls fail until enough of them reach each other
         suspects = frozenset() if contacts.beyond else suspects  # all blame a root that they lose
-    may_return = (lost and known is not Absent.DEAD) or not returning <= ranks_of(kept)
-    if may_return and waited_s < SILENCE_S - old.silence_s and _lack_a_part(kept):
+    dropped = left_out.intersection(j.host for j in members).difference(j.host for j in kept)
+    may_return = (lost and known is not Absent.DEAD) or dropped
+    if may_return and waited_s < SILENCE_S - old.silence_s and lack_a_part(kept):
         return Wait("a silent rank may hold the last copy of a part of the state")
     return _next(record, kept, step, suspects)
 
@@ -361,10 +380,6 @@ def _grace_s(silence_s: float, known: Absent, is_majority: bool) -> float:
     if known is Absent.SILENT and is_majority:
         return GRACE_S * silence_s / SILENCE_S
     return min(GRACE_S, max(silence_s, LEAST_GRACE_S)) * (1 if is_majority else 2)
-
-
-def _lack_a_part(joins: Sequence[Join]) -> bool:
-    return len({part for join in joins for part in join.holds}) < max(j.parts for j in joins)
 
 
 def _are_enough(old: Membership, members: Sequence[Join], ranks: set[int]) -> bool:
@@ -401,6 +416,7 @@ def _next(
     ends = {old: last for old, last in record.settled.items() if old >= oldest or old in asked}
     if settled:
         ends[generation - 1] = step
+    places = places_of(record.membership.members, record.vacant) if first.spares and settled else ()
     return Record(
         membership,
         tickets,
@@ -418,6 +434,8 @@ def _next(
         earlier=record.earlier,
         epoch=record.epoch,
         current_since=record.current_since,
+        vacant=tuple(place for place in places if not present.issuperset(place)),
+        seated={j.ticket: j.ranks for j in arrivals if j.spares and not record.has_member(j)},
     )
 
 

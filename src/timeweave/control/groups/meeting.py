@@ -83,7 +83,7 @@ class Meeting:
     changed: Signal = field(default_factory=Signal)
     stirred: Signal = field(default_factory=Signal)
     has_news: bool = False  # a request that its last tick did not see
-    encoded: dict[int | None, bytes] = field(default_factory=dict)  # admissions, by settled step
+    encoded: dict[object, bytes] = field(default_factory=dict)  # admissions, by how they differ
     last_delay: tuple[Answer, bytes] = (Answer(), b"{}")
     outlook: Outlook = CLEAR
     unused: tuple[float, dict[int, Collection[int]]] = (-inf, {})  # until when, and each rank's
@@ -184,7 +184,7 @@ class Meeting:
     def admission(self, join: Join) -> bytes:
         record, settled = self.record, self._settled_step(join)
         assert record
-        if settled not in self.encoded:
+        if (key := (settled, record.seated.get(join.ticket, ()))) not in self.encoded:
             answer = Answer(
                 record.membership,
                 settled,
@@ -195,9 +195,10 @@ class Meeting:
                 subgroup_steps=record.subgroup_steps,
                 launch_id=record.launch_id,
                 is_first=record.membership.generation == record.first_generation,
+                ranks=key[1],
             )
-            self.encoded[settled] = msgspec.json.encode(answer)
-        return self.encoded[settled]
+            self.encoded[key] = msgspec.json.encode(answer)
+        return self.encoded[key]
 
     def delay(self, join: Join, outlook: Outlook, now: float) -> bytes:
         """The answer to a request that has not been admitted."""

@@ -92,11 +92,13 @@ class Rendezvous:
         store: Store,
         running: Callable[[], Iterable[str]] = tuple,
         fence: Mapping[str, int] | None = None,
+        drained: Callable[[], Collection[str]] = tuple,
     ) -> None:
         """`running` names the groups whose records must be kept, however old they are.
 
-        Every commit expects the revisions in `fence`.
+        Every commit expects the revisions in `fence`. Ranks leave `drained` hosts for spares.
         """
+        self._drained = drained
         self._sightings, self.deaths = Sightings(), Deaths()
         self._attendance = Attendance(self._sightings, self.deaths, running)
         self._archive = Archive(store, running, fence or {})
@@ -447,7 +449,7 @@ class Rendezvous:
         joins = [each.join for each in arrivals if not (each.join.resuming and meeting.broken)]
         if record and is_current:
             asking = (each.join for each in others if now < each.last_s + RIVAL_LIFE_S)
-            meeting.replacements.offer(record, asking, now)
+            meeting.replacements.offer(record, asking, now, self._drained())
             if meeting.replacements.offered:
                 self._offers.notify()
         if not joins:
@@ -474,7 +476,7 @@ class Rendezvous:
             alive, running = self._attendance.still_running(record, joins, signs)
         meeting.is_running = bool(members or alive) or any(join.running for join in joins)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts, absent
-        outcome = decide(record, joins, *facts)
+        outcome = decide(record, joins, *facts, drained := self._drained())
         if isinstance(outcome, Record):
             if not record or outcome.membership.launch != record.membership.launch:
                 outcome = restores.in_epoch(outcome, epoch)
@@ -489,7 +491,7 @@ class Rendezvous:
             return
         if any(join.questions for join in joins):
             steps = await settle_subgroups(self._archive, joins)
-            again = cast(Record, decide(record, with_routes_settled(joins, steps), *facts))
+            again = cast(Record, decide(record, with_routes_settled(joins, steps), *facts, drained))
             outcome = msgspec.structs.replace(
                 outcome, subgroup_steps=steps, counted=again.counted, owed=again.owed
             )
@@ -497,7 +499,7 @@ class Rendezvous:
         self._attendance.note_forming(group)  # before the write, whose answer may be lost
         if await self._write(group, meeting, outcome):
             if failed:
-                meeting.replacements.note_reform(outcome, joins, time.monotonic())
+                meeting.replacements.note_reform(outcome, joins, time.monotonic(), drained)
             details = {"group": formed.group, "generation": formed.generation}
             log.info("group formed", extra=details | {"hosts": len(formed.members)})
 

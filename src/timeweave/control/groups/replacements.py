@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from timeweave.control.groups.generations import Record, ranks_of
 from timeweave.remote.rendezvous import Join
@@ -16,8 +16,10 @@ class Replacements:
         self.offered: list[Join] = []
         self._rests: dict[str, tuple[float, float]] = {}  # by process: its end, and its length
 
-    def offer(self, record: Record, joins: Iterable[Join], now_s: float) -> None:
-        """Those of these that ask for places which are free."""
+    def offer(
+        self, record: Record, joins: Iterable[Join], now_s: float, drained: Collection[str] = ()
+    ) -> None:
+        """Those of these that ask for places which are free, or can take any that is to move."""
         fit = [
             join
             for join in joins
@@ -25,14 +27,19 @@ class Replacements:
             if join.process not in self._rests or now_s > self._rests[join.process][0]
         ]
         taken = ranks_of(record.membership.members) if fit else set()
-        self.offered = [join for join in fit if taken.isdisjoint(join.ranks)]
+        self.offered = [join for join in fit if not join.spares and taken.isdisjoint(join.ranks)]
+        self.offered += record.spares(fit, drained).seat(record.membership.members)
 
     def ranks_for(self, member: Join) -> tuple[int, ...]:
         return tuple(sorted(ranks_of(j for j in self.offered if j.protocol == member.protocol)))
 
-    def note_reform(self, formed: Record, joins: Iterable[Join], now_s: float) -> None:
+    def note_reform(
+        self, formed: Record, joins: Iterable[Join], now_s: float, drained: Collection[str] = ()
+    ) -> None:
+        has_room = formed.vacant or any(each.host in drained for each in formed.membership.members)
         for join in joins:
             _, rest_s = self._rests.pop(join.process, (0.0, 0.0))
-            if join.ticket not in formed.tickets and formed.may_admit(join):
+            was_unneeded = join.spares and not has_room
+            if join.ticket not in formed.tickets and formed.may_admit(join) and not was_unneeded:
                 rest_s = min(max(2 * rest_s, FIRST_REST_S), LONGEST_REST_S)
                 self._rests[join.process] = now_s + rest_s, rest_s

@@ -24,8 +24,8 @@ def read_join(body: bytes, owner: str) -> Join:
         join = _DECODER.decode(body)
     except (msgspec.DecodeError, RecursionError) as error:
         raise InputError(f"not a request to join a group: {error}") from None
-    size = join.launch_size or MAX_RANKS
-    if not 0 < size <= MAX_RANKS:
+    size = join.launch_size + join.spares if join.launch_size else MAX_RANKS
+    if not 0 <= join.spares < size <= MAX_RANKS:
         raise InputError(f"a launch has 1 to {MAX_RANKS} ranks, not {size}")
     if not join.ranks or min(join.ranks) < 0 or max(join.ranks) >= size:
         raise InputError(f"ranks {list(join.ranks)} on {join.host} are not among 0 to {size - 1}")

@@ -1,0 +1,137 @@
+"""A sharded job with spares on real agents. It must end as a run with no fault does."""
+
+import subprocess
+import sys
+import time
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+import timeweave
+from tests.recovery.scene import ROOT, star
+from timeweave.client.shards import Shards
+
+pytestmark = pytest.mark.cluster
+
+STEPS, ELEMENTS, CHECKPOINT = 12, 20_000, 2
+
+
+def shard_at(rank: int, step: int, size: int) -> np.ndarray:
+    shards = np.arange(size * ELEMENTS, dtype=np.uint64).reshape(size, -1)
+    for _ in range(step):
+        shards = 3 * shards + shards[:, :4].sum()
+    return shards[rank]
+
+
+def train(rank, size, stops, has_checkpoint=False, holds_recovery=False):
+    """It waits at each of the steps `stops`, and perhaps in its first recovery, until told."""
+
+    def compute(group, state):
+        if state.step in stops:
+            rank.put(f"at {state.step} rank {group.rank}", group.hosts)
+            rank.get(f"after {state.step}")
+        group.all_reduce(total := np.zeros(4, np.uint64), state["own"][:4])
+        time.sleep(0.1)
+        return total.sum()
+
+    def apply(state, total):
+        state["own"] = 3 * state["own"] + total
+        applied.append(state.step)
+
+    def restore(state):
+        if has_checkpoint and rank.has(f"after {stops[0]}"):
+            state["own"] = shard_at(state.rank, CHECKPOINT, size)
+            return CHECKPOINT
+        return None
+
+    def share(self, real=Shards.share):
+        if holds_recovery and rank.has(f"after {stops[0]}"):
+            rank.put("recovering")
+            rank.get("struck again")
+        real(self)
+
+    state = timeweave.State(sharded={"own": shard_at(rank.id % size, 0, size)})
+    applied, failures = [], []
+    try:
+        with patch.object(Shards, "share", share):
+            options = {"restore": restore, "on_failure": failures.append, "silence_s": 3}
+            timeweave.run(state, compute, apply, STEPS, **options)
+        is_right = bool((state["own"] == shard_at(state.rank, STEPS, size)).all())
+        rank.put(f"end{state.rank}", [is_right, applied, len(failures)])
+    except timeweave.StateError as error:
+        rank.put(f"end{state.rank}", str(error))
+
+
+def stop_at(scene, step, size=4):
+    """Returns the hosts, in the order of their ranks."""
+    return list(dict.fromkeys(scene.each(f"at {step} rank ", range(size))[0]))
+
+
+def test_spares_take_the_places_of_a_killed_a_frozen_and_a_cut_off_host(tmp_path):
+    with star(tmp_path, 7) as scene:
+        scene.launch(train, 4, [2, 5, 8, 11], spares=3)
+        faults = {
+            2: lambda: scene.fault("kill-host", host="h0"),
+            5: lambda: scene.fault("pause-host", host="h4"),
+            8: lambda: scene.fault("partition", hosts=("h2",)),
+        }
+        for step, strike in faults.items():
+            stop_at(scene, step)
+            strike()
+            scene.put(f"after {step}")
+        assert stop_at(scene, 11) == ["h5", "h1", "h6", "h3"]
+        scene.put("after 11")
+        assert all(is_right is True for is_right, *_ in scene.each("end", range(4)))
+
+
+def test_a_waiting_spare_is_lost_and_then_two_hosts_one_during_the_recovery(tmp_path):
+    with star(tmp_path, 7) as scene:
+        scene.launch(train, 4, [3], False, True, spares=3)
+        stop_at(scene, 3)
+        scene.fault("kill-host", host="h4")
+        scene.fault("kill-host", host="h0")
+        scene.put("after 3")
+        scene.get("recovering")
+        scene.fault("kill-host", host="h1")
+        scene.put("struck again")
+        assert all(is_right is True for is_right, *_ in scene.each("end", range(4)))
+
+
+@pytest.mark.parametrize("has_checkpoint", [True, False])
+def test_both_copies_of_a_shard_are_lost(tmp_path, has_checkpoint):
+    with star(tmp_path, 6) as scene:
+        scene.launch(train, 4, [5], has_checkpoint, spares=2)
+        stop_at(scene, 5)
+        scene.fault("kill-host", host="h0")
+        scene.fault("kill-host", host="h2")
+        scene.put("after 5")
+        ends = scene.each("end", range(4))
+    if has_checkpoint:
+        assert all(is_right is True for is_right, *_ in ends)
+        assert ends[1][1] == [*range(5), *range(CHECKPOINT, STEPS)]
+    else:
+        assert all("lack the shards of ranks 0, 2, and no rank has a" in end for end in ends)
+
+
+def test_a_drain_moves_a_hosts_ranks_with_no_failure_and_no_lost_step(tmp_path):
+    with star(tmp_path, 3, ranks=2) as scene:
+        scene.launch(train, 4, [1, 11], spares=1)
+        stop_at(scene, 1)
+        command = [sys.executable, "-m", "timeweave", "drain", "h0", "--dir", scene.bed.folder]
+        subprocess.run(command, check=True)
+        time.sleep(3)  # in which rank 0 asks the controllers again
+        scene.put("after 1")
+        assert stop_at(scene, 11) == ["h2", "h1"]
+        scene.fault("kill-host", host="h0")
+        scene.put("after 11")
+        ends = scene.each("end", range(4))
+    assert ends[0][::2] == ends[1][::2] == [True, 0]
+    assert ends[2] == ends[3] == [True, list(range(STEPS)), 0]
+
+
+def test_a_program_that_knows_nothing_of_spares_exits_with_0_on_them(tmp_path):
+    with star(tmp_path, 3, shaped=False) as scene, (tmp_path / "out").open("w") as out:
+        command = [sys.executable, str(ROOT / "examples/elastic.py")]
+        assert scene.bed.launch(command, spares=1, stdout=out).wait(120) == {0: 0, 1: 0, 2: 0}
+    assert (tmp_path / "out").read_text().count("[3. 1.]") == 2
