@@ -89,6 +89,7 @@ def a_second_host_fails_while_a_newcomer_gets_the_state():
 def a_subgroup_is_kept_for_a_generation():
     with training("subgroup") as job:
         job.kill("h2", back_after_s=5)
+        job.run(5.01)
         job.settle()
         kept = (each for rank in job.ranks for each in rank.group._subgroups)
         require(len([each for each in kept if not each._closed]) <= job.size, "old ones are open")
