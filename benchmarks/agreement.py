@@ -96,7 +96,7 @@ class Rank:
 
     all_called = decided = beat = held
 
-    def committed(self, step: int) -> None:
+    def committed(self, step: int, *_: object) -> None:
         self.number = step + 1
 
     def failed(self, reason: str, *_: object) -> None:

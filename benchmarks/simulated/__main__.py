@@ -14,11 +14,13 @@ import msgspec
 
 from benchmarks.clusters import expert_matrix
 from benchmarks.link_faults import churn
+from benchmarks.simulated.packing import share_of
 from benchmarks.simulated.run import Step, simulate
 from benchmarks.simulated.scene import BLIND_SENDERS, LINK_FAULTS, OURS, Scene
 from timeweave.bench.mixes import scaled_mix
 from timeweave.bench.payload import scaled
 from timeweave.bench.table import spread_table
+from timeweave.bench.tensors import PAYLOADS, RANDOM
 from timeweave.bench.tokens import with_tokens
 from timeweave.errors import TimeweaveError
 from timeweave.model.faults import parse_fault
@@ -81,6 +83,7 @@ def line(step: Step, links: bool) -> str:
 @click.option("--fault", "faults", multiple=True, help="One more, as JSON.")
 @click.option("--churn", "churns", is_flag=True, help="Random links fail or slow, and recover.")
 @click.option("--skewed", is_flag=True, help="Experts' counts, reshuffled at every step.")
+@click.option("--payload", default=RANDOM, type=click.Choice(PAYLOADS), help="As for `bench`.")
 @click.option("--sender", default=Scene.sender, type=click.Choice([*OURS, *BLIND_SENDERS]))
 @click.option("--seed", default=Scene.seed, type=click.IntRange(0))
 @click.option("--links", is_flag=True, help="List the links that dropped and queued most.")
@@ -125,6 +128,7 @@ def scene_of(folder: Path, steps, size, faults, churns, skewed, **options) -> Sc
         call_spread_s=options.pop("call_spread_ms") / 1e3,
         gap_s=options.pop("gap_ms") / 1e3,
         least_rto_s=options.pop("rto_ms") / 1e3,
+        packed_share=share_of(options.pop("payload")),
         **options,
     )
 

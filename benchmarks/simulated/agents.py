@@ -23,6 +23,7 @@ from benchmarks.simulated.senders import Outcome
 from benchmarks.simulated.tokens import Routed
 from timeweave.agent import sockets
 from timeweave.bench.conductor import UPGRADE_S
+from timeweave.bench.results import packed_share
 from timeweave.model.mix import Mix
 from timeweave.model.workload import Workload
 
@@ -84,6 +85,7 @@ class Agents:
             next((it.failure for it in clients if it.failure), "versions were mixed" * mixed),
             max(it.version for it in clients),
             any(it.fallback for it in clients),
+            packed_share(it.saving for it in clients),
         )
 
     def reported(self) -> dict[int, float]:

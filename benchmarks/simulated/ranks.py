@@ -16,6 +16,7 @@ from timeweave.bench.payload import element_type
 from timeweave.model.membership import Member, Membership
 from timeweave.model.workload import Workload
 from timeweave.protocol.calls import RankCall
+from timeweave.protocol.world import NO_SAVING, Saving
 
 ARRIVAL_TIMEOUT_S = 30.0
 
@@ -29,6 +30,7 @@ class Client:
         self.host, self.name, self.ranks = host, host.name, ranks
         self.waiting, self.failure, self.version, self.fallback = False, "", "", False
         self.whole_s = self.returned_s = 0.0
+        self.saving = NO_SAVING
         host.run(self._attach, membership)
 
     def _attach(self, membership: Membership) -> None:
@@ -45,8 +47,8 @@ class Client:
     def decided(self, step: int) -> bool:
         return True
 
-    def committed(self, step: int) -> None:
-        network = self.host.network
+    def committed(self, step: int, saving: Saving) -> None:
+        network, self.saving = self.host.network, saving
         self.waiting, self.returned_s = False, network.now
         if self._later:
             self.call_at(network.now + network.late_s(), self._later)

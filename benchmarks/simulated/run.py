@@ -7,6 +7,7 @@ import tempfile
 import time
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack, closing
+from ctypes import c_double
 from dataclasses import replace
 from pathlib import Path
 from statistics import median
@@ -85,6 +86,7 @@ class Simulation:
         self._scene, self._random = scene, np.random.default_rng(scene.seed)
         native = stack.enter_context(simulated_pump())
         network = self.network = stack.enter_context(closing(Network(native, scene)))
+        self.pack_to(scene.packed_share)
         self._faults = Faults(network, scene.faults)
         self._bounds = _bounds(scene, Path(stack.enter_context(tempfile.TemporaryDirectory())))
         if gc.isenabled():  # it would take a tenth of the time
@@ -92,6 +94,10 @@ class Simulation:
             stack.callback(gc.enable)
         blind = scene.is_blind
         self.sender: Sender = Blind(scene, network) if blind else Agents(scene, network, stack)
+
+    def pack_to(self, share: float) -> None:
+        """The ranks' data changes, as from tensors to noise."""
+        self.network.native.sim_pack_to(c_double(share))
 
     def step(self, number: int) -> Step:
         scene, network, sender = self._scene, self.network, self.sender
@@ -131,6 +137,7 @@ class Simulation:
             warm_up=number < 0,
             error=outcome.error,
             drops=int(network.wires["drops"].sum()),
+            packed_share=outcome.packed_share,
             whole_s=outcome.whole_s - start_s,
             resent_frames=network.resends - resends,
             **{name: getattr(network.state, name) - before[name] for name in COUNTERS},

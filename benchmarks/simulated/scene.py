@@ -45,6 +45,7 @@ class Scene:
     # Agents' Python takes so many times what that clock shows. With 0 it is only counted.
     processor_factor: float | None = None
     processor_clock: Callable[[], float] = time.thread_time
+    packed_share: float = 1.0  # that is left of each frame which is packed; 1 for noise
     warm_up_steps: int = 1
     seed: int = 1
 

@@ -17,6 +17,7 @@ class Outcome(NamedTuple):
     error: str = ""
     version: str = ""
     fallback: bool = False
+    packed_share: float = 1.0
 
 
 class Sender(Protocol):

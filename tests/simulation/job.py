@@ -304,7 +304,7 @@ class Client:
             self.seen, self.seen_s = number, self.job.network.now
         return not self.gone
 
-    def committed(self, number: int) -> None:
+    def committed(self, number: int, *_: object) -> None:
         self.decided(number)
         step = self.job.steps[number]
         self.job.require_witnesses(step)

@@ -22,7 +22,7 @@ class ClockedClient(TimedClient):
             self.job.made_s.setdefault(self.number, {})[self] = self.job.network.now
         super()._call()
 
-    def committed(self, number: int) -> None:
+    def committed(self, number: int, *_: object) -> None:
         if self in self.job.running:
             self.job.ended_s[number] = self.job.network.now
         super().committed(number)

@@ -65,7 +65,7 @@ class TimedClient(Client):
             if (step := self.job.steps.get(number)) and len(step.called_s) == HOSTS:
                 self.job.moved_s.setdefault(number, self.job.network.now)
 
-    def committed(self, number: int) -> None:
+    def committed(self, number: int, *_: object) -> None:
         if self in self.job.running:
             self.deadline.note_commit()
             self.resumed_s = -inf

@@ -36,6 +36,7 @@ from timeweave.protocol.agree.messages import Verdict
 from timeweave.protocol.calls import RankCall
 from timeweave.protocol.liveness.processes import launch_of
 from timeweave.protocol.liveness.timing import WARN_S
+from timeweave.protocol.world import NO_SAVING, Saving
 from timeweave.remote.credentials import foreign, revoked
 from timeweave.remote.rendezvous import POLL_S, Join, shorten
 
@@ -98,8 +99,8 @@ class Connection:
     def decided(self, step: int) -> bool:
         return self._send(ipc.Decided(step))
 
-    def committed(self, step: int) -> None:
-        self._send(ipc.Committed(step))
+    def committed(self, step: int, saving: Saving = NO_SAVING) -> None:
+        self._send(ipc.Committed(step, *saving))
 
     def failed(
         self,

@@ -164,8 +164,10 @@ class Decided(msgspec.Struct, tag=True):
     step: int
 
 
-class Committed(msgspec.Struct, tag=True):
+class Committed(msgspec.Struct, tag=True, omit_defaults=True):
     step: int
+    packable_bytes: int = 0  # these two as in a receipt
+    saved_bytes: int = 0
 
 
 class Failed(msgspec.Struct, tag=True):

@@ -78,6 +78,7 @@ class Timed(msgspec.Struct, tag=True):
     version: str = ""
     fallback: bool = False
     versions: dict[str, str] | None = None  # of each group, where there are several
+    saving: tuple[int, int] = (0, 0)  # its receipts' packable bytes, and their saved ones
     error: str = ""
     unknown: bool = False  # the error is OutcomeUnknown
     cpu_s: float = 0.0

@@ -12,7 +12,14 @@ import numpy as np
 
 from timeweave.bench.messages import Spec
 from timeweave.bench.payload import Payload
-from timeweave.bench.senders import Outcome, TimeweaveSender, TorchSender, bind, bind_torch
+from timeweave.bench.senders import (
+    Outcome,
+    TimeweaveSender,
+    TorchSender,
+    bind,
+    bind_torch,
+    saving_of,
+)
 from timeweave.client.group import Group
 from timeweave.errors import CollectiveError, OutcomeUnknown
 
@@ -90,7 +97,7 @@ class MixSender(TimeweaveSender):
             raise errors[0]
         fallback = any(receipt.fallback for receipt in receipts.values())
         versions = {self._spec.calls[number].name: it.version for number, it in receipts.items()}
-        return Outcome(return_s, "", fallback, versions)
+        return Outcome(return_s, "", fallback, versions, saving_of(*receipts.values()))
 
 
 class TorchMixSender(TorchSender):

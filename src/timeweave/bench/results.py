@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Literal
 
 import msgspec
@@ -33,6 +33,11 @@ class StepResult(msgspec.Struct, omit_defaults=True):
     machine_cpu_s: float | None = None
     retransmissions: int | None = None
     drops: int | None = None
+    packed_share: float = 1.0  # that was left of the payloads on the links which limit the step
+    wire_ratio: float | None = None  # over the bound for the bytes as packed
+
+    def __post_init__(self) -> None:
+        self.wire_ratio = self.ratio and self.ratio / self.packed_share
 
 
 class Summary(msgspec.Struct):
@@ -68,11 +73,18 @@ class Result(msgspec.Struct):
     variant: str = ""  # the sender's name, with the setting that it ran with
     dtype: str = "uint8"
     payload: str = RANDOM
+    wire_ratio: Summary | None = None
 
     def mean(self, name: str) -> float:
         """Of one of the steps' figures, over those that were timed."""
         values = [getattr(step, name) or 0 for step in self.steps if not step.warm_up]
         return sum(values) / max(len(values), 1)
+
+
+def packed_share(savings: Iterable[Sequence[float]]) -> float:
+    """Given each host's packable bytes, and its saved ones."""
+    packable, saved = np.sum([(0, 0), *savings], axis=0)
+    return float(1 - saved / max(packable, 1))
 
 
 def step_result(attempt: Attempt, bound_s: float | None) -> StepResult:
@@ -93,6 +105,7 @@ def step_result(attempt: Attempt, bound_s: float | None) -> StepResult:
         warm_up=attempt.step < 0,
         error=attempt.error,
         reform_s=attempt.reform_s,
+        packed_share=packed_share(each.saving for each in timed),
         ranks_cpu_s=sum(each.cpu_s for each in timed),
         **(msgspec.structs.asdict(attempt.costs) if attempt.costs else {}),
     )
@@ -120,4 +133,5 @@ def summarise(sender: str, steps: list[StepResult], problems: list[str], stopped
         float(np.median(bounds)) if bounds else None,
         Summary.of([step.ratio for step in done if step.ratio]),
         steps,
+        wire_ratio=Summary.of([step.wire_ratio for step in done if step.wire_ratio]),
     )

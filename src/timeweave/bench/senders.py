@@ -17,6 +17,7 @@ import numpy as np
 from timeweave.bench.messages import Spec
 from timeweave.bench.payload import Payload
 from timeweave.client.group import Group
+from timeweave.client.pending import Receipt, joined
 from timeweave.errors import TimeweaveError
 from timeweave.machine import peak_private_bytes
 
@@ -29,6 +30,13 @@ class Outcome(NamedTuple):
     version: str = ""
     fallback: bool = False
     versions: dict[str, str] | None = None  # of each group, where there are several
+    saving: tuple[int, int] = (0, 0)
+
+
+def saving_of(*receipts: Receipt) -> tuple[int, int]:
+    """Their packable bytes, and their saved ones."""
+    whole = joined(receipts, 0)
+    return whole.packable_bytes, whole.saved_bytes
 
 
 def bind(calls: Any, payload: Payload, reproducible: bool) -> Callable[[], Any]:
@@ -109,7 +117,9 @@ class TimeweaveSender(Sender):
 
     def run(self) -> Outcome:
         receipt = self._call()
-        return Outcome(time.monotonic(), receipt.version, receipt.fallback)
+        return Outcome(
+            time.monotonic(), receipt.version, receipt.fallback, saving=saving_of(receipt)
+        )
 
     def agent_peak_bytes(self) -> int:
         try:

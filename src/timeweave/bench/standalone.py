@@ -24,7 +24,7 @@ from timeweave.bench.conductor import COMMIT_FAILED, MAX_TRIES
 from timeweave.bench.messages import Spec
 from timeweave.bench.payload import DTYPES, Traffic, scaled
 from timeweave.bench.rank import checked_step, timed_step
-from timeweave.bench.results import StepResult
+from timeweave.bench.results import StepResult, packed_share
 from timeweave.bench.senders import TimeweaveSender
 from timeweave.bench.tensors import PAYLOADS, RANDOM, default_dtype
 from timeweave.client.group import Group
@@ -79,14 +79,13 @@ def _attempt(sender: TimeweaveSender, step: int) -> tuple[StepResult, int]:
         if error:
             raise CollectiveError(error)
         own_s = timed.return_s - timed.call_s
-        rows = _pool(
-            group, [own_s, checked.checked_bytes, checked.wrong_bytes, checked.agent_peak_bytes]
-        )
+        sizes = checked.checked_bytes, checked.wrong_bytes, checked.agent_peak_bytes, *timed.saving
+        rows = _pool(group, [own_s, *sizes])
     except CollectiveError:
         if checked.wrong_bytes:  # rank 0 may never hear of them, and a repeat would bury them
             raise TimeweaveError(f"step {step} left {checked.wrong_bytes} wrong bytes") from None
         raise
-    _, checked_bytes, wrong_bytes, _ = map(int, rows.sum(axis=0))
+    _, checked_bytes, wrong_bytes, *_ = map(int, rows.sum(axis=0))
     result = StepResult(
         step,
         "ok",
@@ -100,6 +99,7 @@ def _attempt(sender: TimeweaveSender, step: int) -> tuple[StepResult, int]:
         version=timed.version,
         fallback=timed.fallback,
         warm_up=step < 0,
+        packed_share=packed_share(rows[:, 4:]),
     )
     return result, int(rows[:, 3].max())
 
@@ -198,6 +198,7 @@ def main(
     for step, hosts in job.done:
         step.bound_s = bounds.of(hosts, slowed.topology.rate * efficiency, step.step)
         step.ratio = step.time_s / step.bound_s if step.bound_s and not step.error else None
+        step.wire_ratio = step.ratio and step.ratio / step.packed_share
     result = results.summarise("timeweave", [step for step, _ in job.done], [], "")
     result.agent_peak_bytes, result.dtype = job.agent_peak_bytes or None, traffic.dtype_name
     result.payload = payload

@@ -104,6 +104,11 @@ def notes(results: Sequence[Result]) -> list[str]:
         if result.agent_peak_bytes:
             line += f"; largest agent {format_size(result.agent_peak_bytes)} beyond its buffers"
         lines.append(line)
+        if (wire := result.wire_ratio) and (share := result.mean("packed_share")) < 1:
+            lines.append(
+                f"{result.sender}: frames were packed to {share:.1%}; the ratio to the bound for "
+                f"those bytes is {wire.p50:.3f} (p50), {wire.p99:.3f} (p99)"
+            )
         if result.mean("machine_cpu_s"):
             lines.append(f"{result.sender}: {costs(result)}")
         if result.stopped and result.stopped not in result.problems:

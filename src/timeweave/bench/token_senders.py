@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from timeweave.bench.senders import Outcome, TimeweaveSender
+from timeweave.bench.senders import Outcome, TimeweaveSender, saving_of
 from timeweave.bench.tokens import TokenPayload
 from timeweave.client.experts.rows import sum_type
 from timeweave.client.group import Group
@@ -55,7 +55,9 @@ class TokenSender(TimeweaveSender):
         except CollectiveError as error:  # even if it counts, it has returned nothing to check
             raise CollectiveError(str(error)) from None
         versions = None if self.own is self.group else {self.own.hosts[0]: receipt.version}
-        return Outcome(time.monotonic(), receipt.version, receipt.fallback, versions)
+        return Outcome(
+            time.monotonic(), receipt.version, receipt.fallback, versions, saving_of(receipt)
+        )
 
     def _dispatch(self) -> Receipt:
         given = self.payload

@@ -400,6 +400,8 @@ class Channel:
         if type(message) is ipc.Held:
             self._on_held(message)
         elif type(message) is ipc.Committed:
+            if message.packable_bytes:
+                self.ledger.note_saving(message)
             self._on_committed(message.step)
         elif type(message) is ipc.Decided:
             self.ledger.committed = message.step

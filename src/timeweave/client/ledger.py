@@ -42,6 +42,7 @@ class OpenCall:
         self.not_before_s = 0.0
         self.sent = 0  # of its steps
         self.held: list[ipc.Held] = []
+        self.packable_bytes = self.saved_bytes = 0
         self.delivered = False
         self.left_as: list[int] | None = None  # its `digests` when it raised, if not delivered
 
@@ -64,7 +65,8 @@ class OpenCall:
     def receipt(self) -> Receipt:
         first, last = self.held[0], self.held[-1]  # a call has one step or two
         versions = (first.version,) if first is last else (first.version, last.version)
-        return Receipt(versions, first.fallback or last.fallback, self.last_step)
+        fallback = first.fallback or last.fallback
+        return Receipt(versions, fallback, self.last_step, self.packable_bytes, self.saved_bytes)
 
 
 class Ledger:
@@ -137,6 +139,13 @@ class Ledger:
         if message.fallback and message.step not in self._labelled:
             self._labelled.append(message.step)
         return call
+
+    def note_saving(self, message: ipc.Committed) -> None:
+        for call in list(self.open):
+            if call.first_step <= message.step <= call.last_step:
+                call.packable_bytes += message.packable_bytes
+                call.saved_bytes += message.saved_bytes
+                return
 
     def rewind(self, settled_step: int, fallback: bool = False) -> None:
         """The group goes on from this step, with another agent or generation.

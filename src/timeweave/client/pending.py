@@ -6,9 +6,9 @@ import logging
 import sys
 import threading
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 from typing import TYPE_CHECKING, Any, Self
 
@@ -27,11 +27,26 @@ class Receipt:
     versions: tuple[str, ...]  # the schedule that each of the call's steps ran
     fallback: bool  # whether any of them was a fallback
     step: int  # the number of its last step in the group
+    # This host's, so they differ between ranks: the payload that it sent over links that are
+    # worth packing for, and how many fewer bytes that took on the wire.
+    packable_bytes: int = field(default=0, compare=False)
+    saved_bytes: int = field(default=0, compare=False)
 
     @property
     def version(self) -> str:
         """The schedule that ran; in an all-reduce, the one that fixed the order of the sums."""
         return self.versions[0]
+
+
+def joined(receipts: Sequence[Receipt], step: int) -> Receipt:
+    """One for all the steps of a call, of which `step` was the last."""
+    return Receipt(
+        tuple(version for each in receipts for version in each.versions),
+        any(each.fallback for each in receipts),
+        step,
+        sum(each.packable_bytes for each in receipts),
+        sum(each.saved_bytes for each in receipts),
+    )
 
 
 def when_done(future: Future, action: Callable[[], object]) -> None:

@@ -18,7 +18,7 @@ import numpy as np
 
 from timeweave.client.channel import IDLE_MEMORY_S, RESUMING
 from timeweave.client.copying import copy
-from timeweave.client.pending import Pending, Receipt
+from timeweave.client.pending import Pending, Receipt, joined
 from timeweave.client.resuming import RESUME_S
 from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, OutcomeUnknown
@@ -199,12 +199,11 @@ class Route:
             return
         self.busy = False
         self._forecast.note(length)
-        versions = tuple(version for each in self._receipts for version in each.versions)
-        joined = Receipt(versions, any(each.fallback for each in self._receipts), receipt.step)
+        receipt = joined(self._receipts, receipt.step)
         if self.incoming:
-            self._pairs.arrived(self.peer, tag, frame[HEADER.size : end], joined)
+            self._pairs.arrived(self.peer, tag, frame[HEADER.size : end], receipt)
         else:
-            self._pairs.end(self.queue.popleft(), joined)
+            self._pairs.end(self.queue.popleft(), receipt)
         self.advance()
 
 

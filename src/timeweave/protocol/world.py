@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Sequence
 from math import inf
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure, Membership
@@ -60,6 +60,16 @@ class World(Protocol):
     def log(self, event: str, **fields: object) -> None: ...
 
 
+class Saving(NamedTuple):
+    """The payload that one host sent over scarce links in a step, and what packing took off it."""
+
+    packable_bytes: int = 0
+    saved_bytes: int = 0
+
+
+NO_SAVING = Saving()
+
+
 class Client(Protocol):
     """A process that holds some of this host's ranks in one group."""
 
@@ -74,7 +84,7 @@ class Client(Protocol):
     def decided(self, step: int) -> bool:
         """The step has committed, but its call may not return yet. False as for `held`."""
 
-    def committed(self, step: int) -> None: ...
+    def committed(self, step: int, saving: Saving) -> None: ...
 
     def failed(
         self,

@@ -32,5 +32,5 @@ CODEC = Codec(
     kind_frames=512,  # between trials of every kind of float, which so add 1% to the encoding
     noise_frames=16,  # that would not pack, in a row; then only one in so many is tried
     recent_frames=8,  # by which a run judges how well its data packs now
-    margin=1.03,  # by which they may be larger than the pace counts on, before it slows
+    margin=1.01,  # by which they may be larger than the pace counts on, before it slows
 )

@@ -72,6 +72,7 @@ class SlowStep(msgspec.Struct):
     slow_links: dict[str, float]  # the share left of each, by the coordinator's estimate
     group_id: int = 0
     held_up: HeldUp | None = None
+    saved_share: float = 0.0  # by packing, of what the root sent over the busiest links
 
 
 class OpenCall(msgspec.Struct):
@@ -121,6 +122,7 @@ class Counters(msgspec.Struct):
     slow_steps: list[SlowStep] = []  # under this root: the slowest of each group in each second
     stalls: list[Stall] = []
     usage: Usage = msgspec.field(default_factory=Usage)  # since the last heartbeat
+    saved_bytes: int = 0  # that packing took off `sent_bytes`
 
 
 class Heartbeat(msgspec.Struct):

@@ -90,6 +90,8 @@ def _circumstances(why: Why) -> list[str]:
         "jobs that share its links": why.rivals,
     }
     lines = [f"{title}: {_few(names)}" for title, names in listed.items() if names]
+    if saved := why.step.saved_share:
+        lines.append(f"packing saved {saved:.0%} of its first host's bytes on the busiest links")
     return lines + [f"its schedule, {why.step.version}, is a fallback"] * why.fallback
 
 

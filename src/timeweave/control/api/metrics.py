@@ -93,6 +93,7 @@ class _Snapshot(Collector):
             ("steps", "Steps that committed"),
             ("failures", "Steps that failed"),
             ("sent_bytes", "Payload sent in steps that committed"),
+            ("saved_bytes", "Bytes that packing took off that payload"),
             ("resends", "Frames sent again in steps that committed"),
         ):
             family = CounterMetricFamily(f"timeweave_agent_{name}", text, labels=["host"])

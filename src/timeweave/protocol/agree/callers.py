@@ -9,7 +9,7 @@ from collections.abc import Callable
 from timeweave.errors import InputError
 from timeweave.protocol.agree.messages import Verdict
 from timeweave.protocol.calls import HostCall, RankCall, Roster
-from timeweave.protocol.world import Client
+from timeweave.protocol.world import Client, Saving
 from timeweave.remote.rendezvous import name_ranks
 
 MAX_QUEUED_CALLS = 1024
@@ -102,9 +102,9 @@ class Callers:
             for rank, call in zip(self.ranks[client], queue[place], strict=True)
         }
 
-    def commit(self, step: int) -> None:
+    def commit(self, step: int, saving: Saving) -> None:
         for client, queue in self._queues.items():
-            client.committed(step)
+            client.committed(step, saving)
             queue.popleft()
             self.open_count -= not queue
 

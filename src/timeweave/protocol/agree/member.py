@@ -466,7 +466,7 @@ class Member:
         if self.state not in (HELD, CONFIRMED) or not step:
             return
         self._close_step()
-        self.callers.commit(self.number)
+        self.callers.commit(self.number, step.saving)
         step.returned()
         record = self.history[-1]
         record.committed_s, record.resends = self._now(), step.resends

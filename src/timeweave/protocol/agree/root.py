@@ -325,7 +325,7 @@ class Root:
     def _record(self, step: Round, own: AnyStep) -> None:
         """For `status` and `why`, once the orders are on their way."""
         timeline = Timeline(step.votes, step.called_s, step.held_s, step.planning_s, own.planned_s)
-        self._stopwatch.committed(self._member.history[-1], timeline)
+        self._stopwatch.committed(self._member.history[-1], timeline, own.saving)
 
     def _count(self, source: int, step: int) -> None:
         """A host has confirmed a step, perhaps one of whose votes the root has missed some."""

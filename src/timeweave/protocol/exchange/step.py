@@ -12,6 +12,7 @@ from timeweave.protocol.send.packing import scarce_links
 from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.telemetry.recent import Sent
+from timeweave.protocol.world import NO_SAVING, Saving
 from timeweave.pump.pump import Buffers, Run
 from timeweave.pump.tables import Flags
 
@@ -44,6 +45,7 @@ class Step:
             scarce = scarce_links(compiled.dealer.choices, as_planned)
         self._could_pack, ratio = compiled.could_pack, packing.ratios.sent
         self._confirmed_s: float | None = None
+        self._saving = NO_SAVING
         lead, speed = flow.opening(
             compiled.speed, compiled.lead, compiled.work_bytes, sender.paced_count
         )
@@ -95,6 +97,13 @@ class Step:
         return self._run.resends
 
     @property
+    def saving(self) -> Saving:
+        if self._could_pack and not self.sent:
+            now = self._run.progress()
+            return Saving(now.scarce_sent_bytes, now.saved_sent_bytes)
+        return self._saving
+
+    @property
     def load(self) -> bytes:
         """This host's part of each link's bytes."""
         return self._sending.dealer.load
@@ -143,7 +152,7 @@ class Step:
         """Returns once the ranks' buffers are no longer touched."""
         if self._sender.remove(self._sending):
             paths, now_s = self._sender.paths.paths, self._sender.now()
-            packing = self._sending.flow.packing
+            packing, self._saving = self._sending.flow.packing, self.saving
             if committed and self._confirmed_s is not None:
                 time = (now_s - self._confirmed_s) / max(self.planned_s, self._capped_s)
                 packing.end(self._sending.step, self._run.progress(), time)

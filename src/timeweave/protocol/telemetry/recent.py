@@ -20,6 +20,7 @@ from timeweave.protocol.calls import Roster
 from timeweave.protocol.slices import Path
 from timeweave.protocol.telemetry.attendance import new_log
 from timeweave.protocol.telemetry.meter import Meter
+from timeweave.protocol.world import Saving
 from timeweave.pump.tables import LOGGED
 from timeweave.remote.telemetry import (
     ENDED_S,
@@ -101,6 +102,9 @@ class Sent:
 class Closed(Protocol):
     sent: Sent | None
 
+    @property
+    def saving(self) -> Saving: ...
+
 
 class Kept(NamedTuple):
     record: Record
@@ -145,6 +149,7 @@ class Recent:
         counters = self.counters
         counters.steps += 1
         counters.sent_bytes += step.sent_bytes
+        counters.saved_bytes += closed.saving.saved_bytes
         counters.resends += record.resends
         counters.last_step_s = record.committed_s - record.called_s
         self.meter.committed(roster.membership, record.called_s)

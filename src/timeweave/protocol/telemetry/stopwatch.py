@@ -12,6 +12,7 @@ from timeweave.protocol.calls import Roster
 from timeweave.protocol.site import Site
 from timeweave.protocol.telemetry.attendance import Arrival
 from timeweave.protocol.telemetry.recent import Record
+from timeweave.protocol.world import Saving
 from timeweave.remote.telemetry import GroupLateness, HeldUp, LateHost, SlowStep, name_members
 from timeweave.remote.usage import Loss
 
@@ -47,14 +48,16 @@ class Stopwatch:
     def _members(self) -> str:
         return name_members(self._roster.membership)
 
-    def committed(self, record: Record, step: Timeline) -> None:
+    def committed(self, record: Record, step: Timeline, saving: Saving) -> None:
         now, votes, recent = self._site.world.now(), step.votes, self._site.recent
         first_s, first = min(
             (at_s - votes[i].arrival.spread_us / 1e6, i) for i, at_s in step.called_s.items()
         )
         self._meter(record, step, now)
         if recent.is_slowest(self._roster.id, now, now - first_s - step.planned_s):
-            recent.note_slowest(self._account(record, step, first, first_s, now))
+            slow = self._account(record, step, first, first_s, now)
+            slow.saved_share = saving.saved_bytes / max(saving.packable_bytes, 1)
+            recent.note_slowest(slow)
         if now > self._due_s:
             self._due_s = now + SAMPLE_GAP_S
             recent.note_lateness(self._roster.id, self._sample(step))

@@ -11,6 +11,7 @@ from timeweave.protocol.exchange.experts.layout import Instalment
 from timeweave.protocol.exchange.step import Step
 from timeweave.protocol.exchange.tables import Tables
 from timeweave.protocol.telemetry.recent import Sent
+from timeweave.protocol.world import Saving
 
 
 class Instalments:
@@ -44,6 +45,10 @@ class Instalments:
     @property
     def resends(self) -> int:
         return sum(step.resends for step in self._steps)
+
+    @property
+    def saving(self) -> Saving:
+        return Saving(*map(sum, zip(*(step.saving for step in self._steps), strict=True)))
 
     @property
     def load(self) -> bytes:
