@@ -159,14 +159,24 @@ class LocalService(Service):
 class Root:
     """What a group's root says to the controllers."""
 
-    def __init__(self, service: Service, job: str, hosts: list[str], *keys: PlanKey) -> None:
+    def __init__(
+        self,
+        service: Service,
+        job: str,
+        hosts: list[str],
+        *keys: PlanKey,
+        after: Root | None = None,
+    ) -> None:
+        """With `after`, it is the next generation of that one's group."""
         topology, members, first = service.topology, [], 0
         for name in hosts:
             ranks = topology.hosts[topology.index[name]].ranks
             members.append(Member(name, 1, tuple(range(first, first + ranks))))
             first += ranks
         self._service, self.keys = service, list(keys)
-        self._membership = Membership(job, os.urandom(4).hex(), 0, tuple(members))
+        group = after._membership.group if after else os.urandom(4).hex()
+        generation = after._membership.generation + 1 if after else 0
+        self._membership = Membership(job, group, generation, tuple(members))
         self.in_use: list[str] = []
         self.version = self._seen = ""
         self.serial = 0

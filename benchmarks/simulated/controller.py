@@ -18,6 +18,7 @@ from benchmarks.simulated.host import Host
 from benchmarks.simulated.scene import Scene
 from timeweave.agent.errands import GATHER_S
 from timeweave.control.leader import Leader
+from timeweave.control.planning.queue import typical_s
 from timeweave.control.seed import Seed
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import SILENT_AFTER_S
@@ -35,12 +36,26 @@ from timeweave.remote.messages import GroupReport, LinkReport, Registration
 JOB = "bench"
 REQUEST_S = 0.005  # each way, on a network of its own
 FETCH_S = 0.05  # the mean wait for a slice
-PLANNER = ("plan/**/*.py", "verify/*.py", "model/*.py", "control/workers/worker.py")
+PLANNER = ("plan/**/*.py", "verify/*.py", "model/*.py", "control/workers/*.py")
 
 
-def solve_s(task: tasks.Solve) -> float:
+def solve_s(task: tasks.Solve | tasks.Together | tasks.Vet) -> float:
     """About what the planner takes on a controller."""
-    return 0.02 + (len(task.problem.demand.hosts) / 256) ** 2 / (4 if task.fallback else 1)
+    if isinstance(task, tasks.Together):
+        return 0.1 + 0.005 * len(task.calls)
+    if isinstance(task, tasks.Vet):
+        return 0.01 * len(task.schedules)
+    hosts, wide = len(task.problem.demand.hosts), task.problem.demand.is_wide
+    return typical_s(hosts, wide) / (4 if task.fallback and not wide else 1)
+
+
+def timeless(task: tasks.Solve | tasks.Together | tasks.Vet) -> tasks.Task:
+    """With no deadline, and no slices, which the cache would keep past a change of the cutter."""
+    if isinstance(task, tasks.Together):
+        return replace(task, budget_s=task.budget_s and inf)
+    if isinstance(task, tasks.Vet):
+        return replace(task, cut=[False] * len(task.cut))
+    return replace(task, budget_s=inf, idle=False, cut=False)
 
 
 @cache
@@ -61,14 +76,14 @@ class Pool:
         pass
 
     async def run(self, task: tasks.Task, kind: type, limit_s: float) -> object:
-        if not isinstance(task, tasks.Solve):
+        if not isinstance(task, tasks.Solve | tasks.Together | tasks.Vet):
             return worker.perform(task)
         await asyncio.sleep(solve_s(task))
-        solve, encode = replace(task, budget_s=inf, idle=False, cut=False), msgspec.msgpack.encode
+        solve, encode = timeless(task), msgspec.msgpack.encode
         try:
             answer = cached_file(
                 planner_digest() + encode(solve),
-                lambda path: path.write_bytes(zstandard.compress(encode(worker.solve(solve)), 1)),
+                lambda path: path.write_bytes(zstandard.compress(encode(worker.perform(solve)), 1)),
             )
         except TimeweaveError as error:
             raise TaskFailed(str(error)) from error

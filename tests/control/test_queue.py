@@ -204,3 +204,29 @@ def test_a_solve_answers_a_submit_only_with_a_plan_for_the_present_topology():
     asked.note(found := Plan("w", asked.demand, new.basis(), facts, "a", 0, 1.0), new.basis())
     asked.choose(new, [held, found], None)
     assert asked.answered and asked.plan is found
+
+
+def joint(job, size, priority=Priority.BLOCKED, since_s=0.0):
+    made = need(job, priority, since_s=since_s)
+    made.demand, made.joint = Demand("all-to-all", ("a", "b"), (1, 1), size + next(SIZES)), True
+    return made
+
+
+def test_a_job_s_groups_gather_and_are_solved_as_one_flow_for_each_order_of_size():
+    large, small = ([joint("a", size) for _ in range(50)] for size in (1 << 30, 1 << 20))
+    other = joint("b", 1 << 30)
+    queue = queue_of(8, *small, *large, other)
+    assert not queue.start_some(0.1, LONG_AGO)
+    solves = queue.start_some(0.2, LONG_AGO)
+    assert [set(it.batch) for it in solves] == [set(large), {other}, set(small)]
+    queue.file(joint("a", 1 << 30))
+    assert not queue.start_some(5, LONG_AGO)
+
+
+def test_a_flow_that_hangs_gets_one_fallback_beside_it():
+    needs = [joint("a", 1 << 30) for _ in range(5)]
+    queue = queue_of(2, *needs)
+    assert started(queue, 1) == [("a", Effort.HASTY)]
+    (fallback,) = queue.start_some(2 + PATIENCE_S, LONG_AGO)
+    assert fallback.fallback and set(fallback.batch) == set(needs)
+    assert not started(queue, 100)

@@ -123,8 +123,8 @@ def test_other_files_are_named_as_such():
     for other in (b"", b"\x80\x04K\x01.", b"TWOTHER\n" + encode_schedule(tight())[8:]):
         with pytest.raises(InputError, match="not a Timeweave schedule"):
             decode_schedule(other)
-    with pytest.raises(InputError, match="has format 3"):
-        decode_schedule(resealed(data[:8] + b"\3" + data[9:]))
+    with pytest.raises(InputError, match="has format 4"):
+        decode_schedule(resealed(data[:8] + b"\4" + data[9:]))
 
 
 def test_claimed_sizes_are_checked_before_anything_is_allocated(tmp_path):

@@ -24,7 +24,7 @@ from timeweave.plan.joint import plan_jointly
 from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.mix.shares import plan_on_shares
 from timeweave.plan.options import Options
-from timeweave.plan.trunks import trunks_among
+from timeweave.plan.trunks import trunks_among, trunks_between
 from timeweave.verify.mix import verify_mix
 
 PODS = clusters.with_wear(fabrics.pods(3, 2, 4, 3, 2))
@@ -170,3 +170,34 @@ def test_forged_shares_are_refused():
     for change in {"values": -rates.values}, {"values": rates.values * np.inf}, {"at": ~rates.at}:
         with pytest.raises(InputError, match="malformed"):
             Share.of(PODS, rates._replace(**change), rooms)
+
+
+def test_a_wide_all_to_all_for_agents_keeps_its_routes_through_a_cut_and_a_lost_host():
+    topology = clusters.with_wear(fabrics.pods(4, 8, 16, 4, 4), 3)
+    hosts, options = tuple(range(512)), Options(streamed=True)
+    whole = Workload(topology, "all-to-all", hosts, (1,) * 512, 512 << 20, message_cost_s=1e-5)
+    first, verdict = api.plan(whole, options)
+    assert first.method == "joint paths" and verdict.ratio < 1.02
+    assert verdict.sends == 512 * 511
+    dead = int((first.link_bytes / topology.rate).argmax())
+    hurt = replace(whole, hosts=hosts[1:], ranks=(1,) * 511, size=511 << 20, avoid_links=(dead,))
+    second, verdict = api.plan(hurt, replace(options, previous=first))
+    assert verdict.ratio < 1.05 and not second.link_bytes[dead]
+    before, after = (
+        np.add.reduceat(it.route_links**3, it.route_offsets[:-1]) for it in (first, second)
+    )
+    assert np.isin(after, before).mean() > 0.9
+
+
+def test_a_sample_of_paths_has_only_usable_ones_that_the_fabric_offers():
+    topology = fabrics.pods(2, 2, 2, 4, 4)
+    ends = (np.array([topology.index[name]]) for name in ("p0r0a", "p1r1b"))
+    first, last = ends
+    usable = topology.head != topology.index["p1spine2"]
+    every, some = (
+        trunks_between(topology, first, last),
+        trunks_between(topology, first, last, usable, 5),
+    )
+    offered, sample = (set(map(tuple, it.links.reshape(-1, 4))) for it in (every, some))
+    assert len(offered) == 16 and len(sample) == 5 and sample < offered
+    assert usable[some.links].all()

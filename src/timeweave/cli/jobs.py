@@ -78,13 +78,13 @@ def submit(
     """
     from timeweave.control.state.demands import request_for
     from timeweave.model.topology_file import FILE_NAMES, decode_topology
-    from timeweave.model.workload_file import avoided_pairs, load_run, load_workload
+    from timeweave.model.workload_file import avoided_pairs, load_calls, load_run
     from timeweave.remote.messages import Cluster
 
     cluster = service.call("GET", "/v1/cluster", into=Cluster)
     has_own = any((workload_dir / file).exists() for file in FILE_NAMES)
     topology = decode_topology(bytes(cluster.topology))
-    workload = load_workload(workload_dir, None if has_own else topology)
+    workload = load_calls(workload_dir, None if has_own else topology)
     weight = weight or load_run(workload_dir, workload.topology).weight
     request = request_for(workload, topology, avoided_pairs(workload_dir))
     request = msgspec.structs.replace(request, weight=weight, wait=not no_wait)

@@ -153,7 +153,7 @@ class Leader:
         needs, solving = self.planning.assignments.needs.values(), self.planning.queue.solving
         topology = cluster.topology
         gbps = (topology.rate / BYTES_PER_S_PER_GBPS).tolist()
-        under_way = {solve.demand for solve in solving}
+        under_way = {need.demand for solve in solving for need in solve.needs}
         closed = np.flatnonzero(cluster.closed_links(())).tolist()  # which steps take for dead
         measured = set(map(topology.link_name, (*cluster.measured, *closed)))
         return admin.Status(

@@ -31,7 +31,7 @@ T = TypeVar("T")
 MAGIC = b"TWSCHED\n"
 MIX_MAGIC = b"TWGROUP\n"  # the same container, around the schedules of several groups
 # A single schedule has the oldest format that can hold it, so that its hash stays.
-LATEST_FORMAT = {MAGIC: 2, MIX_MAGIC: 3}
+LATEST_FORMAT = {MAGIC: 3, MIX_MAGIC: 3}
 BLOCK_VALUES = 1 << 18
 _SAMPLE_VALUES = 1 << 12
 _PREFIX = struct.Struct("<8sIQ")
@@ -54,8 +54,8 @@ def pack(
     fields: object, columns: Mapping[str, np.ndarray], version: int = 1, magic: bytes = MAGIC
 ) -> bytes:
     lengths = {name: len(column) for name, column in columns.items()}
-    header = _compress(msgspec.json.encode({"columns": lengths, "fields": fields}))
-    frames = [header, *_in_parallel(_pack_block, list(_blocks(columns)))]
+    header = compress(msgspec.json.encode({"columns": lengths, "fields": fields}))
+    frames = [header, *_in_parallel(_pack_block, list(_blocks(columns)), lengths)]
     parts = [part for frame in frames for part in (_LENGTH.pack(len(frame)), frame)]
     total = _PREFIX.size + sum(map(len, parts)) + _CHECKSUM_BYTES
     _check_length(total)
@@ -69,7 +69,7 @@ def unpack(
     """The header's fields and the columns. `most` names each column and limits its length."""
     frames = _frames(_checked_body(data, magic))
     try:
-        header = msgspec.json.decode(_decompress(frames[0], 2 * MAX_TEXT_BYTES), type=_Header)
+        header = msgspec.json.decode(decompress(frames[0], 2 * MAX_TEXT_BYTES), type=_Header)
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
         raise InputError(f"the header is malformed: {error}") from None
     require(header.columns.keys() == most.keys(), "it lacks the columns of a schedule")
@@ -81,8 +81,13 @@ def unpack(
     require(len(frames) == 1 + expected, "the columns do not match the header")
     columns = {name: np.empty(count, np.int64) for name, count in header.columns.items()}
     work = list(zip(frames[1:], _blocks(columns), strict=True))
-    _in_parallel(lambda pair: _unpack_block(*pair), work)
+    _in_parallel(lambda pair: _unpack_block(*pair), work, header.columns)
     return fields, columns
+
+
+def as_column(data: bytes) -> np.ndarray:
+    """Zeros fill its last value."""
+    return np.frombuffer(data + bytes(-len(data) % 8), "<i8")
 
 
 def format_of(data: bytes) -> int:
@@ -133,19 +138,21 @@ def _blocks(columns: Mapping[str, np.ndarray]) -> Iterator[np.ndarray]:
             yield column[first : first + BLOCK_VALUES]
 
 
-def _in_parallel(function: Callable[[Any], T], items: Sequence[Any]) -> list[T]:
+def _in_parallel(
+    function: Callable[[Any], T], items: Sequence[Any], lengths: Mapping[str, int]
+) -> list[T]:
     """NumPy and Zstandard release the interpreter's lock, so threads suffice."""
-    if len(items) <= 16:
+    if sum(lengths.values()) <= 4 * BLOCK_VALUES:
         return list(map(function, items))
     with ThreadPoolExecutor(min(8, cores())) as pool:
         return list(pool.map(function, items))
 
 
-def _compress(data: bytes) -> bytes:
+def compress(data: bytes) -> bytes:
     return zstandard.ZstdCompressor(level=1).compress(data)
 
 
-def _decompress(frame: memoryview, limit_bytes: int) -> bytes:
+def decompress(frame: memoryview, limit_bytes: int) -> bytes:
     try:
         require(0 < zstandard.frame_content_size(frame) <= limit_bytes, "a frame is too large")
         return zstandard.ZstdDecompressor().decompress(frame)
@@ -169,12 +176,12 @@ def _squeeze(values: np.ndarray, layout: int) -> bytes:
     width = ((int(values.max()) - base).bit_length() + 7) // 8
     digits = (values - base).astype("<i8", copy=False).view(np.uint8).reshape(-1, 8)
     if layout == WHOLE:
-        return _compress(_BLOCK.pack(layout, 8, base) + digits.tobytes())
-    return _compress(_BLOCK.pack(layout, width, base) + digits[:, :width].T.tobytes())
+        return compress(_BLOCK.pack(layout, 8, base) + digits.tobytes())
+    return compress(_BLOCK.pack(layout, width, base) + digits[:, :width].T.tobytes())
 
 
 def _unpack_block(frame: memoryview, block: np.ndarray) -> None:
-    raw = _decompress(frame, _BLOCK.size + block.nbytes)
+    raw = decompress(frame, _BLOCK.size + block.nbytes)
     require(len(raw) >= _BLOCK.size, "a block is cut short")
     layout, width, base = _BLOCK.unpack_from(raw)
     require(layout in LAYOUTS, "a block has an unknown layout")

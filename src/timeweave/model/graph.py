@@ -23,11 +23,13 @@ _native = ctypes.PyDLL(str(Path(__file__).with_name("native.so")))
 for _name, _result, _arguments in (
     ("classes", c_int, [c_int]),
     ("hops", c_int, [c_int, c_int]),
-    ("forwarding", None, [c_int, c_void_p]),
+    ("forwarding", None, [c_int, c_void_p, c_void_p]),
     ("paths", c_int, [c_int, c_int, c_void_p, c_int]),
     ("class_of", c_int, [c_int, c_int, c_void_p, c_int]),
     ("routes", c_int64, [c_int, c_int, c_void_p, c_void_p]),
     ("cheapest", c_bool, [c_int, c_void_p, c_double, c_void_p, c_void_p, c_void_p]),
+    ("spread", None, [c_int64, c_void_p, c_void_p, c_int64, c_void_p]),
+    ("meet", None, [c_int64, c_void_p, c_void_p, c_int64, c_void_p, c_void_p]),
 ):
     _function = getattr(_native, f"graph_{_name}")
     _function.restype, _function.argtypes = _result, [c_void_p, *_arguments]
@@ -36,6 +38,25 @@ _native.graph_scramble.restype, _native.graph_scramble.argtypes = c_uint64, [c_u
 
 def scramble(*values: int) -> int:
     return reduce(_native.graph_scramble, values, 0)
+
+
+def spread(bits: np.ndarray, starts: np.ndarray, targets: np.ndarray) -> np.ndarray:
+    """The bits that reach each node over one of these links.
+
+    `bits` has a row of uint64 for each node. The links' ends are int64. All are contiguous.
+    """
+    reached, ends = np.zeros_like(bits), (starts.ctypes.data, targets.ctypes.data, len(starts))
+    _native.graph_spread(bits.ctypes.data, bits.shape[1], *ends, reached.ctypes.data)
+    return reached
+
+
+def meet(
+    bits: np.ndarray, starts: np.ndarray, targets: np.ndarray, others: np.ndarray
+) -> np.ndarray:
+    """For each link, whether a bit at its start is among the `others` at its target."""
+    met, ends = np.zeros(len(starts), bool), (starts.ctypes.data, targets.ctypes.data, len(starts))
+    _native.graph_meet(bits.ctypes.data, bits.shape[1], *ends, others.ctypes.data, met.ctypes.data)
+    return met
 
 
 class Graph:
@@ -66,7 +87,8 @@ class Graph:
     def forwarding(self, last: int) -> tuple[np.ndarray, np.ndarray]:
         """The other switches that reach `last`, the nearest first, and their links by class."""
         rows = np.zeros((self._nodes - self._hosts, 2 + self.class_count(last)), np.int32)
-        _native.graph_forwarding(self._own, last, rows.ctypes.data)
+        nearer = np.empty_like(self._arrays[0])
+        _native.graph_forwarding(self._own, last, rows.ctypes.data, nearer.ctypes.data)
         order = np.lexsort((rows[:, 1], rows[:, 0]))
         order = order[rows[order, 0] > 0]
         return order + self._hosts, rows[order, 2:].T

@@ -17,13 +17,12 @@ from timeweave.model.documents import PathLike, naming, read_bytes, require
 from timeweave.model.mix import Call, Mix, MixSchedule, Skew
 from timeweave.model.schedule import Schedule
 from timeweave.model.schedule_file import decode_schedule, encode_schedule, version_of
-from timeweave.model.share import Amounts, Share, share_of
+from timeweave.model.share import SHARE_LIMITS, Amounts, Share, share_columns, share_of
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology, name_problem
 from timeweave.model.workload_checks import check_workload
 
 _COLUMN_LIMITS = {"price": 2 * limits.MAX_LINKS, "files": limits.MAX_SCHEDULE_BYTES // 8}
-_SHARE_LIMITS = dict.fromkeys(("links", "rates", "relays", "rooms"), limits.MAX_SENDS)
 
 
 class _CallFields(msgspec.Struct, forbid_unknown_fields=True):
@@ -57,11 +56,8 @@ def encode_mix(plan: MixSchedule) -> bytes:
     fields = _MixFields(text, mix.hosts, mix.ranks, shared.avoid_links, shared.no_relay, calls)
     columns = {
         "price": plan.price.astype(np.float64).view(np.int64),
-        "files": np.frombuffer(joined + bytes(-len(joined) % 8), "<i8"),
-        "links": np.concatenate([share.rates.at for share in shares]),
-        "rates": np.concatenate([share.rates.values for share in shares]).view(np.int64),
-        "relays": np.concatenate([share.rooms.at for share in shares]),
-        "rooms": np.concatenate([share.rooms.values for share in shares]),
+        "files": container.as_column(joined),
+        **share_columns(shares),
     }
     return container.pack(fields, columns, 3, container.MIX_MAGIC)
 
@@ -82,7 +78,7 @@ def _shares(
 
 def decode_mix(data: bytes) -> MixSchedule:
     has_shares = container.format_of(data) >= 3
-    most = _COLUMN_LIMITS | (_SHARE_LIMITS if has_shares else {})
+    most = _COLUMN_LIMITS | (SHARE_LIMITS if has_shares else {})
     fields, columns = container.unpack(data, _MixFields, most, container.MIX_MAGIC)
     require(0 < len(fields.calls) <= limits.MAX_CALLS, "the number of groups is out of range")
     with naming("its topology"):

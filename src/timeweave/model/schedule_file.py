@@ -1,8 +1,13 @@
-"""The native schedule file. It holds its own workload and topology, and its hash is its version."""
+"""The native schedule file. It holds its own workload and topology, and its hash is its version.
+
+Format 3 is for a schedule on a `Share`. Columns hold that, and the whole topology as compressed
+text, which the hundreds of files of one job then need to be compressed and parsed only once.
+"""
 
 from __future__ import annotations
 
 import hashlib
+from dataclasses import replace
 from functools import lru_cache
 
 import msgspec
@@ -12,6 +17,7 @@ from timeweave.model import container, limits
 from timeweave.model.documents import PathLike, naming, read_bytes, require, write_atomically
 from timeweave.model.experts import Experts, Rule
 from timeweave.model.schedule import Schedule
+from timeweave.model.share import SHARE_LIMITS, Amounts, Share, share_columns
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import as_decoded, decode_topology
 from timeweave.model.workload import Collective, Workload
@@ -27,6 +33,8 @@ _COLUMN_LIMITS = dict.fromkeys(INTEGER_COLUMNS, limits.MAX_SENDS) | {
     "certificate": 2 * limits.MAX_LINKS,
     "matrix": limits.MAX_MATRIX_RANKS**2,
 }
+_SHARED_LIMITS = _COLUMN_LIMITS | SHARE_LIMITS | {"topology": limits.MAX_TEXT_BYTES // 8}
+_packed: tuple[Topology | None, bytes] = None, b""  # the latest whole of a share
 _decoded = lru_cache(maxsize=2)(decode_topology)  # a cluster's small jobs all carry the same one
 
 
@@ -51,6 +59,7 @@ class _ScheduleFields(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=
     fallback: bool
     repeats: int = 1  # these two make it format 2
     period_ps: int = 0
+    topology_bytes: int = 0  # in its column, in format 3
 
 
 def version_of(data: bytes) -> str:
@@ -64,8 +73,9 @@ def encode_schedule(schedule: Schedule, with_topology: bool = True) -> bytes:
     Only inside a file of several groups may the topology be left out.
     """
     workload = schedule.workload
+    share = workload.topology if with_topology and isinstance(workload.topology, Share) else None
     fields = _ScheduleFields(
-        _fields_of(workload, with_topology),
+        _fields_of(workload, with_topology and not share),
         schedule.method,
         int(schedule.epochs),
         bool(schedule.fallback),
@@ -75,7 +85,32 @@ def encode_schedule(schedule: Schedule, with_topology: bool = True) -> bytes:
     columns = {name: getattr(schedule, name) for name in INTEGER_COLUMNS}
     columns["certificate"] = schedule.certificate.astype(np.float64).view(np.int64)
     matrix = np.zeros(0, np.int64) if workload.matrix is None else workload.matrix.ravel()
-    return container.pack(fields, columns | {"matrix": matrix}, 2 if fields.period_ps else 1)
+    columns["matrix"] = matrix
+    if not share:
+        return container.pack(fields, columns, 2 if fields.period_ps else 1)
+    fields.topology_bytes = len(text := _pack_topology(share.whole))
+    columns |= share_columns([share]) | {"topology": container.as_column(text)}
+    return container.pack(fields, columns, 3)
+
+
+def _pack_topology(topology: Topology) -> bytes:
+    global _packed
+    if (latest := _packed)[0] is not topology:
+        latest = _packed = topology, container.compress(as_decoded(topology).to_json())
+    return latest[1]
+
+
+@lru_cache(maxsize=2)
+def _unpack_topology(packed: bytes) -> Topology:
+    return decode_topology(container.decompress(memoryview(packed), limits.MAX_TEXT_BYTES))
+
+
+def _take_share(columns: dict[str, np.ndarray], topology_bytes: int) -> Share:
+    with naming("its topology"):
+        whole = _unpack_topology(columns.pop("topology").astype("<i8").tobytes()[:topology_bytes])
+    links, rates, relays, rooms = map(columns.pop, SHARE_LIMITS)
+    require(len(links) == len(rates) and len(relays) == len(rooms), "its share is malformed")
+    return Share.of(whole, Amounts(links, rates.view(np.float64)), Amounts(relays, rooms))
 
 
 def decode_schedule(data: bytes, topology: Topology | None = None) -> Schedule:
@@ -83,13 +118,17 @@ def decode_schedule(data: bytes, topology: Topology | None = None) -> Schedule:
 
     `topology` is for a file that was encoded without its own.
     """
-    fields, columns = container.unpack(data, _ScheduleFields, _COLUMN_LIMITS)
+    has_share = container.format_of(data) == 3
+    most = _SHARED_LIMITS if has_share else _COLUMN_LIMITS
+    fields, columns = container.unpack(data, _ScheduleFields, most)
     require(fields.method.isprintable() and len(fields.method) <= 200, "the method is malformed")
     require(0 <= fields.epochs < 2**62, "the number of epochs is out of range")
-    workload = _workload_from(fields.workload, columns.pop("matrix"), topology)
+    share = _take_share(columns, fields.topology_bytes) if has_share else None
+    whole = share.whole if share else topology
+    workload = _workload_from(fields.workload, columns.pop("matrix"), whole)
     certificate = columns.pop("certificate").view(np.float64)
     return Schedule(
-        workload,
+        replace(workload, topology=share) if share else workload,
         **columns,
         certificate=certificate if workload.collective == "all-to-all" else certificate != 0,
         method=fields.method,

@@ -2,15 +2,18 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from timeweave.model.documents import require
+from timeweave.model.limits import MAX_SENDS
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import Topology
 
+SHARE_LIMITS = dict.fromkeys(("links", "rates", "relays", "rooms"), MAX_SENDS)
 _OF_THE_WHOLE = ("names", "index", "tail", "head", "wiring", "latency_ps")
 
 
@@ -22,7 +25,7 @@ class Amounts(NamedTuple):
 
     @classmethod
     def of(cls, dense: np.ndarray) -> Amounts:
-        return cls(at := np.flatnonzero(dense), dense[at])
+        return cls(at := np.flatnonzero(dense != 0), dense[at])
 
     def dense(self, length: int) -> np.ndarray:
         array = np.zeros(length, self.values.dtype)
@@ -61,6 +64,16 @@ class Share(Topology):
     @property
     def relay_buffer(self) -> np.ndarray:
         return self.rooms.dense(len(self.hosts))
+
+
+def share_columns(shares: Sequence[Share]) -> dict[str, np.ndarray]:
+    """As a file holds them, end to end."""
+    return {
+        "links": np.concatenate([share.rates.at for share in shares]),
+        "rates": np.concatenate([share.rates.values for share in shares]).view(np.int64),
+        "relays": np.concatenate([share.rooms.at for share in shares]),
+        "rooms": np.concatenate([share.rooms.values for share in shares]),
+    }
 
 
 def share_of(schedule: Schedule, whole: Topology) -> Share:

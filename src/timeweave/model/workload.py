@@ -12,6 +12,8 @@ from timeweave.model.experts import Experts, Rule, expected_bytes
 from timeweave.model.topology import PS_PER_S, Topology
 
 Collective = Literal["all-to-all", "all-gather", "reduce-scatter"]
+# In an even all-to-all of more hosts, no pair is worth splitting: each is a tiny part of any link.
+WIDE_HOSTS = 256
 
 
 @dataclass(frozen=True, eq=False)

@@ -108,6 +108,8 @@ def plan(workload: Workload, options: Options = NO_OPTIONS) -> tuple[Schedule, V
     require_memory(workload.collective, count_sends(workload, options))
     workload = ruled(workload, options)
     options = options.leaving(CLOSING_S_PER_SEND * deliveries(workload) * (options.chunks or 1))
+    if wide := _if_wide(workload, options):
+        return wide, verify(wide)
     if not is_small(workload):
         return _hold_contest(workload, options)
     schedule = plan_nearby(workload, options, lambda *near: _hold_contest(*near)[0], certificate)
@@ -172,7 +174,23 @@ def plan_fallback(workload: Workload, streamed: bool = False) -> tuple[Schedule,
 
 def plan_on_grid(workload: Workload, options: Options) -> Schedule:
     """The scalable planner's schedule, not yet verified."""
-    return plan_nearby(workload, options, _on_grid, certificate)
+    return _if_wide(workload, options) or plan_nearby(workload, options, _on_grid, certificate)
+
+
+def _if_wide(workload: Workload, options: Options) -> Schedule | None:
+    """Joint paths for agents' all-to-all of very many hosts, if switches alone join those."""
+    if not options.streamed or options.chunks or options.epochs:
+        return None
+    from timeweave.plan.joint import is_wide, plan_directly
+
+    topology = workload.topology
+    cables = np.maximum(topology.tail, topology.head) < len(topology.hosts)
+    if not is_wide(workload) or workload.rate[cables].any():
+        return None
+    try:
+        return plan_directly(workload, options)
+    except InputError:
+        return None
 
 
 def _on_grid(workload: Workload, options: Options) -> Schedule:
@@ -216,7 +234,7 @@ def warm_up() -> None:
 
 def plan_quickly(workload: Workload, streamed: bool = False) -> Schedule:
     """The fallback schedule, not yet verified."""
-    schedule = plan_nearby(
+    schedule = _if_wide(workload, Options(deadline=-np.inf, streamed=streamed)) or plan_nearby(
         workload, Options(streamed=streamed), _quickly, certificate, hurried=True
     )
     return replace(schedule, fallback=True)

@@ -18,7 +18,7 @@ from timeweave.logs import reminding
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Collective, Workload
 from timeweave.plan import api, gather
-from timeweave.plan.joint import plan_jointly
+from timeweave.plan.joint import plan_directly
 from timeweave.plan.options import Options
 from timeweave.plan.place.search import place
 from timeweave.plan.small.planner import SmallPlanner
@@ -71,7 +71,8 @@ def _warm_joint() -> None:
     """Its hosts' streams cannot be shared evenly among the routes, so grains must move."""
     workload = next(_samples("all-to-all"))
     links = (*workload.topology.links, Link("s0", "s1", 7, 1))
-    plan_jointly([replace(workload, topology=replace(workload.topology, links=links))], Options())
+    workload = replace(workload, topology=replace(workload.topology, links=links))
+    plan_directly(workload, Options(chunks=1, previous=plan_directly(workload, Options())))
 
 
 def _warm_small() -> None:

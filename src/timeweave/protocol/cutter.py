@@ -8,7 +8,7 @@ import numpy as np
 from timeweave.model.flat import expanded
 from timeweave.model.schedule import USUAL_SUMS_BYTES, Schedule
 from timeweave.model.topology import PS_PER_S
-from timeweave.model.workload import Workload
+from timeweave.model.workload import WIDE_HOSTS, Workload
 from timeweave.protocol import tuning
 from timeweave.protocol.edges import AllEdges, ranges
 from timeweave.protocol.slices import EDGE, LINK, PackedEdges, PackedSlice, Summary
@@ -21,10 +21,16 @@ MAX_SUM_ROOM_BYTES = 256 << 20
 MAX_PASS_EDGES = 1 << 16  # of one host, over all the passes of a step
 
 
-def _group(keys: np.ndarray, count: int) -> list[np.ndarray]:
+class _Grouped:
     """For each key below `count`, the indices that have it, ascending."""
-    order = np.argsort(keys.astype(np.min_scalar_type(count)), kind="stable")  # a radix sort
-    return np.split(order, np.searchsorted(keys[order], np.arange(1, count)))
+
+    def __init__(self, keys: np.ndarray, count: int) -> None:
+        self._order = np.argsort(keys.astype(np.min_scalar_type(count)), kind="stable")  # by radix
+        self.counts = np.bincount(keys, minlength=count)
+        self._stops = self.counts.cumsum()
+
+    def __getitem__(self, key: int) -> np.ndarray:
+        return self._order[self._stops[key] - self.counts[key] : self._stops[key]]
 
 
 def _phases(edges: AllEdges, busy_s: np.ndarray, start_ps: np.ndarray) -> np.ndarray:
@@ -33,11 +39,15 @@ def _phases(edges: AllEdges, busy_s: np.ndarray, start_ps: np.ndarray) -> np.nda
     Any run of a golden-ratio sequence is evenly spread. Edges are sorted by their two busiest
     links, so the first sees one such run and the second a few.
     """
-    rank = np.argsort(np.argsort(busy_s))[edges.links]
+    order, rank = np.argsort(busy_s), np.empty(len(busy_s), np.min_scalar_type(len(busy_s)))
+    rank[order] = np.arange(len(order))
+    rank = rank[edges.links]  # narrow keys sort by radix
     busiest = np.maximum.reduceat(rank, edges.link_start)
     second = np.maximum.reduceat(rank * (rank < np.repeat(busiest, edges.hops)), edges.link_start)
     phases = np.empty(len(busiest))
-    phases[np.lexsort((edges.sender, second, start_ps, busiest))] = np.arange(len(phases))
+    phases[np.lexsort((edges.sender.astype(np.uint16), second, start_ps, busiest))] = np.arange(
+        len(phases)
+    )
     return phases * tuning.GOLDEN % 1
 
 
@@ -89,8 +99,8 @@ class SliceCutter:
         host_count, link_count = len(topology.hosts), len(topology.rate)
         self._schedule, self._end_ps = schedule, schedule.stream_end_ps
         self._edges = edges = AllEdges(schedule)
-        self._sends = _group(edges.sender, host_count)
-        self._receives = _group(edges.receiver, host_count)
+        self._sends = _Grouped(edges.sender, host_count)
+        self._receives = _Grouped(edges.receiver, host_count)
         self._position = workload.position
 
         length = schedule.chunk_bytes[edges.chunk]
@@ -105,18 +115,20 @@ class SliceCutter:
             if (holds := inbound > 0).any():
                 room = float((topology.relay_buffer[holds] / inbound[holds]).min())
                 pass_size = max(room, 1.0) * (workload.size or 0)
-        most_edges = max(map(len, (*self._sends, *self._receives)))
+        most_edges = int(max(self._sends.counts.max(), self._receives.counts.max()))
 
         hop_bytes = np.repeat(length, edges.hops) * edges.paid
         link_bytes = np.bincount(edges.links, hop_bytes, link_count)
         used = np.flatnonzero(link_bytes)
         busy_s = np.zeros(link_count)
         busy_s[used] = link_bytes[used] / topology.rate[used]
-        pairs = np.unique(np.repeat(edges.sender, edges.hops) * link_count + edges.links)
+        senders = np.zeros(link_count, np.int32)
+        for own in map(self._sends.__getitem__, np.flatnonzero(self._sends.counts).tolist()):
+            senders[edges.links[ranges(edges.link_start[own], edges.hops[own])]] += 1  # once each
         links = np.empty(len(used), LINK)
         links["link"], links["bytes"] = used, link_bytes[used]
         links["bytes_per_s"] = topology.rate[used]
-        links["senders"] = np.bincount(pairs % max(link_count, 1), None, link_count)[used]
+        links["senders"] = senders[used]
 
         # A convoy takes all of its branches at once, so the schedule's order suits only one of
         # them. If no edge waits for another, an even stream suits them all.
@@ -235,11 +247,15 @@ class SliceCutter:
         hops = edges.hops[chosen]
         padded = np.full((len(chosen), hops.max(initial=1)), -1, np.int32)
         on_path = np.arange(padded.shape[1]) < hops[:, None]
-        padded[on_path] = edges.links[ranges(edges.link_start[chosen], hops)]
-        paid = np.zeros(padded.shape, bool)
-        paid[on_path] = edges.paid[ranges(edges.link_start[chosen], hops)]
-        whole = np.where(paid, padded, -2 - padded).view(f"V{4 * padded.shape[1]}").ravel()
-        _, distinct, rows["path"] = np.unique(whole, return_index=True, return_inverse=True)
+        places = ranges(edges.link_start[chosen], hops)
+        padded[on_path], paid = edges.links[places], on_path.copy()
+        if edges.is_tied:
+            paid[on_path] = edges.paid[places]
+        if len(chosen) < WIDE_HOSTS or np.bincount(rows["peer"]).max() > 1:
+            whole = np.where(paid, padded, -2 - padded).view(f"V{4 * padded.shape[1]}").ravel()
+            _, distinct, rows["path"] = np.unique(whole, return_index=True, return_inverse=True)
+        else:  # each has its own peer, and so its own path
+            distinct = rows["path"] = np.arange(len(chosen))
         links = padded[distinct][on_path[distinct]]
         table = rows, hops[distinct].astype(np.int32), links
         spans = edges.spans[ranges(first, legs)] if len(edges.spans) else edges.spans

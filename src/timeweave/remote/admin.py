@@ -26,6 +26,18 @@ class Health(msgspec.Struct):
     release: str = ""  # empty before 0.3
 
 
+class GroupRequest(msgspec.Struct, forbid_unknown_fields=True):
+    """One group's call. The fields are as in `JobRequest`."""
+
+    collective: Collective
+    hosts: tuple[str, ...]
+    ranks: tuple[int, ...] = ()
+    size: int | None = None
+    matrix: bytes | None = None
+    varying: bool = False
+    experts: Experts | None = None
+
+
 class JobRequest(msgspec.Struct, forbid_unknown_fields=True):
     collective: Collective
     hosts: tuple[str, ...] = ()  # in rank order; default: every undrained host that has ranks
@@ -39,6 +51,7 @@ class JobRequest(msgspec.Struct, forbid_unknown_fields=True):
     experts: Experts | None = None  # makes an all-to-all a dispatch and its combine
     weight: Weight | None = None  # default: the job's present weight, or 1
     wait: bool = True  # False: answer as soon as the request is durable
+    groups: tuple[GroupRequest, ...] = ()  # planned in place of a call among all of `hosts`
 
 
 class VersionInfo(msgspec.Struct):

@@ -40,7 +40,7 @@ def check_routes(schedule: Schedule) -> RouteEnds:
     ends = RouteEnds(
         np.empty(count, np.int32), np.empty(count, np.int32), np.empty(count, np.int64)
     )
-    is_last = np.zeros(len(topology.switches), bool)
+    last = np.zeros(count, np.min_scalar_type(len(topology.names)))
     usable = schedule.workload.rate > 0
     problem, route = _walk(
         offsets,
@@ -51,30 +51,33 @@ def check_routes(schedule: Schedule) -> RouteEnds:
         topology.latency_ps,
         hosts,
         *ends,
-        is_last,
+        last,
     )
     if not problem:
-        first_class, next_link = _forwarding(topology, is_last)
-        problem, route = _follow(offsets, links, topology.tail, hosts, first_class, next_link)
+        problem, route = _check_offered(topology, offsets, links, last)
     if problem:
         path = ", ".join(map(topology.link_name, links[offsets[route] : offsets[route + 1]][:12]))
         raise InvalidSchedule(f"route {route} ({path}) {PROBLEMS[problem]}")
     return ends
 
 
-def _forwarding(topology: Topology, is_last: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """`next_link[class, switch]`; the classes to switch s are rows first[s] to first[s + 1]."""
-    hosts, switches = len(topology.hosts), len(topology.switches)
-    counts = np.zeros(switches + 1, np.int64)
-    blocks = [np.empty((0, switches), np.int32)]
-    for last in is_last.nonzero()[0].tolist():
-        blocks.append(next_links(topology, hosts + last))
-        counts[last + 1] = len(blocks[-1])
+def _check_offered(
+    topology: Topology, offsets: np.ndarray, links: np.ndarray, last: np.ndarray
+) -> tuple[int, int]:
+    """`last` is each route's last switch, or 0 if it has no link between two switches."""
+    order, counts = np.argsort(last, kind="stable"), np.bincount(last)
+    stops, entries, strays = counts.cumsum().tolist(), 0, []
+    for switch in filter(None, np.flatnonzero(counts).tolist()):
+        table, routes = next_links(topology, switch), order[stops[switch - 1] : stops[switch]]
         insist(
-            counts.sum() * switches <= MAX_FORWARDING_ENTRIES,
+            (entries := entries + table.size) <= MAX_FORWARDING_ENTRIES,
             f"the routes need more than the limit of {MAX_FORWARDING_ENTRIES:,} table entries",
         )
-    return counts.cumsum(), np.concatenate(blocks)
+        if (
+            stray := _follow(offsets, links, topology.tail, len(topology.hosts), routes, table)
+        ) >= 0:
+            strays.append(stray)
+    return (NOT_OFFERED, min(strays)) if strays else (0, 0)
 
 
 @kernel
@@ -89,7 +92,7 @@ def _walk(
     source: np.ndarray,
     destination: np.ndarray,
     latency_ps: np.ndarray,
-    is_last: np.ndarray,
+    last: np.ndarray,
 ) -> tuple[int, int]:
     """Fill the last four arrays, or return a problem and its route."""
     for route in range(len(offsets) - 1):
@@ -112,7 +115,7 @@ def _walk(
             return ENDS_AT_SWITCH, route
         destination[route], latency_ps[route] = node, total_ps
         if stop - first > 2:
-            is_last[tail[links[stop - 1]] - hosts] = True
+            last[route] = tail[links[stop - 1]]
     return 0, 0
 
 
@@ -122,22 +125,19 @@ def _follow(
     links: np.ndarray,
     tail: np.ndarray,
     hosts: int,
-    first_class: np.ndarray,
+    routes: np.ndarray,
     next_link: np.ndarray,
-) -> tuple[int, int]:
-    """A route is offered if, in one class of its last switch, every switch forwards its way."""
-    for route in range(len(offsets) - 1):
+) -> int:
+    """The first of these routes that no class of `next_link[class, switch]` takes, or -1."""
+    for route in routes:
         first, last = offsets[route] + 1, offsets[route + 1] - 1
-        if first >= last:
-            continue
-        switch = tail[links[last]] - hosts
-        hop = first
-        for row in range(first_class[switch], first_class[switch + 1]):
-            hop = first
-            while hop < last and next_link[row, tail[links[hop]] - hosts] == links[hop]:
+        switch, hop = tail[links[first]] - hosts, first
+        for row in range(len(next_link)):
+            hop = first + 1 if next_link[row, switch] == links[first] else first
+            while first < hop < last and next_link[row, tail[links[hop]] - hosts] == links[hop]:
                 hop += 1
             if hop == last:
                 break
         if hop < last:
-            return NOT_OFFERED, route
-    return 0, 0
+            return route
+    return -1

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -19,6 +21,20 @@ from timeweave.verify.period import check_period, folded, held_by_folding
 from timeweave.verify.routes import check_routes
 from timeweave.verify.tiling import check_tiling
 from timeweave.verify.windows import cut_into_windows
+
+THREADED_SENDS = 20_000  # for fewer, starting threads takes longer than they save
+
+T = TypeVar("T")
+
+
+class _AtOnce(Executor):
+    def submit(self, function: Callable[..., T], /, *arguments: Any, **named: Any) -> Future[T]:
+        future: Future[T] = Future()
+        try:
+            future.set_result(function(*arguments, **named))
+        except Exception as error:
+            future.set_exception(error)
+        return future
 
 
 @dataclass(frozen=True)
@@ -47,7 +63,7 @@ def verify(schedule: Schedule) -> Verdict:
         return Verdict(chunks=len(schedule.chunk_bytes))
 
     # Results are read in a fixed order, so the same damage always gives the same message.
-    with ThreadPoolExecutor(min(8, cores())) as pool:
+    with ThreadPoolExecutor(min(8, cores())) if sends > THREADED_SENDS else _AtOnce() as pool:
         tiling = pool.submit(check_tiling, schedule)
         swept = folded(schedule) if schedule.repeats > 1 else schedule
         windows = pool.submit(cut_into_windows, swept, workload.message_cost_ps)

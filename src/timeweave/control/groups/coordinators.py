@@ -62,7 +62,8 @@ class Coordinators:
         for name, newcomer in newcomers.items():
             circle.groups[name], self._circles[name] = newcomer, circle
             self._circle_on[newcomer.links] = circle
-        if len(circle.coordinators) < LIST_LENGTH and self._choose(circle):
+        may_grow = len(circle.coordinators) < LIST_LENGTH and self._bring_candidates(newcomers)
+        if may_grow and self._choose(circle):
             return list(circle.groups)
         self._remember(circle, newcomers)
         return list(newcomers)
@@ -86,6 +87,11 @@ class Coordinators:
         """Call it when agents have come or gone."""
         for circle in set(self._circles.values()):
             self._choose(circle)
+
+    def _bring_candidates(self, groups: dict[str, Footprint]) -> bool:
+        hosts = {host for it in groups.values() for host in it.hosts}
+        earlier = (it for host in hosts for it in self._by_host.get(host, ()))
+        return any(map(self._cluster.is_live, (*hosts, *earlier)))
 
     def _choose(self, circle: _Circle) -> bool:
         """The present list comes first, then those that served these hosts, then the fastest."""

@@ -154,7 +154,7 @@ class Groups:
         """A launch that names no job belongs to a submitted one on the very same ranks, if any."""
         job, jobs = group.membership.job, self._catalog.jobs
         for shape in self.shapes_of(group) if job == DEFAULT_JOB else ():
-            if names := [n for n in jobs if any(d.shape == shape for d in self.demands_of(n))]:
+            if names := [n for n in jobs if self._has_shape(n, shape)]:
                 return job if job in names else max(names, key=lambda n: jobs[n].submitted_at)
         return job
 
@@ -164,7 +164,13 @@ class Groups:
         if record is None:
             return []
         had = [self._catalog.plans[record.plan].demand] if record.plan else []
+        had += record.company.demands if record.company else ()
+        had += record.wanted_company.demands if record.wanted_company else ()
         return had + ([record.wanted] if record.wanted else [])
+
+    def _has_shape(self, job: str, shape: str) -> bool:
+        whole = any(company.shape == shape for company in self._catalog.jobs[job].companies)
+        return whole or any(demand.shape == shape for demand in self.demands_of(job))
 
     def _check(self, group: Group) -> None:
         members = group.membership.members

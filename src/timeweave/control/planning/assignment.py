@@ -10,26 +10,30 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import TypeVar
 
 import numpy as np
+from cachetools import LRUCache
 from msgspec.structs import replace
 
 from timeweave.control.groups.coordinators import Coordinators, Footprint
 from timeweave.control.groups.running import Groups
+from timeweave.control.planning.batches import is_joint, may_join
 from timeweave.control.planning.conditions import Conditions
 from timeweave.control.planning.fitting import demand_for
 from timeweave.control.planning.needs import Need
 from timeweave.control.planning.queue import SETTLE_S, Queue
 from timeweave.control.planning.reach import Reaches
-from timeweave.control.planning.sharing import Division, Tenant
+from timeweave.control.planning.sharing import Division, Tenant, union
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
-from timeweave.control.state.records import Demand, Group, Job, Plan
+from timeweave.control.state.records import Basis, Demand, Group, Job, Plan, pack_by_link
 from timeweave.control.waking import Signals
 from timeweave.remote.messages import GroupOrders, PlanKey
 
 MAX_HISTORY = 32
+MAX_LINES = 4096
 
 K = TypeVar("K")
 
@@ -42,6 +46,7 @@ class ActiveJob:
     submitted: tuple[Demand, ...] = ()
     groups: set[str] = field(default_factory=set)
     needs: dict[Demand, Need] = field(default_factory=dict)
+    joint: bool = False  # it has, or once had, so many groups that they are planned as one flow
 
 
 @dataclass
@@ -55,7 +60,7 @@ class Served:
     crowd: int = 1  # as in its orders
     orders: GroupOrders | None = None  # None once they may have changed
 
-    @property
+    @cached_property
     def hosts(self) -> tuple[str, ...]:
         return tuple(member.host for member in self.group.membership.members)
 
@@ -82,6 +87,8 @@ class Assignments:
         self._plans_of: dict[Demand, dict[str, Plan]] = defaultdict(dict)
         self._known: dict[str, Plan] = {}
         self._keys_of: dict[str, set[str]] = defaultdict(set)  # plans, by version
+        # The last need of each kind of call in each group, over the group's generations.
+        self._latest: LRUCache[tuple[object, ...], Need] = LRUCache(MAX_LINES)
         self._shaped: dict[str, set[str]] = defaultdict(set)  # groups, by each of their `shapes`
 
         # What is still to be followed, each in the order of its coming.
@@ -153,7 +160,17 @@ class Assignments:
         return [self._catalog.plans[key] for key in self._keys_of.get(version, ())]
 
     def conditions(self, need: Need) -> Conditions:
+        if need.joint:
+            return self._conditions(need.demand, self.division.job_shares(need.job), True)
         return self._conditions(need.demand, *self.division.shares(need.job, need.demand.place))
+
+    def joint_bases(self, needs: list[Need]) -> dict[Need, Basis]:
+        """One flow passes through no outsider, so all of its calls can have the same factors."""
+        cluster, shares = self._cluster, self.division.job_shares(needs[0].job)
+        hosts = cluster.topology.names[: len(cluster.topology.hosts)]
+        factors = cluster.factors_for(replace(needs[0].demand, hosts=tuple(hosts)))
+        basis = Basis(cluster.file, pack_by_link(factors), pack_by_link(shares))
+        return {it: replace(basis, no_relay=self.reaches.of(it.demand).spared) for it in needs}
 
     def alone(self, demand: Demand) -> Conditions:
         return self._conditions(demand, np.ones(len(self._cluster.factors)), False)
@@ -174,7 +191,7 @@ class Assignments:
         paused = {(job, demand) for job, demands in silent for demand in demands.values()}
         stakes = [(*key, key not in self.needs) for key in (*self.needs, *paused)]
         jobs = self._catalog.jobs.items()
-        return stakes + [(name, it.demand, False) for name, job in jobs for it in job.accepted]
+        return stakes + [(name, it, False) for name, job in jobs for it in job.all_requested]
 
     def silent_hosts(self, job: str) -> list[str]:
         hosts = dict.fromkeys(h for demand in self.active[job].submitted for h in demand.hosts)
@@ -184,13 +201,15 @@ class Assignments:
         """Make a plan the answer to a request of this job."""
         record = self._catalog.jobs[job]
         history = (*(old for old in record.history if old != plan.version), plan.version)
-        had = self._catalog.plans.get(record.plan)
+        had, company = self._catalog.plans.get(record.plan), record.company
         self._catalog.plans[plan.key] = replace(plan, acknowledged=True)
         self._catalog.jobs[job] = replace(
             record,
             answered_weight=record.weight,
             plan=plan.key,
             wanted=None,
+            company=company if company and plan.demand in company.members else None,
+            wanted_company=None,
             accepted=(),
             pin=None,
             previous=had.version if had and had.version != plan.version else record.previous,
@@ -275,6 +294,12 @@ class Assignments:
             if need.plan is None:  # a new leader carries on with what the group is running
                 plans = self._plans_of.get(need.demand, {}).values()
                 need.plan = next((plan for plan in plans if plan.version in group.in_use), None)
+        for key, need in needs.items():
+            line = group.membership.group, key.collective, key.varying, key.direct, key.experts
+            last = self._latest.get(line, need)
+            if not need.plan and last.demand.hosts != need.demand.hosts:
+                need.forerunner = last.plan or last.forerunner
+            self._latest[line] = need
 
     def _need(self, job: str, demand: Demand) -> Need:
         needs = self.active[job].needs
@@ -295,6 +320,9 @@ class Assignments:
             self._queue.file(need)
         if job.record or job.groups:
             demands = {demand.place: demand for demand in job.needs}
+            if not job.joint and is_joint(len(demands), len(self._cluster.factors)):
+                job.joint = True
+                self._due.update(dict.fromkeys(job.needs.values()))
             tenant = Tenant(
                 job.record.weight if job.record else 1.0,
                 {place: self.reaches.of(demand).claim for place, demand in demands.items()},
@@ -313,14 +341,15 @@ class Assignments:
         had = catalog.plans.get(record.plan) if record else None
         if had and had.demand == demand:
             need.plan = had
+        need.joint = self._is_joint(need)
         now = self.conditions(need)
-        need.observe(now, requested=bool(record and record.wanted == demand))
+        need.observe(now, requested=bool(record and record.asks_for(demand)))
         plans = sorted(self._plans_of.get(demand, {}).values(), key=lambda plan: plan.published_at)
         plans = [it for it in plans if it.version not in catalog.blobs.lost and not it.named_on]
         need.choose(now, plans, record.pin if record and not need.requested else None)
         self._queue.file(need)
-        if need.plan and need.requested and need.answered:
-            self.give(name, need.plan)
+        if record and need.requested and need.answered:
+            self._answer(name, record)
         elif need.plan and record and had and had.demand == demand:
             if need.plan.version != had.version and self._is_for_earlier_topology(had, record):
                 record = replace(record, previous=had.version)
@@ -333,6 +362,22 @@ class Assignments:
             for group in need.groups:
                 self._reissue(group)
 
+    def _answer(self, name: str, record: Job) -> None:
+        """A request with groups is answered once each of them has a schedule."""
+        assert record.wanted
+        needs, company = self.active[name].needs, record.wanted_company
+        asked = company.demands if company else (record.wanted,)
+        if all(it in needs and needs[it].requested and needs[it].answered for it in asked):
+            plan = needs[record.wanted].plan
+            assert plan
+            self._catalog.jobs[name] = replace(record, company=company)
+            self.give(name, plan)
+
+    def _is_joint(self, need: Need) -> bool:
+        if not (self.active[need.job].joint and may_join(need.demand)):
+            return False
+        return need.declined != need.problem and self.reaches.of(need.demand).switched
+
     def _is_for_earlier_topology(self, plan: Plan, job: Job) -> bool:
         fit = job.pin.on(self._cluster.file) if job.pin else None
         pinned_here = fit is not None and fit.plan == plan.key
@@ -343,7 +388,7 @@ class Assignments:
         if served is None or not served.needs:
             self.coordinators.remove(name)
             return
-        links = np.unique(np.concatenate([need.links for need in served.needs.values()]))
+        links = union(need.links for need in served.needs.values())
         for group in self.coordinators.place(name, Footprint(served.hosts, links)):
             if group in self.served:
                 self._reissue(group)

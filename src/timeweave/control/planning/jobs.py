@@ -9,7 +9,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from typing import TypeVar
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from timeweave.control.planning.loop import Planning
 from timeweave.control.planning.needs import Need
@@ -18,13 +18,23 @@ from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.changes import Change
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.demands import matrix_size, workload_of
-from timeweave.control.state.records import MESSAGE_COST_S, Basis, Demand, Job, Pin, Plan, Request
+from timeweave.control.state.records import (
+    MESSAGE_COST_S,
+    Basis,
+    Company,
+    Demand,
+    Job,
+    Pin,
+    Plan,
+    Request,
+)
 from timeweave.control.storage.files import Lost, NoSuchBlob, name_of
 from timeweave.control.workers import tasks
 from timeweave.control.workers.pool import Pool
 from timeweave.errors import TimeweaveError
 from timeweave.model.documents import naming, require, unknown
 from timeweave.model.hostlist import compress
+from timeweave.model.limits import MAX_CALLS
 from timeweave.model.names import find_hosts
 from timeweave.model.recabling import is_named
 from timeweave.model.workload_checks import check_workload
@@ -59,12 +69,14 @@ class Jobs:
         self._check_name(name)
         if change.outcome is None:
             topology, demand = self._cluster.topology, await self._demand(request)
+            if company := await self._company(request, demand):
+                demand = company.demands[0]
             async with AsyncExitStack() as files:
-                if request.matrix:
-                    await files.enter_async_context(self._catalog.stored(request.matrix))
+                for matrix in filter(None, {request.matrix, *(it.matrix for it in request.groups)}):
+                    await files.enter_async_context(self._catalog.stored(matrix))
                 if demand.avoid_links and topology is not self._cluster.topology:
                     raise Refused("the topology changed while the request was being checked", 409)
-                change.once(subject_of(name), lambda: self._accept(name, demand, request))
+                change.once(subject_of(name), lambda: self._accept(name, demand, company, request))
         else:
             demand = self._accepted(name, msgspec.json.decode(change.outcome, type=str))
         while True:
@@ -76,19 +88,25 @@ class Jobs:
                 return info
             job = self._catalog.jobs.get(name)
             if job and not job.wanted and self._catalog.plans[job.plan].demand == demand:
-                self._catalog.jobs[name] = replace(job, wanted=demand)
+                self._catalog.jobs[name] = replace(job, wanted=demand, wanted_company=job.company)
             else:
                 demand = self._accepted(name, digest(demand))
 
-    def _accept(self, name: str, demand: Demand, request: JobRequest) -> str:
-        jobs, job = self._catalog.jobs, self._admit(name, demand)
+    def _accept(
+        self, name: str, demand: Demand, company: Company | None, request: JobRequest
+    ) -> str:
+        jobs, job = (
+            self._catalog.jobs,
+            self._admit(name, *(company.demands if company else [demand])),
+        )
         if not job.wanted and sum(bool(other.wanted) for other in jobs.values()) >= MAX_PENDING:
             raise Refused(f"{MAX_PENDING} requests are already waiting for the planner", 429)
         weight, stamp = request.weight or job.weight, self._catalog.stamp()
         if not request.wait:  # one that waits is told if it is overtaken
             earlier = [it for it in job.accepted if it.demand != demand][1 - MAX_ACCEPTED :]
-            job = replace(job, accepted=(*earlier, Request(demand, weight, stamp)))
-        jobs[name] = replace(job, wanted=demand, weight=weight, submitted_at=stamp)
+            job = replace(job, accepted=(*earlier, Request(demand, weight, stamp, company)))
+        job = replace(job, wanted=demand, wanted_company=company)
+        jobs[name] = replace(job, weight=weight, submitted_at=stamp)
         return digest(demand)
 
     def _accepted(self, name: str, tag: str) -> Demand:
@@ -220,10 +238,11 @@ class Jobs:
         )
         if not pinned and pin in self._catalog.blobs.lost:
             aside = "its file is damaged, and no controller has another"
+        fellows = (it.plan for it in needs if job.company and it.demand in job.company.members)
         return JobInfo(
             name,
             plan.version if plan else "",
-            plan.facts.fallback if plan else False,
+            any(it.facts.fallback for it in (plan, *fellows) if it),
             submitted=name in self._catalog.jobs,
             pending=job.wanted is not None,
             pinned=pinned,
@@ -247,15 +266,18 @@ class Jobs:
         job, assignments = self.info(name), self._assignments
         if not job.plans:
             return job
+        # A part of a joint flow keeps the bound for the share that the flow gave it.
         bases = [
             (
+                plan,
                 need.demand,
                 assignments.conditions(need).basis(),
                 assignments.alone(need.demand).basis(),
             )
-            for need in self._needs(name)
+            for plan, need in zip(job.plans, self._needs(name), strict=True)
+            if not need.joint
         ]
-        for plan, (demand, shared, alone) in zip(job.plans, bases, strict=True):
+        for plan, demand, shared, alone in bases:
             plan.bound_alone_s = await self._bound(demand, alone)
             same = shared == alone
             plan.bound_s = plan.bound_alone_s if same else await self._bound(demand, shared)
@@ -298,6 +320,15 @@ class Jobs:
         slow = matrix or len(topology.links) > CHECKED_AT_ONCE_LINKS
         return await asyncio.to_thread(checked) if slow else checked()
 
+    async def _company(self, request: JobRequest, whole: Demand) -> Company | None:
+        require(len(request.groups) <= MAX_CALLS, f"groups: the limit is {MAX_CALLS:,}")
+        demands, hosts = [], set(whole.hosts)
+        for number, group in enumerate(request.groups):
+            with naming(f"groups[{number}]"):
+                demands.append(await self._demand(replace(request, **asdict(group))))
+                require(hosts.issuperset(demands[-1].hosts), "it has a host that the job has not")
+        return Company(whole.shape, tuple(dict.fromkeys(demands))) if demands else None
+
     def _check_name(self, name: str) -> None:
         require(
             re.fullmatch(r"\w[\w.+@:-]{0,127}", name),
@@ -305,17 +336,20 @@ class Jobs:
             "and start with a letter or digit",
         )
 
-    def _admit(self, name: str, demand: Demand) -> Job:
+    def _admit(self, name: str, *demands: Demand) -> Job:
         """The job's record, if it may have these ranks."""
         jobs, topology = self._catalog.jobs, self._cluster.topology
         require(name in jobs or len(jobs) < MAX_JOBS, f"there are {MAX_JOBS} jobs; remove some")
         job = jobs.get(name, Job())
-        had = self._catalog.plans[job.plan].demand.hosts if job.plan else ()
-        closed = self._cluster.drained_hosts.difference(had)
-        for host, ranks in zip(find_hosts(topology, demand.hosts), demand.ranks, strict=True):
-            spec = topology.hosts[host]
-            require(ranks <= spec.ranks, f"{spec.name!r} has {spec.ranks} ranks, not {ranks}")
-            require(spec.name not in closed, f"{spec.name!r} is drained; leave it out of `hosts`")
+        had = [self._catalog.plans[job.plan].demand] if job.plan else []
+        had += job.company.demands if job.company else ()
+        closed = self._cluster.drained_hosts.difference(*(it.hosts for it in had))
+        for demand in demands:
+            for host, ranks in zip(find_hosts(topology, demand.hosts), demand.ranks, strict=True):
+                spec = topology.hosts[host]
+                require(ranks <= spec.ranks, f"{spec.name!r} has {spec.ranks} ranks, not {ranks}")
+                drained = f"{spec.name!r} is drained; leave it out of `hosts`"
+                require(spec.name not in closed, drained)
         return job
 
     async def _await_answer(self, name: str, demand: Demand) -> None:

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Awaitable, Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -13,10 +14,12 @@ from msgspec.structs import replace
 from timeweave.control.api import metrics
 from timeweave.control.groups.running import Groups
 from timeweave.control.planning.assignment import Assignments
+from timeweave.control.planning.batches import batch_of
 from timeweave.control.planning.conditions import ROUGH_RATIO
-from timeweave.control.planning.needs import Priority
+from timeweave.control.planning.needs import Need, Priority
 from timeweave.control.planning.pins import Pins
-from timeweave.control.planning.queue import Effort, Queue, Solving
+from timeweave.control.planning.queue import URGENT, Effort, Queue, Solving
+from timeweave.control.planning.together import Batch, file_of
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.records import Basis, Demand, Plan
@@ -32,6 +35,16 @@ BUDGET_PART = 0.5  # of the time limit, after which the planner is asked to fini
 MIN_FALLBACK_LIMIT_S = 60.0
 LOOK_EVERY_S = 0.25  # for agents and groups that have fallen silent
 REVIEW_FOR_S = 0.005  # at a time, between requests
+URGENT_BUDGET_S = 4.0  # for a flow that somebody waits for; less than the patience for a fallback
+VETTED_AT_ONCE = 16  # schedules in one task, so that the first are stored while others are verified
+VETTING_LANES = 4  # each such worker keeps its own copy of the route table
+
+
+async def _all(jobs: Iterable[Awaitable[None]]) -> None:
+    """Unlike `gather`, it leaves none running when one fails."""
+    for outcome in await asyncio.gather(*jobs, return_exceptions=True):
+        if outcome is not None:
+            raise outcome
 
 
 class Planning:
@@ -113,8 +126,11 @@ class Planning:
             )
             solves.create_task(self._pool.prepare(task))
         for solve in self.queue.start_some(now_s, self.assignments.reshared_s):
-            basis = self.assignments.conditions(solve.need).basis()
-            self._tasks[solve] = solves.create_task(self._solve(solve, basis))
+            if solve.batch:
+                work = self._solve_together(solve, self._batch(solve))
+            else:
+                work = self._solve(solve, self.assignments.conditions(solve.need).basis())
+            self._tasks[solve] = solves.create_task(work)
             self._tasks[solve].add_done_callback(partial(self._finish, solve))
         if obstacle := self.queue.in_the_way():
             self._tasks[obstacle].cancel()
@@ -135,7 +151,8 @@ class Planning:
             solve.working = False
             self.poke()
             kept = self._uphold(solve, basis, verified)
-            plan = kept or await self._publish(solve, basis, verified)
+            rough = solve.effort is Effort.HASTY and verified.facts.ratio > ROUGH_RATIO
+            plan = kept or await self._publish(solve, basis, verified, rough)
         except TimeweaveError as error:
             log.warning("solve failed", extra=fields | {"error": str(error)})
             metrics.SOLVES.labels(kind, "failed").inc()
@@ -147,6 +164,69 @@ class Planning:
             metrics.SOLVES.labels(kind, "kept" if kept else "published").inc()
             metrics.SOLVE_SECONDS.labels(kind).observe(took_s)
         self.assignments.reconsider(solve.need)
+        self.refresh()
+
+    def _batch(self, solve: Solving) -> Batch:
+        job = list(self.assignments.active[solve.need.job].needs.values())
+        if solve.priority is Priority.SECOND_LOOK:  # at the whole flow, as far as it has settled
+            settled = (it for it in job if it.priority is None and not it.pinned)
+            solve.batch = {it: it.problem for it in batch_of(solve.need, (*solve.batch, *settled))}
+        starts = {
+            need: need.plan if need.has_joint_plan else need.forerunner for need in solve.batch
+        }
+        return Batch(self._cluster, self.assignments.joint_bases(list(solve.batch)), starts, job)
+
+    async def _solve_together(self, solve: Solving, batch: Batch) -> None:
+        """What one flow cannot serve is solved alone, with relays and then with a fallback."""
+        kind = "fallback" if solve.fallback else solve.priority.name.lower()
+        fields = {"job": solve.need.job, "kind": kind, "groups": len(batch.needs)}
+        began_s, budget_s = (
+            time.monotonic(),
+            BUDGET_PART * self._solve_limit_s * (not solve.fallback),
+        )
+        budget_s = min(budget_s, URGENT_BUDGET_S) if solve.priority in URGENT else budget_s
+        limit_s, left = max(self._solve_limit_s, MIN_FALLBACK_LIMIT_S), set(batch.needs)
+        lanes = asyncio.Semaphore(min(self._pool.lanes, VETTING_LANES))
+
+        async def vet(some: list[tuple[Need, bytes]], rough: bool) -> None:
+            needs, files = [need for need, _ in some], [file for _, file in some]
+            task = tasks.Vet(files, batch.bases[needs[0]], [bool(it.groups) for it in needs])
+            async with lanes:
+                found = await self._pool.run(task, list[tasks.Verified], limit_s)
+            await _all(map(partial(adopt, rough), needs, found))
+            self.poke()
+
+        async def adopt(rough: bool, need: Need, verified: tasks.Verified) -> None:
+            own, basis = Solving(need, solve.priority, solve.effort, 0, began_s), batch.bases[need]
+            if solve.effort is Effort.THOROUGH or not self._uphold(own, basis, verified):
+                await self._publish(own, basis, verified, rough)
+            self.assignments.reconsider(need)
+            left.remove(need)
+
+        try:
+            task = await batch.task(self._catalog, budget_s, solve.effort is Effort.THOROUGH)
+            drafts = await self._pool.run(task, tasks.Drafts, limit_s)
+            drafted = list(zip(batch.needs, drafts.schedules, strict=True))
+            for need in (need for need, file in drafted if file == b""):
+                left.remove(need)
+                if need.plan and (held := self._catalog.plans.get(need.plan.key)):
+                    self._catalog.plans[held.key] = replace(held, rough=False)
+            new = [(need, file) for need, file in drafted if file]
+            rough = solve.effort is Effort.HASTY and (drafts.rough or batch.is_late)
+            parts = -(-len(new) // VETTED_AT_ONCE)
+            await _all(vet(new[part::parts], rough) for part in range(parts))
+        except TimeweaveError as error:
+            log.warning("solve failed", extra=fields | {"error": str(error)})
+            metrics.SOLVES.labels(kind, "failed").inc()
+        else:
+            took_s = time.monotonic() - began_s
+            found = {"changed": len(new), "ratio": drafts.ratio, "took_s": round(took_s, 3)}
+            log.info("planned", extra=fields | found)
+            metrics.SOLVES.labels(kind, "published" if new else "kept").inc()
+            metrics.SOLVE_SECONDS.labels(kind).observe(took_s)
+        for need in left:
+            need.declined = solve.batch[need]
+            self.assignments.reconsider(need)
         self.refresh()
 
     async def _run_worker(self, solve: Solving, basis: Basis) -> tasks.Verified:
@@ -168,15 +248,11 @@ class Planning:
         return await self._pool.run(task, tasks.Verified, limit_s)
 
     async def _previous(self, solve: Solving, basis: Basis) -> bytes:
-        """The running schedule, whose routes a replan keeps where it can."""
-        plan = solve.need.plan if solve.need.groups and solve.effort is Effort.HASTY else None
-        if plan is None or plan.basis is None or plan.basis.topology != basis.topology:
-            return b""
-        if plan.demand.collective != "all-to-all":
-            return b""
-        with contextlib.suppress(TimeweaveError):
-            return await self._catalog.blobs.get(plan.version)
-        return b""
+        need = solve.need
+        warm = (
+            need.groups and solve.effort is Effort.HASTY and need.demand.collective == "all-to-all"
+        )
+        return await file_of(self._catalog, need.plan or need.forerunner, basis) if warm else b""
 
     def _uphold(self, solve: Solving, basis: Basis, verified: tasks.Verified) -> Plan | None:
         """The plan that the need has, if the solve has not beaten it. A switch has its cost."""
@@ -190,7 +266,9 @@ class Planning:
             plans[held.key] = replace(plans[held.key], rough=False)
         return held
 
-    async def _publish(self, solve: Solving, basis: Basis, verified: tasks.Verified) -> Plan:
+    async def _publish(
+        self, solve: Solving, basis: Basis, verified: tasks.Verified, rough: bool
+    ) -> Plan:
         size_bytes, demand, facts = len(verified.schedule), solve.demand, verified.facts
         async with self._catalog.stored(verified.schedule) as version:
             needs = self.assignments.needs_of(demand)
@@ -202,12 +280,9 @@ class Planning:
             if demand.avoid_links and basis.topology != self._cluster.file:
                 return plan  # those links may have other names now
             known = self._catalog.plans.get(plan.key)
-            rough = (
-                solve.effort is Effort.HASTY and not facts.fallback and facts.ratio > ROUGH_RATIO
-            )
             self._catalog.plans[plan.key] = replace(
                 plan,
-                rough=rough and (not known or known.rough),
+                rough=rough and not facts.fallback and (not known or known.rough),
                 acknowledged=bool(known and known.acknowledged),
             )
             for need in needs:
@@ -232,11 +307,11 @@ class Planning:
             need.hopeless = solve.fallback or isinstance(error, InputError)
             self.assignments.reconsider(need)
             job = self._catalog.jobs.get(need.job)
-            if need.hopeless and job and job.wanted == need.demand:
+            if need.hopeless and job and job.asks_for(need.demand):
                 if before := job.turned_down():
                     self._catalog.jobs[need.job] = before
                 else:
                     del self._catalog.jobs[need.job]
                 for rejection, request in self.submits.items():
-                    if request == (need.job, need.demand) and not rejection.done():
+                    if request == (need.job, job.wanted) and not rejection.done():
                         rejection.set_result(error)

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from timeweave.control.planning.conditions import Conditions, Standing, Yardstick
-from timeweave.control.planning.sharing import NO_LINKS
+from timeweave.control.planning.sharing import NO_LINKS, union
 from timeweave.control.state.records import Basis, Demand, Facts, Pin, Plan, pack_roughly
 
 WORTH_A_SWITCH, WORTH_MANY_ROUTES = 0.99, 0.8  # the most of the running plan's time
@@ -47,6 +47,9 @@ class Need:
     valid: bool = False  # its plan was verified on the present topology, and is not broken
     links: np.ndarray = field(default_factory=lambda: NO_LINKS)  # that it claims or its plan uses
     problem: int = 0  # as `Conditions.problem`
+    joint: bool = False  # it is solved in one flow with others of its job
+    declined: int | None = None  # the `problem` for which such a flow could not serve it
+    forerunner: Plan | None = None  # of its group's last generation, until it has a plan
     contended: bool = False
     pinned: bool = False
     pin_aside: str = ""  # why its job's pin is not in force
@@ -78,6 +81,10 @@ class Need:
     @property
     def unanswered(self) -> bool:
         return self.plan is None or (self.requested and not self.answered)
+
+    @property
+    def has_joint_plan(self) -> bool:
+        return self.plan is not None and self.plan.facts.joint
 
     @property
     def desperate(self) -> bool:
@@ -117,7 +124,7 @@ class Need:
         self.valid = self.plan is not None and now.still_runs(self.plan)
         self.links, self.fresh = now.reach.claim, ""
         if self.plan and self.plan.facts.wiring == now.topology.wiring:
-            self.links = np.union1d(self.links, self.plan.facts.used)
+            self.links, self.forerunner = union([self.links, self.plan.facts.used]), None
         priority = self._priority()
         if priority is not self.priority:
             self.priority, self.since_s = priority, time.monotonic()
@@ -131,6 +138,8 @@ class Need:
         """Whether what it has is as good as what a solve found, which it is then judged by."""
         held = self.plan
         if held is None or held.facts.fallback or found.fallback or now.breaks(held):
+            return False
+        if held.facts.joint != found.joint:
             return False
         if not held.basis or held.basis.topology != basis.topology or not held.facts.packed_load:
             return False
@@ -172,8 +181,8 @@ class Need:
             known = self._yardsticks[plan.key] = Yardstick(plan.facts, plan.basis)
         standing = now.standing(plan, known)
         if standing and known and plan.basis and known.basis != plan.basis:
-            return min(standing, now.standing(plan, Yardstick(plan.facts, plan.basis)))
-        return standing
+            standing = min(standing, now.standing(plan, Yardstick(plan.facts, plan.basis)))
+        return max(standing, Standing.OTHER_SHARE) if self.joint != plan.facts.joint else standing
 
     def _take_best(self, now: Conditions, plans: Sequence[Plan]) -> None:
         self.standing = self._standing_of(self.plan, now) if self.plan else Standing.BROKEN

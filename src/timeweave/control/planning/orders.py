@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import time
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,7 +12,7 @@ from timeweave.control.groups.running import Groups
 from timeweave.control.planning.assignment import Served
 from timeweave.control.planning.loop import Planning
 from timeweave.control.state.cluster import ClusterState
-from timeweave.control.state.records import Group
+from timeweave.control.state.records import Demand, Group
 from timeweave.errors import TimeweaveError
 from timeweave.remote.messages import (
     Assignment,
@@ -19,11 +20,19 @@ from timeweave.remote.messages import (
     GroupReport,
     Heard,
     News,
+    Outline,
     Poll,
     digest,
 )
 
 MAX_WAIT_S = 20.0
+MAX_OUTLINES = 8  # they travel in every table that a root sends to its members
+
+
+def _outlines(submitted: Sequence[Demand], served: Served) -> list[Outline]:
+    """Of a job with many groups, only those that are for this one."""
+    own = (it for it in submitted if len(submitted) <= MAX_OUTLINES or it.hosts == served.hosts)
+    return [it.outline for it in own]
 
 
 class Orders:
@@ -113,7 +122,7 @@ class Orders:
             job=served.job,
             submitted=any(it.hosts == served.hosts for it in active.submitted) if active else False,
             silent_hosts=cluster.poor_relays(served.hosts),
-            outlines=[it.outline for it in active.submitted] if active else [],
+            outlines=_outlines(active.submitted if active else (), served),
             crowd=served.crowd,
         )
         if self._factors_tag[0] != cluster.epoch:

@@ -9,9 +9,10 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum
 
+from timeweave.control.planning.batches import batch_of, go_together
 from timeweave.control.planning.needs import Need, Priority
 from timeweave.control.state.records import Demand
 
@@ -25,6 +26,9 @@ MAX_UNSETTLED_S = 3.0  # or a running group must have waited for this long
 FREE_REPAIRS, MOST_REPAIR_GAP_S, REPAIR_FORGOTTEN_S = 4, 30.0, 20.0
 CALM_S = 2.0  # without urgent work, before a second look
 HASTY_FROM_HOSTS = 128
+# The groups of a job ask one after another. A batch starts once none has for this long, or else
+# when its first has waited so long.
+GATHER_S, MAX_GATHER_S = 0.15, 1.5
 MAX_PUBLISHING = 64  # solves that have left their workers, and wait for the disks
 
 URGENT = (Priority.BLOCKED, Priority.REPAIR, Priority.SUBMIT)
@@ -45,6 +49,11 @@ class Solving:
     problem: int  # the need's, at the start
     began_s: float
     working: bool = True  # it holds a lane
+    batch: dict[Need, int] = field(default_factory=dict)  # if joint: all, with their problems
+
+    @property
+    def needs(self) -> Collection[Need]:
+        return self.batch or [self.need]
 
     @property
     def demand(self) -> Demand:
@@ -99,17 +108,19 @@ class Queue:
             ):
                 self.solving.append(solve)
                 started.append(solve)
-                if priority is Priority.REPAIR:
-                    _count_repair(solve.need, now_s)
+                for need in solve.needs if priority is Priority.REPAIR else ():
+                    _count_repair(need, now_s)
                 turns = self._waiting[priority]
                 turns[solve.need.job] = turns.pop(solve.need.job)
         return started
 
     def in_the_way(self) -> Solving | None:
-        """An overtaken fallback, or a solve that keeps a lane from more urgent work."""
+        """An overtaken solve, or one that keeps a lane from more urgent work."""
         for solve in sorted(self._working(), key=lambda solve: solve.priority)[::-1]:
-            wanted = solve.need.priority is not None
-            if solve.fallback and not (wanted and solve.need.desperate):
+            wanted = [need for need in solve.needs if need.priority is not None]
+            if solve.fallback and not any(need.desperate for need in wanted):
+                return solve
+            if solve.need.joint and not solve.batch:
                 return solve
             if self._starved and (solve.effort is Effort.THOROUGH or not wanted):
                 solve.need.hurried = True
@@ -117,7 +128,7 @@ class Queue:
         return None
 
     def learn(self, solve: Solving, took_s: float) -> None:
-        if solve.effort is Effort.HASTY:
+        if solve.effort is Effort.HASTY and not solve.batch:
             kind = _kind(solve.demand)
             self._took_s[kind] = (self._took_s.get(kind, took_s) + took_s) / 2
 
@@ -130,9 +141,17 @@ class Queue:
         backlog_s = self._backlog_s(priority)
         under_way: dict[Demand, list[Solving]] = {}
         for solve in self.solving:
-            under_way.setdefault(solve.demand, []).append(solve)
+            if not solve.batch:
+                under_way.setdefault(solve.demand, []).append(solve)
         for needs in self._waiting[priority].values():
+            if joint := self._next_batch(needs, priority, now_s, settled):
+                if for_fallback if joint.fallback else has_lane:
+                    return joint
+                self._starved |= priority in URGENT
+                return None
             for need in self._longest_first(needs) if has_lane else needs:
+                if need.joint:
+                    continue
                 same, resting = under_way.get(need.demand, []), now_s < need.retry_at_s
                 if (resting and need.hopeless) or any(s.fallback or not s.working for s in same):
                     continue
@@ -151,6 +170,39 @@ class Queue:
                 self._starved |= priority <= Priority.SUBMIT
                 return None
         return None
+
+    def _next_batch(
+        self, needs: Collection[Need], priority: Priority, now_s: float, settled: bool
+    ) -> Solving | None:
+        """A flow is laid beside its job's other plans, so it waits while those are being made."""
+        left = [need for need in needs if need.joint and not _rests(need, now_s)]
+        while left:
+            first = max(left, key=lambda need: need.demand.host_bytes)
+            left = [need for need in left if not go_together(first, need)]
+            same = [it for it in self.solving if it.batch and go_together(it.need, first)]
+            if priority in URGENT:
+                same = [it for it in same if it.priority in URGENT]
+            stuck = all(it.working and now_s - it.began_s > PATIENCE_S for it in same)
+            if same and not (stuck and len(same) == 1 and first.desperate):
+                continue
+            fellows = [it for it in self._fellows(first, priority) if it.desperate or not same]
+            batch = batch_of(first, (it for it in fellows if not _rests(it, now_s)))
+            waits_s = [now_s - need.since_s for need in batch]
+            gathered = min(waits_s) >= GATHER_S or max(waits_s) >= MAX_GATHER_S
+            if gathered and (settled or _pressing(first, max(waits_s))):
+                effort = Effort.THOROUGH if priority is Priority.SECOND_LOOK else Effort.HASTY
+                effort, problems = (
+                    Effort.FALLBACK if same else effort,
+                    {n: n.problem for n in batch},
+                )
+                return Solving(first, priority, effort, first.problem, now_s, batch=problems)
+        return None
+
+    def _fellows(self, need: Need, priority: Priority) -> Iterator[Need]:
+        """Those of its job that wait too. A second look is no reason to join more urgent work."""
+        for other in Priority:
+            if priority <= other and (other is priority or other is not Priority.SECOND_LOOK):
+                yield from self._waiting[other].get(need.job, ())
 
     def _longest_first(self, needs: Collection[Need]) -> Iterator[Need]:
         """A job waits for its longest solve, so that starts beside the shorter ones, not after."""
@@ -194,9 +246,7 @@ class Queue:
         if self._count(priority) < self._lanes:
             return 0.0
         kinds = self._kinds[priority].items()
-        work_s = sum(
-            count * self._took_s.get(k, _typical_s(0.75 * 2 ** k[1])) for k, count in kinds
-        )
+        work_s = sum(count * self._took_s.get(k, typical_s(0.75 * 2 ** k[1])) for k, count in kinds)
         return work_s / (self._lanes - 1)
 
     def _count(self, priority: Priority) -> int:
@@ -207,12 +257,12 @@ class Queue:
 
 
 def _out_of_patience(need: Need, waited_s: float, backlog_s: float, same: list[Solving]) -> bool:
-    typical_s = _typical_s(len(need.demand.hosts))
+    usual_s = typical_s(len(need.demand.hosts), need.demand.is_wide)
     patience_s = PATIENCE_S if same else BACKLOG_PATIENCE_S
     if need.priority is Priority.BLOCKED:
         least_s, most_s = BLOCKED_PATIENCE_S
-        patience_s = min(max(least_s, 3 * typical_s), most_s)
-    expected_s = max(waited_s, typical_s) if same else waited_s + backlog_s
+        patience_s = min(max(least_s, 3 * usual_s), most_s)
+    expected_s = max(waited_s, usual_s) if same else waited_s + backlog_s
     return need.failures > 0 or expected_s > patience_s
 
 
@@ -222,6 +272,11 @@ def _pressing(need: Need, waited_s: float) -> bool:
         return True
     fallback = need.plan is not None and need.plan.facts.fallback
     return (fallback or bool(need.groups)) and waited_s >= MAX_UNSETTLED_S
+
+
+def _rests(need: Need, now_s: float) -> bool:
+    repaired = need.priority is Priority.REPAIR and now_s < need.repaired_s + _repair_gap_s(need)
+    return repaired or (now_s < need.retry_at_s and not need.desperate)
 
 
 def _count_repair(need: Need, now_s: float) -> None:
@@ -235,8 +290,9 @@ def _repair_gap_s(need: Need) -> float:
     return min(2**excess, MOST_REPAIR_GAP_S) if excess > -0.5 else 0.0
 
 
-def _typical_s(hosts: float) -> float:
-    return 0.02 + (hosts / 256) ** 2
+def typical_s(hosts: float, wide: bool = False) -> float:
+    """What a hasty solve takes."""
+    return 0.3 + 2 * (hosts / 1024) ** 2 if wide else 0.02 + (hosts / 256) ** 2
 
 
 def _kind(demand: Demand) -> Kind:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import product
 
@@ -11,6 +11,7 @@ import numpy as np
 
 from timeweave.control.state.cluster import ClusterState, Hope
 from timeweave.control.state.records import Demand, Place
+from timeweave.model.graph import meet, spread
 from timeweave.model.routes import shared_table
 from timeweave.model.topology import Topology
 
@@ -27,6 +28,7 @@ class Reach:
     connected: bool = True  # False if it would be cut off even if they worked
     spared: tuple[str, ...] = ()  # its drained hosts, which relay nothing
     burdened: int = 0  # or how many it has, if nothing else joins it
+    switched: bool = False  # it claims only its own hosts' ports, and links between switches
 
     @property
     def cut_off(self) -> bool:
@@ -59,7 +61,11 @@ class Reaches:
         hosts = [topology.index[host] for host in demand.hosts]
         reach = self._search(demand, hosts)
         heads = topology.head[reach.claim]
-        relayed = reach.cut_off or not set(heads[heads < len(topology.hosts)]).issubset(hosts)
+        relayed = reach.cut_off or not set(heads[heads < len(topology.hosts)].tolist()).issubset(
+            hosts
+        )
+        cabled = np.maximum(topology.tail[reach.claim], heads) < len(topology.hosts)
+        reach = replace(reach, switched=not relayed and not cabled.any())
         cache = self._relayed if relayed else self._own
         if len(cache) >= MAX_CACHED:
             del cache[next(iter(cache))]
@@ -101,7 +107,7 @@ def claim(
     Paths pass through other hosts only if the job cannot do without them.
     """
     nodes = np.arange(len(topology.names))
-    member, switch = np.isin(nodes, hosts), nodes >= len(topology.hosts)
+    member, switch = np.isin(nodes, hosts, kind="table"), nodes >= len(topology.hosts)
     relays = switch | ~np.isin(nodes, [*no_relay, *np.flatnonzero(topology.relay_buffer == 0)])
     tail, head = topology.tail, topology.head
     if len(hosts) == 1:
@@ -218,7 +224,8 @@ class _Offered:
 
 
 def _ends(topology: Topology, links: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    return topology.tail[links], topology.head[links]
+    chosen = np.flatnonzero(links)
+    return topology.tail[chosen], topology.head[chosen]
 
 
 def _shortest_paths(
@@ -241,8 +248,8 @@ def _on_shortest_paths(
     for distance in reversed(range(1, len(levels))):
         onward = levels[distance - 1] * (transit[:, None] | (distance == 1))
         useful[ends] |= levels[distance][ends]
-        on_path |= (onward[tail] & useful[head]).any(axis=1)
-        useful = _spread(useful, head, tail) & onward
+        on_path |= meet(onward, tail, head, useful)
+        useful = spread(useful, head, tail) & onward
     seen = np.bitwise_or.reduce([level[ends] for level in levels])
     return on_path, bool((seen == np.bitwise_or.reduce(levels[0])).all())
 
@@ -252,20 +259,16 @@ def _levels(
 ) -> list[np.ndarray]:
     """One breadth-first search serves all sources, with a bit for each.
 
-    `levels[d][v]` holds the sources whose distance to v is d.
+    `levels[d][v]` holds the sources whose distance to v is d. It ends once all have met.
     """
     bit = np.arange(len(hosts), dtype=np.uint64)
     seen = np.zeros((len(transit), (len(hosts) + 63) // 64), np.uint64)
     seen[np.array(hosts), bit // 64] = np.uint64(1) << bit % 64
-    levels, onward = [seen.copy()], seen.copy()
-    while (level := _spread(onward, tail, head) & ~seen).any():
+    levels, onward, ends = [seen.copy()], seen.copy(), np.array(hosts)
+    while (seen[ends] != seen[ends[0]]).any() and (
+        level := spread(onward, tail, head) & ~seen
+    ).any():
         seen |= level
         levels.append(level)
         onward = level * transit[:, None]
     return levels
-
-
-def _spread(bits: np.ndarray, starts: np.ndarray, targets: np.ndarray) -> np.ndarray:
-    reached, moving = np.zeros_like(bits), np.asarray(bits.any(axis=1))[starts]
-    np.bitwise_or.at(reached, targets[moving], bits[starts[moving]])
-    return reached

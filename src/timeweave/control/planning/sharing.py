@@ -2,18 +2,18 @@
 
 Schedules that were each planned for whole links would pile onto the same few routes. So a link is
 divided by weight among the jobs that claim it, and a job's part evenly among its *siblings* there:
-its running groups with the same number of hosts, which a parallel job calls at the same time. Links
-that nobody claims go to the largest job. Shares depend on where the jobs are but not on their
-schedules, which keeps one replan from causing another.
+its running groups with the same number of hosts, which a parallel job calls at the same time. In a
+job that is planned as one flow, that flow divides the job's part instead. Links that nobody claims
+go to the largest job. Shares depend on where the jobs are but not on their schedules, which keeps
+one replan from causing another.
 
 A job that cannot start, for lack of agents, is left out of the shares of those that can.
 """
 
 from __future__ import annotations
 
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 
 import msgspec
@@ -33,22 +33,24 @@ class Tenant:
     claims: Mapping[Place, np.ndarray]
     running: frozenset[Place] = frozenset()
     can_start: bool = True
+    # By number of hosts, how many claims each link has: of all its places, and of the running ones.
+    claimed: dict[int, Sparse] = field(default_factory=dict)
+    siblings: dict[int, Sparse] = field(default_factory=dict)
+
+    def count_from(self, before: Tenant | None) -> None:
+        """Fill those two, at the cost of the claims that have changed."""
+        before = before or Tenant(0, {})
+        self.claimed.update(_recounted(before.claimed, before.claims, self.claims))
+        old, new = ({place: it.claims[place] for place in it.running} for it in (before, self))
+        self.siblings.update(_recounted(before.siblings, old, new))
 
     @cached_property
     def links(self) -> np.ndarray:
-        return _counted(self.claims.values()).at
+        return _summed(list(self.claimed.values())).at
 
     @cached_property
     def hosts(self) -> int:
         return max((len(place[0]) for place in self.claims), default=0)
-
-    @cached_property
-    def siblings(self) -> dict[int, Sparse]:
-        """By number of hosts, how many running groups claim each link."""
-        claims = defaultdict(list)
-        for place in self.running:
-            claims[len(place[0])].append(self.claims[place])
-        return {hosts: _counted(links) for hosts, links in claims.items()}
 
     def same_as(self, other: Tenant) -> bool:
         return (
@@ -57,8 +59,29 @@ class Tenant:
         ) and all(links is other.claims[place] for place, links in self.claims.items())
 
 
-def _counted(claims: Iterable[np.ndarray]) -> Sparse:
-    return Sparse(*np.unique(np.concatenate([NO_LINKS, *claims]), return_counts=True))
+def _recounted(
+    counts: dict[int, Sparse], old: Mapping[Place, np.ndarray], new: Mapping[Place, np.ndarray]
+) -> dict[int, Sparse]:
+    terms: dict[int, list[tuple[np.ndarray, np.ndarray | int]]] = {}
+    for sign, claims, others in (-1, old, new), (1, new, old):
+        for place, links in claims.items():
+            if others.get(place) is not links:
+                hosts = len(place[0])
+                terms.setdefault(hosts, [counts.get(hosts, (NO_LINKS, 0))]).append((links, sign))
+    return counts | {hosts: _summed(some) for hosts, some in terms.items()}
+
+
+def union(some: Iterable[np.ndarray]) -> np.ndarray:
+    """Of lists of links that ascend."""
+    return _summed([(links, 1) for links in some]).at
+
+
+def _summed(terms: Sequence[tuple[np.ndarray, np.ndarray | int]]) -> Sparse:
+    """Each term has some links, ascending, and what to add to them."""
+    total = np.zeros(max((links[-1] + 1 for links, _ in terms if len(links)), default=0), np.int32)
+    for links, amounts in terms:
+        total[links] += amounts
+    return Sparse(at := np.flatnonzero(total > 0), total[at])
 
 
 class Division:
@@ -69,6 +92,7 @@ class Division:
         # The weight on each link: of all jobs, and of those that can start.
         self._totals = np.zeros((2, link_count), np.int64)
         self._largest: dict[bool, str] = {}
+        self._job_shares: dict[str, np.ndarray] = {}
         self.changed = np.zeros(link_count, bool)  # set here, and cleared by whoever reads it
 
     def set(self, job: str, tenant: Tenant | None) -> bool:
@@ -76,6 +100,8 @@ class Division:
         before = self._tenants.get(job)
         if before is tenant or (before and tenant and before.same_as(tenant)):
             return False
+        if tenant:
+            tenant.count_from(before)
         for sign, entry in ((-1, before), (1, tenant)):
             if entry:
                 self._totals[: 1 + entry.can_start, entry.links] += sign * _units(entry)
@@ -85,6 +111,7 @@ class Division:
         else:
             del self._tenants[job]
         self._largest.clear()
+        self._job_shares.clear()
         return True
 
     def largest(self, can_start: bool) -> str:
@@ -107,6 +134,16 @@ class Division:
             shares[tenant.links] = (total[tenant.links] == _units(tenant)) > others[tenant.links]
         shares[claim] = (_units(tenant) / total[claim] / (1 + others[claim])).clip(LEAST_SHARE)
         return shares, bool(siblings and others[siblings.at].any())
+
+    def job_shares(self, job: str) -> np.ndarray:
+        """The whole job's share of each link. Do not change it."""
+        if job not in self._job_shares:
+            tenant = self._tenants[job]
+            total = self._totals[int(tenant.can_start)]
+            shares = (total == 0) * float(job == self.largest(tenant.can_start))
+            shares[tenant.links] = (_units(tenant) / total[tenant.links]).clip(LEAST_SHARE)
+            self._job_shares[job] = shares
+        return self._job_shares[job]
 
     def has_company(self, job: str, place: Place) -> bool:
         """Whether another job, or a running group of any size in this one, claims its links."""

@@ -188,8 +188,7 @@ class Catalog:
         named = set(self._storing)
         named.update(wiring.file for row in self.settings.values() for wiring in row.wirings)
         named.update(file for row in self.settings.values() for file in row.files)
-        named.update(job.wanted.matrix for job in self.jobs.values() if job.wanted)
-        named.update(it.demand.matrix for job in self.jobs.values() for it in job.accepted)
+        named.update(it.matrix for job in self.jobs.values() for it in job.all_requested)
         named.update(job.pin.basis.topology for job in self.jobs.values() if job.pin)
         for plan in self.plans.values():
             named.update((plan.version, plan.demand.matrix, plan.topology))

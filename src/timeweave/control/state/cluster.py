@@ -146,7 +146,7 @@ class ClusterState:
         require(len(agent.address) < 256 and 0 < agent.port < 65536, "not an address and a port")
         self._catalog.agents[agent.host] = agent
         self._silent.discard(agent.host)
-        self._shunned[host] = agent.host in self.drained_hosts
+        self._is_silent[host], self._shunned[host] = False, agent.host in self.drained_hosts
         self.epoch += 1
         if known and known.incarnation != agent.incarnation:
             # Probes of a dead host's ports went unanswered, which says nothing about the ports.
@@ -199,8 +199,10 @@ class ClusterState:
 
     def poor_relays(self, members: Collection[str]) -> list[int]:
         """The silent hosts outside a group, and the drained ones in it, whose ports stay open."""
-        hosts = self._silent.difference(members) | self.drained_hosts.intersection(members)
-        return sorted(self.topology.index[host] for host in hosts)
+        index, poor = self.topology.index, self._is_silent.copy()
+        poor[[index[host] for host in members if host in index]] = False
+        poor[[index[host] for host in self.drained_hosts.intersection(members)]] = True
+        return np.flatnonzero(poor).tolist()
 
     def hosts(self) -> list[HostInfo]:
         now_s, drained = time.monotonic(), self.drained_hosts
@@ -313,7 +315,9 @@ class ClusterState:
     def _derive(self) -> None:
         self.epoch += 1
         index = self.topology.index
-        self._shunned = np.zeros(len(index), bool)  # by node: a host that relays for nobody
-        self._shunned[[index[host] for host in (*self._silent, *self.drained_hosts)]] = True
+        self._is_silent = np.zeros(len(index), bool)  # by node
+        self._is_silent[[index[host] for host in self._silent]] = True
+        self._shunned = self._is_silent.copy()  # a host that relays for nobody
+        self._shunned[[index[host] for host in self.drained_hosts]] = True
         self._open = ~self._drained & (self.topology.rate > 0)
         self.working = self.factors * self._open

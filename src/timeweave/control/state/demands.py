@@ -2,21 +2,23 @@
 
 from __future__ import annotations
 
+import dataclasses
 from collections.abc import Iterable
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from timeweave.control.state.records import MESSAGE_COST_S, Demand
 from timeweave.errors import InputError
 from timeweave.model.documents import require
 from timeweave.model.matrix_file import check_matrix
+from timeweave.model.mix import Mix
 from timeweave.model.names import find_host, named_links
 from timeweave.model.recabling import EVERY, GONE, Recabling, is_named
 from timeweave.model.schedule_file import version_of
 from timeweave.model.topology import Topology
 from timeweave.model.workload import Workload
-from timeweave.remote.admin import JobRequest
+from timeweave.remote.admin import GroupRequest, JobRequest
 
 
 def workload_of(demand: Demand, topology: Topology, matrix: bytes) -> Workload:
@@ -40,7 +42,8 @@ def workload_of(demand: Demand, topology: Topology, matrix: bytes) -> Workload:
 
 def demand_of(workload: Workload) -> tuple[Demand, bytes]:
     """The demand, and its matrix's file if it has one."""
-    names, links = workload.topology.names, named_links(workload.topology)
+    names = workload.topology.names
+    links = named_links(workload.topology) if workload.avoid_links else []
     matrix = b""
     if workload.matrix is not None:
         width = np.min_scalar_type(int(workload.matrix.max())).itemsize
@@ -62,12 +65,18 @@ def demand_of(workload: Workload) -> tuple[Demand, bytes]:
 
 
 def request_for(
-    workload: Workload, cluster: Topology | None = None, pairs: Iterable[tuple[str, str]] = ()
+    workload: Workload | Mix, cluster: Topology | None = None, pairs: Iterable[tuple[str, str]] = ()
 ) -> JobRequest:
     """The `cluster` may list its parallel cables otherwise than the workload's own topology.
 
     Between each of the `pairs`, every cable is avoided.
     """
+    if isinstance(workload, Mix):
+        mix, names = workload, workload.topology.names
+        first = request_for(mix.calls[0].workload, cluster, pairs)
+        groups = tuple(_group_request(call.workload) for call in mix.calls)
+        hosts = tuple(names[host] for host in mix.hosts)
+        return replace(first, hosts=hosts, ranks=mix.ranks, size=0, matrix=None, groups=groups)
     demand, matrix = demand_of(workload)
     fields = asdict(demand)
     follow = Recabling(workload.topology, cluster or workload.topology).follow
@@ -81,6 +90,11 @@ def request_for(
     fields["matrix"] = matrix or None  # the bytes, where a demand has their hash
     del fields["matrix_size"]
     return JobRequest(**fields)
+
+
+def _group_request(workload: Workload) -> GroupRequest:
+    it, matrix = demand_of(dataclasses.replace(workload, avoid_links=()))
+    return GroupRequest(it.collective, it.hosts, it.ranks, it.size, matrix or None, it.varying)
 
 
 def matrix_size(workload: Workload) -> int:

@@ -7,19 +7,21 @@ renamed or given another meaning.
 from __future__ import annotations
 
 import zlib
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import zstandard
 
 from timeweave.model.experts import Experts
 from timeweave.model.membership import Membership
-from timeweave.model.workload import Collective
+from timeweave.model.workload import WIDE_HOSTS, Collective
 from timeweave.remote.admin import NamedLink
 from timeweave.remote.messages import Outline, PlanKey, digest, shape_of
 
 MESSAGE_COST_S = 1e-5  # what an agent spends on a frame
+_SPARSE = b"s"  # no data from zlib starts so
 
 Place = tuple[frozenset[str], tuple[NamedLink, ...], tuple[str, ...]]
 
@@ -28,13 +30,21 @@ def pack_by_link(values: np.ndarray) -> bytes:
     return zlib.compress(values.astype("<f8").tobytes(), 1)
 
 
+@lru_cache(maxsize=8)  # the plans of one batch have one basis
 def unpack_by_link(data: bytes) -> np.ndarray:
     return np.frombuffer(zlib.decompress(data), "<f8")
 
 
+def pack_sparse(values: np.ndarray) -> bytes:
+    """In a time and a room that follow how many are not zero."""
+    at = np.flatnonzero(values != 0)
+    rows = np.array([np.diff(at, prepend=0), values[at]], "<f8")
+    return _SPARSE + zstandard.compress(rows.tobytes(), 1)
+
+
 def pack_roughly(values: np.ndarray) -> bytes:
     """Each value's part of the largest, to three digits, which packs into a quarter of the room."""
-    return pack_by_link((values / (values.max(initial=0) or 1)).astype(np.float16))
+    return pack_sparse((values / (values.max(initial=0) or 1)).astype(np.float16))
 
 
 class Sparse(NamedTuple):
@@ -43,7 +53,10 @@ class Sparse(NamedTuple):
 
 
 def _unpack_sparse(data: bytes) -> Sparse:
-    values = unpack_by_link(data) if data else np.zeros(0)
+    if data.startswith(_SPARSE):
+        gaps, values = np.frombuffer(zstandard.decompress(data[1:]), "<f8").reshape(2, -1)
+        return Sparse(gaps.astype(np.int64).cumsum(), values)
+    values = unpack_by_link(data) if data else np.zeros(0)  # as releases before 0.5 wrote it
     at = np.flatnonzero(values)
     return Sparse(at, values[at])
 
@@ -72,6 +85,17 @@ class Demand(msgspec.Struct, frozen=True, omit_defaults=True, cache_hash=True, d
         size, top_k = self.size or self.matrix_size, self.experts.top_k if self.experts else 0
         any_counts = self.size is None or (self.varying and size > 0)
         return Outline(self.shape, self.collective, size, any_counts, top_k)
+
+    @property
+    def is_wide(self) -> bool:
+        """Whether the planner can give each pair one route, which is quick."""
+        is_even = self.collective == "all-to-all" and not (self.matrix or self.experts)
+        return is_even and len(self.hosts) > WIDE_HOSTS
+
+    @cached_property
+    def host_bytes(self) -> int:
+        """About what a host sends."""
+        return (self.size or self.matrix_size) * max(self.ranks)
 
     @cached_property
     def place(self) -> Place:
@@ -114,6 +138,18 @@ class Facts(msgspec.Struct, frozen=True, dict=True):
     packed_worth: bytes = b""
     packed_buffers: bytes = b""
     packed_relays: bytes = b""
+    # Only if it is part of a joint flow: what it sends on each link, and the most of that.
+    packed_bytes: bytes = b""
+    most_link_bytes: float = 0.0
+
+    @property
+    def joint(self) -> bool:
+        return bool(self.packed_bytes)
+
+    @cached_property
+    def link_bytes(self) -> Sparse:
+        used, parts = _unpack_sparse(self.packed_bytes)
+        return Sparse(used, parts * self.most_link_bytes)
 
     @cached_property
     def used(self) -> np.ndarray:
@@ -192,12 +228,24 @@ class Pin(msgspec.Struct, frozen=True):
         return [self.plan] + ([self.fit.plan] if self.fit and self.fit.plan else [])
 
 
+class Company(msgspec.Struct, frozen=True, dict=True):
+    """The calls of a job that was submitted with groups. The first is the job's own demand."""
+
+    shape: str  # of all the job's hosts and ranks
+    demands: tuple[Demand, ...]
+
+    @cached_property
+    def members(self) -> frozenset[Demand]:
+        return frozenset(self.demands)
+
+
 class Request(msgspec.Struct, frozen=True):
     """A submit that was told that it was accepted, and has had no schedule since."""
 
     demand: Demand
     weight: float
     submitted_at: float
+    company: Company | None = None
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -212,6 +260,24 @@ class Job(msgspec.Struct, frozen=True):
     accepted: tuple[
         Request, ...
     ] = ()  # latest last; `wanted` returns to these if it is turned down
+    company: Company | None = None  # that goes with `plan`
+    wanted_company: Company | None = None
+
+    @property
+    def companies(self) -> list[Company]:
+        return [it for it in (self.company, self.wanted_company) if it]
+
+    @property
+    def all_requested(self) -> list[Demand]:
+        """Every demand that it has asked for and may still need, but for that of `plan`."""
+        companies = [*self.companies, *(it.company for it in self.accepted if it.company)]
+        own = [*filter(None, [self.wanted]), *(it.demand for it in self.accepted)]
+        return own + [demand for company in companies for demand in company.demands]
+
+    def asks_for(self, demand: Demand) -> bool:
+        """Whether its unanswered request waits for this."""
+        company = self.wanted_company
+        return demand == self.wanted or bool(company and demand in company.members)
 
     @property
     def before(self) -> str:
@@ -220,12 +286,15 @@ class Job(msgspec.Struct, frozen=True):
 
     def turned_down(self) -> Job | None:
         """As it was before its latest request. None if there was no such job."""
-        earlier = tuple(request for request in self.accepted if request.demand != self.wanted)
+        latest = self.wanted, self.wanted_company
+        earlier = tuple(it for it in self.accepted if (it.demand, it.company) != latest)
         job = msgspec.structs.replace(self, accepted=earlier)
         if earlier:
-            demand, weight, at = msgspec.structs.astuple(earlier[-1])
-            return msgspec.structs.replace(job, wanted=demand, weight=weight, submitted_at=at)
-        answered = msgspec.structs.replace(job, wanted=None, weight=self.answered_weight)
+            demand, weight, at, company = msgspec.structs.astuple(earlier[-1])
+            job = msgspec.structs.replace(job, wanted=demand, wanted_company=company)
+            return msgspec.structs.replace(job, weight=weight, submitted_at=at)
+        job = msgspec.structs.replace(job, wanted=None, wanted_company=None)
+        answered = msgspec.structs.replace(job, weight=self.answered_weight)
         return answered if self.plan else None
 
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 from msgspec.structs import replace
 
 from timeweave.control.state.catalog import Catalog
-from timeweave.control.state.records import Demand, Plan
+from timeweave.control.state.records import Company, Demand, Plan
 from timeweave.model.recabling import InDoubt, Recabling
 
 
@@ -17,6 +17,9 @@ def follow_cables(catalog: Catalog, recabling: Recabling, old_file: str, new_fil
         return (
             demand if set(links) == set(demand.avoid_links) else replace(demand, avoid_links=links)
         )
+
+    def followed_all(company: Company | None) -> Company | None:
+        return company and replace(company, demands=tuple(map(followed, company.demands)))
 
     def followed_plan(plan: Plan) -> Plan:
         if plan.named_on:
@@ -42,6 +45,11 @@ def follow_cables(catalog: Catalog, recabling: Recabling, old_file: str, new_fil
             fit = pin.fit and replace(pin.fit, plan=key_now(pin.fit.plan))
             pin = replace(pin, plan=key_now(pin.plan), fit=fit)
         wanted = job.wanted and followed(job.wanted)
-        accepted = tuple(replace(it, demand=followed(it.demand)) for it in job.accepted)
+        accepted = tuple(
+            replace(it, demand=followed(it.demand), company=followed_all(it.company))
+            for it in job.accepted
+        )
         job = replace(job, wanted=wanted, accepted=accepted)
+        company, wanted_company = map(followed_all, (job.company, job.wanted_company))
+        job = replace(job, company=company, wanted_company=wanted_company)
         catalog.jobs[name] = replace(job, plan=key_now(job.plan), pin=pin)

@@ -56,6 +56,9 @@ def _work(channel: socket.socket, reply_to: Callable[[bytes], bytes]) -> None:
     requests = channel.makefile("rb")
     while header := requests.read(NUMBER.size):
         channel.sendall(NUMBER.pack(os.getpid()))
-        reply = reply_to(requests.read(*NUMBER.unpack(header)))
+        (length,) = NUMBER.unpack(header)
+        if len(request := requests.read(length)) < length:
+            return  # the task was cancelled on its way
+        reply = reply_to(request)
         channel.sendall(NUMBER.pack(len(reply)))
         channel.sendall(reply)

@@ -34,6 +34,33 @@ class Solve(msgspec.Struct, tag=True):
     thrifty: bool = False  # other groups or jobs share its links
 
 
+class Call(msgspec.Struct):
+    demand: Demand
+    matrix: bytes
+    kind: int  # the calls of one kind are in flight together
+    previous: bytes
+
+
+class Together(msgspec.Struct, tag=True):
+    """Solve some calls of one job as one flow. The answer is Drafts."""
+
+    topology: bytes
+    slowdown: float
+    basis: Basis
+    calls: list[Call]
+    kept: dict[int, bytes]  # by kind, what its other calls put on each link, as float64
+    budget_s: float  # with none, the schedules are fallbacks
+    second_look: bool  # a call whose schedule would hardly change keeps the one that it has
+
+
+class Vet(msgspec.Struct, tag=True):
+    """Verify some drafts. The answer is a list of Verified."""
+
+    schedules: list[bytes]
+    basis: Basis
+    cut: list[bool]  # for each: a group waits for it, so slice it too
+
+
 class Bound(msgspec.Struct, tag=True):
     """The answer is a number of seconds."""
 
@@ -81,6 +108,13 @@ class Verified(msgspec.Struct):
     slices: dict[str, bytes] = {}
 
 
+class Drafts(msgspec.Struct):
+    # For each call, not yet verified. Empty if it keeps its own; None if it must be solved alone.
+    schedules: list[bytes | None]
+    ratio: float  # of the whole job's flow
+    rough: bool
+
+
 class Checked(msgspec.Struct):
     facts: Facts
     demand: Demand
@@ -99,4 +133,4 @@ class Reply(msgspec.Struct):
     bad_input: bool = False  # the task itself is at fault, so trying again would not help
 
 
-Task = Solve | Bound | Check | Carry | Cut | Prepare
+Task = Solve | Together | Vet | Bound | Check | Carry | Cut | Prepare

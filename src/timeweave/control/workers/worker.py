@@ -8,145 +8,47 @@ from __future__ import annotations
 
 import logging
 import os
-import sys
 import time
-from collections.abc import Callable
 from dataclasses import replace
-from functools import lru_cache
-from typing import TypeVar
 
 import msgspec
 import numpy as np
 import zstandard
 
-from timeweave.control.planning.sharing import buffer_shares, with_buffer_shares
-from timeweave.control.state.demands import demand_of, workload_of
-from timeweave.control.state.records import Basis, Demand, Facts, pack_by_link, pack_roughly
+from timeweave.control.planning.sharing import buffer_shares
+from timeweave.control.state.demands import demand_of
+from timeweave.control.state.records import Basis, Demand, Facts, pack_by_link
 from timeweave.control.workers import nursery, tasks
+from timeweave.control.workers.facts import facts_of, joint_facts_of
 from timeweave.control.workers.moving import link_numbers, moved, renumbered
+from timeweave.control.workers.problems import cluster_topology, on_enough, workload_for
 from timeweave.control.workers.rerouting import on_offered_routes
+from timeweave.control.workers.together import solve_together
 from timeweave.errors import InputError, InvalidSchedule
 from timeweave.logs import set_up_logs
 from timeweave.model.documents import require
 from timeweave.model.schedule import Schedule
 from timeweave.model.schedule_file import decode_schedule, encode_schedule, version_of
+from timeweave.model.share import Share
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
 from timeweave.model.workload import Workload
-from timeweave.model.workload_checks import check_workload
 from timeweave.plan import api
 from timeweave.plan.options import Options
 from timeweave.protocol.cutter import DEAD_BYTES_PER_S, SliceCutter, as_agents_run_it
-from timeweave.protocol.exchange.compiled import EDGE_BYTES
 from timeweave.verify import Verdict, verify
 
 log = logging.getLogger("timeweave.control.workers.worker")
-
-WIDER_SHARES = (1 / 8, 1.0)  # the least of every link, for a job that has no schedule on its own
-
-T = TypeVar("T")
-
-
-@lru_cache(maxsize=2)
-def _topology(text: bytes, slowdown: float = 1.0) -> Topology:
-    return decode_topology(text).slowed(slowdown) if slowdown != 1 else decode_topology(text)
-
-
-def _on_enough(problem: tasks.Problem, find: Callable[[Workload], T]) -> T:
-    """Shares are only a forecast, so a job that can be planned alone is never refused for them."""
-    basis, least = problem.basis, 0.0
-    for wider in WIDER_SHARES:
-        try:
-            return find(_workload(problem, least))
-        except (InputError, InvalidSchedule):
-            if (basis.shares[basis.factors > 0] >= 1).all():
-                raise
-            least = wider
-    return find(_workload(problem, least))
-
-
-def _workload(problem: tasks.Problem, least_share: float = 0.0) -> Workload:
-    """The demand on the rates and relay buffers that are really the job's."""
-    topology, basis = _topology(problem.topology, problem.slowdown), problem.basis
-    shares = np.maximum(basis.shares, least_share)
-    topology = with_buffer_shares(topology, shares)
-    part = basis.factors * shares
-    closed = part == 0
-    if (part[~closed] != 1).any():
-        topology = topology.with_rates(topology.rate * np.where(closed, 1, part))
-    workload = workload_of(problem.demand, topology, problem.matrix)
-    # Agents keep off what the job avoids, but may use the other closed links as soon as they open.
-    lapsed = closed & (topology.rate > 0)
-    lapsed[list(workload.avoid_links)] = False
-    if lapsed.any():
-        marked = topology.with_rates(np.where(lapsed, DEAD_BYTES_PER_S / 2, topology.rate))
-        workload = replace(workload, topology=marked)
-    # Spread traffic can speed up on the same routes while the other jobs idle.
-    contended = bool(((shares > 0) & (shares < 1)).any())
-    avoided = tuple(np.flatnonzero(closed & (topology.rate > 0)).tolist())
-    varying = workload.varying or contended
-    # On very slow links a message costs more in headers than in an agent's time.
-    headers_s = EDGE_BYTES / float(np.median(topology.rate[~closed])) if not closed.all() else 0
-    cost_s = max(workload.message_cost_s, headers_s)
-    no_relay = {*workload.no_relay, *(topology.index[host] for host in basis.no_relay)}
-    workload = replace(workload, avoid_links=avoided, no_relay=tuple(sorted(no_relay)))
-    return check_workload(replace(workload, varying=varying, message_cost_s=cost_s))
-
-
-def _facts(schedule: Schedule, verdict: Verdict, buffers: np.ndarray) -> Facts:
-    topology = schedule.workload.topology
-    route_bytes, link_bytes = schedule.route_bytes, schedule.link_bytes
-    used = link_bytes > 0
-    entered = np.bincount(topology.head, used, len(topology.names))[: len(topology.hosts)] > 0
-    return Facts(
-        topology.wiring,
-        pack_by_link(used),
-        schedule.method,
-        bool(schedule.fallback),
-        float(verdict.finish_s),
-        float(verdict.bound_s),
-        min(float(verdict.ratio), sys.float_info.max),  # JSON has no infinity
-        int(np.count_nonzero(route_bytes)),
-        pack_roughly(link_bytes / np.where(used, topology.rate, 1)),
-        pack_roughly(_prices(schedule) * schedule.workload.rate),
-        pack_by_link(buffers * entered * (verdict.relay_peak_bytes > 0)),
-        pack_by_link(_relays(schedule)),
-    )
-
-
-def _relays(schedule: Schedule) -> np.ndarray:
-    """For each host, whether it passes on others' bytes, by a send or by the rule for tokens."""
-    workload, topology = schedule.workload, schedule.workload.topology
-    offsets, links = schedule.route_offsets, schedule.route_links
-    if workload.collective == "reduce-scatter":
-        inner, root = topology.head[links[offsets[1:] - 1]], schedule.chunk_target
-    else:
-        inner, root = topology.tail[links[offsets[:-1]]], schedule.chunk_origin
-    relays, hosts = np.zeros(len(topology.hosts), bool), inner[schedule.send_route]
-    relays[hosts[hosts != root[schedule.send_chunk]]] = True
-    relays[workload.gateways] = True
-    return relays
-
-
-def _prices(schedule: Schedule) -> np.ndarray:
-    """The certificate, as a price for each link. A cut puts one price on all that cross it."""
-    workload, certificate = schedule.workload, schedule.certificate
-    if workload.moves_nothing:
-        return np.zeros(len(workload.rate))
-    if workload.collective == "all-to-all":
-        return certificate
-    side = certificate.astype(bool) ^ (workload.collective == "reduce-scatter")
-    return side[workload.topology.tail] & ~side[workload.topology.head]
 
 
 def solve(task: tasks.Solve) -> tasks.Verified:
     if task.idle:
         os.nice(10)
     deadline, problem = time.monotonic() + task.budget_s, task.problem
-    schedule, verdict = _on_enough(problem, lambda workload: _plan(workload, task, deadline))
+    schedule, verdict = on_enough(problem, lambda workload: _plan(workload, task, deadline))
     # It is judged by the buffers of its own share, even if it had to be given more.
-    own = buffer_shares(_topology(problem.topology, problem.slowdown), problem.basis.shares)
-    facts = _facts(schedule, verdict, own)
+    own = buffer_shares(cluster_topology(problem.topology, problem.slowdown), problem.basis.shares)
+    facts = facts_of(schedule, verdict, own)
     if problem.basis.no_relay:
         schedule = _unbarred(schedule, problem.demand)
     data = encode_schedule(schedule)
@@ -154,6 +56,20 @@ def solve(task: tasks.Solve) -> tasks.Verified:
     if task.cut and len(data) < tasks.PART_BYTES:
         verified.slices = _slices(schedule, tasks.Cut(data, version_of(data)))
     return verified
+
+
+def vet(task: tasks.Vet) -> list[tasks.Verified]:
+    """Each file is verified as it will be stored."""
+    found, buffers = [], None
+    for data, cut in zip(task.schedules, task.cut, strict=True):
+        schedule = decode_schedule(data)
+        share = schedule.workload.topology
+        assert isinstance(share, Share)
+        buffers = buffer_shares(share.whole, task.basis.shares) if buffers is None else buffers
+        facts = joint_facts_of(schedule, verify(schedule), buffers)
+        slices = _slices(schedule, tasks.Cut(data, version_of(data))) if cut else {}
+        found.append(tasks.Verified(data, facts, slices))
+    return found
 
 
 def _unbarred(schedule: Schedule, demand: Demand) -> Schedule:
@@ -181,7 +97,7 @@ def _plan(workload: Workload, task: tasks.Solve, deadline: float) -> tuple[Sched
 
 
 def check(task: tasks.Check) -> tasks.Checked:
-    schedule, topology = decode_schedule(task.schedule), _topology(task.topology)
+    schedule, topology = decode_schedule(task.schedule), cluster_topology(task.topology)
     workload = schedule.workload
     require(
         workload.topology.wiring == topology.wiring,
@@ -202,7 +118,7 @@ def check(task: tasks.Check) -> tasks.Checked:
 
 
 def carry(task: tasks.Carry) -> tasks.Carried:
-    schedule, topology = decode_schedule(task.schedule), _topology(task.topology)
+    schedule, topology = decode_schedule(task.schedule), cluster_topology(task.topology)
     # A schedule has the rates that it was planned for, by which no cable would be known.
     before = decode_topology(task.pinned_on) if task.pinned_on else schedule.workload.topology
     since = map(decode_topology, task.since)
@@ -243,7 +159,7 @@ def _verified_on(schedule: Schedule, cluster: Topology) -> Facts:
     except InvalidSchedule as error:
         raise InputError(f"the schedule is not valid on this cluster: {error}") from None
     as_agents_run_it(schedule)
-    return _facts(schedule, verdict, schedule.workload.topology.relay_buffer)
+    return facts_of(schedule, verdict, schedule.workload.topology.relay_buffer)
 
 
 def _slices(schedule: Schedule, task: tasks.Cut) -> dict[str, bytes]:
@@ -257,12 +173,12 @@ def _slices(schedule: Schedule, task: tasks.Cut) -> dict[str, bytes]:
 
 def prepare(task: tasks.Prepare) -> None:
     """A small solve fills the caches, and copies the pages that a fork shares until written."""
-    topology = _topology(task.topology, task.slowdown)
+    topology = cluster_topology(task.topology, task.slowdown)
     hosts = tuple(host.name for host in topology.hosts[:2])
     whole = pack_by_link(np.ones(len(topology.rate)))
     demand = Demand("all-to-all", hosts, (1,) * len(hosts), 1024 * len(hosts))
     problem = tasks.Problem(task.topology, task.slowdown, Basis("", whole, whole), demand, b"")
-    workload = _workload(problem)
+    workload = workload_for(problem)
     schedule, _ = api.plan(workload, Options(deadline=time.monotonic()))
     _slices(schedule, tasks.Cut(b"", ""))
 
@@ -271,6 +187,10 @@ def perform(task: tasks.Task) -> object:
     match task:
         case tasks.Solve():
             return solve(task)
+        case tasks.Together():
+            return solve_together(task)
+        case tasks.Vet():
+            return vet(task)
         case tasks.Check():
             return check(task)
         case tasks.Carry():
@@ -281,7 +201,7 @@ def perform(task: tasks.Task) -> object:
             prepare(task)
             return None
         case tasks.Bound():
-            return float(_on_enough(task.problem, api.bound_s))
+            return float(on_enough(task.problem, api.bound_s))
 
 
 def _reply_to(request: bytes) -> tasks.Reply:

@@ -82,19 +82,24 @@ static const Reach *reach_of(const Graph *g, int last) {
 
 /* Class k picks each switch's link by one digit of k, a digit for each distance. Where the paths
  * are too many for that, classes take a switch's links in turn, from a scrambled start. */
+static int pick_of(const Reach *reach, int last, int node, int own, int ways, int k) {
+    if (ways == 1) return 0;
+    if (!reach->digit_count) {
+        uint64_t start = graph_scramble(graph_scramble(0, (uint64_t)last), (uint64_t)node);
+        return ((int)(graph_scramble(start, (uint64_t)(k / ways)) % (uint64_t)ways) + k) % ways;
+    }
+    for (int digit = 0; digit < reach->digit_count; digit++)
+        if (reach->digits[digit].hops == own)
+            return k / reach->digits[digit].place % reach->digits[digit].radix % ways;
+    return 0;
+}
+
 static int next_link(const Graph *g, const Reach *reach, int last, int node, int k) {
     int own = reach->hops[node - g->hosts], ways = 0, first = -1;
     EACH(link, g->trunks_out, node)
         if (reach->hops[g->head[*link] - g->hosts] == own - 1 && !ways++) first = *link;
     if (ways == 1) return first;
-    int pick = 0;
-    for (int digit = 0; digit < reach->digit_count; digit++)
-        if (reach->digits[digit].hops == own)
-            pick = k / reach->digits[digit].place % reach->digits[digit].radix % ways;
-    if (!reach->digit_count) {
-        uint64_t start = graph_scramble(graph_scramble(0, (uint64_t)last), (uint64_t)node);
-        pick = ((int)(graph_scramble(start, (uint64_t)(k / ways)) % (uint64_t)ways) + k) % ways;
-    }
+    int pick = pick_of(reach, last, node, own, ways, k);
     EACH(link, g->trunks_out, node)
         if (reach->hops[g->head[*link] - g->hosts] == own - 1 && !pick--) return *link;
     return first;
@@ -107,15 +112,24 @@ API int graph_hops(const Graph *g, int first, int last) {
     return hops == UNREACHED ? -1 : hops;
 }
 
-/* For each switch: its hops, its lowest link that leads nearer, and its link in every class. */
-API void graph_forwarding(const Graph *g, int last, int32_t *rows) {
+/* For each switch: its hops, its lowest link that leads nearer, and its link in every class.
+ * `nearer` has room for one switch's links. */
+API void graph_forwarding(const Graph *g, int last, int32_t *rows, int32_t *nearer) {
     const Reach *reach = reach_of(g, last);
     for (int node = (int)g->hosts; node < g->nodes; node++, rows += 2 + reach->classes) {
         if ((rows[0] = graph_hops(g, node, last)) <= 0) continue;
-        rows[1] = INT32_MAX;
+        int ways = 0;
         EACH(link, g->trunks_out, node)
-            if (reach->hops[g->head[*link] - g->hosts] == rows[0] - 1 && *link < rows[1]) rows[1] = *link;
-        for (int k = 0; k < reach->classes; k++) rows[2 + k] = next_link(g, reach, last, node, k);
+            if (reach->hops[g->head[*link] - g->hosts] == rows[0] - 1) nearer[ways++] = *link;
+        rows[1] = nearer[0];
+        int turn = ways == 1 ? reach->classes : reach->digit_count ? 1 : ways;
+        for (int k = 0; k < reach->classes;) {
+            int pick = pick_of(reach, last, node, rows[0], ways, k);
+            for (int taken = 0; taken < turn && k < reach->classes; taken++, k++) {
+                rows[2 + k] = nearer[pick];
+                if (++pick == ways) pick = 0;
+            }
+        }
     }
 }
 
@@ -224,4 +238,19 @@ API bool graph_cheapest(const Graph *g, int source, const double *prices, double
     }
     free(heap);
     return true;
+}
+
+/* These two take any links, and `words` of bits for each node. */
+API void graph_spread(const uint64_t *bits, int64_t words, const int64_t *starts,
+                      const int64_t *targets, int64_t links, uint64_t *reached) {
+    for (int64_t link = 0; link < links; link++)
+        for (int64_t word = 0; word < words; word++)
+            reached[targets[link] * words + word] |= bits[starts[link] * words + word];
+}
+
+API void graph_meet(const uint64_t *bits, int64_t words, const int64_t *starts,
+                    const int64_t *targets, int64_t links, const uint64_t *others, bool *met) {
+    for (int64_t link = 0; link < links; link++)
+        for (int64_t word = 0; word < words; word++)
+            met[link] |= !!(bits[starts[link] * words + word] & others[targets[link] * words + word]);
 }

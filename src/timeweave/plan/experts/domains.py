@@ -23,7 +23,7 @@ def candidates(workload: Workload, prices: list[np.ndarray]) -> list[tuple[int, 
         for level in np.argsort(-gaps, kind="stable")[:LEVELS]:
             if gaps[level] >= LEAST_GAP:
                 labels = connected_components(apart <= steps[level], directed=False)[1]
-                found[_named_by_first(workload, labels)] = None
+                found[named_by_first(workload, labels)] = None
     found.pop(tuple(range(len(workload.hosts))), None)
     return list(found)
 
@@ -43,7 +43,7 @@ def _distances(workload: Workload, price: np.ndarray) -> np.ndarray:
     return apart / floor  # scipy takes a tiny distance for no edge
 
 
-def _named_by_first(workload: Workload, labels: np.ndarray) -> tuple[int, ...]:
+def named_by_first(workload: Workload, labels: np.ndarray) -> tuple[int, ...]:
     """A host that cannot hold a few tokens in transit is a domain by itself."""
     assert workload.experts
     hosts = list(workload.hosts)

@@ -6,6 +6,7 @@ cheapest until their prices meet, which lowers the sum of all prices.
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,7 @@ import numpy as np
 from timeweave.kernel import inner, kernel
 from timeweave.model.graph import NO_LINK
 from timeweave.plan.joint import tuning
-from timeweave.plan.joint.tuning import NEW_ROUTE_GAIN, SAMPLED_PATHS, SLOTS
+from timeweave.plan.joint.tuning import NEW_ROUTE_GAIN
 from timeweave.plan.joint.ways import Ways
 from timeweave.plan.options import Options
 
@@ -34,6 +35,20 @@ class Flow(NamedTuple):
     fill: np.ndarray  # each link's time, over the time aimed at; one more entry is NO_LINK's
 
 
+class Heritage(NamedTuple):
+    """The routes of a running schedule."""
+
+    pair: np.ndarray  # that each would serve, or -1
+    part: np.ndarray  # of its pair's bytes
+    offsets: np.ndarray
+    links: np.ndarray
+
+
+class Start(NamedTuple):
+    load: np.ndarray  # bytes on each link, of the calls that are not being planned
+    heritages: Iterable[Heritage] = ()
+
+
 class _Prices(NamedTuple):
     fill: np.ndarray
     per_byte: np.ndarray  # what a byte adds to the fill
@@ -43,54 +58,125 @@ class _Prices(NamedTuple):
     hot: float  # a pair whose links all have a lower fill is left alone
 
 
-def balance(ways: Ways, pairs: Pairs, rate: np.ndarray, aim_s: float, options: Options) -> Flow:
+def balance(
+    ways: Ways, pairs: Pairs, rate: np.ndarray, aim_s: float, start: Start, options: Options
+) -> Flow:
     """The best flow found. It stops near `aim_s`, which no flow can beat."""
-    shape = len(pairs.grains), SLOTS
+    shape = len(pairs.grains), min(tuning.SLOTS, pairs.grains.max() + 1)
     routes = np.full((*shape, PATH + ways.paths.shape[1]), NO_LINK, np.int32)
-    flow = Flow(routes, np.zeros(shape, np.int32), np.zeros(len(rate) + 1))
     per_byte = np.append(1 / np.where(rate > 0, rate * aim_s, np.inf), 0)
+    flow = Flow(routes, np.zeros(shape, np.int32), np.append(start.load, 0) * per_byte)
 
     def prices(sharpness: float, hot: float = tuning.HOT) -> _Prices:
         top = max(float(flow.fill.max()), 1.0)
         price = per_byte * np.exp(sharpness * (flow.fill / top - 1))
         return _Prices(flow.fill, per_byte, price, sharpness / top, top, hot)
 
-    # A skew scales only the varying bytes, so those are made even on their own before the rest.
-    rng, varying = np.random.default_rng(0), np.flatnonzero(pairs.varying)
-    _lay(ways, pairs, flow, prices(tuning.FIRST_SHARPNESS), varying)
-    for turn, sharpness in enumerate(tuning.SPREADING if not options.expired() else ()):
-        _level(ways, pairs, flow, prices(sharpness, hot=0.0), rng.permutation(varying), turn)
-    _lay(ways, pairs, flow, prices(tuning.FIRST_SHARPNESS), np.flatnonzero(~pairs.varying))
-    best, stalled = Flow(*map(np.copy, flow)), 0
-    for turn in range(tuning.MOST_PASSES):
-        if best.fill.max() <= tuning.CLOSE or stalled > tuning.PATIENCE:
+    for heritage in start.heritages:
+        _inherit(heritage, pairs, flow, per_byte)
+    rng, new = np.random.default_rng(0), flow.grains[:, 0] == 0
+    wide, warm = len(new) > tuning.MANY_PAIRS, not new.all()
+    if wide:
+        needy = _shuffled(np.flatnonzero(flow.grains[:, 0] < pairs.grains), rng)
+        _lay(ways, pairs, flow, prices(tuning.WIDE_SHARPNESS), needy)
+    else:
+        # A skew scales only the varying bytes, so those are made even on their own before the rest.
+        # Agents may run any call alone, so for them the rest is made even too, where it has room.
+        for chosen, evened in (pairs.varying, True), (~pairs.varying, options.streamed):
+            _lay(ways, pairs, flow, prices(tuning.FIRST_SHARPNESS), np.flatnonzero(chosen))
+            laid = np.flatnonzero(chosen & new)
+            for turn, sharpness in enumerate(tuning.SPREADING * (evened and not options.expired())):
+                _level(ways, pairs, flow, prices(sharpness, hot=0.0), rng.permutation(laid), turn)
+
+    close, stalled = tuning.NEAR if wide or warm else tuning.CLOSE, 0
+    if flow.fill.max() <= close:
+        return flow
+    best = Flow(*map(np.copy, flow))
+    first_sharpness = tuning.WIDE_SHARPNESS if wide or warm else tuning.FIRST_SHARPNESS
+    for turn in range(tuning.WIDE_PASSES if wide else tuning.MOST_PASSES):
+        if best.fill.max() <= close or stalled > tuning.PATIENCE:
             break
         if (turn + 1) * len(pairs.grains) > tuning.HURRIED_VISITS and options.expired():
             break
         options.progress("joint paths", turn / tuning.MOST_PASSES)
-        sharpness = min(tuning.FIRST_SHARPNESS * tuning.SHARPENING**turn, tuning.MOST_SHARPNESS)
-        _level(ways, pairs, flow, prices(sharpness), rng.permutation(len(pairs.grains)), turn)
+        sharpness = min(first_sharpness * tuning.SHARPENING**turn, tuning.MOST_SHARPNESS)
+        hot = (1 + flow.fill.max()) / 2 if wide else 1.0 if warm else tuning.HOT
+        chosen = _on_hot_links(flow, hot)
+        order = _shuffled(chosen, rng) if wide else rng.permutation(chosen)
+        _level(ways, pairs, flow, prices(sharpness, hot), order, turn)
         gained = best.fill.max() - flow.fill.max()
         stalled = 0 if gained > 1e-4 or sharpness < tuning.MOST_SHARPNESS else stalled + 1
         if gained > 0:
             best = Flow(*map(np.copy, flow))
+        if wide and gained < tuning.SLIGHT:
+            break
     return best
+
+
+def _shuffled(chosen: np.ndarray, rng: np.random.Generator) -> np.ndarray:
+    """A few neighbours stay together, since they share lines of the processor's cache."""
+    runs = rng.permutation(-(-len(chosen) // tuning.NEIGHBOURS)) * tuning.NEIGHBOURS
+    places = (runs[:, None] + np.arange(tuning.NEIGHBOURS)).ravel()
+    return chosen[places[places < len(chosen)]]
+
+
+@kernel
+def _on_hot_links(flow: Flow, hot: float) -> np.ndarray:
+    pairs, slots, width = flow.routes.shape
+    is_hot = np.zeros(pairs, np.bool_)
+    for pair in range(pairs):
+        for slot in range(slots):
+            for column in range(width * (flow.grains[pair, slot] > 0)):
+                is_hot[pair] |= flow.fill[flow.routes[pair, slot, column]] >= hot
+    return np.flatnonzero(is_hot)
+
+
+@kernel
+def _inherit(heritage: Heritage, pairs: Pairs, flow: Flow, per_byte: np.ndarray) -> None:
+    """Each route that still works keeps its part of its pair's grains. One slot stays free."""
+    for number, pair in enumerate(heritage.pair):
+        first, stop = heritage.offsets[number], heritage.offsets[number + 1]
+        works = pair >= 0 and stop - first <= flow.routes.shape[2]
+        for hop in range(first, stop):
+            works &= per_byte[heritage.links[hop]] > 0
+        if not works:
+            continue
+        slot, left = 0, pairs.grains[pair]
+        while flow.grains[pair, slot]:
+            slot, left = slot + 1, left - flow.grains[pair, slot]
+        grains = min(int(heritage.part[number] * pairs.grains[pair] + 0.5), left)
+        if not grains or slot + 1 == flow.grains.shape[1]:
+            continue
+        flow.grains[pair, slot] = grains
+        for hop in range(first, stop):
+            column = UP if hop == first else DOWN if hop == stop - 1 else PATH + hop - first - 1
+            link = flow.routes[pair, slot, column] = heritage.links[hop]
+            flow.fill[link] += grains * pairs.grain_bytes[pair] * per_byte[link]
 
 
 @kernel
 def _lay(ways: Ways, pairs: Pairs, flow: Flow, prices: _Prices, order: np.ndarray) -> None:
-    """A pair's first routes are laid one after another, each on ports that the others left."""
     for pair in order:
-        slots, total, routes = pairs.first_slots[pair], pairs.grains[pair], flow.routes[pair]
-        for slot in range(slots):
-            _cheapest(ways, pair, prices.price, slot + pair, routes[slot])
-            flow.grains[pair, slot] = (total + slot) // slots
-            _add(routes[slot], flow.grains[pair, slot] * pairs.grain_bytes[pair], prices)
-            for taken in routes[: slot + 1 if pairs.varying[pair] else 0]:
-                prices.price[taken[UP]] *= 1e3
-                prices.price[taken[DOWN]] *= 1e3
-        for slot in range(slots):
-            _add(routes[slot], 0.0, prices)
+        _lay_pair(ways, pairs, pair, flow, prices)
+
+
+@inner
+def _lay_pair(ways: Ways, pairs: Pairs, pair: int, flow: Flow, prices: _Prices) -> None:
+    """The grains that have no route yet. Each new route is on ports that the others left."""
+    routes, grains = flow.routes[pair], flow.grains[pair]
+    held, left = 0, pairs.grains[pair]
+    while grains[held]:
+        held, left = held + 1, left - grains[held]
+    slots = min(1 if held else pairs.first_slots[pair], left)
+    for slot in range(held, held + slots):
+        for taken in routes[: slot if pairs.varying[pair] and not held else 0]:
+            prices.price[taken[UP]] *= 1e3
+            prices.price[taken[DOWN]] *= 1e3
+        _cheapest(ways, pair, prices.price, slot + pair, routes[slot])
+        grains[slot] = (left + slot - held) // slots
+        _add(routes[slot], grains[slot] * pairs.grain_bytes[pair], prices)
+    for slot in range(slots - 1):
+        _add(routes[slot], 0.0, prices)
 
 
 @kernel
@@ -114,7 +200,7 @@ def _visit(
 ) -> None:
     routes, grains, grain_bytes = flow.routes[pair], flow.grains[pair], pairs.grain_bytes[pair]
     best, free, least, fullest = -1, -1, np.inf, 0.0
-    for slot in range(SLOTS):
+    for slot in range(len(grains)):
         if not grains[slot]:
             free = slot
             continue
@@ -130,7 +216,7 @@ def _visit(
         best = free
         for column in range(len(offer)):
             routes[best, column] = offer[column]
-    for slot in range(SLOTS):
+    for slot in range(len(grains)):
         if slot == best or not grains[slot]:
             continue
         dear, falls = _apart(routes[slot], routes[best], prices)
@@ -148,22 +234,29 @@ def _visit(
 @inner
 def _cheapest(ways: Ways, pair: int, price: np.ndarray, salt: int, route: np.ndarray) -> float:
     """Write the cheapest of a sample of the pair's routes, and return its price."""
-    least, best_way, best_path = np.inf, -1, -1
-    for way in range(ways.first_way[pair], ways.first_way[pair + 1]):
-        ports = price[ways.up[way]] + price[ways.down[way]]
-        if ports >= least:
+    ports, least, best_path, salt = ways.ports, np.inf, -1, ways.sampled * salt
+    source, target = ports.source[pair], ports.target[pair]
+    for up in ports.outs[ports.first_out[source] : ports.first_out[source + 1]]:
+        if ports.far_end[up] < 0:
+            if ports.far_end[up] == -1 - target and price[up] < least:
+                least, route[UP], route[DOWN], best_path = price[up], up, NO_LINK, -1
             continue
-        first = ways.first_path[ways.trunk[way]]
-        count = ways.first_path[ways.trunk[way] + 1] - first
-        at = (SAMPLED_PATHS * salt + 7 * way) % count
-        for _ in range(min(SAMPLED_PATHS, count)):
-            cost = ports + _cost(ways.paths[first + at], price)
-            if cost < least:
-                least, best_way, best_path = cost, way, first + at
-            at = at + 1 if at + 1 < count else 0
-    route[UP], route[DOWN] = ways.up[best_way], ways.down[best_way]
+        for down in ports.ins[ports.first_in[target] : ports.first_in[target + 1]]:
+            ends = price[up] + price[down]
+            if ends >= least:
+                continue
+            trunk = ways.trunk[ports.far_end[down], ports.far_end[up]]
+            first = ways.first_path[trunk]
+            count = ways.first_path[trunk + 1] - first
+            salt += 7
+            at = salt % max(count, 1)
+            for _ in range(min(ways.sampled, count)):
+                cost = ends + _cost(ways.paths[first + at], price)
+                if cost < least:
+                    least, route[UP], route[DOWN], best_path = cost, up, down, first + at
+                at = at + 1 if at + 1 < count else 0
     for hop in range(ways.paths.shape[1]):
-        route[PATH + hop] = ways.paths[best_path, hop]
+        route[PATH + hop] = ways.paths[best_path, hop] if best_path >= 0 else NO_LINK
     return least
 
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from itertools import combinations
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,13 +14,28 @@ from timeweave.model.limits import MAX_TIME_PS
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
+from timeweave.plan.build import busiest_ports, route_ends
 from timeweave.plan.joint import tuning
-from timeweave.plan.joint.balance import Pairs, balance
+from timeweave.plan.joint.balance import Heritage, Pairs, Start, balance
+from timeweave.plan.joint.cuts import divisions, tightest_cut
 from timeweave.plan.joint.timing import Sends
-from timeweave.plan.joint.trees import Shape, Trees, trees_of
+from timeweave.plan.joint.trees import Shape, Trees, is_wide, trees_of
 from timeweave.plan.joint.ways import ways_between
 from timeweave.plan.options import Options
-from timeweave.plan.place.bottlenecks import tiers
+
+
+class Running(NamedTuple):
+    """What a job already has."""
+
+    load: np.ndarray  # bytes on each link, of the calls that keep their schedules
+    previous: Sequence[Schedule | None] = ()  # of the calls to plan, which keep most of the routes
+
+
+class Routed(NamedTuple):
+    calls: list[Sends]
+    schedules: list[Schedule]  # all of which end together
+    busy_s: np.ndarray  # of each link
+    aim_s: float  # of the tightest cut, for these trees
 
 
 def plan_jointly(
@@ -30,38 +46,65 @@ def plan_jointly(
     The workloads share a topology and its usable links, and all move something. Raises InputError
     if they are too wide, or if two hosts of one have no route without a relay.
     """
-    pairs = sum(len(each.hosts) ** 2 for each in workloads)
-    require(pairs <= tuning.MOST_PAIRS, "the groups are too wide to give every pair its routes")
-    *deeper, direct = _forests(workloads, options)
+    routed = route_jointly(workloads, Running(np.zeros(len(workloads[0].rate))), options)
+    return list(map(_certified, routed.schedules)), routed.busy_s / routed.busy_s.max()
+
+
+def _certified(schedule: Schedule) -> Schedule:
+    """On a share that it fills, any host's ports prove the bound."""
+    workload = replace(schedule.workload)  # a copy, so that no array of every link is kept
+    if workload.collective == "all-to-all":
+        return replace(schedule, certificate=busiest_ports(workload) > 0)
+    nodes = np.arange(len(workload.topology.names))
+    return replace(schedule, certificate=nodes != workload.hosts[0])
+
+
+def plan_directly(workload: Workload, options: Options) -> Schedule:
+    """One all-to-all with no relays, and with its tightest cut as the certificate."""
+    running = Running(np.zeros(len(workload.rate)), [options.previous])
+    (schedule,) = route_jointly([workload], running, options).schedules
+    cut = tightest_cut([workload], divisions(workload))
+    whole = replace(schedule.workload, topology=workload.topology)
+    return replace(schedule, workload=whole, certificate=cut.certificate(workload))
+
+
+def route_jointly(workloads: Sequence[Workload], running: Running, options: Options) -> Routed:
+    slots = sum(len(it.hosts) ** 2 * (2 if is_wide(it) else tuning.SLOTS) for it in workloads)
+    require(slots <= tuning.MOST_SLOTS, "the groups are too wide to give every pair its routes")
+    *deeper, direct = _forests(workloads, running.load, options)
     for aim_s, forest in deeper:
-        schedules, fill = _plan_forest(forest, aim_s, options)
-        room = sum(each.workload.topology.relay_buffer for each in schedules)
+        routed = _route_forest(forest, aim_s, running, options)
+        room = sum(each.workload.topology.relay_buffer for each in routed.schedules)
         if np.all(room <= workloads[0].topology.relay_buffer):
-            return schedules, fill
-    return _plan_forest(direct[1], direct[0], options)
+            return routed
+    return _route_forest(direct[1], direct[0], running, options)
 
 
-def _forests(workloads: Sequence[Workload], options: Options) -> list[tuple[float, list[Trees]]]:
+def _forests(
+    workloads: Sequence[Workload], load: np.ndarray, options: Options
+) -> list[tuple[float, list[Trees]]]:
     """Trees for all calls, with the time of their tightest cut: the best first, the direct last."""
     shared, topology = workloads[0], workloads[0].topology
-    levels = list(tiers(shared))[::-1]
-    cuts = [np.arange(len(topology.names)), *levels]
+    cuts = divisions(shared)
     port_rate = np.bincount(topology.tail, shared.rate, len(topology.names)).clip(min=1e-9)
+    gain = tuning.AGENTS_DEEPER_GAIN if options.streamed else tuning.DEEPER_GAIN
     found: list[tuple[float, list[Trees]]] = []
 
     def improves(shape: Shape) -> bool:
         forest = [trees_of(each, shape, port_rate, options) for each in workloads]
-        time_s = float(max(_cut_times_s(forest, part).max() for part in cuts))
+        pairs = _joined(forest)
+        time_s = float(max(cut_times_s(shared, pairs, part, load).max() for part in cuts))
         fits = options.epochs is None or all(each.stages <= options.epochs for each in forest)
-        if better := not found or (fits and time_s * tuning.DEEPER_GAIN < found[0][0]):
+        if better := not found or (fits and time_s * gain < found[0][0]):
             found.insert(0, (time_s, forest))
         return better
 
-    shapes = (Shape(chosen, port_rate < 0) for chosen in _choices(workloads, levels))
+    shapes = (Shape(chosen, port_rate < 0) for chosen in _choices(workloads, cuts[:0:-1]))
     *_, best = filter(improves, shapes)
-    ports_s = _cut_times_s(found[0][1], cuts[0])
-    if ports_s.max() * tuning.DEEPER_GAIN > found[0][0]:
-        improves(best._replace(slow=ports_s > tuning.SLOW * ports_s.max()))
+    if any(each.collective != "all-to-all" for each in workloads):
+        ports_s = cut_times_s(shared, _joined(found[0][1]), cuts[0], load)
+        if ports_s.max() * tuning.DEEPER_GAIN > found[0][0]:
+            improves(best._replace(slow=ports_s > tuning.SLOW * ports_s.max()))
     return found
 
 
@@ -85,15 +128,22 @@ def _joined(forest: list[Trees]) -> tuple[np.ndarray, ...]:
     return tuple(map(np.concatenate, zip(*columns, strict=True)))
 
 
-def _cut_times_s(forest: list[Trees], part: np.ndarray) -> np.ndarray:
-    """How long the links out of, or into, each host, rack or pod need for these pairs."""
-    topology, rate = forest[0].workload.topology, forest[0].workload.rate
-    source, target, size = _joined(forest)
-    crossing, times_s = size * (part[source] != part[target]), []
-    between = rate * (part[topology.tail] != part[topology.head])
-    for host, end in (source, topology.tail), (target, topology.head):
-        supply = np.bincount(part[end], between, len(part))
-        need = np.bincount(part[host], crossing, len(part))
+def cut_times_s(
+    shared: Workload, pairs: Sequence[np.ndarray], part: np.ndarray, load: np.ndarray
+) -> np.ndarray:
+    """How long the links out of, or into, each host, rack or pod need.
+
+    They carry `load`, and the `pairs`, which are given by their sources, targets and bytes.
+    """
+    topology, rate, (source, target, size) = shared.topology, shared.rate, pairs
+    between = (part[topology.tail] != part[topology.head]) & (rate > 0)
+    if not between.any():
+        return np.zeros(len(part))
+    leaves, enters = part[source], part[target]
+    crossing, times_s = size * (leaves != enters), []
+    for own, end in (leaves, part[topology.tail]), (enters, part[topology.head]):
+        supply, taken = (np.bincount(end, between * it, len(part)) for it in (rate, load))
+        need = np.bincount(own, crossing, len(part)) + taken
         times_s.append(need / np.where(supply > 0, supply, np.inf))
     return np.maximum(*times_s)
 
@@ -114,35 +164,54 @@ def _pairs(forest: list[Trees], size: np.ndarray) -> Pairs:
     return Pairs(size / grains, grains, slots, varies)
 
 
-def _with_affordable_grains(trees: Trees, time_s: float) -> Trees:
+def _with_affordable_grains(trees: Trees, time_s: float, thin_rate: float) -> Trees:
     """Each grain of a shard may be a message to every host, but too few cannot fill the links.
 
     The two losses are equal at the number chosen.
     """
     workload = trees.workload
-    if not workload.message_cost_s or workload.collective == "all-to-all":
+    if not workload.message_cost_s or trees.grains == 1:
         return trees
-    thin = np.quantile(workload.rate[workload.rate > 0], 0.25)
-    links = trees.stream_bytes.sum() / time_s / thin  # that one host's bytes must fill
-    grains = np.sqrt(links * time_s / workload.message_cost_s) / (len(workload.hosts) - 1)
+    pairwise, hosts = workload.collective == "all-to-all", len(workload.hosts)
+    own_bytes = trees.stream_bytes.sum() / (hosts if pairwise else 1)
+    links = own_bytes / time_s / thin_rate  # that one host's bytes must fill
+    grains = np.sqrt(links * time_s / workload.message_cost_s) / (hosts - 1)
+    if pairwise and grains >= tuning.SLOTS:  # a pair's grains on one route are one message
+        return trees
     return replace(trees, grains=int(np.clip(np.rint(grains), 1, trees.grains)))
 
 
-def _plan_forest(
-    forest: list[Trees], aim_s: float, options: Options
-) -> tuple[list[Schedule], np.ndarray]:
+def _heritages(forest: list[Trees], previous: Sequence[Schedule | None]) -> Iterator[Heritage]:
+    firsts = np.cumsum([0, *(len(trees.pair_source) for trees in forest)])
+    for trees, first, before in zip(forest, firsts, previous, strict=False):
+        workload, count = trees.workload, len(trees.workload.hosts) + 1
+        if before is None or before.workload.topology.wiring != workload.topology.wiring:
+            continue
+        routes, seat = (before.route_offsets, before.route_links), workload.position + 1
+        number = np.full(count**2, -1)
+        own = seat[trees.pair_source] * count + seat[trees.pair_target]
+        number[own] = first + np.arange(len(own))
+        source, target = route_ends(workload.topology, *routes)
+        ends, size = seat[source] * count + seat[target], before.route_bytes
+        yield Heritage(number[ends], size / np.bincount(ends, size).clip(min=1)[ends], *routes)
+
+
+def _route_forest(forest: list[Trees], aim_s: float, running: Running, options: Options) -> Routed:
+    shared = forest[0].workload
     if not options.chunks:
-        forest = [_with_affordable_grains(trees, aim_s) for trees in forest]
-    shared, (source, target, size) = forest[0].workload, _joined(forest)
+        thin_rate = float(np.quantile(shared.rate[shared.rate > 0], 0.25))
+        forest = [_with_affordable_grains(trees, aim_s, thin_rate) for trees in forest]
+    source, target, size = _joined(forest)
     ways = ways_between(shared, source, target)
-    flow = balance(ways, _pairs(forest, size), shared.rate, aim_s, options)
+    start = Start(running.load, _heritages(forest, running.previous))
+    flow = balance(ways, _pairs(forest, size), shared.rate, aim_s, start, options)
     firsts = np.cumsum([len(trees.pair_source) for trees in forest])[:-1]
     parts = zip(forest, np.split(flow.routes, firsts), np.split(flow.grains, firsts), strict=True)
-    calls, load = [Sends(*part, options) for part in parts], np.zeros(len(shared.rate))
+    calls, load = [Sends(*part, options) for part in parts], running.load.copy()
     for call in calls:
-        load[call.period_bytes.at] += call.period_bytes.values * call.trees.periods
+        load[call.load.at] += call.load.values
     busy_s = load / np.where(shared.rate > 0, shared.rate, np.inf)
     time_s = float(busy_s.max())
     too_long = f"it would take {time_s:.3g} s, too long for a schedule"
     require(time_s < MAX_TIME_PS / PS_PER_S / 8, too_long)
-    return [call.schedule(time_s) for call in calls], busy_s / time_s
+    return Routed(calls, [call.schedule(time_s) for call in calls], busy_s, aim_s)

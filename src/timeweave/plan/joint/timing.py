@@ -6,15 +6,16 @@ from dataclasses import replace
 
 import numpy as np
 
+from timeweave.kernel import kernel
 from timeweave.model.graph import NO_LINK
 from timeweave.model.schedule import Schedule
 from timeweave.model.share import Amounts, Share
 from timeweave.model.topology import PS_PER_S
-from timeweave.plan.build import busiest_ports, route_latency_ps, uses_buffer
+from timeweave.plan.build import route_latency_ps, uses_buffer
 from timeweave.plan.joint.balance import DOWN, PATH, UP
 from timeweave.plan.joint.trees import Trees
 from timeweave.plan.options import Options
-from timeweave.plan.ragged import group_by, offsets_of, take_rows
+from timeweave.plan.ragged import distinct, group_by, take_rows
 
 
 class Sends:
@@ -25,29 +26,33 @@ class Sends:
     ) -> None:
         """`routes` and `grains` are the flow's rows for the call's pairs."""
         self.trees, self.options, whole = trees, options, trees.grains
+        self.workload = trees.workload
+        if options.streamed:  # agents start all of a stage's sends at once, a frame at a time
+            self.workload = replace(trees.workload, message_cost_s=0.0)
         self.stream, grain, self.offset, self.size = self._cut(grains)
         first_chunk = np.searchsorted(self.stream, np.arange(len(trees.stream_bytes) + 1))
         counts, self.chunk = take_rows(first_chunk, np.arange(len(grain)), trees.hop_stream)
         self.hop = np.repeat(np.arange(len(trees.hop_pair)), np.diff(counts))
         place = trees.hop_pair[self.hop] * whole + grain[self.chunk]
         slots = np.searchsorted(grains.cumsum(dtype=np.int64), place, "right")
-        slots, self.route = np.unique(slots, return_inverse=True)
-        rows = routes.reshape(grains.size, -1)[slots][:, [UP, *range(PATH, routes.shape[2]), DOWN]]
-        lengths = (rows != NO_LINK).sum(axis=1)
-        self.offsets, self.links = offsets_of(lengths), rows[rows != NO_LINK].astype(np.int64)
+        slots, self.route = distinct(slots, grains.size)
         self.piece = -(-self.size // trees.repeats)
-        used, link = np.unique(self.links, return_inverse=True)
         route_bytes = np.bincount(self.route, self.piece[self.chunk])
-        self.period_bytes = Amounts(used, np.bincount(link, np.repeat(route_bytes, lengths)))
+        rows, load = routes.reshape(grains.size, -1), np.zeros(len(trees.workload.topology.tail))
+        self.offsets, self.links = _listed(rows, slots, route_bytes, load)
+        self.period_bytes = used, size = Amounts.of(load)
+        self.load = Amounts(used, size * trees.periods)
+        self.sender = trees.pair_source[trees.hop_pair[self.hop]]
 
     def _cut(self, grains: np.ndarray) -> tuple[np.ndarray, ...]:
         """Each chunk's stream, first grain, offset and bytes."""
         trees, whole = self.trees, self.trees.grains
-        if self.options.chunks:
+        if self.options.chunks or whole == 1:
             starts = np.arange(len(trees.stream_bytes) * whole)
         else:  # wherever one of the stream's hops changes route
             before = (grains.cumsum(axis=1) - grains)[trees.hop_pair]
-            starts = np.unique((trees.hop_stream[:, None] * whole + before)[before < whole])
+            starts = np.sort((trees.hop_stream[:, None] * whole + before)[before < whole])
+            starts = starts[np.diff(starts, prepend=-1) > 0]
         stream, grain = np.divmod(starts, whole)
         stops = np.diff(starts, append=len(trees.stream_bytes) * whole) + grain
         each, extra = np.divmod(trees.stream_bytes[stream], whole)
@@ -55,16 +60,18 @@ class Sends:
         return tuple(column[end > offset] for column in (stream, grain, offset, end - offset))
 
     def schedule(self, time_s: float) -> Schedule:
-        """On the share that lets it end in that time, but for latency and the cost of messages."""
-        trees, workload = self.trees, self.trees.workload
+        """On the share that lets it end in that time, but for latency and the cost of messages.
+
+        It has no certificate yet.
+        """
+        trees, workload = self.trees, self.workload
         period_ps = int(np.ceil(time_s * PS_PER_S / trees.periods))
+        if self.options.streamed:  # a host's messages take their time beside its bytes
+            cost_ps = int(np.bincount(self.sender).max()) * trees.workload.message_cost_ps
+            period_ps = max(period_ps, cost_ps // trees.repeats)
         start_ps = self._starts_ps(period_ps)
         rates = self.period_bytes._replace(values=self.period_bytes.values * PS_PER_S / period_ps)
         share = Share.of(workload.topology, rates, self._rooms(start_ps, period_ps))
-        if workload.collective == "all-to-all":
-            certificate = busiest_ports(replace(workload)) > 0
-        else:
-            certificate = np.arange(len(workload.topology.names)) != workload.hosts[0]
         return Schedule(
             workload=replace(workload, topology=share),
             chunk_origin=trees.stream_origin[self.stream],
@@ -77,7 +84,7 @@ class Sends:
             send_route=self.route,
             send_start_ps=start_ps,
             send_end_ps=start_ps + period_ps,
-            certificate=certificate,
+            certificate=np.zeros(0),
             method="joint paths",
             epochs=self.options.epochs or 0,
             repeats=trees.repeats,
@@ -86,9 +93,11 @@ class Sends:
 
     def _starts_ps(self, period_ps: int) -> np.ndarray:
         """A stage starts once the one before has landed. A host starts its sends one by one."""
-        trees, workload = self.trees, self.trees.workload
+        trees, workload = self.trees, self.workload
+        if trees.stages == 1 and not workload.message_cost_ps:
+            return np.zeros(len(self.hop), np.int64)
         flight_ps = route_latency_ps(workload.topology, self.offsets, self.links)[self.route]
-        sender, stage = trees.pair_source[trees.hop_pair[self.hop]], trees.hop_stage[self.hop]
+        sender, stage = self.sender, trees.hop_stage[self.hop]
         start_ps, opens_ps = np.zeros(len(stage), np.int64), 0
         for number in range(trees.stages):
             sends = np.flatnonzero(stage == number)
@@ -111,3 +120,20 @@ class Sends:
         room = np.zeros(hosts, np.int64)
         np.add.at(room, host, held)
         return Amounts.of(room * (1 if trees.repeats == 1 else start_ps.max() // period_ps + 2))
+
+
+@kernel
+def _listed(
+    rows: np.ndarray, chosen: np.ndarray, size: np.ndarray, load: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """The offsets and links of some of a flow's routes. It adds each one's `size` to `load`."""
+    width, used = rows.shape[1], 0
+    offsets, links = np.zeros(len(chosen) + 1, np.int64), np.empty(len(chosen) * width, np.int64)
+    for number, row in enumerate(chosen):
+        for hop in range(width):
+            link = rows[row, UP if hop == 0 else DOWN if hop == width - 1 else PATH + hop - 1]
+            if link != NO_LINK:
+                links[used], used = link, used + 1
+                load[link] += size[number]
+        offsets[number + 1] = used
+    return offsets, links[:used]

@@ -9,11 +9,12 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
-from timeweave.model.workload import Workload
+from timeweave.model.workload import WIDE_HOSTS, Workload
 from timeweave.plan.joint import tuning
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import may_repeat
@@ -40,7 +41,7 @@ class Trees:
     grains: int  # of each stream
     repeats: int
 
-    @property
+    @cached_property
     def stages(self) -> int:
         return int(self.hop_stage.max()) + 1
 
@@ -49,11 +50,17 @@ class Trees:
         """From the first piece's first stage to the last piece's last."""
         return self.repeats + self.stages - 1
 
-    @property
+    @cached_property
     def pair_bytes(self) -> np.ndarray:
         """With those that the pair could have sent while the pipeline fills and drains."""
         carried = np.bincount(self.hop_pair, self.stream_bytes[self.hop_stream])
         return carried * (self.periods / self.repeats)
+
+
+def is_wide(workload: Workload) -> bool:
+    """Whether it is an all-to-all in which one route is enough for each pair."""
+    is_even = workload.collective == "all-to-all" and workload.matrix is None
+    return is_even and not workload.experts and len(workload.hosts) > WIDE_HOSTS
 
 
 def trees_of(workload: Workload, shape: Shape, port_rate: np.ndarray, options: Options) -> Trees:
@@ -61,7 +68,7 @@ def trees_of(workload: Workload, shape: Shape, port_rate: np.ndarray, options: O
     if workload.collective == "all-to-all":
         talks = traffic.nonzero()
         ends, each = (hosts[talks[0]], hosts[talks[1]]), np.arange(len(talks[0]))
-        grains = options.chunks or tuning.GRAINS
+        grains = options.chunks or (1 if is_wide(workload) else tuning.GRAINS)
         return Trees(workload, *ends, traffic[talks], each, each, 0 * each, *ends, grains, 1)
     count, summed = len(hosts), workload.collective == "reduce-scatter"
     parent, depth = _parents(workload, shape, port_rate[hosts])
@@ -70,9 +77,13 @@ def trees_of(workload: Workload, shape: Shape, port_rate: np.ndarray, options: O
     pairs, hop_pair = np.unique(inner * count + outer, return_inverse=True)
     near, far = hosts[pairs // count], hosts[pairs % count]
     nobody, repeats = np.full(count, -1), 1
-    if depth.max() > 1 and may_repeat(workload, options) and not workload.message_cost_s:
-        repeats = int(np.clip(traffic.min() // tuning.SHARD_BYTES_A_REPEAT, 1, tuning.MOST_REPEATS))
     usual = int(np.clip(tuning.TREE_GRAINS // count, tuning.LEAST_GRAINS, tuning.GRAINS))
+    if depth.max() > 1 and options.streamed and not (options.chunks or options.epochs):
+        pieces = traffic.min() // tuning.AGENTS_BYTES_A_REPEAT
+        repeats = int(np.clip(pieces, 1, tuning.AGENTS_REPEATS))
+        usual = min(usual, tuning.AGENTS_GRAINS) if repeats > 1 else usual
+    elif depth.max() > 1 and may_repeat(workload, options):
+        repeats = int(np.clip(traffic.min() // tuning.SHARD_BYTES_A_REPEAT, 1, tuning.MOST_REPEATS))
     return Trees(
         workload,
         stream_origin=nobody if summed else hosts,

@@ -1,7 +1,14 @@
 """The joint planner's constants. journal/joint-paths.md says what they were measured on."""
 
-MOST_WAYS = 20_000_000  # pairs of ports, over all pairs of hosts: about a gigabyte to list
-MOST_PAIRS = 1_000_000  # each keeps SLOTS routes
+MOST_WAYS = 300_000_000  # pairs of ports, over all pairs of hosts: some seconds for each pass
+MOST_SLOTS = 10_000_000  # for routes, over all pairs: a quarter of a gigabyte
+MOST_LEAVES = 8192  # a table has an entry for each two
+MOST_PATHS = 2_200_000  # between switches; beyond them, each two switches get a sample of theirs
+
+# So many pairs even each other out. They are laid at sharp prices, in a random order, each on the
+# best of a few routes, and few passes follow.
+MANY_PAIRS, SAMPLED_ROUTES, WIDE_SHARPNESS, WIDE_PASSES = 250_000, 12, 64.0, 6
+NEIGHBOURS = 16  # pairs that stay together in that order
 
 # A pair's bytes move between routes in equal grains. A shard is cut wherever any of its sends
 # changes route, so the wider a group is, the fewer grains it gets.
@@ -15,6 +22,9 @@ NEW_ROUTE_GAIN = 0.8  # a pair takes one more route only if it costs less than t
 MOST_PASSES, PATIENCE = 80, 12  # in all; and with no gain, once prices are at their sharpest
 HURRIED_VISITS = 30_000  # of pairs, which are made even after a deadline: about a tenth of a second
 CLOSE = 1.002  # of the tightest cut's time, at which the flow is left alone
+# The same where passes are dear: a pass over many pairs takes long, and each route that a running
+# group changes is a connection to open. Such a flow also stops after a pass that gains so little.
+NEAR, SLIGHT = 1.01, 0.002
 HOT = 0.97  # of that time; a pair whose links are all emptier is not visited
 # A link's price grows by e for each 1 / sharpness of the fullest link's time. Soft prices spread
 # the load in few passes, and sharp ones level the top.
@@ -24,6 +34,9 @@ SPREADING = 16.0, 32.0, 64.0, 64.0  # of the passes over only the calls whose co
 MOST_REPEATS = 128  # a tree loses one period for each hop after its first
 SHARD_BYTES_A_REPEAT = 16 << 10  # so that the pieces of a shard's chunks are about a kilobyte
 DEEPER_GAIN = 1.002  # what trees with more tiers of envoys must gain
+# The same three for agents, to whom each piece of a sum is a frame, and each relay a wait.
+AGENTS_REPEATS, AGENTS_BYTES_A_REPEAT, AGENTS_DEEPER_GAIN = 32, 128 << 10, 1.15
+AGENTS_GRAINS = 16  # of a shard that repeats
 # Of the slowest host's time. An all-gather and a reduce-scatter together cost a host with deputies
 # at least half as much as one without, so faster hosts than this would gain nothing.
 SLOW = 0.5

@@ -11,60 +11,113 @@ from typing import NamedTuple
 import numpy as np
 
 from timeweave.errors import InputError
+from timeweave.kernel import kernel
 from timeweave.model.documents import require
 from timeweave.model.graph import NO_LINK
 from timeweave.model.workload import Workload
 from timeweave.plan.joint import tuning
-from timeweave.plan.ragged import group_by, offsets_of, take_rows
+from timeweave.plan.ragged import group_by, offsets_of
 from timeweave.plan.trunks import trunks_between
 
 
+class NeedsRelay(InputError):
+    """Some pairs of hosts have no route."""
+
+    def __init__(self, message: str, lacking: np.ndarray) -> None:
+        super().__init__(message)
+        self.lacking = lacking  # their sources, and their targets
+
+
+class Ports(NamedTuple):
+    source: np.ndarray  # by pair of hosts
+    target: np.ndarray
+    first_out: np.ndarray  # by host
+    outs: np.ndarray  # with its cables to other hosts
+    first_in: np.ndarray
+    ins: np.ndarray  # from switches only
+    far_end: np.ndarray  # by link of a host: its switch's number in `trunk`, or -1 - the next host
+
+
 class Ways(NamedTuple):
-    first_way: np.ndarray  # by pair of hosts
-    up: np.ndarray  # by way; a cable between two hosts has no `down`, and an empty path
-    down: np.ndarray
-    trunk: np.ndarray
-    first_path: np.ndarray  # by trunk, which is a pair of switches
+    ports: Ports
+    trunk: np.ndarray  # [last switch, first switch]
+    first_path: np.ndarray  # by trunk
     paths: np.ndarray  # a row of links for each
+    sampled: int  # paths of each way, at a visit
 
 
 def ways_between(workload: Workload, source: np.ndarray, target: np.ndarray) -> Ways:
-    """Over the workload's usable links. Raises InputError if a pair would need a relay."""
-    topology, usable = workload.topology, np.flatnonzero(workload.rate)
-    tail, head = topology.tail, topology.head
-    hosts, nodes = len(topology.hosts), len(topology.names)
-    outs = usable[tail[usable] < hosts]
-    ins = usable[(head[usable] < hosts) & (tail[usable] >= hosts)]
+    """Over the workload's usable links. Raises NeedsRelay, or InputError if they are too many."""
+    ports, switches = _ports(workload, source, target)
+    count = int(np.diff(ports.first_out)[source] @ np.diff(ports.first_in)[target])
+    fits = count <= tuning.MOST_WAYS and len(switches) <= tuning.MOST_LEAVES
+    require(fits, "the groups are too wide to try the ports of every pair")
+    trunk = np.zeros((len(switches), len(switches)), np.int32)
+    _mark_trunks(ports, trunk)
+    last, first = trunk.nonzero()
+    trunk[last, first] = np.arange(len(last))
+    first_path, paths = _usable_paths(workload, switches[first], switches[last])
+    sampled = tuning.SAMPLED_PATHS
+    if len(source) > tuning.MANY_PAIRS:
+        sampled = int(np.clip(tuning.SAMPLED_ROUTES * len(source) // max(count, 1), 1, sampled))
+    ways = Ways(ports, trunk, first_path, paths, sampled)
+    if (lacking := _lacking(ways)).any():
+        ends = np.array([source[lacking], target[lacking]])
+        names = " to ".join(workload.topology.names[end] for end in ends[:, 0])
+        raise NeedsRelay(f"no route leads from {names} without a relay", ends)
+    return ways
+
+
+def _ports(workload: Workload, source: np.ndarray, target: np.ndarray) -> tuple[Ports, np.ndarray]:
+    """With the switches that these hosts are plugged into."""
+    topology, usable = workload.topology, np.flatnonzero(workload.rate).astype(np.int32)
+    tail, head, hosts = topology.tail, topology.head, len(topology.hosts)
+    talks = np.zeros(len(topology.names), bool)
+    talks[source] = talks[target] = True
+    outs, ins = usable[talks[tail[usable]]], usable[talks[head[usable]] & (tail[usable] >= hosts)]
     first_out, out_order = group_by(tail[outs], hosts)
     first_in, in_order = group_by(head[ins], hosts)
-    count = int(np.diff(first_out)[source] @ np.diff(first_in)[target])
-    require(count <= tuning.MOST_WAYS, "the groups are too wide to list the ports of every pair")
-
-    offsets, ups = take_rows(first_out, outs[out_order].astype(np.int32), source)
-    pairs = np.repeat(np.arange(len(source), dtype=np.int32), np.diff(offsets))
-    is_port, is_cable = head[ups] >= hosts, head[ups] == target[pairs]
-    offsets, down = take_rows(first_in, ins[in_order].astype(np.int32), target[pairs[is_port]])
-    pair, up = (np.repeat(column[is_port], np.diff(offsets)) for column in (pairs, ups))
-    ends, trunk = np.unique(tail[down] * nodes + head[up], return_inverse=True)
-    first_path, paths = _usable_paths(workload, ends % nodes, ends // nodes)
-
-    live, cables = np.diff(first_path)[trunk] > 0, np.count_nonzero(is_cable)
-    first_way, order = group_by(np.append(pair[live], pairs[is_cable]), len(source))
-    if (lacking := np.diff(first_way) == 0).any():
-        names = (topology.names[end[lacking.argmax()]] for end in (source, target))
-        raise InputError(f"no route leads from {' to '.join(names)} without a relay")
-    columns = (up, ups[is_cable]), (down, np.full(cables, NO_LINK)), (trunk, [len(ends)] * cables)
-    up, down, trunk = (np.append(a[live], b).astype(np.int32)[order] for a, b in columns)
-    return Ways(first_way, up, down, trunk, first_path, paths)
+    ups = outs[head[outs] >= hosts]
+    switches, number = np.unique(np.append(head[ups], tail[ins]), return_inverse=True)
+    far_end = (-1 - head).astype(np.int32)
+    far_end[np.append(ups, ins)] = number
+    by_host = first_out, outs[out_order], first_in, ins[in_order]
+    return Ports(source, target, *by_host, far_end), switches
 
 
 def _usable_paths(
     workload: Workload, first: np.ndarray, last: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
-    """With one more trunk at the end, which has only the empty path."""
-    trunk, offsets, links = trunks_between(workload.topology, first, last)
-    trunk, lengths = np.append(trunk, len(first)), np.append(np.diff(offsets), 0)
-    paths = np.full((len(lengths), lengths.max()), NO_LINK, np.int32)
+    most = max(tuning.MOST_PATHS // max(len(first), 1), tuning.SAMPLED_PATHS)
+    trunk, offsets, links = trunks_between(workload.topology, first, last, workload.rate > 0, most)
+    lengths = np.diff(offsets)
+    paths = np.full((len(lengths), lengths.max(initial=0)), NO_LINK, np.int32)
     paths[np.arange(paths.shape[1]) < lengths[:, None]] = links
-    live = np.append(workload.rate > 0, True)[paths].all(axis=1)
-    return offsets_of(np.bincount(trunk[live], minlength=len(first) + 1)), paths[live]
+    return offsets_of(np.bincount(trunk, minlength=len(first))), paths
+
+
+@kernel
+def _mark_trunks(ports: Ports, trunk: np.ndarray) -> None:
+    for pair in range(len(ports.source)):
+        source, target = ports.source[pair], ports.target[pair]
+        for out in range(ports.first_out[source], ports.first_out[source + 1]):
+            first = ports.far_end[ports.outs[out]]
+            for entry in range(ports.first_in[target], ports.first_in[target + 1] * (first >= 0)):
+                trunk[ports.far_end[ports.ins[entry]], first] = 1
+
+
+@kernel
+def _lacking(ways: Ways) -> np.ndarray:
+    ports = ways.ports
+    lacking = np.ones(len(ports.source), np.bool_)
+    for pair in range(len(lacking)):
+        source, target = ports.source[pair], ports.target[pair]
+        for out in range(ports.first_out[source], ports.first_out[source + 1]):
+            first = ports.far_end[ports.outs[out]]
+            lacking[pair] = first != -1 - target
+            for entry in range(ports.first_in[target], ports.first_in[target + 1] * (first >= 0)):
+                trunk = ways.trunk[ports.far_end[ports.ins[entry]], first]
+                lacking[pair] &= ways.first_path[trunk] == ways.first_path[trunk + 1]
+            if not lacking[pair]:
+                break
+    return lacking

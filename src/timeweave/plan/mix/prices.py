@@ -18,8 +18,8 @@ from timeweave.errors import InputError
 from timeweave.model.mix import Mix
 from timeweave.model.workload import Workload
 from timeweave.plan import api
+from timeweave.plan.joint.cuts import divisions, tightest_cut
 from timeweave.plan.options import Options
-from timeweave.plan.place.bottlenecks import tiers
 from timeweave.verify.bound import distances, lower_bound
 from timeweave.verify.joint_bound import bound_shares_s, joint_bound
 
@@ -57,7 +57,8 @@ def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:
                     (trial, found_s) if found_s > bound_s else (best_price, bound_s)
                 )
 
-    consider(_tightest_cut(workloads)[0], *_largest_gathers_cut(workloads))
+    cut = tightest_cut(workloads, divisions(workloads[0]))
+    consider(cut.price(workloads[0]), *_largest_gathers_cut(workloads))
     length = 1 / np.where(rate > 0, rate, np.inf)
     for _ in range(ROUNDS if any(each.traffic.ndim == 1 for each in workloads) else 1):
         pairs = [_as_pairs(workload, length) for workload in workloads]
@@ -79,37 +80,11 @@ def price_by_fill(
     workloads: Sequence[Workload], fill: np.ndarray, enough_s: float, options: Options
 ) -> np.ndarray:
     """The tightest cut or, if that proves less than `enough_s`, the links that a flow fills."""
-    (cut, cut_s), full = _tightest_cut(workloads), (fill > FULL) * 1.0
-    if cut_s >= enough_s or options.expired():
-        return cut
-    return full if bound_shares_s(workloads, full).sum() > cut_s else cut
-
-
-def _tightest_cut(workloads: Sequence[Workload]) -> tuple[np.ndarray, float]:
-    """A price of 1 on the links out of, or into, the host, rack or pod that needs longest.
-
-    The time that it needs comes with it.
-    """
-    topology, rate = workloads[0].topology, workloads[0].rate
-    nodes, longest_s, best = len(topology.names), 0.0, rate
-    for part in (np.arange(nodes), *tiers(workloads[0])):
-        crossing = np.zeros((2, nodes))  # bytes out of each part, and into it
-        for each in workloads:
-            own = part[list(each.hosts)]
-            if each.collective == "all-to-all":
-                foreign = np.where(own[:, None] != own, each.traffic, 0)
-                crossing += [np.bincount(own, foreign.sum(axis), nodes) for axis in (1, 0)]
-            elif own.min() < own.max():
-                inside = np.bincount(own, each.traffic, nodes)
-                copied = np.array([inside, (inside.sum() - inside) * (inside > 0)])
-                crossing += copied if each.collective == "all-gather" else copied[::-1]
-        between = (part[topology.tail] != part[topology.head]) & (rate > 0)
-        for end, size in zip((part[topology.tail], part[topology.head]), crossing, strict=True):
-            supply = np.bincount(end, rate * between, nodes)
-            time_s = size / np.where(supply > 0, supply, np.inf)
-            if time_s.max() > longest_s:
-                longest_s, best = time_s.max(), (between & (end == time_s.argmax())) * 1.0
-    return best, float(longest_s)
+    cut, full = tightest_cut(workloads, divisions(workloads[0])), (fill > FULL) * 1.0
+    settled = cut.time_s >= enough_s or options.expired()
+    if not settled and bound_shares_s(workloads, full).sum() > cut.time_s:
+        return full
+    return cut.price(workloads[0])
 
 
 def _largest_gathers_cut(workloads: Sequence[Workload]) -> Iterator[np.ndarray]:

@@ -1,0 +1,67 @@
+"""Which needs of a job are solved as one flow, and what the others put on the links meanwhile."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from timeweave.control.planning.needs import Need
+from timeweave.control.state.records import Demand
+
+# A solve of one group takes about a second for every 10,000 links, and each new sibling may cause
+# another. So a job is planned jointly from so many groups, or from so many groups times links.
+JOINT_FROM_GROUPS, JOINT_FROM_GROUP_LINKS, FEWEST_JOINT_GROUPS = 64, 50_000, 4
+MOST_JOINT_HOSTS = 128  # a wider group is solved alone, and holds up no others
+MOST_BATCH_PAIRS = 250_000
+# Calls that are smaller by more than this are another flow. Beside the larger ones they would weigh
+# nothing, and so would not be spread at all.
+SIZE_SPAN = 16
+
+Kind = tuple[object, ...]
+
+
+def is_joint(groups: int, links: int) -> bool:
+    many = groups >= JOINT_FROM_GROUPS or groups * links >= JOINT_FROM_GROUP_LINKS
+    return many and groups >= FEWEST_JOINT_GROUPS
+
+
+def may_join(demand: Demand) -> bool:
+    return 1 < len(demand.hosts) <= MOST_JOINT_HOSTS and demand.host_bytes > 0
+
+
+def go_together(one: Need, other: Need) -> bool:
+    """Whether they may be parts of one flow."""
+    if not (one.joint and other.joint and one.job == other.job):
+        return False
+    own, theirs = one.demand.host_bytes, other.demand.host_bytes
+    alike = own <= SIZE_SPAN * theirs and theirs <= SIZE_SPAN * own
+    return alike and one.demand.place[1:] == other.demand.place[1:]
+
+
+def batch_of(first: Need, needs: Iterable[Need]) -> list[Need]:
+    """`first`, and as many of these as can be solved with it."""
+    batch, pairs = [first], len(first.demand.hosts) ** 2
+    for need in needs:
+        if need is not first and go_together(first, need):
+            if (pairs := pairs + len(need.demand.hosts) ** 2) > MOST_BATCH_PAIRS:
+                break
+            batch.append(need)
+    return batch
+
+
+def kind_of(demand: Demand) -> Kind:
+    """Equal for the calls that a parallel job makes at the same time, each in its own group."""
+    return demand.collective, len(demand.hosts), demand.size, demand.varying, demand.experts
+
+
+def loads_of(needs: Iterable[Need], links: int) -> dict[Kind, np.ndarray]:
+    """The bytes that these needs' plans put on each link."""
+    loads: dict[Kind, np.ndarray] = {}
+    for need in needs:
+        if need.plan and need.valid:
+            if (kind := kind_of(need.demand)) not in loads:
+                loads[kind] = np.zeros(links)
+            used, link_bytes = need.plan.facts.link_bytes
+            loads[kind][used] += link_bytes
+    return loads

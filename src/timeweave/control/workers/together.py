@@ -1,0 +1,81 @@
+"""Solves many groups of a job as one flow, and makes a file for each."""
+
+from __future__ import annotations
+
+import time
+from dataclasses import replace
+
+import numpy as np
+from msgspec import structs
+
+from timeweave.control.planning.conditions import ROUGH_RATIO, SHARE_GAIN
+from timeweave.control.state.demands import workload_of
+from timeweave.control.workers import tasks
+from timeweave.control.workers.problems import cluster_topology, workload_for
+from timeweave.model.schedule import Schedule
+from timeweave.model.schedule_file import decode_schedule, encode_schedule
+from timeweave.model.share import Amounts, Share, share_of
+from timeweave.model.workload import Workload
+from timeweave.plan.joint.groups import GroupCall, plan_groups
+from timeweave.plan.options import Options
+
+FALLBACK_RATIO = 1.1  # a flow that was cut short further than this from its bound is labelled
+
+
+def solve_together(task: tasks.Together) -> tasks.Drafts:
+    options = Options(deadline=time.monotonic() + task.budget_s, streamed=True)
+    first = task.calls[0]
+    free = structs.replace(first.demand, message_cost_s=0.0, varying=False)
+    shared = workload_for(
+        tasks.Problem(task.topology, task.slowdown, task.basis, free, first.matrix)
+    )
+    calls = {number: _call(call, shared) for number, call in enumerate(task.calls)}
+    moving = [number for number, call in calls.items() if not call.workload.moves_nothing]
+    kept = {kind: np.frombuffer(load) for kind, load in task.kept.items()}
+    found, ratio = plan_groups([calls[number] for number in moving], kept, options)
+
+    cut_short = options.cut_short.is_set()
+    fallback = not task.budget_s or (cut_short and ratio > FALLBACK_RATIO)
+    asked = workload_of(first.demand, cluster_topology(task.topology, task.slowdown), first.matrix)
+    files: list[bytes | None] = [None] * len(calls)
+    for place, schedule in found.items():
+        stays = task.second_look and _is_like(calls[moving[place]].previous, schedule)
+        labelled = replace(_in_cluster(schedule, asked), fallback=fallback)
+        files[moving[place]] = b"" if stays else encode_schedule(labelled)
+    return tasks.Drafts(files, ratio, rough=cut_short and ratio > ROUGH_RATIO)
+
+
+def _call(call: tasks.Call, shared: Workload) -> GroupCall:
+    unlimited = structs.replace(call.demand, avoid_links=(), no_relay=())
+    own = workload_of(unlimited, shared.topology, call.matrix)
+    workload = replace(
+        own,
+        varying=own.varying or shared.varying,
+        avoid_links=shared.avoid_links,
+        no_relay=shared.no_relay,
+        message_cost_s=max(own.message_cost_s, shared.message_cost_s),
+    )
+    return GroupCall(workload, call.kind, decode_schedule(call.previous) if call.previous else None)
+
+
+def _in_cluster(schedule: Schedule, asked: Workload) -> Schedule:
+    """As a share of the cluster's own topology, with only the limits that its job has set."""
+    whole, avoided = asked.topology, list(asked.avoid_links)
+    share = share_of(schedule, whole)
+    rate = share.rate
+    rate[avoided] = whole.rate[avoided]  # agents take a link with no rate to be merely closed
+    workload = replace(
+        schedule.workload,
+        topology=Share.of(whole, Amounts.of(rate), share.rooms),
+        avoid_links=asked.avoid_links,
+        no_relay=asked.no_relay,
+    )
+    return replace(schedule, workload=workload)
+
+
+def _is_like(before: Schedule | None, after: Schedule) -> bool:
+    """Whether the same links carry the same bytes in about the same time."""
+    if before is None or before.fallback or not isinstance(before.workload.topology, Share):
+        return False
+    shorter, longer = sorted((before.last_end_ps, after.last_end_ps))
+    return longer <= SHARE_GAIN * shorter and np.allclose(before.link_bytes, after.link_bytes)
