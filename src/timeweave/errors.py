@@ -1,5 +1,12 @@
 """The errors that users see. The command line prints any of them as one line, with no traceback."""
 
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Self
+
+if TYPE_CHECKING:
+    from timeweave.model.cause import Cause, Kind
+
 
 class TimeweaveError(Exception):
     """The base of every error whose message is meant for a person."""
@@ -15,6 +22,19 @@ class InvalidSchedule(TimeweaveError):
 
 class CollectiveError(TimeweaveError, RuntimeError):
     """A collective failed. The group stays broken until `reform()`."""
+
+    kind: Kind = "other"
+    # Those that are to blame, as far as this rank knows:
+    ranks: tuple[int, ...] = ()  # by their ids, which under PyTorch are the global ranks
+    hosts: tuple[str, ...] = ()
+    links: tuple[str, ...] = ()
+
+    def with_fields(self, cause: Cause | CollectiveError) -> Self:
+        """Takes its fields from `cause`, unless it already has a kind."""
+        if self.kind == "other":
+            self.kind, self.ranks = cause.kind, cause.ranks
+            self.hosts, self.links = cause.hosts, cause.links
+        return self
 
 
 class OutcomeUnknown(CollectiveError):

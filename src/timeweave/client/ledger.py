@@ -190,7 +190,8 @@ class Ledger:
     def errors(self, calls: list[OpenCall], reason: str) -> Iterator[CollectiveError]:
         unsettled = f"{reason}; the result is here, and reform() will say whether it counts"
         for call in calls:
-            yield OutcomeUnknown(unsettled) if call in self.unknown else CollectiveError(reason)
+            error = OutcomeUnknown(unsettled) if call in self.unknown else CollectiveError(reason)
+            yield error.with_fields(self.cause)
 
     @property
     def has_doubts(self) -> bool:
