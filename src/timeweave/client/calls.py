@@ -134,9 +134,12 @@ class Calls:
         channel.failed_calls += 1
         channel.hazards.mark_refused(channel, outs, datas)
         if refused:
-            raise RefusedCall(f"{name} on rank {self._ranks[0]}: {error}") from None
+            refusal = RefusedCall(f"{name} on rank {self._ranks[0]}: {error}")
+            raise refusal.with_fields(channel.ledger.cause) from None
         if isinstance(error, OSError | MemoryError) and not isinstance(error, TimeoutError):
             raise CollectiveError(f"no shared memory for {name}: {error}") from error
+        if isinstance(error, CollectiveError):
+            error.with_fields(channel.ledger.cause)
         raise error
 
 

@@ -13,8 +13,9 @@ class Family:
         self.descendants = Descendants()
         self.is_under_run = False  # so the program may not reform
         self.is_applying = False  # `run` has called `apply`
+        self.refusal = "apply() must be local: make this call in compute()"  # for a call meanwhile
         self.closed_after: str | None = None  # the failure of a call in a group that is now closed
 
     def check_call(self) -> None:
         if self.is_applying:
-            raise InputError("apply() must be local: make this call in compute()")
+            raise InputError(self.refusal)

@@ -88,6 +88,8 @@ def _one_verdict(
             if not isinstance(error, CollectiveError):
                 group._channel.abort(f"was interrupted by {type(error).__name__}")
                 group._pairs.interrupt(error)
+            else:
+                error.with_fields(group._pairs.cause)
             raise
 
     return guarded
@@ -613,7 +615,7 @@ class Group:
             if not (subgroup._closed or family_of(subgroup._request.group)):
                 subgroup._finish_calls()
         if failure := self._failure_of_a_call or self._family.closed_after:
-            raise CollectiveError(failure)
+            raise CollectiveError(failure).with_fields(self._pairs.cause)
 
     @property
     def _failure_of_a_call(self) -> str | None:

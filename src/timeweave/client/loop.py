@@ -197,7 +197,6 @@ class Loop:
         self._lookout: Lookout | None = None  # once this generation has begun
         self._is_first, self._has_ended = group._is_first, False
         self._failures = 0  # since the last step
-        self._gives_up_s = inf  # on the ranks that a sharded state lacks; -inf once it has
         group._family.is_under_run = True
         if self._is_first and group.rank == 0:
             log.info("a replacement for a rank needs TIMEWEAVE_LAUNCH_ID=%s", group.launch_id)
@@ -212,6 +211,9 @@ class Loop:
             self.state.mark(Number(origin, step + 1))
             self.group._family.is_applying = False
         while not self._has_ended:
+            if self.state.sections and self._lacks_ranks:
+                self.await_ranks()
+                continue
             try:
                 if self._prepare():
                     return True
@@ -240,16 +242,33 @@ class Loop:
     def fail(self, error: CollectiveError) -> float:
         """Go on to the next generation, or raise. Returns the group's last step that counts."""
         self._failures += 1
-        if isinstance(error, InputError) or self.group._closed or self._gives_up_s == -inf:
+        if isinstance(error, InputError) or self.group._closed:
             raise error
         if self._failures >= MAX_FAILURES:
             raise CollectiveError(
                 f"step {self.state.step} failed {MAX_FAILURES} times in a row: {error}"
-            ) from error
+            ).with_fields(error) from error
         self.group.abort(str(error))
         if self._on_failure:
             self._on_failure(error)
         return self._next_generation(error)
+
+    def await_ranks(self) -> None:
+        """Rule 7. Returns once the launch has all of its ranks, or has ended."""
+        until_s = time.monotonic() + self._rejoin_timeout_s
+        while self._lacks_ranks and not self._has_ended:
+            try:
+                somebody_waits = self._look_out(until_s)
+            except CollectiveError as error:
+                self.fail(error)
+                continue
+            if not somebody_waits:
+                missing = set(range(self.group._identity.size)).difference(self.group.members)
+                raise CollectiveError(
+                    f"the state is sharded, and no spare or replacement took {name_ranks(missing)} "
+                    f"within {self._rejoin_timeout_s:g} s"
+                )
+            self._next_generation(None)
 
     def close(self) -> None:
         if self._lookout:
@@ -260,10 +279,7 @@ class Loop:
         """False if the job has ended, or a process waits to be admitted."""
         group, state, keeper = self.group, self.state, self._keeper
         if not self._lookout:
-            if state.sections and group.size < group._identity.size:
-                self._await_ranks()
-                return False
-            self._gives_up_s, state.rank = inf, group.members[group.rank]
+            state.rank = group.members[group.rank]
             keeper.recover(self._restore, self._is_first)
             if state.step > self._steps:
                 raise StateError(
@@ -282,22 +298,19 @@ class Loop:
             self._has_ended = True
         return False
 
-    def _await_ranks(self) -> None:
-        """Rule 7. Returns once a process waits to be admitted."""
-        group = self.group
-        self._gives_up_s = min(self._gives_up_s, time.monotonic() + self._rejoin_timeout_s)
-        self._lookout = lookout = Lookout(group)
-        while not any(share_flag(group, time.monotonic() > self._gives_up_s)):
+    @property
+    def _lacks_ranks(self) -> bool:
+        return self.group.size < self.group._identity.size
+
+    def _look_out(self, until_s: float) -> bool:
+        """Whether a process came to be admitted, before any rank's time was over."""
+        self._lookout = lookout = Lookout(self.group)
+        while not any(share_flag(self.group, time.monotonic() > until_s)):
             time.sleep(RETRY_S)
             lookout.start_commit().wait()
             if lookout.somebody_waits:
-                return
-        self._gives_up_s = -inf
-        missing = sorted(set(range(group._identity.size)).difference(group.members))
-        raise CollectiveError(
-            f"the state is sharded, and no spare or replacement took {name_ranks(missing)} "
-            f"within {self._rejoin_timeout_s:g} s"
-        )
+                return True
+        return False
 
     def _next_generation(self, failure: CollectiveError | None) -> float:
         group, generation = self.group, self.group.generation

@@ -48,6 +48,7 @@ from timeweave.client.pending import Receipt
 from timeweave.client.route import ABORTED, Failure, Route, like
 from timeweave.client.transfer import CHECK_S, Transfer, Unreceived
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import Message, Question, launch_name, route_family, shorten
 
@@ -405,6 +406,7 @@ class Pairs:
     def end(self, transfer: Transfer, outcome: Receipt | CollectiveError) -> None:
         if isinstance(outcome, CollectiveError):
             self._lost.add(transfer.number)
+            outcome.with_fields(self.cause)
         self.when_unlocked(lambda: transfer.finish(outcome))
         self.when_unlocked(lambda: self._unfinished.discard(transfer.number))
 
@@ -438,6 +440,14 @@ class Pairs:
             self._set_aside.pop()
         else:
             self._set_aside[-1] = source, tag, payload.copy(), receipt
+
+    @property
+    def cause(self) -> Cause:
+        """Why the group is broken. A route that has failed makes this rank abort the group."""
+        own = self._channel.ledger.cause
+        theirs = (route.group._channel.ledger.cause for route in self._routes.copy().values())
+        ranks = self.group._identity.ranks
+        return next((it for it in (own, *theirs) if it.kind != "other" and it.ranks != ranks), own)
 
     @property
     def _group_failure(self) -> str | None:

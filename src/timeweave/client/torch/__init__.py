@@ -8,10 +8,16 @@ from __future__ import annotations
 
 import sys
 from functools import partial
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 NAME = "timeweave"
 OLDEST = (2, 13)
+
+
+class Options(NamedTuple):
+    """For `init_process_group(pg_options=...)`. Groups that are made from that one inherit them."""
+
+    silence_s: float | None = None  # as in `timeweave.connect`
 
 
 class _Plugins(dict[str, Any]):

@@ -9,11 +9,12 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from timeweave.client.arguments import RefusedCall
-from timeweave.client.torch import NAME
+from timeweave.client.torch import NAME, Options
 from timeweave.client.torch.compiling import register_kernels
 from timeweave.client.torch.devices import MixedProcessGroup
 from timeweave.client.torch.launching import launch
 from timeweave.client.torch.process_group import TimeweaveProcessGroup
+from timeweave.client.torch.runner import Runner
 
 
 def create(options: Any, caller: Mapping[str, Any]) -> dist.ProcessGroup:
@@ -30,13 +31,21 @@ def create(options: Any, caller: Mapping[str, Any]) -> dist.ProcessGroup:
 
     register_kernels()
     world, ranks = dist.group.WORLD, options.global_ranks_in_group
-    if ranks and isinstance(world, TimeweaveProcessGroup):
-        runner = world._runner.part(ranks, options.group_id, options.timeout)
-        assert runner, "PyTorch asks only the members"
-        store = dist.PrefixStore(options.group_id, world.get_group_store())
+    given = caller["backend_options"]
+    silence_s = given.silence_s if isinstance(given, Options) else None
+    if isinstance(given, Runner):  # of a `Job`
+        runner, store = given, options.store
+    elif getattr(options, "enable_reconfigure", False) and not others:
+        runner, _ = launch(dist.HashStore(), 0, [0], options.timeout, silence_s)
+        runner.group.abort("it was made with enable_reconfigure, and has not been reconfigured")
+        return TimeweaveProcessGroup(runner, options.store, options.group_rank, options.group_size)
+    elif ranks and isinstance(world, TimeweaveProcessGroup):
+        part = world._runner.part(ranks, options.group_id, options.timeout)
+        assert part, "PyTorch asks only the members"
+        runner, store = part, dist.PrefixStore(options.group_id, world.get_group_store())
     else:  # with no global ranks, it may reach beyond this process's world
         ranks = ranks or list(range(options.group_size))
-        runner, store = launch(options.store, options.group_rank, ranks, options.timeout)
+        runner, store = launch(options.store, options.group_rank, ranks, options.timeout, silence_s)
     if not others:
         return TimeweaveProcessGroup(runner, store)
     return MixedProcessGroup(runner, store, _group_of(others, options, store, caller))
@@ -53,7 +62,7 @@ def _group_of(
         ",".join(f"{device}:{backend}" for device, backend in backends.items()),
         store,
         f"{options.group_id}/rest",
-        backend_options=caller["backend_options"],
+        backend_options=None if isinstance(given := caller["backend_options"], Options) else given,
         timeout=options.timeout,
         device_id=caller["device_id"],
     )

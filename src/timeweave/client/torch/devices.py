@@ -17,6 +17,8 @@ from timeweave.client.torch.runner import Runner
 class MixedProcessGroup(TimeweaveProcessGroup):
     """Calls on tensors of other devices go to `rest`, a process group of their backends."""
 
+    supports_shrinking = supports_reconfigure = False
+
     def __init__(self, runner: Runner, store: dist.Store, rest: dist.ProcessGroup) -> None:
         super().__init__(runner, store)
         self._rest = rest

@@ -69,6 +69,7 @@ def install() -> None:
     c10d._set_pg_timeout = set_timeout
     native._dump_fr_trace, native._dump_fr_trace_json = dump, dump_json
     _extend_ddp()
+    _extend_shrinking()
     if hasattr(native, "NanCheckHook"):
         _extend_nan_check(native.NanCheckHook)
 
@@ -88,6 +89,22 @@ def _extend_ddp() -> None:
             stock(self, comm_hook_type)
 
     ddp._register_builtin_comm_hook = register
+
+
+def _extend_shrinking() -> None:
+    """PyTorch would wrap the result of `shrink` in a process group, which ours already is."""
+    stock = c10d._create_shrunk_process_group
+
+    @wraps(stock)
+    def create(new_backend: Any, remaining_ranks: list[int], metadata: Any, *rest: Any) -> Any:
+        if not _ours(new_backend):
+            return stock(new_backend, remaining_ranks, metadata, *rest)
+        remaining_ranks[:] = new_backend._runner.global_ranks  # which its caller registers
+        new_backend.setGroupName(metadata["new_group_name"])
+        new_backend.setGroupDesc(f"{metadata['original_group_name']}:shrunk")
+        return new_backend
+
+    c10d._create_shrunk_process_group = create
 
 
 def _extend_nan_check(kind: Any) -> None:

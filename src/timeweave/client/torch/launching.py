@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import secrets
 import time
 from datetime import timedelta
@@ -19,18 +20,45 @@ SHORTEST_POLL_S, LONGEST_POLL_S = 1e-4, 0.02
 
 
 def launch(
-    store: dist.Store, rank: int, global_ranks: list[int], timeout: timedelta
+    store: dist.Store,
+    rank: int,
+    global_ranks: list[int],
+    timeout: timedelta,
+    silence_s: float | None = None,
 ) -> tuple[Runner, dist.Store]:
-    """Its ids are the process group's ranks. Blocks until all have come."""
-    size = len(global_ranks)
+    """Blocks until all have come."""
     name = agree_on_launch(store, rank, global_ranks, timeout)
+    runner = _connect(name, CONNECT_S, rank, global_ranks, timeout, silence_s)
+    return runner, dist.PrefixStore(name, store)
+
+
+def relaunch(
+    old: Runner, shared: object, rank: int, global_ranks: list[int], within: timedelta
+) -> Runner:
+    """With no store, which may have been lost with a rank. Only these ranks know `shared`."""
+    name = hashlib.sha256(repr(shared).encode()).hexdigest()[:16]
+    return _connect(name, within.total_seconds(), rank, global_ranks, old.timeout, old.silence_s)
+
+
+def _connect(
+    name: str,
+    within_s: float,
+    rank: int,
+    global_ranks: list[int],
+    timeout: timedelta,
+    silence_s: float | None,
+) -> Runner:
+    """The launch's ids are the process group's ranks."""
+    size = len(global_ranks)
     try:
-        group = connect(CONNECT_S, launch=name, ranks=[rank], size=size, can_reform=False)
+        group = connect(
+            within_s, silence_s=silence_s, launch=name, ranks=[rank], size=size, can_reform=False
+        )
     except InputError as error:
         raise RefusedCall(str(error)) from None
     except CollectiveError as error:
         raise CollectiveError(renumber(str(error), global_ranks)) from None
-    return Runner(group, group.members, global_ranks, timeout), dist.PrefixStore(name, store)
+    return Runner(group, group.members, global_ranks, timeout)
 
 
 def agree_on_launch(store: dist.Store, rank: int, names: list[int], timeout: timedelta) -> str:

@@ -6,6 +6,7 @@ single tensors with the options spelled out.
 
 from __future__ import annotations
 
+import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial, wraps
@@ -18,11 +19,12 @@ import torch.distributed as dist
 from torch import Tensor
 from torch._C._distributed_c10d import Backend
 
+from timeweave.client.group import Group
 from timeweave.client.torch import NAME, dispatcher, sparse, terms
 from timeweave.client.torch.collectives import Collectives, Part, Row
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.durations import Duration, as_timedelta
-from timeweave.client.torch.launching import launch
+from timeweave.client.torch.launching import launch, relaunch
 from timeweave.client.torch.monitored import monitored_barrier
 from timeweave.client.torch.observers import Hook, Observers
 from timeweave.client.torch.operands import Tensors
@@ -64,15 +66,29 @@ def _call(**synonyms: str) -> Callable[[Method], Method]:
 @never_compiled
 class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     supports_splitting = supports_coalescing = supports_time_estimate = False
-    supports_shrinking = supports_reconfigure = supports_window = False
+    supports_shrinking = supports_reconfigure = True
+    supports_window = False
     use_pg_for_symm_mem_rendezvous = False
 
-    def __init__(self, runner: Runner, store: dist.Store) -> None:
-        super().__init__(runner.rank, runner.group.size)
-        self.timeweave, self._store = runner.group, store
-        self._runner, self._observers = runner, Observers()
+    def __init__(self, runner: Runner, store: dist.Store, *rank_and_size: int) -> None:
+        rank, size = rank_and_size or (runner.rank, runner.group.size)
+        super().__init__(rank, size)
+        self._rank, self._size, self._store = rank, size, store
+        self._runner, self._observers, self._handle = runner, Observers(), secrets.token_hex(8)
         # This declares the device. Only C++ can implement a `Backend`, so this object stands in.
         self._register_backend(torch.device("cpu"), self.CUSTOM, None)
+
+    @property
+    def timeweave(self) -> Group:
+        return self._runner.group
+
+    def rank(self) -> int:
+        return self._rank
+
+    def size(self) -> int:
+        return self._size
+
+    getRank, getSize = rank, size
 
     @_call()
     def all_to_all_single(
@@ -324,10 +340,42 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     ) -> dist.ProcessGroup:
         """A group of the `size` ranks that call this with `store`, numbered as they come."""
         rank = store.add("timeweave/merged", 1) - 1
-        runner, own_store = launch(store, rank % size, list(range(size)), as_timedelta(timeout))
+        ranks, silence_s = list(range(size)), self._runner.silence_s
+        runner, own_store = launch(store, rank % size, ranks, as_timedelta(timeout), silence_s)
         runner.log.name = group_name or f"{self.group_name}:merge"
         runner.log.description = group_desc or f"{self.group_desc}:merge"
         return TimeweaveProcessGroup(runner, own_store)
+
+    def shrink(
+        self, excluded: Sequence[int], flags: int = 0, opts: Any = None
+    ) -> dist.ProcessGroup:
+        """For `dist.shrink_group`. Blocks until all ranks that remain have called it."""
+        old, kept = self._runner, sorted(set(range(self.size())).difference(excluded))
+        if flags & dist.distributed_c10d.SHRINK_ABORT:
+            old.abort()
+        names = [old.global_ranks[rank] for rank in kept]
+        if self is dist.group.WORLD:
+            names = list(range(len(kept)))
+        shared = old.group._request.group, kept
+        runner = relaunch(old, shared, kept.index(old.rank), names, old.timeout)
+        return TimeweaveProcessGroup(runner, dist.PrefixStore("shrunk", self._store))
+
+    def get_reconfigure_handle(self) -> str:
+        return self._handle
+
+    def reconfigure(self, opts: Any) -> Work:
+        """Go on with the processes that have these handles. Blocks until all have called it."""
+        old = self._runner
+        handles = sorted(opts.handles) if isinstance(opts.handles, set) else opts.handles
+        if self._handle not in handles or len(set(handles)) < len(handles):
+            raise InputError("the handles must all differ, and include this process group's own")
+        old.abort()
+        old.shutdown()
+        rank, names = handles.index(self._handle), list(range(len(handles)))
+        new = relaunch(old, (opts.uuid, handles), rank, names, opts.timeout or old.timeout)
+        new.log.name, new.log.description = old.log.name, old.log.description
+        self._runner, self._rank, self._size = new, rank, len(names)
+        return self.barrier()
 
     def get_group_store(self) -> dist.Store:
         return self._store

@@ -27,6 +27,7 @@ from timeweave.client.torch.tensors import view
 from timeweave.client.torch.timeouts import Timeouts
 from timeweave.client.torch.work import Work
 from timeweave.errors import CollectiveError, InputError
+from timeweave.model.cause import Cause
 from timeweave.remote.rendezvous import name_ranks, renumber
 from timeweave.signals import is_handlers, raise_if_handlers
 
@@ -45,18 +46,32 @@ class Runner:
         self, group: Group, ranks: Sequence[int], global_ranks: list[int], timeout: timedelta
     ) -> None:
         """`ranks` has PyTorch's number for each of the group's; it indexes `global_ranks`."""
-        self.group, self.pid = group, os.getpid()
-        self._local = local = Neighbours(group) if len(set(group.hosts)) == 1 else None
-        self.order = Order(most_open=1) if local else Order()
-        self.calls = Collectives(group, local or copy(group.start), ranks)  # a copy, to label
-        self._awaited = Collectives(group, local or copy(group.awaited), ranks)
-        self.rank = self.calls.rank
-        self._names = [global_ranks[rank] for rank in ranks]
+        self.global_ranks, self.pid = global_ranks, os.getpid()
+        self.kin = {self: ""}  # the open process groups of its launch, each with its name
         self.log = Log(global_ranks)
         in_order = global_ranks == sorted(global_ranks)
         self._among = "" if in_order else f" among {terms.abridge(str(global_ranks))}"
         self._refuses_nan = os.environ.get("TORCH_DIST_NAN_CHECK") == "1"
         self.nan_checks: set[object] = set()  # in place of PyTorch's `NanCheckHook`s
+        self._use(group, ranks, timeout)
+
+    def renew(self, launch: Group) -> None:
+        """Go on with the same global ranks, in the launch's present generation."""
+        self._close()
+        numbers = {rank: number for number, rank in enumerate(self.global_ranks)}
+        places = [place for place, rank in enumerate(launch.members) if rank in numbers]
+        group = subgroup_apart(launch, places, self.kin[self])
+        assert group
+        self._use(group, [numbers[rank] for rank in group.members], self.timeout)
+
+    def _use(self, group: Group, ranks: Sequence[int], timeout: timedelta) -> None:
+        self.group = group
+        self._local = local = Neighbours(group) if len(set(group.hosts)) == 1 else None
+        self.order = Order(most_open=1) if local else Order()
+        self.calls = Collectives(group, local or copy(group.start), ranks)  # a copy, to label
+        self._awaited = Collectives(group, local or copy(group.awaited), ranks)
+        self.rank = self.calls.rank
+        self._names = [self.global_ranks[rank] for rank in ranks]
         self.lookouts = Lookouts(group)
         self.timeouts = Timeouts(group, self.order, timeout)
 
@@ -68,6 +83,10 @@ class Runner:
     @property
     def timeout(self) -> timedelta:
         return self.timeouts.of_group
+
+    @property
+    def silence_s(self) -> float:
+        return self.group._request.silence_s
 
     def part(self, ranks: Sequence[int], name: str, timeout: timedelta) -> Runner | None:
         """For a subgroup of these ranks, in this order; None if this is not among them.
@@ -82,7 +101,14 @@ class Runner:
             return None
         numbers = {self.group.members[place]: number for number, place in enumerate(places)}
         names = [self._names[place] for place in places]
-        return Runner(group, [numbers[member] for member in group.members], names, timeout)
+        runner = Runner(group, [numbers[member] for member in group.members], names, timeout)
+        runner.kin, self.kin[runner] = self.kin, name
+        return runner
+
+    def check(self) -> None:
+        """Raises CollectiveError if the group is broken."""
+        if reason := self.group.failure:
+            raise self.explain(CollectiveError(reason))
 
     @enters
     def collective(
@@ -227,6 +253,7 @@ class Runner:
             self.group.abort("a signal's handler destroyed the process group")
             self._close()
 
+        self.kin.pop(self, None)
         if self.pid != os.getpid():
             self.group.close()
         elif entering.is_inside_any():
@@ -261,15 +288,20 @@ class Runner:
 
     def explain(self, error: Exception) -> CollectiveError:
         """What PyTorch's caller is told. It names global ranks."""
+        group = self.group
         if not isinstance(error, CollectiveError):
-            return RefusedCall(
-                f"rank {self._names[self.group.rank]} cannot make this call: {error}"
+            own = Cause("aborted", (self._names[group.rank],), (group.hosts[group.rank],))
+            return RefusedCall(f"rank {own.ranks[0]} cannot make this call: {error}").with_fields(
+                own
             )
         own_words, mark, quoted = without_reform(str(error)).partition(EARLIER_CALL)
         text = renumber(own_words, self._names) + mark + quoted
         if text.startswith("late"):
             text += f"; the process group's timeout is {self.timeout.total_seconds():g} s"
-        return type(error)(text)
+        explained = type(error)(text).with_fields(group._pairs.cause)
+        names = dict(zip(group.members, self._names, strict=True))
+        explained.ranks = tuple(sorted(names[rank] for rank in explained.ranks if rank in names))
+        return explained
 
     def _send(self, work: Work, place: int, tag: int) -> None:
         operands, group = work.operands, self.group

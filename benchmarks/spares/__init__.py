@@ -1,0 +1,1 @@
+"""Training jobs that lose a host: with a spare, and under torchft."""

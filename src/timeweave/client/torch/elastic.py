@@ -1,0 +1,219 @@
+"""`timeweave.run` for a PyTorch trainer that keeps its own loop.
+
+The program's process groups stay the same objects. Each generation gives them new subgroups, so
+device meshes and wrapped models never notice that a spare has taken a host's place.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager
+from datetime import timedelta
+from types import TracebackType
+from typing import Any
+
+import torch
+import torch._dynamo  # the first optimizer would import it, which would cost a spare seconds
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.fsdp import FSDPModule
+from torch.nn.parallel import DistributedDataParallel
+
+from timeweave.client.loop import Loop, joined, read_steps
+from timeweave.client.state import Sharding, State
+from timeweave.client.torch import NAME
+from timeweave.client.torch.collectives import subgroup_apart
+from timeweave.client.torch.runner import Runner
+from timeweave.client.torch.saving import state_of
+from timeweave.errors import CollectiveError, InputError
+
+OUTSIDE = "a spare could not repeat a call outside a step: make it inside `with step:`"
+
+
+class Job:
+    """Takes the place of `init_process_group`. A spare waits here until it is given a rank.
+
+    The keywords are those of `timeweave.run`. Make all process groups before `steps`, and make no
+    collective call until then. Leaving a `with` block destroys the process groups.
+    """
+
+    def __init__(
+        self,
+        timeout: timedelta = dist.constants.default_pg_timeout,
+        *,
+        spares: int | None = None,
+        on_failure: Callable[[CollectiveError], object] | None = None,
+        rejoin_timeout_s: float = 300.0,
+        **keywords: Any,
+    ) -> None:
+        self._options = on_failure, 0, rejoin_timeout_s
+        self._generation = -1  # whose subgroups the process groups use
+        keywords = {"arrival_timeout_s": timeout.total_seconds()} | keywords
+        with ExitStack() as stack:
+            group = stack.enter_context(
+                joined(spares, rejoin_timeout_s, keywords, keeps_ranks=True)
+            )
+            if len(group.ranks) > 1:
+                raise InputError("PyTorch needs a process for each rank")
+            Loop(group, State(), 0, None, *self._options).await_ranks()
+            self._group, everybody = group, list(range(group.size))
+            unused = subgroup_apart(group, everybody, "before the steps")
+            assert unused
+            world = Runner(unused, group.members, everybody, timeout)
+            self._runners = world.kin
+            store = dist.HashStore()  # a shared one would be lost with its host
+            dist.init_process_group(
+                NAME, None, timeout, group.size, world.rank, store, pg_options=world
+            )
+            stack.callback(lambda: dist.is_initialized() and dist.destroy_process_group())
+            group._family.refusal, group._family.is_applying = OUTSIDE, True
+            self._stack = stack.pop_all()
+
+    def steps(
+        self,
+        steps: int | None = None,
+        *,
+        replicated: Mapping[str, Any] | None = None,
+        sharded: Mapping[str, Any] | None = None,
+        shard_of: Sharding = None,
+        restore: Callable[[], int | None] | None = None,
+    ) -> Iterator[Step]:
+        """Yields a `Step` for each try, until so many have counted.
+
+        The state is as in `timeweave.State`, but made of tensors, generators and objects that have
+        a `state_dict`. `restore()` loads a checkpoint into them and returns its step, or None.
+        """
+
+        def load(_: State) -> int | None:
+            assert restore
+            self._renew(objects)
+            with self._calling():
+                return restore()
+
+        state, self._group._family.is_applying = state_of(replicated, sharded, shard_of), False
+        objects = [*(replicated or {}).values(), *(sharded or {}).values()]
+        loop = Loop(
+            self._group, state, read_steps(steps), load if restore else None, *self._options
+        )
+        with closing(loop):
+            generation = -1
+            while loop.begin_step():
+                self._renew(objects)
+                step = Step(state.step, generation != self._generation, self._try(loop, objects))
+                generation = self._generation
+                yield step
+                if not step.outcome:
+                    raise InputError("every step must be entered once, by `with step:`")
+        self._renew(objects)
+
+    def close(self) -> None:
+        self._stack.close()
+
+    def __enter__(self) -> Job:
+        return self
+
+    def __exit__(
+        self, kind: type | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        self._stack.__exit__(kind, error, traceback)
+
+    @contextmanager
+    def _try(self, loop: Loop, objects: list[Any]) -> Iterator[list[bool]]:
+        """Yields a list, which is then given whether the step counts."""
+        outcome: list[bool] = []
+        try:
+            with self._calling():
+                yield outcome
+        except CollectiveError as error:
+            loop.fail(error)
+            outcome.append(False)
+        else:
+            outcome.append(loop.commit())
+        if not outcome[0]:
+            _forget_pass(objects)
+
+    @contextmanager
+    def _calling(self) -> Iterator[None]:
+        """Raises CollectiveError unless all calls succeed. Then no rank is left waiting in any."""
+        try:
+            yield
+            for runner in self._runners:
+                runner.order.join()
+                runner.group._finish_calls()
+                runner.check()
+            self._group._finish_calls()
+        except BaseException as error:
+            broken = next((runner for runner in self._runners if runner.group.failure), None)
+            for runner in self._runners:
+                runner.group._channel.begin_abort(f"aborted: {error}")
+            for runner in self._runners:
+                runner.group.abort(str(error))
+            if broken and type(error) is RuntimeError:  # as it comes through C++
+                broken.check()
+            raise
+
+    def _renew(self, objects: list[Any]) -> None:
+        if self._generation != self._group.generation:
+            for runner in self._runners:
+                runner.renew(self._group)
+            _forget_pass(objects)
+            self._generation = self._group.generation
+
+
+class Step:
+    """One try at a step. Make all of its calls inside `with step:`, which swallows their failure.
+
+    If it has then `committed`, step the optimizer. Otherwise the state is put back.
+    """
+
+    def __init__(self, number: int, is_restored: bool, trying: Any) -> None:
+        self.number = number  # from 0
+        self.is_restored = is_restored  # the state was just loaded, so make iterators again
+        self._trying, self.outcome = trying, list[bool]()
+
+    @property
+    def committed(self) -> bool:
+        if not self.outcome:
+            raise InputError("whether a step has committed is known only after `with step:`")
+        return self.outcome[0]
+
+    def __enter__(self) -> Step:
+        self.outcome = self._trying.__enter__()
+        return self
+
+    def __exit__(self, *exception: Any) -> bool:
+        return bool(self._trying.__exit__(*exception))
+
+
+def _forget_pass(objects: list[Any]) -> None:
+    """Drop the gradients, and whatever else an interrupted forward or backward pass has left."""
+    for it in objects:
+        for module in it.modules() if isinstance(it, nn.Module) else ():
+            if isinstance(module, FSDPModule):
+                _reset_fsdp(module)
+            elif isinstance(module, DistributedDataParallel):
+                _reset_ddp(module)
+        if isinstance(it, nn.Module | torch.optim.Optimizer):
+            it.zero_grad()
+        elif isinstance(it, torch.Tensor):
+            it.grad = None
+
+
+def _reset_fsdp(module: FSDPModule) -> None:
+    """`reset_iter_state` leaves the unsharded gradients, to which the next pass would add."""
+    state = module._get_fsdp_state()
+    if state._is_root:
+        module.reset_iter_state()
+    for parameter in (each for group in state._fsdp_param_groups for each in group.fsdp_params):
+        parameter.unsharded_accumulated_grad = None
+        if hasattr(parameter, "_unsharded_param"):
+            parameter._unsharded_param.grad = None
+
+
+def _reset_ddp(module: DistributedDataParallel) -> None:
+    if module.static_graph or not module.find_unused_parameters:
+        raise InputError(
+            "DistributedDataParallel needs find_unused_parameters=True and no static_graph: "
+            "otherwise it rearranges its buckets after the first step, and a spare's would differ"
+        )
+    module._update_process_group(module.process_group)
