@@ -53,7 +53,7 @@ def sharded(shape):
 
 
 def replicated():
-    options = {"init_sync": False, "broadcast_buffers": False, "find_unused_parameters": True}
+    options = {"init_sync": False, "forward_sync_buffers": False, "find_unused_parameters": True}
     return nn.parallel.DistributedDataParallel(network(), **options)
 
 
@@ -108,7 +108,7 @@ def every_call_fails_once():
         with Job(on_failure=failures.append) as job:
             train(job, way, strike)
         assert len(failures) >= (2 if way == "ddp" else 7)
-        assert {error.kind for error in failures} <= {"aborted", "left"}, failures
+        assert not (odd := [it for it in failures if it.kind not in ("aborted", "left")]), odd
 
 
 def a_rank_dies(way):

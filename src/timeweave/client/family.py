@@ -14,6 +14,7 @@ class Family:
         self.is_under_run = False  # so the program may not reform
         self.is_applying = False  # `run` has called `apply`
         self.refusal = "apply() must be local: make this call in compute()"  # for a call meanwhile
+        self.is_setting_up = False  # as while applying, but it may make subgroups
         self.closed_after: str | None = None  # the failure of a call in a group that is now closed
 
     def check_call(self) -> None:

@@ -379,7 +379,8 @@ class Group:
         self, ranks: Iterable[int], name: str, arrival_timeout_s: float | None
     ) -> Group | None:
         self._channel.check_process()
-        self._family.check_call()
+        if not self._family.is_setting_up:
+            self._family.check_call()
         timeout_s = self.arrival_timeout_s if arrival_timeout_s is None else arrival_timeout_s
         chosen = {self.members[read_rank("a subgroup's rank", rank, self.size)] for rank in ranks}
         if chosen.isdisjoint(self._identity.ranks):

@@ -66,7 +66,8 @@ class Job:
                 NAME, None, timeout, group.size, world.rank, store, pg_options=world
             )
             stack.callback(lambda: dist.is_initialized() and dist.destroy_process_group())
-            group._family.refusal, group._family.is_applying = OUTSIDE, True
+            group._family.refusal = OUTSIDE
+            group._family.is_applying = group._family.is_setting_up = True
             self._stack = stack.pop_all()
 
     def steps(
@@ -90,7 +91,8 @@ class Job:
             with self._calling():
                 return restore()
 
-        state, self._group._family.is_applying = state_of(replicated, sharded, shard_of), False
+        state, family = state_of(replicated, sharded, shard_of), self._group._family
+        family.is_applying = family.is_setting_up = False
         objects = [*(replicated or {}).values(), *(sharded or {}).values()]
         loop = Loop(
             self._group, state, read_steps(steps), load if restore else None, *self._options
