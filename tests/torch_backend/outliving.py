@@ -108,7 +108,7 @@ def every_call_fails_once():
         with Job(on_failure=failures.append) as job:
             train(job, way, strike)
         assert len(failures) >= (2 if way == "ddp" else 7)
-        assert not (odd := [it for it in failures if it.kind not in ("aborted", "left")]), odd
+        assert not (odd := [vars(it) for it in failures if it.kind not in ("aborted", "left")]), odd
 
 
 def a_rank_dies(way):
