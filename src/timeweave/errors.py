@@ -1,11 +1,6 @@
 """The errors that users see. The command line prints any of them as one line, with no traceback."""
 
-from __future__ import annotations
-
-from typing import TYPE_CHECKING, Self
-
-if TYPE_CHECKING:
-    from timeweave.model.cause import Cause, Kind
+from typing import Any, Self
 
 
 class TimeweaveError(Exception):
@@ -23,14 +18,14 @@ class InvalidSchedule(TimeweaveError):
 class CollectiveError(TimeweaveError, RuntimeError):
     """A collective failed. The group stays broken until `reform()`."""
 
-    kind: Kind = "other"
+    kind = "other"  # one of `model.cause.Kind`
     # Those that are to blame, as far as this rank knows:
     ranks: tuple[int, ...] = ()  # by their ids, which under PyTorch are the global ranks
     hosts: tuple[str, ...] = ()
     links: tuple[str, ...] = ()
 
-    def with_fields(self, cause: Cause | CollectiveError) -> Self:
-        """Takes its fields from `cause`, unless it already has a kind."""
+    def with_fields(self, cause: Any) -> Self:
+        """Takes its fields from a `Cause` or another error, unless it already has a kind."""
         if self.kind == "other":
             self.kind, self.ranks = cause.kind, cause.ranks
             self.hosts, self.links = cause.hosts, cause.links
