@@ -9,12 +9,14 @@ import os
 import socket
 import sys
 from datetime import timedelta
-from importlib import import_module
 from itertools import count
 
 import torch
 import torch.distributed as dist
+import torchft
 from torch.nn.utils import parameters_to_vector
+from torchft.checkpointing.pg_transport import PGTransport
+from torchft.coordination import LighthouseServer
 
 from timeweave.client.torch.torchft import ProcessGroupTimeweave
 
@@ -22,14 +24,13 @@ WIDTH, LAYERS, TOKENS = 128, 6, 128  # as many weights and products as a rank of
 
 
 def main(backend: str) -> None:
-    torchft = import_module("torchft")
     silence_s, master = float(os.environ["TIMEWEAVE_SILENCE_S"]), os.environ["MASTER_ADDR"]
     layers = (torch.nn.Linear(WIDTH, WIDTH) for _ in range(LAYERS))
     model, timeout = torch.nn.Sequential(*layers), timedelta(seconds=silence_s)
     inner = torch.optim.AdamW(model.parameters(), 1e-3)
     shared, rank, size = next(dist.rendezvous("env://"))
     if rank == 0:
-        lighthouse = import_module("torchft.coordination").LighthouseServer(
+        lighthouse = LighthouseServer(
             f"{master}:0", size - 1, 10_000, heartbeat_timeout_ms=int(1000 * silence_s)
         )
         shared.set("port", lighthouse.address().rpartition(":")[2])
@@ -38,7 +39,6 @@ def main(backend: str) -> None:
         address = probe.getsockname()[0]
     group = (torchft.ProcessGroupGloo if backend == "gloo" else ProcessGroupTimeweave)(timeout)
     store = dist.TCPStore(address, 0, is_master=True, wait_for_workers=False)
-    transport = import_module("torchft.checkpointing.pg_transport").PGTransport
     manager = torchft.Manager(
         group,
         lambda saved: (model.load_state_dict(saved[0]), inner.load_state_dict(saved[1])),
@@ -52,7 +52,7 @@ def main(backend: str) -> None:
         lighthouse_addr=f"http://{master}:{shared.get('port').decode()}",
         replica_id=f"r{rank}",
         hostname=address,
-        checkpoint_transport=transport(group, timedelta(seconds=10), torch.device("cpu")),
+        checkpoint_transport=PGTransport(group, timedelta(seconds=10), torch.device("cpu")),
     )
     optimizer, replicas, steps = torchft.Optimizer(manager, inner), 0, count()
     while True:

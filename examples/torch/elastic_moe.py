@@ -67,6 +67,10 @@ def train(job, options):
         generators = {"data": data.get_state(), "dropout": torch.get_rng_state()}
         return {"weights": weights, "moments": moments, f"rank {rank}": [own, generators]}
 
+    def save(folder):
+        if not (folder / ".metadata").exists():  # else this step is being repeated
+            checkpoint.save(contents(), checkpoint_id=folder)
+
     def restore():
         """As the launch begins, and if both copies of a shard are lost."""
         saved = [int(path.parent.name) for path in options.checkpoints.glob("*/.metadata")]
@@ -82,8 +86,8 @@ def train(job, options):
     state = {"model": model, "optimizer": optimizer, "data": data}
     for step in job.steps(options.steps, sharded=state, restore=options.checkpoints and restore):
         with step:
-            if options.checkpoints and step.number % options.every == 0 and not step.is_restored:
-                checkpoint.save(contents(), checkpoint_id=options.checkpoints / str(step.number))
+            if options.checkpoints and step.number and step.number % options.every == 0:
+                save(options.checkpoints / str(step.number))
             x = torch.randn(options.tokens, options.width, generator=data)
             loss = (model(x) - x.roll(1, 1)).square().mean()
             loss.backward()

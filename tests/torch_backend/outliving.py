@@ -107,8 +107,9 @@ def every_call_fails_once():
         struck, failures = set(), []
         with Job(on_failure=failures.append) as job:
             train(job, way, strike)
-        assert len(failures) >= (2 if way == "ddp" else 7)
-        assert not (odd := [vars(it) for it in failures if it.kind not in ("aborted", "left")]), odd
+            dist.all_reduce(strikes := torch.tensor(len(struck)))
+        assert len(failures) == strikes >= (2 if way == "ddp" else 7)
+        assert not (odd := [it for it in failures if it.kind not in ("aborted", "left")]), odd
 
 
 def a_rank_dies(way):
@@ -171,7 +172,7 @@ def reconfigure():
             assert (dist.get_rank(), dist.get_world_size()) == (ranks.index(rank), len(ranks))
             dist.all_gather_object(found := [None] * len(ranks), rank)
             assert found == ranks
-            total = dist._functional_collectives.all_gather_tensor(
+            total = dist._functional_collectives.all_gather_single(
                 torch.ones(1), 0, dist.group.WORLD
             )
             assert total.sum() == len(ranks)

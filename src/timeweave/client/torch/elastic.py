@@ -150,6 +150,8 @@ class Job:
                 runner.group._channel.begin_abort(f"aborted: {error}")
             for runner in self._runners:
                 runner.group.abort(str(error))
+            for runner in self._runners:
+                runner.close()
             if broken and type(error) is RuntimeError:  # as it comes through C++
                 broken.check()
             raise

@@ -57,7 +57,7 @@ class Runner:
 
     def renew(self, launch: Group) -> None:
         """Go on with the same global ranks, in the launch's present generation."""
-        self._close()
+        self.close()
         numbers = {rank: number for number, rank in enumerate(self.global_ranks)}
         places = [place for place, rank in enumerate(launch.members) if rank in numbers]
         group = subgroup_apart(launch, places, self.kin[self])
@@ -251,7 +251,7 @@ class Runner:
 
         def abandon() -> None:
             self.group.abort("a signal's handler destroyed the process group")
-            self._close()
+            self.close()
 
         self.kin.pop(self, None)
         if self.pid != os.getpid():
@@ -259,9 +259,9 @@ class Runner:
         elif entering.is_inside_any():
             entering.aside(abandon)
         elif entering.is_backends():
-            entering.aside(self._close)
+            entering.aside(self.close)
         else:
-            self._close()
+            self.close()
 
     def excuse(self, any_thread: bool = False) -> None:
         """The program knows that the group is broken, so what it does with the tensors is meant."""
@@ -332,7 +332,7 @@ class Runner:
         self.order.submit(work, lambda: operands.apply(begin), earlier, False, lane=object())
 
     @enters
-    def _close(self) -> None:
+    def close(self) -> None:
         self.order.join()
         registry.clear_finished()
         self.excuse(any_thread=True)

@@ -5,7 +5,7 @@ from __future__ import annotations
 from datetime import timedelta
 
 import torch.distributed as dist
-from torchft.process_group import ProcessGroupWrapper  # type: ignore[import-untyped, import-not-found, unused-ignore]
+from torchft.process_group import ProcessGroupWrapper
 
 from timeweave.client.torch.launching import launch
 from timeweave.client.torch.process_group import TimeweaveProcessGroup
