@@ -3,8 +3,8 @@
     python -m benchmarks.spares [FAULT...] [--job JOB]... [--silence-s S] [--rounds N]
 
 Eight hosts of a shaped testbed train. The job `spare` is examples/torch/elastic_moe.py with a ninth
-host, and its losses must equal those of a run with no fault. The others are data-parallel jobs under
-torchft, which go on with seven hosts.
+host, and its losses must equal those of a run with no fault. The others are data-parallel jobs
+under torchft, which go on with seven hosts.
 """
 
 from __future__ import annotations

@@ -33,7 +33,8 @@ def lines(bed, *words, spares=0) -> set[str]:
 
 @pytest.fixture(scope="module")
 def calm(bed):
-    assert len(found := lines(bed, "calm")) == 3 * 24 * 4
+    found = lines(bed, "calm")
+    assert len(found) == 3 * 24 * 4
     return found
 
 
