@@ -9,7 +9,7 @@ from __future__ import annotations
 import zlib
 from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass, field
-from functools import partial, reduce
+from functools import partial
 from itertools import chain
 from typing import Any, NamedTuple
 
@@ -25,7 +25,7 @@ from timeweave.client.experts.leases import Leases
 from timeweave.client.experts.routing import Request, Router
 from timeweave.client.experts.rows import Grouping, Packing, as_rows, contribute, sum_type
 from timeweave.client.memory import locate
-from timeweave.client.pending import Pending, Receipt
+from timeweave.client.pending import Pending, Receipt, joined
 from timeweave.client.programs import Compiler, TermStep, TokenStep, sum_order
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.documents import require
@@ -68,9 +68,9 @@ class Outcome:
     receipts: list[Receipt] = field(default_factory=list)  # of its routing steps
 
     def result(self, receipt: Receipt) -> Any:
-        """Given the receipt of its last step."""
+        """Given the receipt of its last step, which moved the rows, so its version comes first."""
         assert self.handle
-        self.handle.receipt = reduce(_joined, [*self.receipts, receipt])
+        self.handle.receipt = joined([receipt, *reversed(self.receipts)], receipt.step)
         return self.made[-1]
 
     def add_to(self, error: BaseException | None) -> None:
@@ -318,12 +318,6 @@ def _received(
         for name in ("rows", "scales", "ids", "weights")
     )
     return rows if scales is None else (rows, scales), ids, weights, handle
-
-
-def _joined(earlier: Receipt, later: Receipt) -> Receipt:
-    """The step that moves the rows is last, and its version comes first."""
-    fallback = earlier.fallback or later.fallback
-    return Receipt(later.versions + earlier.versions, fallback, later.step)
 
 
 def _check_row(row_bytes: int) -> None:
