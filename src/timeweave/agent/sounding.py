@@ -72,7 +72,8 @@ class Sounding:
 
     def _try(self) -> None:
         host, incarnation, survivors, *_ = self.anchor
-        self._test = self._door.node.test_contact((host, incarnation), survivors)
+        silence_s = self.anchor.silence_s
+        self._test = self._door.node.test_contact((host, incarnation), survivors, silence_s)
 
 
 class Soundings:

@@ -130,8 +130,10 @@ class Node:
     def _legacies(self) -> set[str]:
         return {each.direct for group in self._seated.values() if (each := group.legacy)} - {""}
 
-    def test_contact(self, agent: Agent, survivors: Sequence[str]) -> ContactTest:
-        return ContactTest(self.services.peers, agent, survivors)
+    def test_contact(
+        self, agent: Agent, survivors: Sequence[str], silence_s: float = limits.SILENCE_S
+    ) -> ContactTest:
+        return ContactTest(self.services.peers, agent, survivors, silence_s)
 
     def end_messages(self, family: str, ranks: tuple[int, ...], verdict: Verdict) -> None:
         """These ranks will make no more routes of this family."""
@@ -236,6 +238,7 @@ class Node:
         if group := self.groups.get(summons.group):
             callers = group.member.callers
             absence.absent = callers.name_absent(self._busy_in)
+            absence.absent_ids = callers.absent_ids()
             absence.arrival_timeout_s = callers.arrival_timeout_s
             absence.called = not absence.absent
             if not summons.way_back:  # others hear from its root, which knows what has committed

@@ -58,7 +58,7 @@ class Node:
         self._left_s: dict[int, float] = {}
         self.ended: dict[tuple[str, int], Verdict] = {}  # whose messages, by family and rank
 
-    def test_contact(self, agent, survivors) -> ContactTest:
+    def test_contact(self, agent, survivors, silence_s) -> ContactTest:
         return ContactTest(self._agent, self._kernel.processes[agent[1] - 1])
 
     def end_messages(self, family, ranks, verdict) -> None:
