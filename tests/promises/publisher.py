@@ -150,6 +150,8 @@ class Publisher(threading.Thread):
                 fetched.state, fetched.size = "verified", schedule.workload.size
                 fetched.short_bytes = _short_bytes(schedule.workload)
                 fetched.gateways = _gateways(schedule)
+                workload = schedule.workload
+                fetched.ranks = sum(workload.ranks) * (workload.collective == "all-to-all")
         except Unavailable:
             fetched.state = "unavailable"
         except InvalidSchedule:

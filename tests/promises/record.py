@@ -240,6 +240,7 @@ class Fetched(Event):
     final: bool = False  # after the last fault
     gateways: int = 0  # hosts without ranks that it has copy or sum
     short_bytes: float = 0  # if it can be a direct schedule: the largest call that can be short
+    ranks: int = 0  # that it was planned for, if it is an all-to-all
 
 
 class Labelled(Event):

@@ -111,15 +111,25 @@ def messages_kept(history: History) -> Iterator[str]:
                 yield f"reform() gave rank {join.rank} a message that it was not due, at {join.at}"
 
 
+def _planned_ranks(history: History) -> dict[str, int]:
+    return {each.version: each.ranks for each in history.all(record.Fetched) if each.ranks}
+
+
 def same_bits(history: History) -> Iterator[str]:
-    """A version fixes the order of a float sum, whatever the links and hosts do meanwhile."""
+    """A version fixes the order of a float sum, whatever the links and hosts do meanwhile.
+
+    Survivors that borrow it have fewer terms, and are compared with those on the same hosts.
+    """
     first: dict[tuple, Call] = {}
+    ranks = _planned_ranks(history)
     for generation, step in _steps(history):
         for call in step.calls.values():
             if call.called.floats and call.outcome == "returned":
                 kind, version = call.called.kind, call.ended.versions[:1]
                 block = generation.members.index(call.called.rank) * (kind == "reduce-scatter")
-                earlier = first.setdefault((version, kind, call.called.floats, block), call)
+                is_old = call.ended.fallback and ranks.get(version[0], 0) > len(generation.members)
+                hosts = tuple(generation.hosts) * is_old
+                earlier = first.setdefault((version, kind, call.called.floats, block, hosts), call)
                 if call.ended.rounded != earlier.ended.rounded:
                     yield f"{call}: rounded otherwise than {earlier}, on the same version"
 
@@ -329,6 +339,13 @@ def _may_wait_in_vain(history: History, generation: Generation, at: float) -> bo
     )
 
 
+def _follows_a_loss(history: History, generation: Generation, at: float) -> bool:
+    """Whether this group, or the launch above it, had by then formed again."""
+    names = generation.group, generation.group.partition("/")[0]
+    others = history.generations.values()
+    return any(each.group in names and each.number and each.asked_at < at for each in others)
+
+
 def fallbacks_labelled(history: History) -> Iterator[str]:
     """A receipt says fallback if and only if the controllers do, or its version was borrowed.
 
@@ -336,8 +353,10 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
     schedule, a newer version that was planned for such a call, or its direct schedule. Only a
     short call runs on that without a label. A call with counts may have outgrown its own, and has
     once it is long and far larger: its ranks' larger buffers hold at most twice what they send.
-    Inside one host, every call is short.
+    Inside one host, every call is short. After a loss, a launch may also borrow an all-to-all that
+    was planned for more ranks, and must then say so.
     """
+    ranks = _planned_ranks(history)
     labelled = {v: it for each in history.all(record.Labelled) for v, it in each.fallbacks.items()}
     planned = {each.version: each.size for each in history.all(record.Fetched) if each.size}
     short = {each.version: each.short_bytes for each in history.all(record.Fetched) if each.size}
@@ -375,6 +394,11 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
                     most = max(SIZE_SLACK * planned[versions[0]], 2 * longest_short)
                     if crosses_links and not says and mean > most:
                         yield f"{call}: ran {mean:.0f} B a rank on {versions[0]}, as no fallback"
+                is_old = any(ranks.get(v, 0) > len(generation.members) for v in versions)
+                if is_old and _follows_a_loss(history, generation, step.start):
+                    lent = True
+                    if not says and "/" not in generation.group:
+                        yield f"{call}: ran on {versions}, from before a loss, as no fallback"
                 borrowed |= {versions} if says and lent else set()
                 if None not in labels and says != any(labels) and not (says and lent):
                     yield f"{versions} are labelled {labels}, and a receipt says {says}"

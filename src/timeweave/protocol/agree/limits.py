@@ -61,6 +61,7 @@ MESSAGE_COST_S = 2e-5  # of an agent, for each peer
 CHEAP_PLAN_HOSTS = 64  # a larger group asks for its direct schedule only after its first own
 MAX_KINDS = 128  # of call, in a table; beyond them, those that have not run for longest are dropped
 BORROW_AFTER_S = 5.0
+PREDECESSORS, REMEMBERED_LAUNCHES = 32, 8  # ended groups whose schedules survivors may take over
 SHORT_WAIT_S = 1.0  # of a submitted job's short call, for a controller to name the job's schedule
 PLAN_WAIT_S = 28.0
 

@@ -45,7 +45,7 @@ from timeweave.protocol.agree.messages import (
 from timeweave.protocol.agree.reasons import MISMATCH, spelled_out
 from timeweave.protocol.agree.shortcut import Shortcut
 from timeweave.protocol.agree.uplink import Uplink
-from timeweave.protocol.agree.versions import outgrows
+from timeweave.protocol.agree.versions import outgrows, schedules_in
 from timeweave.protocol.agree.votes import tag_of
 from timeweave.protocol.calls import HostCall, RankCall, plan_size
 from timeweave.protocol.exchange.compiled import is_alike
@@ -127,6 +127,7 @@ class Member:
         self._on_tables = partial(context.run, self._begin_late)
         self._give_up = context.timer(self._end_unanswered)
         self._linger = context.timer(owner.member_done)
+        context.shelf.predecessors.note_start(roster.membership)
 
     # From the clients and the agent
 
@@ -525,6 +526,9 @@ class Member:
         self._exchange.close()
         self.callers.fail(self.for_clients(verdict), certain or not self._vote)
         self._context.shelf.want(self._on_slice, ())
+        if self.table.active and not self._context.family:
+            schedules = schedules_in(self.table, site.slices)
+            self._context.shelf.predecessors.note_end(self._roster.membership, schedules)
         self._linger.set(limits.FAREWELL_S)
         if not (self._orders and self._orders.verdict) and not self.told:
             self._uplink.insist()

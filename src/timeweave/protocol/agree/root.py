@@ -72,7 +72,8 @@ class Root:
         self._outgrown = False  # that step was too long for its version
         self._alone_until = -2
         self._lateness = Lateness()
-        self.versions = Versions(roster, context.site.slices, inherited)
+        old = context.shelf.predecessors.schedules_for(roster.membership)
+        self.versions = Versions(roster, context.site.slices, inherited, old)
         self._stopwatch = Stopwatch(context.site, roster, member.bad_links)
         self._retiring: tuple[str, float] | None = None  # why, and by when
         self._verdict: Verdict | None = None  # from HALTING on

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 from collections.abc import Callable, Collection
 
+from timeweave.protocol.agree.predecessors import Predecessors
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.exchange.direct import adapt, origin
+from timeweave.protocol.exchange.trimmed import is_trimmed, trim
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Slice
@@ -22,6 +24,8 @@ class Shelf:
         self._users: dict[str, dict[User, None]] = {}  # by published version
         self._wanted: dict[User, set[str]] = {}  # versions, and uses of direct schedules
         self._sweep = Timer(clock, self._drop_unused)
+        self._now, self.predecessors = clock.now, Predecessors()
+        self._held_until_s: dict[str, float] = {}  # the versions of groups that have just ended
 
     def wants(self, version: str) -> bool:
         return version in self._users
@@ -37,6 +41,8 @@ class Shelf:
             self._sweep.ensure(KEEP_S)
         if names:
             self._wanted[user] = set(names)
+        else:
+            self._held_until_s |= dict.fromkeys(map(origin, before), self._now() + KEEP_S)
         for version in versions:
             self._users.setdefault(version, {})[user] = None
         absent = sorted(versions - self._site.slices.keys())
@@ -57,13 +63,18 @@ class Shelf:
             user()
 
     def adapt(self, roster: Roster, name: str) -> None:
-        """Make sure of a slice, if it is a use of a direct schedule that is here."""
+        """Make sure of a slice, if it is a use of a schedule that is here."""
         slices = self._site.slices
         if name not in slices:
-            slices[name] = adapt(slices[origin(name)], roster, name)
+            slices[name] = (trim if is_trimmed(name) else adapt)(slices[origin(name)], roster, name)
 
     def tidy_soon(self) -> None:
         self._sweep.ensure(KEEP_S)
 
     def _drop_unused(self) -> None:
-        self._site.sweep(self._kept().union(self._users), set().union(*self._wanted.values()))
+        now_s = self._now()
+        held = self._held_until_s = {v: s for v, s in self._held_until_s.items() if s > now_s}
+        if held:
+            self._sweep.set(max(held.values()) - now_s)
+        versions = self._kept().union(self._users, held)
+        self._site.sweep(versions, set().union(*self._wanted.values()))

@@ -6,6 +6,8 @@ another only as rule 6 allows, so all members change at the same step.
 Each group also has a *direct* schedule: one all-to-all, which it asks for as it is made, or takes
 from another group of its launch. Short calls run on that at once, and get a schedule of their own
 only when they have taken as long as planning one would. Other calls borrow it if none comes.
+
+A group that has just lost ranks starts on the all-to-alls that it had, as fallbacks: see `trimmed`.
 """
 
 from __future__ import annotations
@@ -13,12 +15,16 @@ from __future__ import annotations
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Table
+from timeweave.protocol.agree.predecessors import NONE, Schedules
 from timeweave.protocol.calls import Roster, plan_key, plan_size
 from timeweave.protocol.exchange.direct import origin, summarize, use_of
 from timeweave.protocol.exchange.passes import can_carry, passes_needed
+from timeweave.protocol.exchange.trimmed import is_trimmed, trimmed_name
 from timeweave.protocol.slices import Slice, Summary
 from timeweave.remote.messages import Assignment, Outline, PlanKey, seats_of, shape_of
 
@@ -35,6 +41,22 @@ def bequest(table: Table, roster: Roster) -> str:
     direct = origin(table.active.get(DIRECT_KEY, ""))
     submitted = direct and _outlines(table.steering, roster)
     return direct + _SUBMITTED * bool(submitted)
+
+
+def schedules_in(table: Table, slices: Mapping[str, Slice]) -> Schedules:
+    """Those that could serve a part of its group."""
+    names = (name for name in table.active.values() if origin(name) == name or is_trimmed(name))
+    held = (slices[version].summary for version in map(origin, names) if version in slices)
+    own = tuple(replace(each, links=b"") for each in held if each.collective == "all-to-all")
+    return Schedules(origin(table.active.get(DIRECT_KEY, "")), own)
+
+
+def _stand_in_for_direct(old: Schedules, roster: Roster) -> str:
+    """A large group has seldom used its direct schedule, so another has the connections."""
+    even = (each for each in old.own if not (each.domains or each.from_matrix))
+    smallest = min(even, key=lambda each: each.size, default=None)
+    is_better = len(roster.hosts) > limits.CHEAP_PLAN_HOSTS or not old.direct
+    return smallest.version if smallest and is_better else old.direct
 
 
 def _is_short_on(size: int, summary: Summary) -> bool:
@@ -67,8 +89,17 @@ class Kind:
 
 
 class Versions:
-    def __init__(self, roster: Roster, slices: Mapping[str, Slice], inherited: str = "") -> None:
-        """`inherited` is from `bequest`."""
+    def __init__(
+        self,
+        roster: Roster,
+        slices: Mapping[str, Slice],
+        inherited: str = "",
+        old: Schedules = NONE,
+    ) -> None:
+        """`inherited` is from `bequest`, and `old` are those from before it lost ranks."""
+        self._old = old.own
+        self._outdated = {old.direct, *(summary.version for summary in old.own)}
+        inherited = inherited or _stand_in_for_direct(old, roster)
         self._roster, self._slices = roster, slices
         self.table = Table()
         self._steering = self.table.steering
@@ -99,10 +130,9 @@ class Versions:
         if len(self._roster.hosts) <= limits.CHEAP_PLAN_HOSTS:
             return bool(self._kinds) or not self._inherits
         if not self._has_own_direct:
-            return bool(active.keys() - {DIRECT_KEY})
-        return any(
-            origin(version) != version for key, version in active.items() if key != DIRECT_KEY
-        )
+            return bool(active.keys() - {DIRECT_KEY}) and not any(map(is_trimmed, active.values()))
+        uses = (name for key, name in active.items() if key != DIRECT_KEY and not is_trimmed(name))
+        return any(origin(name) != name for name in uses)
 
     @property
     def in_use(self) -> list[str]:
@@ -122,10 +152,33 @@ class Versions:
             return True  # it takes only a round trip
         kind.asked = kind.asked or self._submitted or not self._is_short(wanted)
         if not kind.asked and key not in active:
+            if following := self._coming.get(DIRECT_KEY):  # of which no later orders need speak
+                self._expect(key, use_of(following[0], self._roster, wanted.collective))
             self._revise({key: use_of(active[DIRECT_KEY], self._roster, wanted.collective)})
-        elif self._unanswered and key not in active:
+        elif key not in active and not self._go_on_at_once(key) and self._unanswered:
             self.borrow(key)
         return True
+
+    def _go_on_at_once(self, key: str) -> bool:
+        """On an old schedule, unless waiting for a new one may well be sooner."""
+        wanted, direct = self._kinds[key].key, self.table.active.get(DIRECT_KEY)
+        usable = [
+            summary
+            for summary in self._old
+            if wanted.collective == summary.collective
+            and bool(summary.domains) == bool(wanted.experts)
+            and summary.size / REGROWTH <= wanted.size <= REGROWTH * summary.size
+        ]
+        if usable:
+            nearest = min(usable, key=lambda summary: abs(summary.size - wanted.size))
+            self._expect(key, trimmed_name(nearest.version, self._roster))
+            return self._revise({})
+        if not direct or origin(direct) not in self._outdated:
+            return False
+        name = use_of(direct, self._roster, wanted.collective)
+        use = summarize(self._slices[origin(direct)].summary, self._roster, name)
+        is_quick = use.busiest_s * wanted.size <= limits.WORTH_A_PLAN_S * use.size
+        return is_quick and self._revise({key: name})
 
     def ran(self, key: str, busy_s: float) -> bool:
         """A step has committed. True if its kind has now earned a version of its own."""
@@ -256,6 +309,6 @@ class Versions:
         active = {key: it for key, it in (table.active | activated).items() if key in kept}
         coming = list(dict.fromkeys(version for version, _ in self._coming.values()))
         borrowed = [key for key in table.borrowed if key in kept and key not in activated]
-        borrowed += activated if lent else ()
+        borrowed += (key for key, it in activated.items() if lent or origin(it) in self._outdated)
         self.table = Table(table.revision + 1, active, coming, borrowed, self._steering)
         return True

@@ -11,7 +11,7 @@ import numpy as np
 
 from timeweave.protocol import tuning
 from timeweave.protocol.calls import Roster
-from timeweave.protocol.slices import Edges, PackedEdges, PackedSlice, Slice, Summary
+from timeweave.protocol.slices import Edges, PackedEdges, PackedSlice, Path, Slice, Summary
 
 
 def use_of(version: str, roster: Roster, collective: str) -> str:
@@ -47,12 +47,21 @@ def summarize(whole: Summary, roster: Roster, name: str) -> Summary:
     )
 
 
+def positions_in(roster: Roster, whole: Summary) -> np.ndarray:
+    """Of each of the schedule's hosts; -1 for those that the group lacks."""
+    positions = {host: position for position, host in enumerate(roster.hosts)}
+    return np.array([positions.get(host, -1) for host in whole.hosts])
+
+
+def with_paths(rows: np.ndarray, paths: list[Path]) -> PackedEdges:
+    hops, links = [len(path) for path in paths], [link for path in paths for link in path]
+    return PackedEdges(rows.tobytes(), *(np.array(it, np.int32).tobytes() for it in (hops, links)))
+
+
 def adapt(whole: Slice, roster: Roster, name: str) -> Slice:
     summary = summarize(whole.summary, roster, name)
-    places = {host: place for place, host in enumerate(whole.summary.hosts)}
-    positions = np.full(len(places), -1)
-    positions[[places[host] for host in roster.hosts]] = np.arange(len(roster.hosts))
-    me = places[roster.hosts[roster.me]]
+    positions, places = positions_in(roster, whole.summary), whole.summary.hosts
+    me = places.index(roster.hosts[roster.me])
 
     def one_for_each_peer(edges: Edges, inbound: bool) -> PackedEdges:
         """Both ends take the edge that carries one point of the pair's stream."""
@@ -67,10 +76,7 @@ def adapt(whole: Slice, roster: Roster, name: str) -> Slice:
         rows["stream"] = roster.me if own_shard else rows["peer"]
         rows["path"], rows["offset"], rows["length"] = range(len(rows)), 0, rows["stream_bytes"]
         rows["start_s"], rows["sent_s"], rows["end_s"] = 0, summary.sent_s, summary.finish_s
-        hops, links = [len(path) for path in paths], [link for path in paths for link in path]
-        return PackedEdges(
-            rows.tobytes(), *(np.array(it, np.int32).tobytes() for it in (hops, links))
-        )
+        return with_paths(rows, paths)
 
     sends, receives = one_for_each_peer(whole.sends, False), one_for_each_peer(whole.receives, True)
     packed = PackedSlice(summary, sends, receives, whole.relay_credit, whole.buffer_bytes)

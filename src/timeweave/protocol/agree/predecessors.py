@@ -1,0 +1,82 @@
+"""The schedules of a host's groups that have ended, on which their survivors can go on at once.
+
+Every member keeps them, since any may be the next root.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from cachetools import LRUCache
+
+from timeweave.model.membership import Membership
+from timeweave.protocol.agree import limits
+from timeweave.protocol.liveness.processes import launch_of, parent_generation
+from timeweave.protocol.slices import Summary
+from timeweave.remote.rendezvous import family_of
+
+
+class Schedules(NamedTuple):
+    """Published all-to-alls, each for all of a group's hosts and more."""
+
+    direct: str = ""
+    own: tuple[Summary, ...] = ()
+
+
+NONE = Schedules()
+
+
+class _Launch:
+    def __init__(self) -> None:
+        self.latest: Membership | None = None  # of the whole launch
+        self.ended: deque[tuple[Membership, Schedules]] = deque(maxlen=limits.PREDECESSORS)
+
+
+def _places(group: Membership) -> set[tuple[str, int]]:
+    return {(member.host, rank) for member in group.members for rank in member.ranks}
+
+
+def _is_subgroup(group: Membership) -> bool:
+    return parent_generation(group) is not None
+
+
+class Predecessors:
+    def __init__(self) -> None:
+        self._launches: LRUCache[tuple[str, str], _Launch] = LRUCache(limits.REMEMBERED_LAUNCHES)
+
+    def note_start(self, group: Membership) -> None:
+        if group.generation and not _is_subgroup(group):
+            self._launch(group).latest = group
+
+    def note_end(self, group: Membership, schedules: Schedules) -> None:
+        self._launch(group).ended.appendleft((group, schedules))
+
+    def schedules_for(self, group: Membership) -> Schedules:
+        """None unless it has just lost ranks. The controllers have a schedule for any other."""
+        if family_of(group.group):
+            return NONE
+        found = list(self._find(group))
+        if not found or found[0][0].size == group.size:
+            return NONE
+        found = [(old, each) for old, each in found if old.size > group.size]
+        direct = next((each.direct for _, each in found if each.direct), "")
+        own = {summary.version: summary for _, each in found for summary in each.own}
+        return Schedules(direct, tuple(own.values()))
+
+    def _find(self, group: Membership) -> Iterable[tuple[Membership, Schedules]]:
+        """Its earlier generations, and subgroups of which the launch has kept just its ranks."""
+        launch = self._launch(group)
+        latest = launch.latest if _is_subgroup(group) else None
+        if not (group.generation or latest):
+            return
+        places, kept = _places(group), _places(latest) if latest else set()
+        for old, schedules in launch.ended:
+            if old.size >= group.size and _is_subgroup(old) == _is_subgroup(group):
+                theirs = _places(old)
+                if places == theirs & (places if old.group == group.group else kept):
+                    yield old, schedules
+
+    def _launch(self, group: Membership) -> _Launch:
+        return self._launches.setdefault((launch_of(group), group.launch), _Launch())
