@@ -46,12 +46,3 @@ def test_calls_whose_common_host_only_receives_have_its_time_between_them():
     errors = [error for job in jobs for error in finish(job) if error]
     assert all("too slow" in error for error in errors)
     require(not errors, "a healthy call failed")
-
-
-@still_open("its rate leaves out only its longest pause")
-@with_any_luck
-def test_two_pauses_late_in_a_long_step_cost_only_time():
-    job = LongCall(8)
-    job.pause(1, 6.5, 12.5)
-    job.pause(2, 18, 12.5)
-    require(not job.errors(), "two pauses of 24 s in all failed the step")

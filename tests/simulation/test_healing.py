@@ -12,6 +12,7 @@ from tests.simulation.healing import LongCall, crawl, run_healing
 from tests.simulation.job import Job, Version
 from tests.simulation.test_deadlines import drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
+from tests.simulation.timed import freeze_host
 from timeweave.plan.api import plan
 from timeweave.protocol.exchange.step import Step
 
@@ -30,6 +31,21 @@ def test_so_does_a_second_pause_in_a_long_step(paused):
     job.pause(3, 1, 14)
     job.pause(paused, 18, 14)
     assert not job.errors()
+
+
+def test_two_pauses_late_in_a_long_step_cost_only_time():
+    job = LongCall(8)
+    job.pause(1, 6.5, 12.5)
+    job.pause(2, 18, 12.5)
+    assert not job.errors()
+
+
+@pytest.mark.parametrize("lost", [0, 2])
+def test_a_pause_that_runs_into_a_loss_fails_it_within_thirty_seconds_of_the_pause(lost):
+    job = LongCall(8)
+    job.pause(1, 6.5, 12.5)
+    job.at(18, freeze_host, lost)
+    assert 20 < job.errors()[-1][0] < 6.5 + 30
 
 
 @pytest.mark.parametrize("paused", [0, 2])

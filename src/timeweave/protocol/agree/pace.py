@@ -19,9 +19,12 @@ from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.round import Round, Stage
 from timeweave.protocol.agree.trickle import Trickle, is_slow, step_limit_s
 from timeweave.protocol.liveness import timing
-from timeweave.protocol.liveness.trouble import Trouble, worst
+from timeweave.protocol.liveness.trouble import SILENT, Trouble, worst
 
 WELL_RATIO = limits.STEP_LIMIT_RATIO / 2
+STANDSTILL = (
+    f"one host after another gave no sign of life, for {limits.ROOT_GIVES_UP_S:.0f} s in all"
+)
 
 
 class Pace:
@@ -129,7 +132,12 @@ class Pace:
         elif trickling:
             reason = step.too_slow(max(trickling.due_s, now), planned_s, slow_links)
             trickling = replace(trickling, reason=reason)
-        return worst([trickling, None if self.is_spared else deafness])
+        standstill = None
+        if now > trickle.still_since_s + limits.LAST_SLOWNESS_S and not hearing[1]:
+            standstill = Trouble(
+                trickle.still_since_s, limits.ROOT_GIVES_UP_S, STANDSTILL, cause=SILENT
+            )
+        return worst([trickling, None if self.is_spared else deafness, standstill])
 
     @property
     def _was_spared(self) -> bool:

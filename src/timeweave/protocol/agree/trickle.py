@@ -1,7 +1,7 @@
 """Tells a step that has slowed down and will finish from one that only trickles.
 
 A step trickles since time t if, at its mean rate since t, it would end after its limit.
-A pause says nothing of the links, so each rate leaves out the longest silence of any host.
+A pause says nothing of the links, so each rate leaves out the longest. Overlapping pauses are one.
 """
 
 from __future__ import annotations
@@ -58,6 +58,7 @@ class Trickle:
         self._is_queued = False
         self._limit_s = inf
         self.since_s = inf  # when it began to trickle
+        self.still_since_s = inf  # since when some host or other has been silent
         self._planned_s = 0.0
         self._tight_s = -inf  # when it was last found to be so
         self.is_tight = False  # it is so slow that a short pause would take it past its limit
@@ -113,11 +114,12 @@ class Trickle:
 
     def _note_pause(self, latest: Sample, heard_s: float) -> None:
         now, pauses, heard_s = latest[0], self._pauses, max(heard_s, self.began_s)
+        self.still_since_s = inf
         if heard_s + limits.PAUSE_S < now:
-            if not pauses or pauses[-1].first[0] < heard_s:
+            if not pauses or pauses[-1].last[0] < heard_s:
                 first = heard_s, self._left_at(heard_s)
                 pauses.append(_Pause(first, first))
-            longest_s = pauses[-1].first[0] + limits.LAST_SLOWNESS_S
+            longest_s, self.still_since_s = heard_s + limits.LAST_SLOWNESS_S, pauses[-1].first[0]
             if pauses[-1].last[0] < longest_s:
                 pauses[-1].last = min(now, longest_s), self._samples[-1][1]
         if len(pauses) > 1 and pauses[0].until_s < self._samples[0][0]:
