@@ -10,7 +10,7 @@ import pytest
 from tests.simulation.crawling import run_crawling
 from tests.simulation.healing import LongCall, crawl, run_healing
 from tests.simulation.job import Job, Version
-from tests.simulation.test_deadlines import drop_large_packets, slow_down
+from tests.simulation.test_deadlines import cut_off, drop_large_packets, slow_down
 from tests.simulation.test_promises import finish, star, start
 from tests.simulation.timed import freeze_host
 from timeweave.plan.api import plan
@@ -46,6 +46,25 @@ def test_a_pause_that_runs_into_a_loss_fails_it_within_thirty_seconds_of_the_pau
     job.pause(1, 6.5, 12.5)
     job.at(18, freeze_host, lost)
     assert 20 < job.errors()[-1][0] < 6.5 + 30
+
+
+def test_hosts_that_are_lost_in_a_slowed_step_are_named_as_silent():
+    job = LongCall(2, queue_kib=32)
+    job.at(0, slow_down, 1, 0.04)
+    for lost in 3, 4:
+        job.at(12, freeze_host, lost)
+    job.errors()
+    assert job.clients[0].failure.startswith("host h3 (rank 3), host h4 (rank 4) fell silent")
+    assert job.clients[0].blamed == ("h3", "h4")
+
+
+def test_so_are_those_whose_last_words_came_late():
+    job = LongCall(2)
+    for lost in 3, 4:
+        job.at(0, slow_down, lost, 0.025)
+        job.at(4, cut_off, lost)
+    job.errors()
+    assert "gave no sign of life" in job.clients[0].failure
 
 
 @pytest.mark.parametrize("paused", [0, 2])

@@ -10,7 +10,13 @@ from timeweave.protocol.agree.callers import Callers
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.lateness import Lateness
 from timeweave.protocol.agree.messages import Absence, Orders, Verdict
-from timeweave.protocol.agree.reasons import late_ranks, name_slow_links, too_slow, verdict_of
+from timeweave.protocol.agree.reasons import (
+    late_ranks,
+    name_slow_links,
+    silent_and_slow,
+    too_slow,
+    verdict_of,
+)
 from timeweave.protocol.agree.trickle import is_out_of_time
 from timeweave.protocol.agree.uplink import Uplink
 from timeweave.protocol.calls import abridge
@@ -210,12 +216,8 @@ class Lookout:
             return None
         step, last_look_s = self.step, self._last_look_s
         if step and uplink.root and is_out_of_time(now, last_look_s, uplink.root, uplink.arrived_s):
-            silent = f"{roster.name(0)} had also fallen silent"
-            if trouble:
-                return Verdict(f"{trouble.reason}; {silent}", root, cause=SILENT)
-            return Verdict(
-                too_slow(now - self.moving_s, step.planned_s, silent), root, cause=SILENT
-            )
+            slowness = trouble.reason if trouble else too_slow(now - self.moving_s, step.planned_s)
+            return Verdict(silent_and_slow(roster, root, slowness), root, cause=SILENT)
         # A trouble from before the call may be over, which the root is about to say.
         lasted = trouble and now > trouble.earliest_s + limits.MEMBER_GIVES_UP_S
         if trouble and lasted and now > self.called_s + timing.WAKING_S:

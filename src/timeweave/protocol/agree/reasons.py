@@ -32,8 +32,14 @@ def name_slow_links(links: list[str]) -> str:
     return f"slow or cut links: {abridge(links) or 'none found'}"
 
 
-def too_slow(moved_s: float, planned_s: float, cause: str) -> str:
+def too_slow(moved_s: float, planned_s: float, cause: str = "it had no time for a pause") -> str:
     return f"too slow: after {moved_s:.0f} s of a step planned for {planned_s:.2g} s, {cause}"
+
+
+def silent_and_slow(roster: Roster, hosts: Sequence[str], slowness: str) -> str:
+    """The silence comes first, since hosts that are lost also slow a step."""
+    names = abridge([roster.name(roster.hosts.index(host)) for host in hosts])
+    return f"{names} fell silent; {slowness}"
 
 
 def lost_ranks(

@@ -19,8 +19,13 @@ from timeweave.protocol.calls import abridge
 from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer, Watcher
-from timeweave.protocol.liveness.trouble import SILENT, Trouble, shift, worst
+from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble, shift, worst
 from timeweave.remote.rendezvous import name_ranks
+
+
+def _is_only_late(peer: Peer, now: float) -> bool:
+    """Its messages still come, too old to count. A lost host's last ones may have been late too."""
+    return peer.arrived_s > max(peer.heard_s + timing.STALE_S, now - timing.TOO_OLD_S)
 
 
 class Roll:
@@ -210,11 +215,10 @@ class Roll:
             limits.LAST_SLOWNESS_S, self._context.silence_s
         )
 
-    def out_of_time(self, now: float, last_look_s: float) -> int | None:
-        """The position of a host whose silence fails a slowed step now, if any."""
-        peers = self._peers.items() if now > last_look_s else ()
-        silent = (i for i, peer in peers if is_out_of_time(now, last_look_s, peer, peer.arrived_s))
-        return min(silent, key=lambda position: self._peers[position].arrived_s, default=None)
+    def out_of_time(self, now: float, last_look_s: float) -> tuple[str, ...]:
+        """The hosts whose silence fails a slowed step now."""
+        peers = self._peers.values() if now > last_look_s else ()
+        return tuple(p.agent[0] for p in peers if is_out_of_time(now, last_look_s, p, p.arrived_s))
 
     def loss(self, now: float, links_are_slow: bool) -> Trouble | None:
         """Of a host or a rank, unless it has only paused."""
@@ -274,7 +278,7 @@ class Roll:
             self._cut_off_s = now
         names, for_s = self._name(silent), peers[silent[0]].patience_s(silence_s, since_s)
         reason = f"{names} gave no sign of life for {silence_s:g} s: dead, frozen or cut off"
-        lag_s = max(map(self._lag_s, silent))
+        lag_s, cause = max(map(self._lag_s, silent)), SILENT
         if 2 * len(silent) > len(self._roster.hosts):  # which is far likelier to be its own fault
             reason = (
                 f"{self._roster.name(0)} was cut off from most of the group for {silence_s:g} s: "
@@ -287,12 +291,12 @@ class Roll:
             # What came while this agent stood still proves little, but is worth waiting for.
             later_s = min(peers[i].arrived_s for i in silent) - since_s
             for_s = min(for_s + max(later_s, 0), limits.ROOT_GIVES_UP_S - lag_s)
-        elif all(peers[i].arrived_s > peers[i].heard_s + timing.STALE_S for i in silent):
-            reason = f"too slow: {names} took over {for_s:.0f} s to answer, over {way}"
+        elif all(_is_only_late(peers[i], now) for i in silent):
+            reason, cause = f"too slow: {names} took over {for_s:.0f} s to answer, over {way}", SLOW
         elif links_are_slow:  # from behind a long enough queue, nothing arrives in time
             reason += f", or too slow to be heard over {way}"
         blamed = tuple(self._roster.hosts[i] for i in silent)
-        return Trouble(since_s, for_s, reason, blamed, lag_s, SILENT)
+        return Trouble(since_s, for_s, reason, blamed, lag_s, cause)
 
     def _name(self, positions: list[int]) -> str:
         return abridge([self._roster.name(position) for position in positions])

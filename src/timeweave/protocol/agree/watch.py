@@ -6,11 +6,20 @@ from collections.abc import Callable
 from math import inf
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.member import Member
 from timeweave.protocol.agree.messages import Summons, Verdict
-from timeweave.protocol.agree.reasons import MISMATCH, NO_SCHEDULE, late_ranks, too_slow, verdict_of
+from timeweave.protocol.agree.reasons import (
+    MISMATCH,
+    NO_SCHEDULE,
+    late_ranks,
+    silent_and_slow,
+    too_slow,
+    verdict_of,
+)
 from timeweave.protocol.agree.roll import Roll
 from timeweave.protocol.agree.round import Round, Stage
 from timeweave.protocol.agree.versions import Versions
@@ -109,7 +118,15 @@ class Watch:
         due_s = slowness.due_s
         if max(self._paused_s, self._context.clock.woke_s) > slowness.since_s:
             due_s = max(due_s, slowness.earliest_s + limits.ROOT_GIVES_UP_S)
-        return slowness if now > due_s - self._root.roll.telling_s else None
+        roll = self._root.roll
+        if now <= due_s - roll.telling_s:
+            return None
+        is_quiet = roll.quiet_s(now) > limits.LONGEST_LAST_SILENCE_S
+        if loss and loss.blamed and is_quiet and slowness.cause.kind == "slow":
+            return replace(
+                loss, reason=silent_and_slow(self._context.roster, loss.blamed, slowness.reason)
+            )
+        return slowness
 
     def _look(self) -> None:
         root, now = self._root, self._context.now()
@@ -126,11 +143,10 @@ class Watch:
             self._timer.set(self._context.tempo.heartbeat_s)  # a host may have many idle groups
         unwanted = not self._own.callers.ranks  # no client of its own would ever end it
         step, pace = root.round, self._context.carried.pace
-        if (silent := root.roll.out_of_time(now, pace.date_s + pace.last_look_s(step))) is not None:
-            roster = self._context.roster
-            cause = f"{roster.name(silent)} had also fallen silent"
-            reason = too_slow(now - step.stage_s, step.planned_s, cause)
-            root.fail(Verdict(reason, (roster.hosts[silent],), cause=SILENT))
+        if silent := root.roll.out_of_time(now, pace.date_s + pace.last_look_s(step)):
+            slowness = too_slow(now - step.stage_s, step.planned_s)
+            reason = silent_and_slow(self._context.roster, silent, slowness)
+            root.fail(Verdict(reason, silent, cause=SILENT))
         elif (root.is_awaited or unwanted) and (overdue := self._overdue(now)):
             root.fail(verdict_of(overdue))
         elif root.round.first_call_s is not None:
