@@ -1,4 +1,4 @@
-"""A job's start and its first loss of a host, deployed as the manual says.
+"""A job's start and its first losses, deployed as the manual says.
 
 Everything is real: three controllers with TLS, an agent for each host and a process for each rank.
 All run on this machine's loopback, and the controllers have a quarter of its cores to themselves.
@@ -16,7 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -32,7 +32,15 @@ from benchmarks.service import LocalService
 from timeweave import CollectiveError, connect  # loaded here, and not in each rank
 
 LIMIT_S = 120.0  # for each stage
-TRIES = 3  # of the step after the kill
+TRIES = 3  # of a step
+REST_S = 6.0  # between two faults
+# The signal, and whether it goes to a whole rack's worth of hosts. The last that are left get it.
+FAULTS = {
+    "kill": (signal.SIGKILL, False),
+    "freeze": (signal.SIGSTOP, False),
+    "kill-rack": (signal.SIGKILL, True),
+    "freeze-rack": (signal.SIGSTOP, True),
+}
 
 
 class Outcome(msgspec.Struct):
@@ -40,13 +48,14 @@ class Outcome(msgspec.Struct):
 
     connected_s: float
     first_step_s: float
-    good_step_s: float  # after the kill
+    reformed_s: list[float]  # these two after each fault
+    good_step_s: list[float]
     leader_s: float  # the controllers' processor time, in all
     messages: int  # in which agents asked for their ranks
     lone_requests: int  # that ranks made of a controller themselves
 
 
-def _rank(number: int, size: int, host: str, state: Path, gates: list[int], news: int) -> NoReturn:
+def _rank(number: int, place: dict, gates: Sequence[int], news: int) -> NoReturn:
     def say(event: str, error: str = "") -> None:
         os.write(news, msgspec.json.encode([event, time.monotonic(), error[:300]]) + b"\n")
 
@@ -59,19 +68,21 @@ def _rank(number: int, size: int, host: str, state: Path, gates: list[int], news
     try:
         say("started")
         os.read(gates[0], 1)
-        group = connect(state_dir=state, host=host, launch="1", ranks=[number], size=size)
+        group = connect(launch="1", ranks=[number], **place)
         say("connected")
         step()
         say("first step")
-        os.read(gates[1], 1)
-        for _ in range(TRIES - 1):
-            with contextlib.suppress(CollectiveError):
+        for fault, gate in enumerate(gates[1:]):
+            os.read(gate, 1)
+            for _ in range(TRIES - 1):
+                with contextlib.suppress(CollectiveError):
+                    step()
+                    break
+                group.reform()
+                say(f"reformed {fault}")
+            else:
                 step()
-                break
-            group.reform()
-        else:
-            step()
-        say("good step")
+            say(f"good step {fault}")
     except Exception as error:
         say("failed", f"rank {number}: {error}")
     finally:
@@ -111,7 +122,9 @@ def _processes() -> Iterator[list[int]]:
                 os.waitpid(pid, 0)
 
 
-def run(folder: Path, hosts: int, ranks: int) -> Outcome:
+def run(
+    folder: Path, hosts: int, ranks: int, faults: Sequence[str] = ("kill",), **options: float
+) -> Outcome:
     servers = min(hosts, 16)
     topology = leaf_spine(hosts // servers, servers, ranks=ranks)
     names, cores = [host.name for host in topology.hosts], sorted(os.sched_getaffinity(0))
@@ -133,34 +146,51 @@ def run(folder: Path, hosts: int, ranks: int) -> Outcome:
             pids.append(agents[-1].pid)
         service.wait_for_agents(len(names), 2 * LIMIT_S)
 
-        news, (gates, openers) = _News(), zip(os.pipe(), os.pipe(), strict=True)
+        news = _News()
+        gates, openers = zip(*(os.pipe() for _ in range(1 + len(faults))), strict=True)
         gc.freeze()
         for number in range(size):
             if not (pid := os.fork()):
-                _rank(number, size, names[number // ranks], state, list(gates), news.writing)
+                place = {"state_dir": state, "host": names[number // ranks], "size": size}
+                _rank(number, place | options, gates, news.writing)
             pids.append(pid)
         news.last_s("started", size)
 
         start_s, processor_s = time.monotonic(), service.processor_s()
         os.write(openers[0], bytes(size))
         times_s = [news.last_s(event, size) - start_s for event in ("connected", "first step")]
-        for pid in (agents[-1].pid, *pids[-ranks:]):
-            os.kill(pid, signal.SIGKILL)
-        start_s = time.monotonic()
-        os.write(openers[1], bytes(size))
-        times_s.append(news.last_s("good step", size - ranks) - start_s)
-        times_s.append(service.processor_s() - processor_s)
+        left, reformed_s, good_s = len(names), list[float](), list[float]()
+        for number, (sent, is_rack) in enumerate(FAULTS[fault] for fault in faults):
+            time.sleep(REST_S * bool(number))
+            before, left, start_s = left, left - (servers if is_rack else 1), time.monotonic()
+            for pid in (*pids[left:before], *pids[len(names) :][left * ranks : before * ranks]):
+                os.kill(pid, sent)
+            os.write(openers[1 + number], bytes(size))
+            for event, found_s in ("good step", good_s), ("reformed", reformed_s):
+                found_s.append(round(news.last_s(f"{event} {number}", left * ranks) - start_s, 2))
+        leader_s = round(service.processor_s() - processor_s, 2)
         routes = "/v1/agents/line joins", "/v1/groups/join"
-        return Outcome(*(round(each, 2) for each in times_s), *map(service.requests, routes))
+        return Outcome(
+            *(round(each, 2) for each in times_s),
+            reformed_s,
+            good_s,
+            leader_s,
+            *map(service.requests, routes),
+        )
 
 
 @click.command(help=__doc__)
 @click.option("--hosts", default=256, show_default=True)
 @click.option("--ranks", default=8, show_default=True, help="On each host.")
 @click.option("--keep", type=click.Path(path_type=Path), help="A new folder, for the logs.")
-def main(hosts: int, ranks: int, keep: Path | None) -> None:
+@click.option("--fault", "faults", type=click.Choice(list(FAULTS)), multiple=True, default=["kill"])
+@click.option("--silence-s", default=20.0, show_default=True)
+def main(
+    hosts: int, ranks: int, keep: Path | None, faults: tuple[str, ...], silence_s: float
+) -> None:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
-        click.echo(msgspec.json.encode(run(keep or Path(scratch), hosts, ranks)))
+        outcome = run(keep or Path(scratch), hosts, ranks, faults, silence_s=silence_s)
+        click.echo(msgspec.json.encode(outcome))
 
 
 if __name__ == "__main__":

@@ -111,7 +111,7 @@ def inject(bed: api.Testbed, name: str, racks: list[list[str]], news: News) -> l
         bed.fault(Fault("partition", hosts=tuple(hosts)))
     else:  # it still reaches the controllers
         cables = [it for it in bed.topology.links if hosts[0] in (it.tail, it.head)]
-        bed.fault(*(Fault("cut-link", tail=it.tail, head=it.head) for it in cables))
+        bed.faults([Fault("cut-link", tail=it.tail, head=it.head) for it in cables])
     return hosts
 
 

@@ -9,6 +9,8 @@ import pytest
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.generations import (
     GRACE_S,
+    LEAST_GRACE_S,
+    Absent,
     Record,
     Wait,
     decide,
@@ -61,6 +63,43 @@ def test_processes_of_one_host_make_one_member():
 def test_a_full_reform_is_decided_at_once():
     record = formed(launched(), [join(host, 0) for host in range(4)])
     assert (record.membership.generation, hosts_of(record)) == (1, [0, 1, 2, 3])
+
+
+def hasty(hosts, generation=-1, **fields):
+    return [join(host, generation, silence_s=1, **fields) for host in hosts]
+
+
+def test_a_generation_takes_the_longest_limit_on_silence():
+    assert formed(None, [*hasty(range(3)), join(3, silence_s=4)]).membership.silence_s == 4
+
+
+@pytest.mark.parametrize(
+    ("known", "hosts", "grace_s"),
+    [
+        (Absent.SILENT, 3, GRACE_S / 20),
+        (Absent.UNEXPLAINED, 3, LEAST_GRACE_S),
+        (Absent.SILENT, 2, 2 * LEAST_GRACE_S),
+    ],
+)
+def test_the_grace_follows_the_limit_on_silence(known, hosts, grace_s):
+    record, arrivals = formed(None, hasty(range(4))), hasty(range(hosts), 0)
+    assert waiting(record, arrivals, quiet_s=0.99 * grace_s, known=known)
+    assert len(hosts_of(formed(record, arrivals, quiet_s=grace_s, known=known))) == hosts
+
+
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_the_dead_get_no_grace(hosts):
+    arrivals = [join(host, 0) for host in range(hosts)]
+    assert len(hosts_of(formed(launched(), arrivals, known=Absent.DEAD))) == hosts
+
+
+def test_a_short_limit_does_not_shorten_the_wait_for_a_last_copy():
+    record, facts = formed(None, hasty(range(4))), {"quiet_s": 10, "known": Absent.SILENT}
+    lacking = hasty(range(3), 0, parts=2, holds=(0,))
+    assert "last copy" in waiting(record, lacking, waited_s=18.9, **facts)
+    assert formed(record, lacking, waited_s=19, **facts)
+    assert formed(record, lacking, known=Absent.DEAD)
+    assert formed(record, lacking[:2] + hasty([2], 0, parts=2, holds=(1,)), **facts)
 
 
 def test_survivors_go_on_after_the_grace():

@@ -46,6 +46,35 @@ def test_waiting_for_a_frozen_agent_puts_off_no_error(first):
         assert "the agent of host h0 is frozen" in str(error)
 
 
+def steps_and_reforms(stage):
+    def work(group):
+        with pytest.raises(CollectiveError):
+            while True:
+                group.barrier()
+        group.reform()
+        return group.size, stage.kernel.now()
+
+    programs = stage.launch(work, range(4))
+    stage.kernel.run(5)
+    return programs
+
+
+def test_a_reform_does_not_wait_for_a_host_that_has_died():
+    with staged(4) as stage:
+        programs, start_s = steps_and_reforms(stage), stage.kernel.now()
+        stage.cluster.agents["h3"].die()
+        programs[3].die()
+        assert all(size == 3 and at_s < start_s + 2 for size, at_s in stage.results(programs[:3]))
+
+
+def test_but_gives_ranks_that_outlive_their_agent_time_to_find_the_next():
+    with staged(4) as stage:
+        programs = steps_and_reforms(stage)
+        stage.cluster.agents["h3"].die()
+        stage.cluster.world.after(2, stage.cluster.start_agent, "h3")
+        assert [size for size, _ in stage.results(programs)] == [4] * 4
+
+
 def test_many_routes_wait_for_a_frozen_agent_together():
     def work(group):
         if group.rank:

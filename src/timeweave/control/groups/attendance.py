@@ -123,7 +123,10 @@ class Attendance:
                 continue
             if self._deaths.is_restarting(member.host) and member.incarnation not in dead:
                 alive.update(member.ranks)
-            alive.update(set(self._holders(record, member, is_calm)) - troubled)
+            # An agent that lives has had the limit to notice the fault, and as long to say so.
+            is_heard = time.monotonic() < self._sightings.heard_s(member.host) + 2 * old.silence_s
+            if is_calm or is_heard:
+                alive.update(set(self._holders(record, member, is_calm)) - troubled)
             if is_calm and not self._deaths.has_ended(member.incarnation, for_s=0):
                 is_unheard = may_be_unheard and self._sightings.heard_s(member.host) < since_s
                 if is_unheard or (is_planned and quiet_s < PAUSE_S):
