@@ -182,6 +182,13 @@ class Job:
         group = f"{self.membership.group}/0.all"
         return Job(self.network, 1, self._shape, name=self.membership.job, group=group, **options)
 
+    def _noise(self, size: int, dtype: np.dtype) -> np.ndarray:
+        """With no NaN, so that it equals itself."""
+        values = self._rng.integers(0, 256, size * dtype.itemsize, np.uint8).view(dtype)
+        with np.errstate(invalid="ignore"):
+            values[np.isnan(values)] = 1
+        return values
+
     def step(self, number: int) -> StepData:
         if number not in self.steps:
             shape, ranks, counts, op = self._shape(number), self.size, None, ""
@@ -198,7 +205,7 @@ class Job:
                 [
                     (self._rng.random(size) * 120).astype(dtype)
                     if op or self._packs
-                    else self._rng.integers(0, 256, size * dtype.itemsize, np.uint8).view(dtype)
+                    else self._noise(size, dtype)
                     for size, _ in sizes
                 ],
                 [np.full(size, 127, dtype) for _, size in sizes],
