@@ -23,6 +23,8 @@ from benchmarks.one_agent import mirror
 from benchmarks.one_agent.addresses import MTU
 from benchmarks.one_agent.ranks import Timed, timed_steps
 from benchmarks.one_agent.scene import Case, Scene
+from benchmarks.simulated.packing import share_of
+from timeweave.bench.tensors import PAYLOADS, RANDOM
 from timeweave.machine import allow_many_files
 from timeweave.model.units import parse_size
 from timeweave.plan.api import bound_s, plan
@@ -68,6 +70,7 @@ def describe(steps: list[Timed], paced_s: float, least_s: float) -> str:
 @click.option(
     "--slowdown", type=click.FloatRange(1), default=1.0, help="For a machine of few cores."
 )
+@click.option("--payload", type=click.Choice(PAYLOADS), default=RANDOM, help="As for `bench`.")
 @click.option("-v", "--verbose", is_flag=True, help="Show each step, from the first.")
 def main(
     names: tuple[str, ...],
@@ -77,6 +80,7 @@ def main(
     frame: str,
     cores: int,
     slowdown: float,
+    payload: str,
     verbose: bool,
 ) -> None:
     if not os.environ.get(INSIDE):
@@ -85,6 +89,7 @@ def main(
     subprocess.run(["ip", "link", "set", "lo", "up", "mtu", str(MTU)], check=True)
     allow_many_files()
     mirror.library()
+    mirror.use(payload)
     whole = clusters.whole_cluster(clusters.leaf_spine(racks), "all-to-all", parse_size(size))
     schedule, least_s = plan(whole)[0], bound_s(whole)
     usable = sorted(os.sched_getaffinity(0))
@@ -92,13 +97,12 @@ def main(
     os.sched_setaffinity(0, usable[: min(cores, len(usable) - len(others_cores)) or 1])
     for name in names or CASES:
         case, target = CASES[name]
-        case = replace(case, haste=case.haste / slowdown)
+        case = replace(case, haste=case.haste / slowdown, packed_share=share_of(payload))
         scene = Scene(schedule, case, 0 if frame == "0" else parse_size(frame))
         timed = list(timed_steps(scene, WARM_UP_STEPS + steps, others_cores))
         for each in timed if verbose else ():
             click.echo(Timed(*(round(value, 3) for value in map(float, each))))
-        paced_s = 1 / scene.compiled(scene.real).speed
-        figures = describe(timed[WARM_UP_STEPS:], paced_s, least_s / case.haste)
+        figures = describe(timed[WARM_UP_STEPS:], 1 / scene.speed, least_s / case.haste)
         click.echo(f"{name}: {figures} | target {target}")
 
 

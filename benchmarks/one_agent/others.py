@@ -156,7 +156,7 @@ class Others:
             self.call = scene.call(scene.real, counts)
         self.tag = frame_tag(VERSION, self.call.signature)
         table = rows.ctypes.data, len(rows), sent[scene.others].sum()
-        self.library.mirror_arm(step, self.tag, *table, own.lead, own.speed, own.unconfirmed)
+        self.library.mirror_arm(step, self.tag, *table, own.lead, scene.speed, own.unconfirmed)
         self.step, self.open, self._passed = step, True, set()
         self._tell("arm")
         self._pipe.send(None)

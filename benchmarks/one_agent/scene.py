@@ -28,6 +28,7 @@ class Case:
     plain: bool = False  # its arrays are not `group.empty`
     varying: bool = False  # its counts are skewed, and new at every step
     haste: float = 1.0  # times every link's rate
+    packed_share: float = 1.0  # of its frames, by which its pace is the faster
 
 
 class Scene:
@@ -76,6 +77,11 @@ class Scene:
         """What that host's agent makes of the even call."""
         paths = Paths(Pump(0, 0), self.fabric, self.names[host])
         return Compiled(self.call(host), Choices(paths, Slice(self.packed_slice(host))))
+
+    @cached_property
+    def speed(self) -> float:
+        """Timetables a second."""
+        return self.compiled(self.real).speed / self.case.packed_share
 
     def counts(self, step: int) -> np.ndarray:
         """Bytes that each of the real ranks sends to each rank, and then those that it expects."""

@@ -19,6 +19,8 @@ from timeweave.protocol.advice import (
     Pace,
     Report,
     link_type,
+    pack,
+    unpack,
 )
 from timeweave.pump.tables import COUNT, SAMPLES
 
@@ -41,7 +43,7 @@ class Coordinator:
 
     def on_Report(self, _: int, report: Report) -> None:
         others, now_s = self._others, monotonic()
-        pace = others.own.speed, 0.0, others.library.mirror_position(), Deal.AS_IT_IS
+        pace = others.scene.speed, 0.0, others.library.mirror_position(), Deal.AS_IT_IS
         paces = [Pace(doing.flow, doing.step, *pace) for doing in report.doing if pace[2]]
         head = report.wiring, others.scene.coordinator, next(others.serials), _round_s(others)
         others.post(Advice(*head, True, {}, b"", b"", False, now_s, True, paces))
@@ -81,13 +83,14 @@ class Reporters:
         compiled, link_count = self._scene.compiled(host), len(self._scene.fabric.rate)
         sends = compiled.dealer.choices.part.sends
         sizes = sends.along(sends.rows["path"], sends.rows["length"])
-        carried = np.bincount(sends.links, sizes, link_count)
+        share, (links, load) = self._scene.case.packed_share, unpack(compiled.dealer.load)
+        carried = np.bincount(sends.links, sizes * share, link_count)
         counts = np.zeros(np.count_nonzero(carried), COUNT)
         counts["link"], counts["bytes"] = np.flatnonzero(carried), carried[carried > 0]
-        counts["frames"] = counts["bytes"] / compiled.summary.frame_bytes
+        counts["frames"] = counts["bytes"] / share / compiled.summary.frame_bytes
         drawn = np.random.default_rng(host).integers(len(sends.paths), size=SAMPLES)
         samples = [np.array(sends.paths[k], link_type(link_count)).tobytes() for k in drawn]
-        return _Reporter(compiled.dealer.load, counts, samples)
+        return _Reporter(pack(links, load * share), counts, samples)
 
     def _wake(self, host: int, at_s: float) -> None:
         self._alarms_s[host] = at_s
@@ -109,7 +112,7 @@ class Reporters:
         return Frames(counted, counts.tobytes(), samples, delays_s, DELAY_S, False, 0.0)
 
     def _report(self, host: int, alarm_s: float) -> None:
-        others, scene, speed, now_s = self._others, self._scene, self._others.own.speed, monotonic()
+        others, scene, speed, now_s = self._others, self._scene, self._scene.speed, monotonic()
         if self._alarms_s.get(host) != alarm_s or not others.open:
             return
         position = min(others.library.mirror_position(), 1)

@@ -1,11 +1,13 @@
 /* The data of all other hosts. It speaks the pump's frames, keeps each host's timetable with one
  * frame in flight on a connection, and compares every byte. It is cheap because every stream is cut
- * from one small table, at a place that depends on the peer and the step.
+ * from one small table, at a place that depends on the peer and the step. With a codec, it packs
+ * every frame that it sends.
  *
  * If these hosts answer late, the real one goes round by relays. They pass such a frame on in no time.
  */
 #include "internal.h"
 
+#include "../packing/native/packing.h"
 #include "arrival.h"
 
 #include <errno.h>
@@ -17,7 +19,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { PERIOD = 262139, MOST_BYTES = 1 << 20, GREETING_BYTES = NAME_BYTES + 16 };
+enum { PERIOD = 262138, MOST_BYTES = 1 << 20, GREETING_BYTES = NAME_BYTES + 16 };
 enum { MOST_LINES = 8192, MOST_ROWS = 1 << 20, MOST_THREADS = 16, POLL_BATCH = 16 };
 enum { MOST_HOPS = 16, LANE_HOST = 6 }; /* the byte of a lane that numbers its far end: see addresses.py */
 
@@ -36,6 +38,7 @@ typedef struct {
     int64_t head, due;                             /* its next frame, and how many are due */
     bool flying;
     double arrived_s; /* by the kernel's stamp, as in the pump, so that this one's lateness is no queue */
+    uint8_t *code;    /* of a packed frame that has come in pieces */
     Header header;
     uint8_t lanes[MOST_HOPS * LANE_BYTES];
 } Line;
@@ -44,6 +47,9 @@ static_assert(offsetof(Line, lanes) == offsetof(Line, header) + sizeof(Header), 
 static uint8_t table[PERIOD + MOST_BYTES];
 static Line lines[MOST_LINES];
 static Hash hash;
+static Codec codec;
+static _Thread_local void *packer;
+static _Thread_local uint8_t *room;
 static uint64_t seed, group;
 static int threads, bell, epolls[MOST_THREADS], kicks[MOST_THREADS];
 static const Frame *frames;
@@ -63,7 +69,7 @@ static double now_s(void) {
 }
 
 static const uint8_t *stream(int64_t peer, int64_t number, int64_t at) {
-    return table + (at + 4099 * peer + 70001 * number) % PERIOD;
+    return table + (at + 4098 * peer + 70002 * number) % PERIOD;
 }
 
 static void post_frame(const Line *line, Header header, const uint8_t *payload) {
@@ -89,7 +95,11 @@ static void send_due(Line *line) {
     const uint8_t *payload = stream(line->peer, step, frame->key);
     Header header = {.kind = DATA, .length = (uint32_t)frame->length, .key = frame->key, .tag = tag,
                      .source = (uint16_t)line->peer, .target = real, .group = group, .step = (uint64_t)step,
-                     .checksum = hash(payload, (size_t)frame->length, seed), .sent_s = now_s()};
+                     .checksum = hash(payload, (size_t)frame->length, seed), .scarce = !!packer};
+    size_t prefix = sizeof header.length;
+    size_t size = packer ? codec.encode(packer, PACK_BFLOAT16, (size_t)frame->key, payload, header.length, room + prefix) : 0;
+    if (size) payload = memcpy(room, &header.length, prefix), header.length = (uint32_t)(prefix + size), header.packed = true;
+    header.sent_s = now_s();
     line->head = frame->next, line->due--, line->flying = true;
     post_frame(line, header, payload);
 }
@@ -99,12 +109,23 @@ static int target(const Line *line) {
     return line->header.hops ? line->lanes[(line->header.hops - 1) * LANE_BYTES + LANE_HOST] : line->peer;
 }
 
-static void arrived(Line *line) {
+/* Returns the length of a packed payload, which it has compared. */
+static uint32_t unpack(const Line *line, const uint8_t *payload) {
+    const Header *header = &line->header;
+    uint32_t length;
+    memcpy(&length, payload, sizeof length);
+    if (length > MOST_BYTES || !codec.decode(packer, payload + sizeof length, header->length - sizeof length, room, length))
+        abort();
+    wrong += !!memcmp(room, stream(target(line), (int64_t)header->step, header->key), length);
+    return length;
+}
+
+static void arrived(Line *line, uint32_t length) {
     Header header = line->header;
     if (header.kind == ACKNOWLEDGEMENT) line->flying = false, send_due(line);
     if (header.kind != DATA) return;
     int64_t number = (int64_t)header.step;
-    wrong += header.checksum != hash(stream(target(line), number, header.key), header.length, seed);
+    wrong += header.checksum != hash(stream(target(line), number, header.key), length, seed);
     uint32_t stamp = ticks(line->arrived_s);
     for (int hop = 0; hop < header.hops; hop++)
         memcpy(line->lanes + hop * LANE_BYTES + sizeof(uint64_t), &stamp, sizeof stamp);
@@ -115,7 +136,7 @@ static void arrived(Line *line) {
     if (number != step) return;
     if (atomic_exchange(&arrived_in[header.row % MOST_ROWS], number + 1) == number + 1) {
         repeated++;
-    } else if ((got_bytes += header.answered_length) >= expected_bytes && !whole_s) {
+    } else if ((got_bytes += length) >= expected_bytes && !whole_s) {
         whole_s = now_s();
         eventfd_write(bell, 1);
     }
@@ -143,6 +164,7 @@ static int64_t head_length(const Line *line) {
 static void take(Line *line, const uint8_t *bytes, int64_t length) {
     const Header *header = &line->header;
     for (int64_t count; length; bytes += count, length -= count) {
+        const uint8_t *payload = bytes;
         if (line->greeting) {
             line->greeting -= count = LESSER(length, line->greeting);
         } else if (line->header_bytes < head_length(line)) {
@@ -153,11 +175,17 @@ static void take(Line *line, const uint8_t *bytes, int64_t length) {
             begin_with(header);
             count = LESSER(length, header->length - line->payload_bytes);
             int64_t at = header->key + line->payload_bytes;
-            wrong += !!memcmp(bytes, stream(target(line), (int64_t)header->step, at), (size_t)count);
+            if (!header->packed) {
+                wrong += !!memcmp(bytes, stream(target(line), (int64_t)header->step, at), (size_t)count);
+            } else if (count < header->length) {
+                payload = line->code = realloc(line->code, header->length);
+                memcpy(line->code + line->payload_bytes, bytes, (size_t)count);
+            }
             line->payload_bytes += count;
         }
-        if (line->header_bytes == head_length(line) && line->payload_bytes == header->length)
-            arrived(line), line->header_bytes = line->payload_bytes = 0;
+        if (line->header_bytes < head_length(line) || line->payload_bytes < header->length) continue;
+        arrived(line, header->packed && header->length ? unpack(line, payload) : header->length);
+        line->header_bytes = line->payload_bytes = 0;
     }
 }
 
@@ -193,6 +221,7 @@ static double release(int me, int64_t *next) {
 static void *work(void *argument) {
     int me = (int)(intptr_t)argument;
     uint8_t *scratch = malloc(MOST_BYTES);
+    if (codec.create) packer = codec.create((int)codec.variant), room = malloc(2 * MOST_BYTES);
     prctl(PR_SET_TIMERSLACK, 1000), prctl(PR_SET_NAME, "mirror");
     for (int64_t next = 0, running = -1;;) {
         if (running != started) running = started, next = 0;
@@ -214,6 +243,12 @@ __attribute__((constructor)) static void make_table(void) {
         x ^= x << 13, x ^= x >> 7, x ^= x << 17;
         table[i] = i < PERIOD ? (uint8_t)x : table[i - PERIOD];
     }
+}
+
+/* Before the start, makes the data these bfloat16s, which fill at least a period. */
+API void mirror_tensors(const uint8_t *values, const Codec *its_codec) {
+    for (int i = 0; i < PERIOD + MOST_BYTES; i++) table[i] = values[i % PERIOD];
+    codec = *its_codec;
 }
 
 /* Returns a descriptor that is readable when `first_s` or `whole_s` has been set. */
