@@ -26,7 +26,8 @@ def _found(difference: Difference) -> str:
     bond = {None: "", 1: ", on one cable"}.get(
         difference.bond, f", as a bond of {difference.bond} cables"
     )
-    return f"{'at least ' * difference.at_least}{difference.gbps:g}{back}{shared}{bond}"
+    long = f", with a latency of {difference.latency_us:g} us" if difference.latency_us else ""
+    return f"{'at least ' * difference.at_least}{difference.gbps:g}{back}{shared}{bond}{long}"
 
 
 def _describe(report: Report, output: Path) -> str:

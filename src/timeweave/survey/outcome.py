@@ -17,7 +17,7 @@ from timeweave.survey.rates import differs
 
 
 class Difference(msgspec.Struct, omit_defaults=True):
-    kind: Literal["rate", "missing", "new", "bond"]
+    kind: Literal["rate", "missing", "new", "bond", "latency"]
     tail: str = msgspec.field(name="from")
     head: str = msgspec.field(name="to")
     stated_gbps: float | None = None
@@ -26,6 +26,7 @@ class Difference(msgspec.Struct, omit_defaults=True):
     at_least: bool = False  # nothing could fill it
     shared: bool = False  # only the sum over some links, among which switches hash, is known
     bond: int | None = None  # its cables, if they are not as many as stated
+    latency_us: float | None = None  # if it is far longer than stated, or than other new cables
 
 
 class Report(msgspec.Struct):
@@ -50,9 +51,11 @@ class Outcome:
         cabling: Cabling,
         findings: Mapping[Bundle, tuple[float, bool]],
         bonds: Mapping[int, int],
+        latencies_s: Mapping[int, float],
         slowdown: float,
     ) -> None:
-        """`stated` is at its nominal rates, and `findings` are as measured."""
+        """`stated` is at its nominal rates, and the rest is as measured."""
+        self._long_us = {k: _rounded(1e6 * each_s / slowdown) for k, each_s in latencies_s.items()}
         self._stated, self._cabling, self._slowdown = stated, cabling, slowdown
         self._bonds, count = bonds, 2 * len(cabling.cables)
         self._old = np.zeros(count)
@@ -93,12 +96,15 @@ class Outcome:
 
     def _measured(self, cable: int, link: Link) -> Link | None:
         before, rated = len(self.differences), self._rated(cable, link)
-        if rated is None or (bond := self._bonds.get(cable, link.bond)) == link.bond:
+        bond, latency_us = self._bonds.get(cable, link.bond), self._long_us.get(cable)
+        if rated is None or (bond == link.bond and not latency_us):
             return rated
         if len(self.differences) == before:
-            self.differences.append(Difference("bond", link.tail, link.head, link.gbps, link.gbps))
-        self.differences[-1].bond = bond
-        return replace(rated, bond=bond)
+            same = link.tail, link.head, link.gbps, link.gbps
+            self.differences.append(Difference("latency" if latency_us else "bond", *same))
+        self.differences[-1].bond = bond if bond != link.bond else None
+        self.differences[-1].latency_us = latency_us
+        return replace(rated, bond=bond, latency_us=latency_us or link.latency_us)
 
     def _rated(self, cable: int, link: Link) -> Link | None:
         both = slice(2 * cable, 2 * cable + 2)
@@ -134,10 +140,11 @@ class Outcome:
         return link
 
     def _latencies_us(self, hosts: set[str]) -> list[float]:
-        """One for all ports and one for all trunks, which fit the quickest flow of each length."""
+        """One for all ports and one for short trunks, by the quickest flow of each length."""
         quickest_s: dict[int, float] = {}
         for course, way in self._cabling.ways.items():
-            if course.trail and (round_trip_s := course.trail.round_trip_s):
+            is_short = not any(hop[0] >> 1 in self._long_us for hop in way)
+            if is_short and course.trail and (round_trip_s := course.trail.round_trip_s):
                 quickest_s[len(way)] = min(quickest_s.get(len(way), round_trip_s), round_trip_s)
         if not quickest_s:
             return [0.0] * len(self._cabling.cables)

@@ -37,11 +37,16 @@ def differs(rate: float, stated: float) -> bool:
 
 class Rates:
     def __init__(
-        self, ways: Mapping[Course, Way], stated: Mapping[Bundle, float], bonds: Mapping[int, int]
+        self,
+        ways: Mapping[Course, Way],
+        stated: Mapping[Bundle, float],
+        bonds: Mapping[int, int],
+        long: Collection[Course],
     ) -> None:
         """`stated` has the bytes a second of every bundle in `ways`; 0 for a new cable.
 
-        `bonds` has the number of cables that some links may be made of.
+        `bonds` has the number of cables that some links may be made of. The `long` flows carry
+        too little to flood a link that has others.
         """
         self._ways, self._stated = ways, stated
         self._cables = {b: sum(bonds.get(cable, 1) for cable in _cable(b)) for b in stated}
@@ -49,6 +54,8 @@ class Rates:
         for course, way in ways.items():
             for bundle in way:
                 self._through[bundle].append(course)
+        for courses in self._through.values():
+            courses[:] = [course for course in courses if course not in long] or courses
         self.carried: dict[Bundle, float] = dict.fromkeys(self._through, 0.0)
         self._rounds: list[tuple[dict[Bundle, float], list[Course]]] = []  # loads; who was held
         self._most = dict(self.carried)

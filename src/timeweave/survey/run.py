@@ -28,6 +28,7 @@ from timeweave.survey import checks
 from timeweave.survey.bonds import Bonds
 from timeweave.survey.cabling import Cabling
 from timeweave.survey.courses import Course, Courses, Port
+from timeweave.survey.distances import too_long_to_fill, unstated_latencies_s
 from timeweave.survey.outcome import Outcome, Report
 from timeweave.survey.rates import Rates
 from timeweave.survey.switches import switch_at
@@ -61,6 +62,7 @@ class Survey:
             decode_topology(bytes(cluster.topology)) if cluster else Topology((), (), (), "ecmp")
         )
         self._notes: list[str] = []
+        self._long_flows: set[Course] = set()
 
     def run(self) -> tuple[Topology, Report]:
         try:
@@ -90,8 +92,9 @@ class Survey:
         require(cabling.ways, " ".join(["No agent could reach another's port.", *self._notes]))
         if cabling.blindness:
             self._notes.append(f"Cables were taken to lead where stated: {cabling.blindness}.")
+        latencies_s, slowdown = self._find_long_cables(cabling, stated), self._cluster.slowdown
         rates, bonds = self._measure(cabling, stated)
-        outcome = Outcome(stated, cabling, rates.findings(), bonds, self._cluster.slowdown)
+        outcome = Outcome(stated, cabling, rates.findings(), bonds, latencies_s, slowdown)
         topology = outcome.topology(hosts, with_addresses=not self._cluster.address_base)
         unreached, unfilled = (
             [":".join(cabling.cables[cable]) for cable in cables]
@@ -178,6 +181,22 @@ class Survey:
         shared = {Obstacle("shared-port", host) for host in sights if sights[host].shares_a_port}
         return cabling, shared | obstacles if locations.topology.routing == "ecmp" else shared
 
+    def _find_long_cables(self, cabling: Cabling, stated: Topology) -> dict[int, float]:
+        """Returns the latencies of those that are not stated to be."""
+        slowed = stated.slowed(self._cluster.slowdown)
+        latencies_s = unstated_latencies_s(cabling.ways, slowed)
+        if long := too_long_to_fill(latencies_s, slowed):
+            self._notes.append(
+                "Flows across these long cables are held back by TCP's windows, and so show only "
+                f"a least rate: {listed([':'.join(cabling.cables[k]) for k in sorted(long)])}."
+            )
+        self._long_flows = {
+            course
+            for course, way in cabling.ways.items()
+            if any(link >> 1 in long for hop in way for link in hop)
+        }
+        return latencies_s
+
     def _measure(self, cabling: Cabling, stated: Topology) -> tuple[Rates, dict[int, int]]:
         """Also the number of cables in each port, where that shows."""
         rate = (stated.wire_rate / self._cluster.slowdown).tolist()
@@ -199,7 +218,7 @@ class Survey:
         sizes = {cable: link.bond for cable, link in enumerate(stated.links)}
         sizes |= {cable: size for cable, size in bonds.sizes(by_cable).items() if size > 1}
         while True:
-            rates = Rates(ways, guesses, sizes)
+            rates = Rates(ways, guesses, sizes, self._long_flows)
             for number, (flows, least_rate, care) in enumerate(rates.rounds(), 1):
                 self._say(f"Round {number}: flooding links with {len(flows):,} flows")
                 rates.record(self._flood(flows, least_rate, care))
@@ -227,7 +246,10 @@ class Survey:
         found = self._order(orders, ramp_s + 2 * count_s, wire.Deliveries)
         if lost := ", ".join(sorted(senders.keys() - found.keys())):  # some load went uncounted
             raise TimeweaveError(" ".join([f"the survey lost {lost} midway.", *self._notes]))
-        return {c: d for h in found for c, d in zip(senders[h], found[h].flows, strict=False)}
+        deliveries = {c: d for h in found for c, d in zip(senders[h], found[h].flows, strict=False)}
+        for course in self._long_flows.intersection(deliveries):
+            deliveries[course] = msgspec.structs.replace(deliveries[course], held_back=False)
+        return deliveries
 
     def _order(
         self, orders: Mapping[str, wire.Order], takes_s: float, kind: type[T]
