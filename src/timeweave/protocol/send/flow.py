@@ -12,6 +12,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.advice import Pace, Steering
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.send.packing import Packing
+from timeweave.remote.rendezvous import BACKGROUND
 
 MOST_HASTE, REMEMBERED_STEPS = 64, 8
 
@@ -26,6 +27,10 @@ class Party:
     @property
     def job(self) -> int:
         return xxh32_intdigest((self.steering.job or self.roster.membership.job).encode())
+
+    @property
+    def is_background(self) -> bool:
+        return BACKGROUND in self.roster.membership.group
 
     @property
     def coordinators(self) -> list[str]:
@@ -63,6 +68,8 @@ class Flow:
         """
         ratio = self.packing.ratios.sent
         planned /= ratio
+        if self.party.is_background:  # the step that it must give way to may be about to begin
+            return 0.0, planned
         if not self._alone_bytes_per_s:
             return lead / (1 + rivals), planned / (1 + rivals)
         alone = self._alone_bytes_per_s / (max(sent_bytes, 1) * ratio)

@@ -30,7 +30,8 @@ class Sending:
         """`scarce` is None unless its frames are packed."""
         self.run, self.flow, self.dealer, self.step, self.brief = run, flow, dealer, step, brief
         _, self._speed, self._limit = pace
-        self._least_speed = least_speed
+        self._least_speed, self.is_background = least_speed, flow.party.is_background
+        self._own_speed: float | None = None  # to go back to, while it gives way
         self._held = 0.0  # how far advice has put the timetable back, in all
         self.whole, self._reports, self._advised = False, True, False
         self.confirmed = brief
@@ -43,9 +44,21 @@ class Sending:
             self._limit = inf
             self.run.pace(self._speed)
 
+    def give_way(self, must: bool) -> None:
+        """Go at the slowest pace, unseen by the coordinator, whose advice would come too late."""
+        if must and self._own_speed is None:
+            self._own_speed, self._speed = self._speed, self._least_speed
+        elif not must and self._own_speed is not None:
+            self._speed = self._own_speed
+            self._own_speed = None
+        else:
+            return
+        self.run.pace(self._speed, self._limit)
+
     def take_over(self, earlier: Sending) -> None:
         """It is the next instalment of that step, so it keeps that time, and reports for both."""
         earlier._reports, self._speed, self._advised = False, earlier._speed, earlier._advised
+        self._own_speed = earlier._own_speed
         self._limit = min(self._limit, earlier._limit)
         shift = earlier.run.progress().position_s - self.run.progress().position_s
         self.run.pace(self._speed, self._limit, shift)
@@ -61,7 +74,7 @@ class Sending:
 
     def follow(self, pace: Pace, age_s: float) -> None:
         """Keep the group's time, so that the hosts' frames reach each link in turn, as planned."""
-        if self.brief or pace.step != self.step or not pace.speed > 0:
+        if self.brief or self._own_speed or pace.step != self.step or not pace.speed > 0:
             return
         self._speed, self._advised = max(pace.speed, self._least_speed), True
         shift = pace.position + pace.speed * age_s - self.run.progress().position_s
@@ -74,7 +87,7 @@ class Sending:
 
     def doing(self) -> Doing | None:
         """None while it only waits for other hosts."""
-        if not self._reports:
+        if not self._reports or self._own_speed:
             return None
         progress, flow, party = self.run.progress(), self.flow, self.flow.party
         in_flight = progress.unacknowledged > progress.unsent
