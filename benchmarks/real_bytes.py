@@ -28,6 +28,7 @@ from timeweave.bench.baselines import BASELINES
 from timeweave.bench.mixes import whole_job
 from timeweave.bench.results import Result
 from timeweave.bench.run import Bench, check_fits, compare, controllers_needed
+from timeweave.bench.tensors import PAYLOADS
 from timeweave.machine import cores
 from timeweave.model.faults import Fault
 from timeweave.testbed import api
@@ -74,6 +75,8 @@ def line(name: str, case: Case, bench: Bench, ours: Result, theirs: Sequence[Res
         f"resent {ours.mean('retransmissions'):.0f}, dropped {ours.mean('drops'):.0f} a step",
         *(f"{each.variant} {each.ratio.p50:.2f}" for each in theirs if each.ratio),
     ]
+    if (wire := ours.wire_ratio) and wire != ours.ratio:
+        sections.append(f"over the packed bound: p50 {wire.p50:.4g}, worst {wire.worst:.4g}")
     return " | ".join(sections)
 
 
@@ -139,6 +142,7 @@ def chosen(patterns: Sequence[str]) -> Iterator[str]:
 @click.option("--slowdown", type=click.FloatRange(0, min_open=True))
 @click.option("--warm-up-s", type=click.FloatRange(0), help="Untimed steps go on for so long.")
 @click.option("--seed", type=click.IntRange(1), help="For `churn` and `told-mixed`.")
+@click.option("--payload", type=click.Choice(PAYLOADS), help="As for `bench`.")
 @click.option("--max-hosts", default=256, help="Skip larger cases.")
 @click.option("--baseline", "baselines", multiple=True, type=click.Choice(list(BASELINES)))
 @click.option("--baseline-steps", default=5, help="They follow the case's first fault.")
@@ -154,7 +158,7 @@ def main(
     verbose: bool,
     out: Path | None,
     write: Path | None,
-    **overrides: float | None,
+    **overrides: float | str | None,
 ) -> None:
     if listing or not patterns:
         click.echo("\n".join(f"{name}: {' '.join(batch)}" for name, batch in BATCHES.items()))

@@ -19,6 +19,7 @@ from benchmarks.outcome import require_ok
 from timeweave.bench.baselines import why_not
 from timeweave.bench.results import Result
 from timeweave.bench.run import Bench, run
+from timeweave.bench.tensors import PAYLOADS, RANDOM
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.units import format_size, parse_size
 from timeweave.model.workload import Collective
@@ -57,12 +58,14 @@ def over_gloo(results: dict[str, Result]) -> str:
 @click.option("--collective", type=click.Choice(get_args(Collective)), default="all-to-all")
 @click.option("--sender", "senders", multiple=True, type=click.Choice(list(SENDERS)))
 @click.option("--steps", type=click.IntRange(1), help="[default: 200, or fewer that move 4 GiB]")
+@click.option("--payload", type=click.Choice(PAYLOADS), default=RANDOM, help="As for `bench`.")
 def main(
     sizes: tuple[str, ...],
     counts: tuple[int, ...],
     collective: Collective,
     senders: tuple[str, ...],
     steps: int | None,
+    payload: str,
 ) -> None:
     headings = "Hosts", "Size", *SENDERS.values(), "Over Gloo"
     click.echo(f"| {' | '.join(headings)} |\n{'|---' * len(headings)}|")
@@ -72,7 +75,7 @@ def main(
         with tempfile.TemporaryDirectory() as folder, api.up(topology, folder, shaped=False) as bed:
             for size in map(parse_size, sizes or SIZES):
                 workload = whole_cluster(topology, collective, size - size % (4 * count))
-                bench = Bench(workload, steps or max(8, min(200, (4 << 30) // size)), 3)
+                bench = Bench(workload, steps or max(8, min(200, (4 << 30) // size)), 3, payload=payload)
                 results = {}
                 for name in senders or SENDERS:
                     if name == "plain-arrays":
