@@ -21,7 +21,7 @@ WORKLOAD = clusters.whole_cluster(RACKS, "all-to-all", 16 << 20)
 def step(ratio, true=(), reported=()):
     fields = dict.fromkeys(Step.__struct_fields__, 0)
     own = {"status": "ok", "ratio": ratio, "true": dict(true), "reported": dict(reported)}
-    return Step(**fields | own | {"packets": 1000, "drops": 1})
+    return Step(**fields | own | {"packets": 1000, "drops": 1, "packed_share": 1})
 
 
 def test_figures_tell_the_struck_step_from_later_and_healed_ones():
