@@ -75,7 +75,9 @@ def main(
         with tempfile.TemporaryDirectory() as folder, api.up(topology, folder, shaped=False) as bed:
             for size in map(parse_size, sizes or SIZES):
                 workload = whole_cluster(topology, collective, size - size % (4 * count))
-                bench = Bench(workload, steps or max(8, min(200, (4 << 30) // size)), 3, payload=payload)
+                bench = Bench(
+                    workload, steps or max(8, min(200, (4 << 30) // size)), 3, payload=payload
+                )
                 results = {}
                 for name in senders or SENDERS:
                     if name == "plain-arrays":

@@ -41,7 +41,7 @@ class Step:
             buffers = Buffers([*call.data, *call.out, *compiled.scratch])
         packing, scarce = flow.packing, None
         if packing.begin(number, compiled.could_pack):
-            as_planned = compiled.as_planned and packing.near_plan
+            as_planned = compiled.is_steady and packing.near_plan
             scarce = scarce_links(compiled.dealer.choices, as_planned)
         self._could_pack, ratio = compiled.could_pack, packing.ratios.sent
         self._confirmed_s: float | None = None
