@@ -166,9 +166,10 @@ class Scene:
         """Asking for the status is work for the leader, so the groups first have their time."""
         while True:
             time.sleep(4)
-            self.service.settle()
-            last_s = max(at_s for it in self.followers for at_s, _ in it.held.values())
-            if time.monotonic() > last_s + 4:
+            given = {plan.version for plan in self.service.settle()["job"].plans}
+            held = [it for follower in self.followers for it in follower.held.values()]
+            is_calm = time.monotonic() > max(at_s for at_s, _ in held) + 4
+            if is_calm and given == {part.summary.version for _, part in held}:
                 return
 
 

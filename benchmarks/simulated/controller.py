@@ -31,6 +31,7 @@ from timeweave.errors import TimeweaveError
 from timeweave.model.schedule_file import version_of
 from timeweave.model.workload import Workload
 from timeweave.protocol.slices import Slice
+from timeweave.remote.connection import decompressed
 from timeweave.remote.messages import GroupReport, LinkReport, Registration
 
 JOB = "bench"
@@ -136,7 +137,7 @@ class Controller:
             data = await self._slices.get(version, host.name)
             await asyncio.sleep(host.network.random.expovariate(1 / FETCH_S))
             self._fetching.remove((host.index, version))
-            host.run(host.node.slice_loaded, Slice(zstandard.decompress(data)))
+            host.run(host.node.slice_loaded, Slice(decompressed(data)))
 
         if (host.index, version) not in self._fetching:
             self._fetching.add((host.index, version))

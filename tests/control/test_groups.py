@@ -11,11 +11,11 @@ from msgspec.structs import replace as changed
 from timeweave.control.groups import running as groups
 from timeweave.control.planning import loop as planning
 from timeweave.control.state import cluster
-from timeweave.control.workers import tasks
+from timeweave.control.workers import tasks, worker
 from timeweave.model.topology import Host, Link
 from timeweave.protocol.cutter import SliceCutter
 from timeweave.remote.admin import Collect
-from timeweave.remote.connection import Refused
+from timeweave.remote.connection import Refused, decompressed
 from timeweave.remote.messages import PlanKey, Registration
 from timeweave.verify import verify
 
@@ -47,6 +47,18 @@ def test_a_group_is_planned_on_first_use_and_served_its_slices(service, collecti
     for index, host in enumerate(service.hosts):
         data = service.call("GET", f"/v1/schedules/{version}/slices/{host}", into=bytes)
         assert data == SliceCutter(schedule, version).cut(index)
+
+
+def test_a_large_summary_is_compressed_once_and_every_slice_still_has_it(service, monkeypatch):
+    version = service.root("default", service.hosts, KEY).next_version()
+    monkeypatch.setattr(worker, "SHARED_FROM_BYTES", 0)
+    data = service.call("GET", f"/v1/schedules/{version}", into=bytes)
+    frames, cutter = (
+        worker.perform(tasks.Cut(data, version)),
+        SliceCutter(service.schedule(version), version),
+    )
+    for index, host in enumerate(service.hosts):
+        assert decompressed(frames[tasks.SHARED] + frames[host]) == cutter.cut(index)
 
 
 def test_link_reports_replan_from_the_last_prices_and_reuse_old_versions(service):

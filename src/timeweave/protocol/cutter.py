@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from functools import cached_property
+
 import msgspec
 import numpy as np
 
@@ -183,8 +185,13 @@ class SliceCutter:
     @property
     def involved(self) -> list[int]:
         """The job's hosts, and those outside it at which an edge starts or ends."""
-        ends = self._edges.sender, self._edges.receiver
-        return np.unique(np.concatenate([self._schedule.workload.hosts, *ends])).tolist()
+        has_edges = self._sends.counts + self._receives.counts > 0
+        return np.flatnonzero(self._schedule.workload.in_job | has_edges).tolist()
+
+    @cached_property
+    def shared_bytes(self) -> int:
+        """So many at the start of every slice are the same, since its summary comes first."""
+        return len(msgspec.msgpack.encode(self._summary))
 
     def cut(self, host: int) -> bytes:
         packed = PackedSlice(

@@ -84,6 +84,11 @@ def error_of(status: int, text: bytes) -> TimeweaveError:
     return Unavailable(problem) if status in (TOO_MANY, NOT_NOW) else Refused(problem, status)
 
 
+def decompressed(frames: bytes) -> bytes:
+    """A body of Zstandard may have several frames."""
+    return zstandard.ZstdDecompressor().decompressobj(read_across_frames=True).decompress(frames)
+
+
 def read_answer(status: int, body: bytes) -> Answer:
     """The leader's answer to a request to join, as it comes down a line. Raises its refusal."""
     if status != OK:
@@ -372,7 +377,7 @@ class Controllers:
             else:
                 self._idle[index].append(connection)
         compressed = response.getheader("Content-Encoding") == "zstd"
-        return response, zstandard.decompress(data) if compressed else data
+        return response, decompressed(data) if compressed else data
 
     def _connect(self, index: int, timeout_s: float) -> http.client.HTTPConnection:
         host, port = self._state.address_of(index)

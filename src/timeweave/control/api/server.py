@@ -16,7 +16,6 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
-import zstandard
 from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
@@ -48,6 +47,7 @@ from timeweave.remote.connection import (
     RETRY_HEADER,
     TOO_MANY,
     Refused,
+    decompressed,
     has_hung_up,
     status_of,
 )
@@ -87,7 +87,7 @@ def _respond(answer: object, status: int = 200) -> web.Response:
 
 def _respond_compressed(request: web.Request, data: bytes) -> web.Response:
     if "zstd" not in request.headers.get("Accept-Encoding", ""):
-        return _respond(zstandard.decompress(data))
+        return _respond(decompressed(data))
     response = _respond(data)
     response.headers["Content-Encoding"] = "zstd"
     return response

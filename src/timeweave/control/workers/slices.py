@@ -35,7 +35,7 @@ class Slices:
         return self._cuts[version]
 
     async def get(self, version: str, host: str) -> bytes:
-        """Compressed with Zstandard."""
+        """Compressed with Zstandard, in one frame or two."""
         slices = await asyncio.shield(self.prepare(version))
         if host not in slices:  # it has nothing to do, so it rarely asks
             slices = await self._cut_part(
@@ -43,7 +43,7 @@ class Slices:
             )
         if host not in slices:
             raise Refused(f"version {version} has no host {host!r}", 404)
-        return slices[host]
+        return slices.get(tasks.SHARED, b"") + slices[host]
 
     async def _cut(self, version: str, done: dict[str, bytes] | None) -> dict[str, bytes]:
         if done:

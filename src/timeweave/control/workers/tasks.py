@@ -11,6 +11,7 @@ from timeweave.remote.admin import NamedLink
 
 NUMBER = struct.Struct("<Q")
 PART_BYTES = 2 << 20  # the cutting of a larger schedule is shared out among workers
+SHARED = ""  # among slices, in place of a host: a frame that goes before each of them
 
 
 class Problem(msgspec.Struct):

@@ -40,6 +40,9 @@ from timeweave.verify import Verdict, verify
 
 log = logging.getLogger("timeweave.control.workers.worker")
 
+# A summary lists every link in use. A larger one than this is compressed once for all its slices.
+SHARED_FROM_BYTES = 64 << 10
+
 
 def solve(task: tasks.Solve) -> tasks.Verified:
     if task.idle:
@@ -168,7 +171,9 @@ def _slices(schedule: Schedule, task: tasks.Cut) -> dict[str, bytes]:
     if task.host:
         hosts = [index for index, host in enumerate(topology.hosts) if host.name == task.host]
     compress = zstandard.ZstdCompressor(level=1).compress
-    return {topology.names[host]: compress(cutter.cut(host)) for host in hosts}
+    shared = cutter.shared_bytes if cutter.shared_bytes > SHARED_FROM_BYTES and hosts else 0
+    slices = {topology.names[host]: compress(cutter.cut(host)[shared:]) for host in hosts}
+    return slices | {tasks.SHARED: compress(cutter.cut(hosts[0])[:shared])} if shared else slices
 
 
 def prepare(task: tasks.Prepare) -> None:

@@ -34,6 +34,7 @@ ROUND_SENDS, ROUND_DEPTHS = (
     40,
 )  # a round is cut to the first, if it keeps so many epochs a hop
 MOST_PACKED_SENDS, MOST_PACKED_DEPTH = 2_000_000, 40  # where a pipeline would do
+STEADY_FROM_HOSTS = 128  # for agents; to pack so many into epochs takes half of the solve
 # About what the stages take for each pair even in a hurry. A deadline leaves them that long.
 PATHS_S, PACKING_S, TIMING_S = 5e-7, 8e-7, 7e-7
 
@@ -62,6 +63,8 @@ def plan_all_to_all(workload: Workload, options: Options) -> Schedule:
     try:
         allowed = options.leaving(pairs * (PACKING_S + TIMING_S), share=0.5)
         traffic = Traffic(workload, choose_paths(workload, flow, allowed))
+        if steady := _steadily(traffic, certificate, options):
+            return steady
         in_a_period = cache(partial(_in_a_period, traffic, certificate, "priced flow", options))
         if (options.streamed or _is_unwieldy(traffic)) and (looped := in_a_period()):
             return looped
@@ -89,17 +92,37 @@ def quick_all_to_all(workload: Workload, streamed: bool = False) -> Schedule:
     return _schedule(_expand(traffic, None, hurried), certificate, "short paths")
 
 
+def _steadily(traffic: Traffic, certificate: np.ndarray, options: Options) -> Schedule | None:
+    """Every path at one pace from start to end, which is how agents run any that has no relay."""
+    workload = traffic.workload
+    suits = options.streamed and len(workload.hosts) >= STEADY_FROM_HOSTS
+    if not suits or traffic.depth.max() > 1 or options.chunks or options.epochs:
+        return None
+    untimed = _untimed(traffic, certificate, "priced flow")
+    messages_s = np.bincount(untimed.chunk_origin).max() * workload.message_cost_s
+    busy_s = untimed.link_bytes / np.where(workload.rate > 0, workload.rate, np.inf)
+    if (end_ps := ceil(max(busy_s.max(), messages_s) * PS_PER_S)) > MAX_TIME_PS / 2:
+        return None
+    streams = replace(workload, message_cost_s=0.0)
+    return replace(untimed, workload=streams, send_end_ps=untimed.send_start_ps + end_ps)
+
+
+def _untimed(traffic: Traffic, certificate: np.ndarray, method: str) -> Schedule:
+    """Each path as one chunk."""
+    paths, legs = traffic.paths, traffic.legs
+    zeros = np.zeros(len(legs.route), np.int64)
+    packing = Packing(1, np.arange(len(paths.size)), paths.size, legs.offsets, zeros, 1, zeros)
+    untimed = Sends(legs.route, *[zeros] * 6)
+    return _schedule(_Timed(traffic, packing, untimed, 0, 0), certificate, method)
+
+
 def _in_a_period(
     traffic: Traffic, certificate: np.ndarray, method: str, options: Options
 ) -> Schedule | None:
     """Each path as one chunk, sent a piece in every period. Only relays gain by that."""
     if traffic.depth.max() == 1 or not may_repeat(traffic.workload, options):
         return None
-    paths, legs = traffic.paths, traffic.legs
-    zeros = np.zeros(len(legs.route), np.int64)
-    packing = Packing(1, np.arange(len(paths.size)), paths.size, legs.offsets, zeros, 1, zeros)
-    untimed = Sends(legs.route, *[zeros] * 6)
-    return repeat(_schedule(_Timed(traffic, packing, untimed, 0, 0), certificate, method), options)
+    return repeat(_untimed(traffic, certificate, method), options)
 
 
 def _is_unwieldy(traffic: Traffic) -> bool:

@@ -56,6 +56,9 @@ class _Prices(NamedTuple):
     sharpness: float
     top: float
     hot: float  # a pair whose links all have a lower fill is left alone
+    # A port's price is nothing beside a full link's, yet a hot host needs its ports used in
+    # proportion. So a route's price may be multiplied by the squares of its ports' fills.
+    evens_ports: bool = False
 
 
 def balance(
@@ -78,7 +81,7 @@ def balance(
     wide, warm = len(new) > tuning.MANY_PAIRS, not new.all()
     if wide:
         needy = _shuffled(np.flatnonzero(flow.grains[:, 0] < pairs.grains), rng)
-        _lay(ways, pairs, flow, prices(tuning.WIDE_SHARPNESS), needy)
+        _lay(ways, pairs, flow, prices(tuning.WIDE_SHARPNESS)._replace(evens_ports=True), needy)
     else:
         # A skew scales only the varying bytes, so those are made even on their own before the rest.
         # Agents may run any call alone, so for them the rest is made even too, where it has room.
@@ -91,23 +94,24 @@ def balance(
     close, stalled = tuning.NEAR if wide or warm else tuning.CLOSE, 0
     if flow.fill.max() <= close:
         return flow
-    best = Flow(*map(np.copy, flow))
+    # To copy a wide flow would take as long as a pass, and its tiny moves do not overshoot.
+    best, least = flow if wide else Flow(*map(np.copy, flow)), flow.fill.max()
     first_sharpness = tuning.WIDE_SHARPNESS if wide or warm else tuning.FIRST_SHARPNESS
     for turn in range(tuning.WIDE_PASSES if wide else tuning.MOST_PASSES):
-        if best.fill.max() <= close or stalled > tuning.PATIENCE:
+        if least <= close or stalled > tuning.PATIENCE:
             break
         if (turn + 1) * len(pairs.grains) > tuning.HURRIED_VISITS and options.expired():
             break
         options.progress("joint paths", turn / tuning.MOST_PASSES)
         sharpness = min(first_sharpness * tuning.SHARPENING**turn, tuning.MOST_SHARPNESS)
-        hot = (1 + flow.fill.max()) / 2 if wide else 1.0 if warm else tuning.HOT
+        hot = max(close, 1 + (least - 1) / 4) if wide else 1.0 if warm else tuning.HOT
         chosen = _on_hot_links(flow, hot)
         order = _shuffled(chosen, rng) if wide else rng.permutation(chosen)
         _level(ways, pairs, flow, prices(sharpness, hot), order, turn)
-        gained = best.fill.max() - flow.fill.max()
+        gained = least - flow.fill.max()
         stalled = 0 if gained > 1e-4 or sharpness < tuning.MOST_SHARPNESS else stalled + 1
         if gained > 0:
-            best = Flow(*map(np.copy, flow))
+            best, least = flow if wide else Flow(*map(np.copy, flow)), flow.fill.max()
         if wide and gained < tuning.SLIGHT:
             break
     return best
@@ -172,7 +176,7 @@ def _lay_pair(ways: Ways, pairs: Pairs, pair: int, flow: Flow, prices: _Prices) 
         for taken in routes[: slot if pairs.varying[pair] and not held else 0]:
             prices.price[taken[UP]] *= 1e3
             prices.price[taken[DOWN]] *= 1e3
-        _cheapest(ways, pair, prices.price, slot + pair, routes[slot])
+        _cheapest(ways, pair, prices, slot + pair, routes[slot])
         grains[slot] = (left + slot - held) // slots
         _add(routes[slot], grains[slot] * pairs.grain_bytes[pair], prices)
     for slot in range(slots - 1):
@@ -211,7 +215,7 @@ def _visit(
             best, least = slot, cost
     if fullest < prices.hot:
         return
-    offered = _cheapest(ways, pair, prices.price, pair + turn, offer) if free >= 0 else np.inf
+    offered = _cheapest(ways, pair, prices, pair + turn, offer) if free >= 0 else np.inf
     if offered < NEW_ROUTE_GAIN * least:
         best = free
         for column in range(len(offer)):
@@ -232,18 +236,20 @@ def _visit(
 
 
 @inner
-def _cheapest(ways: Ways, pair: int, price: np.ndarray, salt: int, route: np.ndarray) -> float:
+def _cheapest(ways: Ways, pair: int, prices: _Prices, salt: int, route: np.ndarray) -> float:
     """Write the cheapest of a sample of the pair's routes, and return its price."""
     ports, least, best_path, salt = ways.ports, np.inf, -1, ways.sampled * salt
-    source, target = ports.source[pair], ports.target[pair]
+    source, target, price = ports.source[pair], ports.target[pair], prices.price
     for up in ports.outs[ports.first_out[source] : ports.first_out[source + 1]]:
         if ports.far_end[up] < 0:
             if ports.far_end[up] == -1 - target and price[up] < least:
                 least, route[UP], route[DOWN], best_path = price[up], up, NO_LINK, -1
             continue
         for down in ports.ins[ports.first_in[target] : ports.first_in[target + 1]]:
-            ends = price[up] + price[down]
-            if ends >= least:
+            ends, factor = price[up] + price[down], 1.0
+            if prices.evens_ports:
+                factor = ((prices.fill[up] + 1e-4) * (prices.fill[down] + 1e-4)) ** 2
+            if ends * factor >= least:
                 continue
             trunk = ways.trunk[ports.far_end[down], ports.far_end[up]]
             first = ways.first_path[trunk]
@@ -251,7 +257,7 @@ def _cheapest(ways: Ways, pair: int, price: np.ndarray, salt: int, route: np.nda
             salt += 7
             at = salt % max(count, 1)
             for _ in range(min(ways.sampled, count)):
-                cost = ends + _cost(ways.paths[first + at], price)
+                cost = (ends + _cost(ways.paths[first + at], price)) * factor
                 if cost < least:
                     least, route[UP], route[DOWN], best_path = cost, up, down, first + at
                 at = at + 1 if at + 1 < count else 0

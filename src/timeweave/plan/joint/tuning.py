@@ -24,7 +24,7 @@ HURRIED_VISITS = 30_000  # of pairs, which are made even after a deadline: about
 CLOSE = 1.002  # of the tightest cut's time, at which the flow is left alone
 # The same where passes are dear: a pass over many pairs takes long, and each route that a running
 # group changes is a connection to open. Such a flow also stops after a pass that gains so little.
-NEAR, SLIGHT = 1.01, 0.002
+NEAR, SLIGHT = 1.01, 0.004
 HOT = 0.97  # of that time; a pair whose links are all emptier is not visited
 # A link's price grows by e for each 1 / sharpness of the fullest link's time. Soft prices spread
 # the load in few passes, and sharp ones level the top.
