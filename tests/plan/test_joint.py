@@ -17,6 +17,7 @@ from timeweave.model.mix_file import decode_mix, encode_mix, load_plan
 from timeweave.model.part import Part
 from timeweave.model.routes import RouteTable
 from timeweave.model.share import Share
+from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan import api
 from timeweave.plan.build import route_ends
@@ -25,6 +26,7 @@ from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.mix.shares import plan_on_shares
 from timeweave.plan.options import Options
 from timeweave.plan.trunks import trunks_among, trunks_between
+from timeweave.verify import verify
 from timeweave.verify.mix import verify_mix
 
 PODS = clusters.with_wear(fabrics.pods(3, 2, 4, 3, 2))
@@ -201,3 +203,29 @@ def test_a_sample_of_paths_has_only_usable_ones_that_the_fabric_offers():
     offered, sample = (set(map(tuple, it.links.reshape(-1, 4))) for it in (every, some))
     assert len(offered) == 16 and len(sample) == 5 and sample < offered
     assert usable[some.links].all()
+
+
+@pytest.mark.parametrize("collective", ["all-gather", "reduce-scatter"])
+def test_a_host_that_is_a_little_slow_hands_some_of_its_copies_to_several_others(collective):
+    hosts = tuple(Host(f"h{number}") for number in range(16))
+    rates = [(100 if number else 60, 200) for number in range(16)]
+    way = 1 if collective == "all-gather" else -1
+    links = tuple(
+        Link(host.name, "switch", rate[::way][0], back_gbps=rate[::way][1])
+        for host, rate in zip(hosts, rates, strict=True)
+    )
+    topology = Topology(hosts, links, (Switch("switch"),))
+    workload = Workload(topology, collective, tuple(range(16)), (1,) * 16, 1 << 30)
+    (schedule,), _ = plan_jointly([workload], Options())
+    even_s = 15 * workload.size * 8 / (1560 * 1e9)
+    assert even_s <= verify(schedule).finish_s < 1.13 * even_s  # direct trees take 1.63 times that
+
+
+def test_agents_get_a_large_all_to_all_at_one_pace_and_its_messages_still_take_their_time():
+    topology = clusters.with_wear(clusters.leaf_spine(8), 2)
+    large = Workload(topology, "all-to-all", tuple(range(128)), (8,) * 128, 128 << 20)
+    large = replace(large, varying=True, message_cost_s=1e-5)
+    schedule = api.plan_on_grid(large, Options(streamed=True))
+    assert verify(schedule).ratio < 1.005 and not schedule.send_start_ps.any()
+    tiny = api.plan_on_grid(replace(large, size=1024), Options(streamed=True))
+    assert verify(tiny).finish_s >= 127 * large.message_cost_s

@@ -16,7 +16,10 @@ from timeweave.verify.joint_bound import bound_shares_s
 
 
 def cheapest_trees(workload, price):
-    """The sum of shard x the price of its best tree, by Dreyfus and Wagner's recurrence."""
+    """The sum of shard x the price of its best tree, by Dreyfus and Wagner's recurrence.
+
+    Only a host can copy, so only there does a tree fork.
+    """
     topology, live = workload.topology, workload.rate > 0
     cost = np.full((len(topology.names),) * 2, np.inf)
     np.minimum.at(cost, (topology.tail[live], topology.head[live]), price[live])
@@ -26,7 +29,7 @@ def cheapest_trees(workload, price):
     for ends in range(1, 1 << len(workload.hosts)):
         if ends not in best:
             forks = [best[a] + best[ends ^ a] for a in range(1, ends) if a & ends == a]
-            best[ends] = (far + np.min(forks, axis=0)).min(axis=1)
+            best[ends] = (far + np.min(forks, axis=0))[:, : len(topology.hosts)].min(axis=1)
     return best[ends][list(workload.hosts)] @ workload.traffic
 
 
@@ -41,6 +44,15 @@ def test_no_tree_is_cheaper_than_the_packed_cuts(seed):
     packed = bound_shares_s([workload], price)[0] * (price @ workload.rate)
     assert 0.4 * cheapest_trees(workload, price) <= packed
     assert packed <= cheapest_trees(workload, price) * (1 + 1e-9)
+
+
+@pytest.mark.parametrize("collective", ["all-gather", "reduce-scatter"])
+def test_every_copy_pays_to_leave_some_rack(collective):
+    topology = clusters.leaf_spine(4, 2, 2, ranks=1)
+    workload = Workload(topology, collective, (0, 2, 4, 6), (1,) * 4, size=4 << 20)
+    price = np.array([topology.names[node].startswith("spine") for node in topology.head], float)
+    paid = bound_shares_s([workload], price)[0] * (price @ workload.rate)
+    assert paid == pytest.approx(3 * workload.size) == cheapest_trees(workload, price)
 
 
 def mix_of(*workloads):

@@ -39,6 +39,7 @@ LIST_SCHEDULED = ((1_300, TIGHT), (5_000, 1.025))
 MAX_SMALL_DELIVERIES, SMALL_SHARE = 270_000, 0.05
 MAX_DIRECT_DELIVERIES = 2048**2  # between the two limits, only the textbook shapes are tried
 GOOD_JOINT_PATHS = 1.1  # a ratio
+MANY_LINKS = 512  # usable ones, from which an all-to-all's fallback takes joint paths
 MAX_RETIMED_SENDS = 150_000
 MOST_SENDS_A_DELIVERY = 16
 LATENCY_SHARE = 0.25  # of the bound; above it, which path is shortest matters as much as load
@@ -177,15 +178,19 @@ def plan_on_grid(workload: Workload, options: Options) -> Schedule:
     return _if_wide(workload, options) or plan_nearby(workload, options, _on_grid, certificate)
 
 
-def _if_wide(workload: Workload, options: Options) -> Schedule | None:
-    """Joint paths for agents' all-to-all of very many hosts, if switches alone join those."""
+def _if_wide(workload: Workload, options: Options, or_large: bool = False) -> Schedule | None:
+    """Joint paths for agents' all-to-all of very many hosts, if switches alone join those.
+
+    With `or_large`, many links are enough: there, paths that are drawn blindly collide.
+    """
     if not options.streamed or options.chunks or options.epochs:
         return None
     from timeweave.plan.joint import is_wide, plan_directly
 
     topology = workload.topology
     cables = np.maximum(topology.tail, topology.head) < len(topology.hosts)
-    if not is_wide(workload) or workload.rate[cables].any():
+    is_large = workload.collective == "all-to-all" and np.count_nonzero(workload.rate) >= MANY_LINKS
+    if not (is_wide(workload) or (or_large and is_large)) or workload.rate[cables].any():
         return None
     try:
         return plan_directly(workload, options)
@@ -234,7 +239,8 @@ def warm_up() -> None:
 
 def plan_quickly(workload: Workload, streamed: bool = False) -> Schedule:
     """The fallback schedule, not yet verified."""
-    schedule = _if_wide(workload, Options(deadline=-np.inf, streamed=streamed)) or plan_nearby(
+    at_once = Options(deadline=-np.inf, streamed=streamed)
+    schedule = _if_wide(workload, at_once, or_large=True) or plan_nearby(
         workload, Options(streamed=streamed), _quickly, certificate, hurried=True
     )
     return replace(schedule, fallback=True)

@@ -18,7 +18,7 @@ from timeweave.logs import reminding
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Collective, Workload
 from timeweave.plan import api, gather
-from timeweave.plan.joint import plan_directly
+from timeweave.plan.joint import plan_directly, plan_jointly
 from timeweave.plan.options import Options
 from timeweave.plan.place.search import place
 from timeweave.plan.small.planner import SmallPlanner
@@ -73,6 +73,11 @@ def _warm_joint() -> None:
     links = (*workload.topology.links, Link("s0", "s1", 7, 1))
     workload = replace(workload, topology=replace(workload.topology, links=links))
     plan_directly(workload, Options(chunks=1, previous=plan_directly(workload, Options())))
+    star = tuple(
+        Link(f"h{i}", "s0", 100 if i else 70, back_gbps=100) for i in range(4)
+    )  # h0 needs relief
+    uneven = replace(workload.topology, links=star)
+    plan_jointly([replace(workload, topology=uneven, collective="all-gather")], Options())
 
 
 def _warm_small() -> None:

@@ -43,7 +43,33 @@ def _trees(workload: Workload, price: np.ndarray) -> float:
     first = np.searchsorted(head[usable], np.arange(len(topology.names) + 1))
     shard = np.zeros(len(topology.names))
     shard[list(workload.hosts)] = workload.traffic
-    return _pack_cuts(first, tail[usable], price[usable], shard)
+    tail, head, price = tail[usable], head[usable], price[usable]
+    late = _paid_late(tail, head, price, len(topology.hosts), len(shard))
+    prices = [price] if np.array_equal(late, price) else [price, late]
+    return max(_pack_cuts(first, tail, each, shard) for each in prices)
+
+
+@kernel
+def _paid_late(
+    tail: np.ndarray, head: np.ndarray, price: np.ndarray, hosts: int, nodes: int
+) -> np.ndarray:
+    """Prices under which every route from a host to a host costs the same, but pays later.
+
+    What it costs at the least to reach a switch is charged on leaving it instead. Cuts alone would
+    let a tree branch at a switch, and so pay once for what only a host can copy.
+    """
+    owed = np.full(nodes, np.inf)
+    owed[:hosts], is_settled = 0, False
+    while not is_settled:
+        is_settled = True
+        for link in range(len(tail)):
+            if owed[tail[link]] + price[link] < owed[head[link]]:
+                owed[head[link]], is_settled = owed[tail[link]] + price[link], False
+    late = price.copy()
+    for link in range(len(tail)):
+        if owed[tail[link]] < np.inf:
+            late[link] = owed[tail[link]] + price[link] - owed[head[link]]
+    return late
 
 
 @kernel

@@ -18,8 +18,9 @@ from timeweave.plan.build import busiest_ports, route_ends
 from timeweave.plan.joint import tuning
 from timeweave.plan.joint.balance import Heritage, Pairs, Start, balance
 from timeweave.plan.joint.cuts import divisions, tightest_cut
+from timeweave.plan.joint.relief import Ledger, relieve
 from timeweave.plan.joint.timing import Sends
-from timeweave.plan.joint.trees import Shape, Trees, is_wide, trees_of
+from timeweave.plan.joint.trees import Shape, Trees, is_wide, may_pass_on, trees_of, trees_with
 from timeweave.plan.joint.ways import ways_between
 from timeweave.plan.options import Options
 
@@ -91,7 +92,9 @@ def _forests(
     found: list[tuple[float, list[Trees]]] = []
 
     def improves(shape: Shape) -> bool:
-        forest = [trees_of(each, shape, port_rate, options) for each in workloads]
+        return is_better([trees_of(each, shape, port_rate, options) for each in workloads])
+
+    def is_better(forest: list[Trees]) -> bool:
         pairs = _joined(forest)
         time_s = float(max(cut_times_s(shared, pairs, part, load).max() for part in cuts))
         fits = options.epochs is None or all(each.stages <= options.epochs for each in forest)
@@ -105,7 +108,38 @@ def _forests(
         ports_s = cut_times_s(shared, _joined(found[0][1]), cuts[0], load)
         if ports_s.max() * tuning.DEEPER_GAIN > found[0][0]:
             improves(best._replace(slow=ports_s > tuning.SLOW * ports_s.max()))
+        for forest in _relieved(*found[0], cuts, load, max(gain, tuning.WORTH_RELIEF), options):
+            is_better(forest)
     return found
+
+
+def _relieved(
+    time_s: float,
+    forest: list[Trees],
+    cuts: list[np.ndarray],
+    load: np.ndarray,
+    gain: float,
+    options: Options,
+) -> Iterator[list[Trees]]:
+    """Relief can at best make a division's parts equal, and no cut tighter than it must be."""
+    shared, pairs = forest[0].workload, _joined(forest)
+    need, supply = np.stack([_cut_loads(shared, pairs, part, load) for part in cuts], axis=1)
+    even_s = need.sum(axis=2) / (supply * (need > 0)).sum(axis=2).clip(min=1e-9)
+    least_s = max(even_s.max(), tightest_cut([it.workload for it in forest], cuts).time_s)
+    byte_s, parts = 1 / np.where(supply > 0, supply, np.inf), np.array(cuts, np.int64)
+
+    def relieved(trees: Trees, ledger: Ledger, aim_s: float) -> Trees:
+        if trees.branches is None:
+            return trees
+        call, (parent, depth) = trees.workload, map(np.copy, trees.branches)
+        own = call.traffic, may_pass_on(call), parts.take(call.hosts, axis=1)
+        summed = int(call.collective == "reduce-scatter")
+        changed = relieve(parent, depth, *own, summed, ledger, aim_s)
+        return trees_with(call, (parent, depth), options) if changed else trees
+
+    for part in tuning.RELIEF_AIMS * bool(least_s * gain < time_s):
+        ledger, aim_s = Ledger(need * byte_s, byte_s), least_s + part * (time_s - least_s)
+        yield [relieved(trees, ledger, aim_s) for trees in forest]
 
 
 def _choices(
@@ -135,17 +169,24 @@ def cut_times_s(
 
     They carry `load`, and the `pairs`, which are given by their sources, targets and bytes.
     """
+    need, supply = _cut_loads(shared, pairs, part, load)
+    return (need / np.where(supply > 0, supply, np.inf)).max(axis=0)
+
+
+def _cut_loads(
+    shared: Workload, pairs: Sequence[np.ndarray], part: np.ndarray, load: np.ndarray
+) -> np.ndarray:
+    """`[bytes or rate, out or in, part]`."""
     topology, rate, (source, target, size) = shared.topology, shared.rate, pairs
     between = (part[topology.tail] != part[topology.head]) & (rate > 0)
-    if not between.any():
-        return np.zeros(len(part))
-    leaves, enters = part[source], part[target]
-    crossing, times_s = size * (leaves != enters), []
-    for own, end in (leaves, part[topology.tail]), (enters, part[topology.head]):
-        supply, taken = (np.bincount(end, between * it, len(part)) for it in (rate, load))
-        need = np.bincount(own, crossing, len(part)) + taken
-        times_s.append(need / np.where(supply > 0, supply, np.inf))
-    return np.maximum(*times_s)
+    loads = np.zeros((2, 2, len(part)))
+    if between.any():
+        leaves, enters = part[source], part[target]
+        crossing = size * (leaves != enters)
+        for way, (own, end) in enumerate([(leaves, topology.tail), (enters, topology.head)]):
+            loads[:, way] = [np.bincount(part[end], between * it, len(part)) for it in (load, rate)]
+            loads[0, way] += np.bincount(own, crossing, len(part))
+    return loads
 
 
 def _pairs(forest: list[Trees], size: np.ndarray) -> Pairs:

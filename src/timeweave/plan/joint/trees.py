@@ -40,6 +40,7 @@ class Trees:
     pair_target: np.ndarray
     grains: int  # of each stream
     repeats: int
+    branches: tuple[np.ndarray, np.ndarray] | None = None  # as from `_parents`, if it has shards
 
     @cached_property
     def stages(self) -> int:
@@ -70,8 +71,14 @@ def trees_of(workload: Workload, shape: Shape, port_rate: np.ndarray, options: O
         ends, each = (hosts[talks[0]], hosts[talks[1]]), np.arange(len(talks[0]))
         grains = options.chunks or (1 if is_wide(workload) else tuning.GRAINS)
         return Trees(workload, *ends, traffic[talks], each, each, 0 * each, *ends, grains, 1)
+    return trees_with(workload, _parents(workload, shape, port_rate[hosts]), options)
+
+
+def trees_with(
+    workload: Workload, branches: tuple[np.ndarray, np.ndarray], options: Options
+) -> Trees:
+    (parent, depth), hosts, traffic = branches, np.array(workload.hosts), workload.traffic
     count, summed = len(hosts), workload.collective == "reduce-scatter"
-    parent, depth = _parents(workload, shape, port_rate[hosts])
     root, outer = depth.nonzero()
     inner, depth = parent[root, outer], depth[root, outer]
     pairs, hop_pair = np.unique(inner * count + outer, return_inverse=True)
@@ -96,7 +103,15 @@ def trees_of(workload: Workload, shape: Shape, port_rate: np.ndarray, options: O
         pair_target=near if summed else far,
         grains=options.chunks or usual,
         repeats=repeats,
+        branches=branches,
     )
+
+
+def may_pass_on(workload: Workload) -> np.ndarray:
+    """By position."""
+    hosts = list(workload.hosts)
+    has_room = workload.topology.relay_buffer[hosts] > 0
+    return workload.may_relay[hosts] & (has_room | (workload.collective == "all-gather"))
 
 
 def _parents(
@@ -106,8 +121,7 @@ def _parents(
     count, hosts, shard = len(workload.hosts), list(workload.hosts), workload.traffic
     parent = np.repeat(np.arange(count), count).reshape(count, count)
     depth = 1 - np.eye(count, dtype=np.int64)
-    has_room = workload.topology.relay_buffer[hosts] > 0
-    able = workload.may_relay[hosts] & (has_room | (workload.collective == "all-gather"))
+    able = may_pass_on(workload)
     slow = shape.slow[hosts]
     able &= ~slow
     passed = shard * (count - 1.0)  # bytes that each host exchanges with its children

@@ -40,3 +40,8 @@ AGENTS_GRAINS = 16  # of a shard that repeats
 # Of the slowest host's time. An all-gather and a reduce-scatter together cost a host with deputies
 # at least half as much as one without, so faster hosts than this would gain nothing.
 SLOW = 0.5
+MOST_STAGES = 3  # of a tree whose hops are moved to relieve a cut
+# Relief aims this part of the way from the lowest time that it could reach to the present one. Too
+# low an aim spends the spare room on cuts that do not matter.
+RELIEF_AIMS = 0.03, 0.15, 0.5
+WORTH_RELIEF = 1.01  # of that lowest time; a second stage costs about as much
