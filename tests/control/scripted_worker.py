@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from timeweave.control.workers import worker
+from timeweave.control.workers import together, worker
 from timeweave.plan import api
 
 FOLDER = Path(sys.argv[1])
@@ -42,9 +42,19 @@ def scripted(real, name):
     return run
 
 
+def scripted_flow(real):
+    """`plan_groups-SIZE` is for the flows whose first call has that size."""
+
+    def run(calls, *rest):
+        return scripted(lambda _: real(calls, *rest), "plan_groups")(calls[0].workload)
+
+    return run
+
+
 api.warm_up()
 api.warm_up = lambda: None
 api._on_grid = scripted(api._on_grid, "plan")
 api.plan_fallback = scripted(api.plan_fallback, "plan_fallback")
+together.plan_groups = scripted_flow(together.plan_groups)
 worker.prepare = lambda task: None  # or it would count among the calls
 worker.main()

@@ -152,7 +152,8 @@ def test_a_submitted_job_has_every_schedule_before_its_groups_ask(service, tmp_p
     assert len(planned) == 8 and job["version"] in planned and not job["fallback"]
     roots = start(service, TOKENS, racks(service), "default")
     roots += start(service, SUMS, across(service), "default")
-    assert set(versions(service, roots)) == planned and not service.solves()
+    assert set(versions(service, roots)) == planned
+    assert service.solves() == [f"plan_groups-{SIZE}"]
     assert service.root("default", service.hosts, PlanKey("all-gather", 0)).sync().job == "job"
     avoided = service.links_of(trunk.tail, trunk.head)
     for version in planned:
@@ -164,6 +165,18 @@ def test_a_submitted_job_has_every_schedule_before_its_groups_ask(service, tmp_p
     for root in service.roots:
         root.leave()
     assert len(service.settle()["job"].plans) == 1
+
+
+@pytest.mark.parametrize(
+    ("actions", "alone"), [(("die", "run"), False), (("raise", "run"), False), (("raise",), True)]
+)
+def test_a_flow_that_fails_is_tried_again_and_then_solved_group_by_group(service, actions, alone):
+    service.script("plan_groups", SIZE, *actions)
+    groups = tuple(GroupRequest("all-to-all", tuple(it), size=SIZE) for it in across(service))
+    service.submit("job", size=0, groups=groups)
+    for plan in service.settle()["job"].plans:
+        verify(schedule := service.schedule(plan.version))
+        assert not plan.fallback and (schedule.method != "joint paths") == alone
 
 
 def test_a_bad_group_is_named_and_changes_nothing(service):

@@ -230,3 +230,12 @@ def test_a_flow_that_hangs_gets_one_fallback_beside_it():
     (fallback,) = queue.start_some(2 + PATIENCE_S, LONG_AGO)
     assert fallback.fallback and set(fallback.batch) == set(needs)
     assert not started(queue, 100)
+
+
+def test_a_flow_that_finds_no_lane_becomes_a_fallback():
+    queue = queue_of(2, need("b", Priority.REPAIR), need("c", Priority.REPAIR))
+    assert len(started(queue, 0)) == 2
+    needs = [joint("a", 1 << 30) for _ in range(5)]
+    assert not started(queue, 1, *needs, joint("a", 1 << 29, Priority.IMPROVE))
+    (fallback,) = queue.start_some(4, LONG_AGO)
+    assert fallback.fallback and set(fallback.batch) == set(needs)

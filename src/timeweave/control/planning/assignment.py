@@ -46,7 +46,7 @@ class ActiveJob:
     submitted: tuple[Demand, ...] = ()
     groups: set[str] = field(default_factory=set)
     needs: dict[Demand, Need] = field(default_factory=dict)
-    joint: bool = False  # it has, or once had, so many groups that they are planned as one flow
+    joint: bool = False  # its groups are planned as one flow
 
 
 @dataclass
@@ -320,8 +320,8 @@ class Assignments:
             self._queue.file(need)
         if job.record or job.groups:
             demands = {demand.place: demand for demand in job.needs}
-            if not job.joint and is_joint(len(demands), len(self._cluster.factors)):
-                job.joint = True
+            if job.joint != is_joint(len(demands), len(self._cluster.factors), job.joint):
+                job.joint = not job.joint
                 self._due.update(dict.fromkeys(job.needs.values()))
             tenant = Tenant(
                 job.record.weight if job.record else 1.0,

@@ -21,8 +21,9 @@ SIZE_SPAN = 16
 Kind = tuple[object, ...]
 
 
-def is_joint(groups: int, links: int) -> bool:
-    many = groups >= JOINT_FROM_GROUPS or groups * links >= JOINT_FROM_GROUP_LINKS
+def is_joint(groups: int, links: int, was_joint: bool) -> bool:
+    """A job stays so while its groups leave, or its end would cause many solves."""
+    many = was_joint or groups >= JOINT_FROM_GROUPS or groups * links >= JOINT_FROM_GROUP_LINKS
     return many and groups >= FEWEST_JOINT_GROUPS
 
 

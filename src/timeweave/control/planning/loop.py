@@ -177,7 +177,7 @@ class Planning:
         return Batch(self._cluster, self.assignments.joint_bases(list(solve.batch)), starts, job)
 
     async def _solve_together(self, solve: Solving, batch: Batch) -> None:
-        """What one flow cannot serve is solved alone, with relays and then with a fallback."""
+        """What one flow cannot serve, or fails twice to, is solved alone."""
         kind = "fallback" if solve.fallback else solve.priority.name.lower()
         fields = {"job": solve.need.job, "kind": kind, "groups": len(batch.needs)}
         began_s, budget_s = (
@@ -194,6 +194,7 @@ class Planning:
             async with lanes:
                 found = await self._pool.run(task, list[tasks.Verified], limit_s)
             await _all(map(partial(adopt, rough), needs, found))
+            solve.advanced_s = time.monotonic()
             self.poke()
 
         async def adopt(rough: bool, need: Need, verified: tasks.Verified) -> None:
@@ -218,6 +219,9 @@ class Planning:
         except TimeweaveError as error:
             log.warning("solve failed", extra=fields | {"error": str(error)})
             metrics.SOLVES.labels(kind, "failed").inc()
+            for need in left:
+                need.put_off(str(error))
+            left = {it for it in left if it.failures > 1 or isinstance(error, InputError)}
         else:
             took_s = time.monotonic() - began_s
             found = {"changed": len(new), "ratio": drafts.ratio, "took_s": round(took_s, 3)}

@@ -50,6 +50,7 @@ class Solving:
     began_s: float
     working: bool = True  # it holds a lane
     batch: dict[Need, int] = field(default_factory=dict)  # if joint: all, with their problems
+    advanced_s: float = 0.0  # when some of a batch were last published
 
     @property
     def needs(self) -> Collection[Need]:
@@ -145,7 +146,12 @@ class Queue:
                 under_way.setdefault(solve.demand, []).append(solve)
         for needs in self._waiting[priority].values():
             if joint := self._next_batch(needs, priority, now_s, settled):
+                is_late = now_s - joint.need.since_s > BACKLOG_PATIENCE_S
+                if is_late and joint.need.desperate and not has_lane:
+                    joint.effort = Effort.FALLBACK
                 if for_fallback if joint.fallback else has_lane:
+                    wanted = (it for it in joint.batch if it.desperate or not joint.fallback)
+                    joint.batch = {need: need.problem for need in wanted}
                     return joint
                 self._starved |= priority in URGENT
                 return None
@@ -182,10 +188,10 @@ class Queue:
             same = [it for it in self.solving if it.batch and go_together(it.need, first)]
             if priority in URGENT:
                 same = [it for it in same if it.priority in URGENT]
-            stuck = all(it.working and now_s - it.began_s > PATIENCE_S for it in same)
+            stuck = all(now_s - max(it.began_s, it.advanced_s) > PATIENCE_S for it in same)
             if same and not (stuck and len(same) == 1 and first.desperate):
                 continue
-            fellows = [it for it in self._fellows(first, priority) if it.desperate or not same]
+            fellows = self._fellows(first, priority)
             batch = batch_of(first, (it for it in fellows if not _rests(it, now_s)))
             waits_s = [now_s - need.since_s for need in batch]
             gathered = min(waits_s) >= GATHER_S or max(waits_s) >= MAX_GATHER_S

@@ -41,7 +41,9 @@ class Batch:
         self.bases, self._starts = bases, starts
         self._text, self._slowdown = cluster.text, cluster.settings.slowdown
         wiring, first = cluster.topology.wiring, next(iter(bases))
-        rest = (it for it in job if it not in bases and go_together(first, it))
+        replaced = {plan.demand for plan in starts.values() if plan}  # earlier generations' too
+        others = (it for it in job if it not in bases and it.demand not in replaced)
+        rest = (it for it in others if go_together(first, it))
         planned = (it for it in rest if it.plan and it.plan.facts.wiring == wiring)
         self._kept = loads_of(planned, len(cluster.factors))
         # Groups that came earlier were planned without these, and so for too much of the links.
