@@ -5,7 +5,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from timeweave.protocol.advice import Deal, Doing, Pace
+from timeweave.protocol.advice import Deal, Pace
+from timeweave.protocol.coordinate.digests import SEAT
 from timeweave.protocol.coordinate.traffic import Traffic
 from timeweave.protocol.send.flow import Flow
 
@@ -19,7 +20,8 @@ def test_late_advice_is_taken_for_the_step_that_it_names():
 
 
 def test_a_slow_step_gets_advice_after_a_quick_one():
-    traffic = Traffic(np.arange(2), np.ones(2))
-    traffic.speed = 1e6
-    traffic.note(0, Doing(1, 1, 1, 1.0, 5, 0.2, 0.1, b"", b"", 0, 0.0), at_s=1.0)
-    assert traffic.locate(now=1.0, round_s=0.01, since_s=0.0)
+    traffic, seat = Traffic(np.arange(2), np.arange(2), 2), np.zeros(1, SEAT)
+    seat[["step", "hosts", "position", "speed"]] = 5, 1, 0.2, 0.1
+    traffic.note(seat, at_s=np.ones(1), loads=b"")
+    traffic.flows["speed"][:] = 1e6
+    assert traffic.locate(now=1.0, round_s=0.01, since_s=0.0).tolist() == [True]

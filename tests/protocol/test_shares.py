@@ -5,21 +5,20 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from timeweave.protocol.coordinate.shares import share
+from timeweave.protocol.coordinate.shares import Claims, share
 
 
 def step(load, job=0, weight=1.0, position=0.0, link=0):
     """Of so many seconds of one link."""
-    doing = SimpleNamespace(job=job, weight=weight)
-    links, expected = np.array([link]), np.array([float(load)])
-    return SimpleNamespace(
-        doing=doing, links=links, expected=expected, position=position, closing=False, drain=0.0
-    )
+    return SimpleNamespace(link=link, load=float(load), job=job, weight=weight, position=position)
 
 
 def parts(*steps):
-    share(steps, np.ones(2))
-    return [each.speed * each.expected[0] for each in steps]
+    columns = map(np.array, zip(*(tuple(vars(each).values())[:5] for each in steps), strict=True))
+    speeds = share(Claims(np.arange(len(steps)), *columns, np.zeros(len(steps), bool)), np.ones(2))
+    for each, speed in zip(steps, speeds, strict=True):
+        each.speed = speed
+    return [each.speed * each.load for each in steps]
 
 
 def test_a_jobs_large_steps_end_together_and_fill_the_link():
@@ -40,3 +39,15 @@ def test_a_step_on_another_link_is_not_held_back():
 def test_weights_between_jobs_hold_however_many_steps_each_has():
     *many, heavy = parts(step(2), step(2), step(2), step(5, job=1, weight=3))
     assert (sum(many), heavy) == pytest.approx((0.25, 0.75))
+
+
+def test_hundreds_of_steps_overfill_no_link_and_nearly_all_meet_a_full_one():
+    random, flows, links = np.random.default_rng(1), 400, 1000
+    owner = np.arange(flows).repeat(8)
+    link = np.concatenate([random.choice(links, 8, replace=False) for _ in range(flows)])
+    load, jobs = random.uniform(0.5, 1, len(link)), random.integers(30, size=flows)
+    own = np.ones(flows), np.zeros(flows), np.zeros(flows, bool)
+    speeds = share(Claims(owner, link, load, jobs, *own), np.ones(links))
+    use = np.bincount(link, load * speeds[owner])
+    assert use.max() < 1.011
+    assert np.mean(use[link].reshape(flows, 8).max(axis=1) > 0.97) > 0.95

@@ -134,6 +134,36 @@ class Advice(msgspec.Struct, array_like=True, tag=17):
     heard: bool  # the receiver's report came in this round
     paces: list[Pace]
     dead_switches: list[int] = []  # whose links `slow` leaves out
+    gatherer: int = -1  # the host to report through, if any
+    gathered: bool = False  # it has come through one
+    squeezed: bytes = b""  # in place of `slow`, `watched` and `use`, where those are long
+
+
+class Gathered(msgspec.Struct, array_like=True, tag=40):
+    """A report on its way to a gatherer. Its way back and its flight are from there."""
+
+    wiring: str
+    coordinator: int
+    report: Report
+
+
+class Parcel(msgspec.Struct, array_like=True, tag=41):
+    """From a gatherer: a digest of its hosts' reports, compressed."""
+
+    wiring: str
+    data: bytes
+
+
+class Bulletin(msgspec.Struct, array_like=True, tag=42):
+    """The advice for all of one gatherer's hosts."""
+
+    wiring: str
+    advice: Advice  # with no paces, and on the gatherer's clock
+    paces: bytes  # PACE
+    heard: bytes  # int32: the hosts whose reports came in this round
+    lacking: bytes  # int32: those of which the coordinator lacks a load
+    quiet_s: Seconds  # a host that has not reported for so long gets no advice
+    sampled: Annotated[float, msgspec.Meta(gt=0, le=1)]  # the share of the delays to pass on
 
 
 class Seed(msgspec.Struct, array_like=True, tag=18):
@@ -158,4 +188,4 @@ class Scout(msgspec.Struct, array_like=True, tag=24):
     serial: int
 
 
-Message = Report | Advice | Seed | Echo | Scout
+Message = Report | Advice | Gathered | Parcel | Bulletin | Seed | Echo | Scout

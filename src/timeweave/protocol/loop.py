@@ -10,7 +10,16 @@ from typing import Any, cast
 import numpy as np
 from cachetools import LRUCache
 
-from timeweave.protocol.advice import Advice, Message, Scout, Seed, Steering, pack
+from timeweave.protocol.advice import (
+    Advice,
+    Bulletin,
+    Gathered,
+    Message,
+    Scout,
+    Seed,
+    Steering,
+    pack,
+)
 from timeweave.protocol.coordinate.coordinator import Coordinator
 from timeweave.protocol.fabric import Fabric, Way
 from timeweave.protocol.send.guard import Guarded
@@ -117,6 +126,8 @@ class Loop:
             if seed and (not message.seeded or message.wiring in self._unsent):
                 self._unsent.discard(message.wiring)
                 self._post(sender.line.way, seed)
+        elif isinstance(message, Gathered | Bulletin):
+            self.sender(message.wiring).gathering.on_message(message, arrived_s)
         elif isinstance(message, Scout):
             self.sender(message.wiring).scouts.on_return(message)
         elif self._host in fabric.topology.index:

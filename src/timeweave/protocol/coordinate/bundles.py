@@ -3,9 +3,14 @@
 While many connections are blind, a frame's path names only a *bundle* at each hop between switches:
 the links that a hash may have chosen. The coordinator then takes each bundle for one link, named by
 its first. Senders even out a bundle (`rehash`).
+
+In a large fabric it also leaves out the links that its own hosts have no use for, so that a round's
+work follows its groups and not the cluster.
 """
 
 from __future__ import annotations
+
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -15,6 +20,27 @@ from timeweave.protocol.coordinate.links import Links
 from timeweave.protocol.coordinate.switches import Switches
 from timeweave.protocol.fabric import Fabric
 
+UNLIMITED_BYTES_PER_S = 1e15  # of the one cable that stands for all that are left out
+
+
+def _levels(topology: Topology) -> np.ndarray:
+    """Each node's hops from the nearest host."""
+    tail, head, nodes, height = topology.tail, topology.head, len(topology.names), 0
+    level = np.where(np.arange(nodes) < len(topology.hosts), 0, nodes)
+    while (rising := (level[tail] == height) & (level[head] > height)).any():
+        level[head[rising]] = height = height + 1
+    return level
+
+
+def _links_above(topology: Topology, hosts: np.ndarray) -> np.ndarray:
+    """Whether each link is among these hosts and the switches that they reach with no descent."""
+    tail, head, level = topology.tail, topology.head, _levels(topology)
+    reached = np.zeros(len(level), bool)
+    reached[: len(hosts)], onward = hosts, (level[head] >= level[tail]) & (level[head] > 0)
+    while (new := onward & reached[tail] & ~reached[head]).any():
+        reached[head[new]] = True
+    return reached[tail] & reached[head]
+
 
 def bundle_leaders(topology: Topology) -> np.ndarray:
     """For each link, the first of its bundle: the links one way between a switch and those above.
@@ -22,11 +48,11 @@ def bundle_leaders(topology: Topology) -> np.ndarray:
     Above the leaves, switches that serve the same lower one count as one, as a hash chose them too.
     """
     tail, head, hosts = topology.tail, topology.head, len(topology.hosts)
-    level = np.where(np.arange(len(topology.names)) < hosts, 0, len(topology.names))
-    family, height = np.arange(len(level)), 0
-    while (rising := (level[tail] == height) & (level[head] > height)).any():
-        level[head[rising]] = height = height + 1
-        while height > 1:
+    level = _levels(topology)
+    family = np.arange(len(level))
+    for height in range(1, level[level < len(level)].max()):
+        rising = (level[tail] == height) & (level[head] > height)
+        while True:
             least, before = np.full(len(level), len(level)), family.copy()
             np.minimum.at(least, family[tail[rising]], family[head[rising]])
             np.minimum.at(family, head[rising], least[family[tail[rising]]])
@@ -41,13 +67,36 @@ def bundle_leaders(topology: Topology) -> np.ndarray:
     return first[bundle]
 
 
-class Bundles:
-    """Unless `blind`, each link is a bundle by itself."""
+_leaders: WeakKeyDictionary[Fabric, np.ndarray] = WeakKeyDictionary()
 
-    def __init__(self, fabric: Fabric, blind: bool) -> None:
+
+def leaders_of(fabric: Fabric) -> np.ndarray:
+    if fabric not in _leaders:
+        _leaders[fabric] = bundle_leaders(fabric.topology)
+    return _leaders[fabric]
+
+
+class Bundles:
+    """Unless `blind`, each link is a bundle by itself.
+
+    `place` gives each of the fabric's links its number in `links`, and `first` is the reverse.
+    """
+
+    def __init__(self, fabric: Fabric, blind: bool, hosts: np.ndarray) -> None:
+        """`hosts` says of each host whether the coordinator's groups use it."""
         topology, count = fabric.topology, len(fabric.rate)
-        self.blind, self._rate = blind, np.maximum(topology.rate, 1e-9)
-        self.leader = leader = bundle_leaders(topology) if blind else np.arange(count)
+        self.blind, self.hosts, self._rate = blind, hosts, np.maximum(topology.rate, 1e-9)
+        self.leader = leader = leaders_of(fabric) if blind else np.arange(count)
+        cables = np.zeros(count // 2, bool)
+        cables[leader[slice(None) if hosts.all() else _links_above(topology, hosts)] >> 1] = True
+        self.first = np.flatnonzero(cables.repeat(2))
+        left_out = slice(len(self.first), None)
+        place = len(self.first) + np.arange(count) % 2
+        place[self.first] = np.arange(len(self.first))
+        self.place = place[leader]
+        if not cables[leader >> 1].all():
+            self.first = np.append(self.first, [0, 1])
+
         sizes = np.bincount(leader, minlength=count)
         self._total = np.bincount(leader, self._rate, count)[leader]
         ceiling = np.full(count, np.inf)  # a hash would overrun the one that is held back most
@@ -55,19 +104,32 @@ class Bundles:
         usable = fabric.efficiency * (1 - tuning.ACKNOWLEDGEMENTS)
         cables = np.maximum(sizes, topology.bond)  # a bond is a bundle too
         slack = np.where(cables > 1, cables * tuning.BUNDLE_QUEUES, 1)
-        rates = self._total * usable, ceiling[leader].clip(1e-9) * usable
-        self.links = Links(*rates, slack, Switches(topology, leader))
+        rates = np.array([self._total * usable, ceiling[leader].clip(1e-9) * usable])
+        nominal, ceiling = rates = rates.take(self.first, axis=1)
+        rates[:, left_out] = UNLIMITED_BYTES_PER_S
+        self.links = Links(nominal, ceiling, slack[self.first], Switches(topology, self.place))
+        self.tail, self.head = topology.tail[self.first], topology.head[self.first]
+        self.is_left_out = nominal == UNLIMITED_BYTES_PER_S
 
     def factors(self, by_link: np.ndarray) -> np.ndarray:
         """The share left of each bundle, from that of each link."""
-        if not self.blind:
-            return by_link
-        left = np.bincount(self.leader, by_link * self._rate, len(by_link)) / self._total
-        return np.where(self.leader == np.arange(len(left)), left.round(3), 1)
+        if self.blind:
+            left = np.bincount(self.leader, by_link * self._rate, len(by_link)) / self._total
+            by_link = np.where(self.leader == np.arange(len(left)), left.round(3), 1)
+        return np.where(self.is_left_out, 1, by_link[self.first])
 
     def members(self, values: dict[int, float]) -> dict[int, float]:
         """What is said of a bundle is said of each of its links."""
-        if not self.blind:
-            return values
-        links = np.flatnonzero(np.isin(self.leader, list(values)))
-        return {link: values[int(self.leader[link])] for link in links.tolist()}
+        if not self.blind or not values:
+            return {int(self.first[place]): value for place, value in values.items()}
+        links = np.flatnonzero(np.isin(self.place, list(values), kind="table"))
+        return {link: values[int(self.place[link])] for link in links.tolist()}
+
+    def inherit(self, narrower: Bundles) -> np.ndarray:
+        """Take its estimates. Returns the places here of its links, but for those left out."""
+        known = ~narrower.is_left_out
+        places = self.first[~self.is_left_out].searchsorted(narrower.first[known])
+        for name in "rate", "dead", "unproven", "measured":
+            getattr(self.links, name)[places] = getattr(narrower.links, name)[known]
+        self.links.switches.lost[:] = narrower.links.switches.lost
+        return places

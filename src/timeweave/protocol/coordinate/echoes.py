@@ -12,7 +12,7 @@ import numpy as np
 from timeweave.model.routes import Route
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Echo, Message
-from timeweave.protocol.coordinate.links import Links
+from timeweave.protocol.coordinate.bundles import Bundles
 from timeweave.protocol.fabric import Fabric, Way, both_ways, penalty
 from timeweave.protocol.world import World
 
@@ -30,11 +30,12 @@ class Echoes:
         self,
         world: World,
         fabric: Fabric,
-        links: Links,
+        bundles: Bundles,
         me: int,
         post: Callable[[Way | None, Message], None],
     ) -> None:
-        self._world, self._fabric, self._links = world, fabric, links
+        self._world, self._fabric, self._links = world, fabric, bundles.links
+        self._place, self._first = bundles.place, bundles.first
         self._me, self._post = me, post
         self._echoed_s, self._random = -inf, Random(me)
 
@@ -43,24 +44,24 @@ class Echoes:
         links = self._links
         doubted = np.flatnonzero(links.dead | unproven).tolist()
         if doubted and self._world.now() > self._echoed_s + ECHO_GAP_S:
-            self._echoed_s, dead = self._world.now(), np.flatnonzero(links.dead).tolist()
+            self._echoed_s, dead = self._world.now(), self._first[links.dead].tolist()
             self._fabric.effort.begin_turn()
             for link in self._random.sample(doubted, min(len(doubted), MOST_ECHOES)):
                 if self._fabric.effort.used_up:
                     break
-                if not self._echo(link, hosts, both_ways([dead])):
+                if not self._echo(int(self._first[link]), hosts, both_ways([dead])):
                     links.unproven[link] = False
 
-    def hear(self, echo: Echo, link: int, arrived_s: float) -> None:
+    def hear(self, echo: Echo, arrived_s: float) -> None:
         """A late one shows that its link lives, but it may crawl. A sender's own has no time."""
-        self._links.revive(link)
+        self._links.revive(link := int(self._place[echo.link]))
         if len(echo.padding) < _DUE.size or arrived_s <= _DUE.unpack_from(echo.padding)[0]:
             self._links.unproven[link] = False
 
     def _patience_s(self, way: list[int], size: int) -> float:
         links = self._links
-        flight_s = sum(self._fabric.latency_s[k] + size / links.rate[k] for k in way)
-        queues_s = tuning.BUSY_FRAMES * links.own_frame_s[way].sum()
+        flight_s = sum(self._fabric.latency_s[k] + size / links.rate[self._place[k]] for k in way)
+        queues_s = tuning.BUSY_FRAMES * links.own_frame_s[self._place[way]].sum()
         return float(tuning.STALL_S + flight_s + queues_s)
 
     def _echo(self, link: int, preferred: set[int], dead: Mapping[int, float]) -> bool:
@@ -76,7 +77,7 @@ class Echoes:
             back = fabric.find(table.head[route[-1]], self._me, dead, salt)
             if there is not None and back is not None:
                 way = b"".join(fabric.describe(leg).way for leg in (there, route, back))
-                slowest = self._links.rate[[*there, *route, *back]].min()
+                slowest = self._links.rate[self._place[[*there, *route, *back]]].min()
                 size = min(fabric.mtu, max(int(slowest * ECHO_GAP_S), LEAST_ECHO_BYTES))
                 due_s = self._world.now() + self._patience_s([*there, *route, *back], size)
                 padding = _DUE.pack(due_s).ljust(size - ECHO_HEAD_BYTES, b"\0")

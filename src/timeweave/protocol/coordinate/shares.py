@@ -10,82 +10,106 @@ that job has a whole part, and so never waits for them.
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
 from timeweave.protocol import tuning
-from timeweave.protocol.coordinate.traffic import Traffic
 
 FULL = 0.01  # a link with no more than this left
 TRACE = 0.02  # of a flow's need of its busiest link; a full link that it needs less cannot stop it
+PASSES = 10  # after which each flow takes what its fullest link then allows
 
 
-def share(flows: Sequence[Traffic], allowance: np.ndarray) -> None:
-    """Set each flow's fair speed."""
-    claims = _Claims(flows, allowance)
-    speed, left = claims.fill(claims.longest_s)
-    if claims.job.any():
+class Claims(NamedTuple):
+    """The first three have a row for each link of each flow, and the others for each flow."""
+
+    owner: np.ndarray
+    link: np.ndarray
+    load: np.ndarray
+    job: np.ndarray
+    weight: np.ndarray
+    position: np.ndarray
+    closing: np.ndarray
+
+
+def share(claims: Claims, allowance: np.ndarray) -> np.ndarray:
+    """Each flow's fair speed."""
+    needs = _Needs(claims, allowance)
+    speed = needs.fill(needs.longest_s)
+    if needs.job.any():
         # Dealing leaves a light flow uneven, so its busiest link overstates what it takes of all.
-        speed, _ = claims.fill(claims.mean_s(left < 1 - tuning.TIGHT))
-    for flow, own in zip(flows, speed.tolist(), strict=True):
-        flow.speed = own * (1 - flow.drain)
+        speed = needs.fill(needs.mean_s(speed))
+    return speed
 
 
-class _Claims:
+class _Needs:
     """A flow's *need* of a link is the time for which its whole step would fill it."""
 
-    def __init__(self, flows: Sequence[Traffic], allowance: np.ndarray) -> None:
-        self._flows, self._link_count = flows, len(allowance)
-        self._link = np.concatenate([flow.links for flow in flows])
-        self._owner = np.repeat(np.arange(len(flows)), [len(flow.links) for flow in flows])
-        self._need_s = np.concatenate([flow.expected for flow in flows]) / allowance[self._link]
+    def __init__(self, claims: Claims, allowance: np.ndarray) -> None:
+        self._claims, self._link_count = claims, len(allowance)
+        self._link, self._owner = claims.link, claims.owner
+        self._need_s = claims.load / allowance[self._link]
         self.longest_s = _greatest(self._need_s, self._owner).clip(1e-9)
-        self.job = np.unique([flow.doing.job for flow in flows], return_inverse=True)[1]
+        self.job = np.unique(claims.job, return_inverse=True)[1]
 
-    def mean_s(self, tight: np.ndarray) -> np.ndarray:
-        """Each flow's need of these links, weighted by that need."""
-        need_s, owner = self._need_s * tight[self._link], self._owner
+    def mean_s(self, speed: np.ndarray) -> np.ndarray:
+        """Each flow's need of the links that these speeds make tight, weighted by that need."""
+        link, owner = self._link, self._owner
+        need_s = (
+            self._need_s * (np.bincount(link, self._need_s * speed[owner]) > tuning.TIGHT)[link]
+        )
         mean_s = np.bincount(owner, need_s**2) / np.bincount(owner, need_s).clip(1e-18)
         return np.maximum(mean_s, tuning.ROOMY * self.longest_s)
 
-    def fill(self, size_s: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        """All speeds grow until links stop them. Also returns the share left of each link."""
-        link, owner, need_s = self._link, self._owner, self._need_s
-        growth, held = self._weights(size_s) / size_s, need_s > TRACE * self.longest_s[owner]
-        speed, left = np.zeros(len(growth)), np.ones(self._link_count)
-        while growth.any():
-            filling = np.bincount(link, need_s * growth[owner], len(left))
-            time = float((left[filling > 0] / filling[filling > 0]).min(initial=1e9))
-            speed, left = speed + time * growth, left - time * filling
-            stopped = owner[(left[link] < FULL) & held]
-            left = np.maximum(left, FULL)
-            growth[stopped if growth[stopped].any() else slice(None)] = 0
-        return speed, left
+    def fill(self, size_s: np.ndarray) -> np.ndarray:
+        """All speeds grow until links stop them.
+
+        A link stops its flows if none of them meets a fuller one. Each pass finds all such links.
+        """
+        link, owner, growth = self._link, self._owner, self._weights(size_s) / size_s
+        filling, held = self._need_s * growth[owner], self._need_s > TRACE * self.longest_s[owner]
+        times, left = np.zeros(len(growth)), np.ones(self._link_count)
+        for _ in range(PASSES):
+            pressure = (np.bincount(link, filling, len(left)) / left)[link] * held
+            worst = _greatest(pressure, owner, len(growth))
+            np.divide(1, worst, times, where=worst > 0)
+            stops = held & (pressure >= (1 - FULL) * _greatest(worst[owner] * held, link)[link])
+            stopped = np.bincount(owner, stops)[owner] > 0
+            if stopped.all():
+                break
+            taken = np.bincount(link, filling * times[owner] * stopped, len(left))
+            left, going = np.maximum(left - taken, FULL), np.flatnonzero(~stopped)
+            link, owner, filling, held = link[going], owner[going], filling[going], held[going]
+        return times * growth
 
     def _weights(self, size_s: np.ndarray) -> np.ndarray:
-        flows, job = self._flows, self.job
-        weights = np.array([flow.doing.weight for flow in flows])
-        closing = np.array([flow.closing for flow in flows])
-        if job.max() + 1 < len(flows):
+        job, weights, closing = self.job, self._claims.weight, self._claims.closing
+        if job.max() + 1 < len(job):
             large = self.longest_s * tuning.PEERS >= _greatest(self.longest_s, job)[job]
-            left = np.maximum([1 - flow.position for flow in flows], tuning.LEAST_LEFT)
+            left = np.maximum(1 - self._claims.position, tuning.LEAST_LEFT)
             left_s = size_s * left * large
             parts = np.where(large, left_s / _greatest(left_s, job)[job], 1)
             closing = np.where(large, _greatest(large & ~closing, job)[job] == 0, closing)
             weights = weights * parts / (self._crowding(parts) if job.any() else 1)
         return weights * np.where(closing, tuning.CLOSING_WEIGHT, 1)
 
+    @cached_property
+    def _pair(self) -> np.ndarray:
+        """One number for each link of each job."""
+        pairs = self._link * len(self.job) + self.job[self._owner]
+        return np.unique(pairs, return_inverse=True)[1]
+
     def _crowding(self, parts: np.ndarray) -> np.ndarray:
         """A job's weight is divided among those of its flows that meet on a busy link."""
-        owner = self._owner
-        pair = np.unique(self._link * len(parts) + self.job[owner], return_inverse=True)[1]
+        owner, pair = self._owner, self._pair
         use = self._need_s / self.longest_s[owner]
         taken = np.bincount(pair, use * parts[owner])[pair] * use
         return np.maximum(_greatest(taken, owner), parts)
 
 
-def _greatest(values: np.ndarray, keys: np.ndarray) -> np.ndarray:
-    greatest = np.zeros(keys.max() + 1)
+def _greatest(values: np.ndarray, keys: np.ndarray, count: int = 0) -> np.ndarray:
+    greatest = np.zeros(count or keys.max() + 1)
     np.maximum.at(greatest, keys, values)
     return greatest

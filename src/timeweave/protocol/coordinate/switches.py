@@ -14,21 +14,23 @@ from timeweave.protocol import tuning
 
 
 class Switches:
-    """A link is given and named by the leader of its bundle, which counts as one cable.
+    """A link is given and named by the `place` of its bundle, which counts as one cable.
 
     A bundle belongs to a switch only if all of its links are at that switch.
     """
 
-    def __init__(self, topology: Topology, leader: np.ndarray) -> None:
-        self._leader, hosts, nodes = leader, len(topology.hosts), len(topology.names)
+    def __init__(self, topology: Topology, place: np.ndarray) -> None:
+        hosts, nodes = len(topology.hosts), len(topology.names)
+        one = np.zeros(place.max(initial=-1) // 2 * 2 + 2, np.int64)  # of each bundle's links
+        one[place] = np.arange(len(place))
         switches, links = [], []
         for ends in topology.tail, topology.head:
-            own = (leader == np.arange(len(leader))) & (ends >= hosts) & (topology.rate > 0)
-            own[leader[ends != ends[leader]]] = False
-            switches.append(ends[own])
+            own = (place[one] == np.arange(len(one))) & ((ends >= hosts) & (topology.rate > 0))[one]
+            own[place[ends != ends[one][place]]] = False
+            switches.append(ends[one][own])
             links.append(np.flatnonzero(own))
         self._switch, self._link = np.concatenate(switches), np.concatenate(links)  # in pairs
-        self.is_trunk = np.minimum(topology.tail, topology.head) >= hosts
+        self.is_trunk = np.minimum(topology.tail, topology.head)[one] >= hosts
         self._losing_rounds = np.zeros(nodes, np.int64)  # since a frame last crossed it
         self._trusted_s = np.zeros(nodes)  # for which its links are judged one by one
         self.lost = np.zeros(nodes, bool)
@@ -62,10 +64,10 @@ class Switches:
     @property
     def links(self) -> np.ndarray:
         """For each link, whether it is dead with a switch."""
-        return self._of(self.lost)[self._leader]
+        return self._of(self.lost)
 
     def _of(self, switches: np.ndarray) -> np.ndarray:
-        links = np.zeros(len(self._leader), bool)
+        links = np.zeros(len(self.is_trunk), bool)
         links[self._link[switches[self._switch]]] = True
         return links
 

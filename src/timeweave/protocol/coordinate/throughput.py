@@ -43,7 +43,9 @@ class Windows(NamedTuple):
 
 class Throughput:
     def __init__(self, link_count: int) -> None:
-        self._ring = np.zeros((tuning.WINDOW_ROUNDS, 9, link_count))
+        # A link has a column of this only while it is counted and in use. The first is blank.
+        self._ring = np.zeros((tuning.WINDOW_ROUNDS, 9, 1))
+        self._column = np.zeros(link_count, np.int64)
         self._latest, self._epoch_s, self._known_s = 0, 0.0, np.zeros(link_count)
         self.rounds = np.zeros(link_count, np.int64)  # in a row, that its windows may span
         self._whole_rounds = self.rounds.copy()  # in a row, for which S is known
@@ -60,31 +62,47 @@ class Throughput:
         self._whole_rounds = np.minimum(self._whole_rounds + 1, tuning.WINDOW_ROUNDS) * whole
         self._latest = (self._latest + 1) % tuning.WINDOW_ROUNDS
         links, summed_s = counts["link"].astype(np.intp), summed_s - self._epoch_s
+        in_use = (offered > 0) | (self._column > 0)
+        in_use[links] = True
+        kept = self._give_columns(in_use & whole)
+        row, columns = self._ring[self._latest], self._column[links]
 
         def total(values: np.ndarray) -> np.ndarray:
-            return np.bincount(links, values, len(whole))
+            return np.bincount(columns, values, row.shape[1])
 
         def mean_s(time: str, weight: str, weights: np.ndarray) -> np.ndarray:
             return total((counts[time] + summed_s) * counts[weight]) / weights.clip(1)
 
         sent, frames, size = (total(counts[name]) for name in ("sent_bytes", "frames", "bytes"))
-        row = self._ring[self._latest]
         row[:3] = sent, mean_s("sent_s", "sent_bytes", sent), frames
-        row[3:6] = mean_s("entry_s", "bytes", size), mean_s("exit_s", "bytes", size), offered
-        row[6], row[7], row[8] = lost, took_s, size
+        row[3:5], row[8] = (mean_s("entry_s", "bytes", size), mean_s("exit_s", "bytes", size)), size
+        row[5:7, self._column[kept]] = offered[kept], lost[kept]
+        row[:, 0], row[7] = 0, took_s
+        frames, size = (np.bincount(links, counts[it], len(whole)) for it in ("frames", "bytes"))
         return frames, size
+
+    def _give_columns(self, wanted: np.ndarray) -> np.ndarray:
+        """Returns the links that now have one."""
+        self._column *= wanted
+        kept = np.flatnonzero(wanted)
+        if len(new := kept[self._column[kept] == 0]):
+            if (lack := len(kept) + 1 - self._ring.shape[2]) > 0:
+                self._ring = np.pad(self._ring, [(0, 0), (0, 0), (0, lack + len(kept) // 4)])
+            taken = np.bincount(self._column[kept], minlength=self._ring.shape[2])
+            free = self._column[new] = 1 + np.flatnonzero(taken[1:] == 0)[: len(new)]
+            self._ring[:, :, free] = self._ring[:, :, :1]
+        return kept
 
     def clear(self) -> None:
         self.rounds[:] = self._whole_rounds[:] = 0
 
     def windows(self, links: np.ndarray) -> Windows:
         lengths = np.arange(1, self._whole_rounds[links].max(initial=1) + 1)[:, None]
-        rounds = self._ring[(self._latest + 1 - lengths) % tuning.WINDOW_ROUNDS, :, links]
+        turns = (self._latest + 1 - lengths) % tuning.WINDOW_ROUNDS
+        rounds = self._ring[turns, :, self._column[links]]
         sent, sent_s, frames, entry_s, exit_s, *others, size = rounds.transpose(2, 0, 1)
         valid, sent = lengths <= self.rounds[links], sent * (lengths <= self._whole_rounds[links])
-        place = np.full(sent.shape, np.nan)  # S, at each round's entry
-        for i in range(len(links)):
-            place[:, i] = _sent_by(entry_s[:, i], sent[:, i], sent_s[:, i])
+        place = _sent_by(entry_s, sent, sent_s)  # S, at each round's entry
         known = ~np.isnan(place) & (entry_s < self._known_s[links] - self._epoch_s)
         exit_s = exit_s - exit_s.max(axis=0)
         byte_s, error = _slopes(np.nan_to_num(place), exit_s, frames * valid * known)
@@ -115,13 +133,26 @@ def _slopes(
 
 
 def _sent_by(times_s: np.ndarray, sent: np.ndarray, sent_s: np.ndarray) -> np.ndarray:
-    """S at these times, less its latest value. NaN before the first round that is known."""
-    known = np.flatnonzero(sent)
-    if len(known) < 2:
-        return np.full(len(times_s), np.nan)
-    known = known[np.argsort(sent_s[known])]
-    sent, sent_s = sent[known], sent_s[known]
-    middles = np.cumsum(sent) - sent / 2 - sent.sum()
+    """S at these times, less its latest value. NaN before the first round that is known.
+
+    Each has a column for each link. The links' times are laid end to end, for one interpolation.
+    """
+    place, links = np.full(sent.shape, np.nan), np.flatnonzero(np.count_nonzero(sent, axis=0) > 1)
+    if not len(links):
+        return place
+    link, turn = sent[:, links].T.nonzero()
+    sent, sent_s = sent[turn, links[link]], sent_s[turn, links[link]]
+    shifts_s = np.arange(len(links)) * (2 * np.ptp(sent_s) + 1)
+    order = np.argsort(sent_s := sent_s + shifts_s[link])
+    sent, sent_s, sizes = sent[order], sent_s[order], np.bincount(link)
+    last, sums = np.cumsum(sizes) - 1, np.cumsum(sent)
+    first, ends = last + 1 - sizes, sums - sums[last][link]
     # The first and the last round are taken to be as long as their neighbours are far.
-    knots_s = [1.5 * sent_s[0] - sent_s[1] / 2, *sent_s, 1.5 * sent_s[-1] - sent_s[-2] / 2]
-    return np.interp(times_s, knots_s, [-sent.sum(), *middles, 0], left=np.nan)
+    begins_s = 1.5 * sent_s[first] - sent_s[first + 1] / 2
+    ends_s = 1.5 * sent_s[last] - sent_s[last - 1] / 2
+    order = np.argsort(knots_s := np.concatenate([begins_s, sent_s, ends_s]), kind="stable")
+    values = np.concatenate([(ends - sent)[first], ends - sent / 2, ends[last]])
+    times_s = times_s[:, links] + shifts_s
+    found = np.interp(np.minimum(times_s, ends_s).T, knots_s[order], values[order]).T
+    place[:, links] = np.where(times_s < begins_s, np.nan, found)
+    return place

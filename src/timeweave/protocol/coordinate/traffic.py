@@ -1,141 +1,344 @@
-"""One flow as the coordinator sees it: where its step stands, and what it puts on each link."""
+"""All flows as the coordinator sees them: where their steps stand, and what they put on each link.
+
+A flow has a *seat* for each of its hosts, and a *cell* for each of its links.
+"""
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import reduce
 from math import inf
 
 import numpy as np
 
 from timeweave.protocol import tuning
-from timeweave.protocol.advice import Deal, Doing, Pace, unpack
+from timeweave.protocol.advice import BY_LINK, Deal, unpack
+from timeweave.protocol.coordinate.columns import PART_MASK, Columns, distinct, starts_of
+from timeweave.protocol.coordinate.digests import PACE
 from timeweave.protocol.coordinate.links import Links
+from timeweave.protocol.coordinate.shares import Claims, share
+
+FORGET_S = 60.0  # a flow
+MANY_SEATS, STALE_S = 1024, 5.0  # flows go sooner if they are most of a round's work
+# Columns with a link's allowances in its flow's last rounds, the latest first.
+ALLOWED = [f"allowed{age}" for age in range(tuning.DEAL_ROUNDS)]
+
+
+@dataclass
+class Paced:
+    """The flows that get a pace in one round, and their cells that have a load."""
+
+    flows: np.ndarray  # their rows
+    cells: np.ndarray  # likewise, by flow
+    owner: np.ndarray  # of each of those, among these flows
+    link: np.ndarray
+    load: np.ndarray
+    expected: np.ndarray  # the load, once hosts have dealt again
+
+    def __post_init__(self) -> None:
+        self._starts = starts_of(np.bincount(self.owner))
+
+    def by_flow(self, how: np.ufunc, by_cell: np.ndarray) -> np.ndarray:
+        return how.reduceat(by_cell, self._starts) if len(by_cell) else by_cell
+
+    def only(self, kept: np.ndarray) -> Paced:
+        if kept.all():
+            return self
+        at = kept[self.owner]
+        owner = (np.cumsum(kept) - 1)[self.owner[at]]
+        loads = self.load[at], self.expected[at]
+        return Paced(self.flows[kept], self.cells[at], owner, self.link[at], *loads)
 
 
 class Traffic:
-    def __init__(self, leader: np.ndarray, planned_rate: np.ndarray) -> None:
-        """`leader` names each link's bundle. The rates are those that its plan was made for."""
-        self._leader, self._planned_rate = leader, planned_rate
-        self.heard_s, self.step, self.speed, self.position = -inf, -1, 0.0, 0.0
-        self._latest: dict[int, tuple[Doing, float]] = {}  # by host, with when it held
-        self._in_step = 0  # hosts that have told of this step
-        self._told = 0  # of those, the ones that still report, or have sent all
-        self._waited = 0  # rounds since the first of them did
-        self._planned: np.ndarray | None = None  # its bytes on each link, before any deal
-        self.links = np.zeros(0, np.int64)
-        self.load = np.zeros(0)  # on each of those
-        self.expected = self.load  # the same, once hosts have dealt again
-        self._allowances: list[np.ndarray] = []  # in the last rounds, the latest first
-        self.drain, self.closing = 0.0, False  # the share of its speed that it holds back
-        self.counted_step = -1  # the last whose load is in the metrics
-        self._dealt = 0  # the last round in which hosts were asked to deal
-
-    @property
-    def complete(self) -> bool:
-        return self._in_step >= self.doing.hosts
-
-    @property
-    def is_split(self) -> bool:
-        """Many of its hosts tell nothing, so they may be following another coordinator."""
-        return self._told < tuning.SPLIT * self.doing.hosts
-
-    @property
-    def _reports(self) -> list[Doing]:
-        return [doing for doing, _ in self._latest.values()]
-
-    def near_links(self) -> np.ndarray:
-        """Those on which its hosts have said that they have a load."""
-        return self._leader[unpack(b"".join(doing.load for doing in self._reports))[0]]
-
-    def note(self, host: int, doing: Doing, at_s: float) -> None:
-        before = self._latest.get(host)
-        if not before or before[0].load != doing.load:
-            self._planned = None
-        if doing.step > self.step:
-            self.step, self._in_step, self._waited = doing.step, 0, 0
-        self._in_step += doing.step == self.step and not (before and before[0].step == self.step)
-        self._latest[host] = doing, at_s
-        self.doing, self.heard_s = doing, max(at_s, self.heard_s)
-
-    def locate(self, now: float, round_s: float, since_s: float) -> bool:
-        """Work out its position. False if it will not send in the coming round."""
-        positions = sorted(
-            doing.position + (now - at_s) * doing.speed
-            for doing, at_s in self._latest.values()
-            if doing.step == self.step and at_s > since_s
+    def __init__(self, leader: np.ndarray, place: np.ndarray, link_count: int) -> None:
+        """The first two are as in `Bundles`."""
+        self._leader = leader
+        self.flows = Columns(
+            **dict.fromkeys(("hosts", "job"), 0),
+            **dict.fromkeys(("weight", "span_s", "speed", "position"), 0.0),
+            heard_s=-inf,
+            step=-1,
+            waited=0,  # rounds since the first host told of this step
+            complete=False,  # all have
+            is_split=False,  # many tell nothing, so they may be following another coordinator
+            changed=False,  # its planned load, since it was last weighed
+            paced=False,  # in the last round
+            told=False,  # in this round
+            closing=False,
+            drain=0.0,  # the share of its speed that it holds back
+            counted_step=-1,  # the last whose load is in the metrics
+            dealt=0,  # the last round in which hosts were asked to deal
+            plan=-1,  # names the rates that its plan was made for
         )
-        self._waited += 1
-        self._told = sum(
-            doing.step == self.step and (at_s > since_s or doing.position == inf)
-            for doing, at_s in self._latest.values()
+        self._seats = Columns(
+            step=-1, position=0.0, speed=0.0, at_s=-inf, dealt=0, has_moved=False, load_tag=-1
         )
+        self._cells = Columns(
+            planned=0.0, moved=0.0, load=0.0, used=False, **dict.fromkeys(ALLOWED, 0.0)
+        )
+        self._loads: dict[int, bytes] = {}  # by seat
+        self._moved: dict[int, bytes] = {}  # by flow and gatherer
+        self._plans: dict[int, np.ndarray] = {}
+        self.renumber(place, link_count)
+
+    def renumber(self, place: np.ndarray, link_count: int) -> None:
+        """The links have new places. `note_plans` must follow."""
+        self._place, self._link_count, self.flows["plan"][:] = place, link_count, -1
+        self._find_owners()
+
+    @property
+    def cell_count(self) -> int:
+        return self._cells.row_count
+
+    def note(self, seats: np.ndarray, at_s: np.ndarray, loads: bytes) -> np.ndarray:
+        """Take one round's SEAT rows, in order. Returns the hosts of which it lacks a load."""
+        known, flows = self._seats, self.flows
+        flows["told"][:] = False
+        keys = np.ascontiguousarray(seats["key"])
+        rows, owner = known.rows_of(keys), flows.rows_of(keys & ~PART_MASK)
+        sizes = seats["load_bytes"]
+        bring = np.flatnonzero((sizes >= 0) & (seats["load_tag"] != known["load_tag"][rows]))
+        if len(bring):
+            self._replace("planned", self._loads, _tables(keys, sizes, loads, bring))
+            known["load_tag"][rows[bring]] = seats["load_tag"][bring]
+            flows["changed"][owner[bring]] = True
+        if not (held := seats["load_tag"] == known["load_tag"][rows]).all():
+            seats, at_s, rows, owner = seats[held], at_s[held], rows[held], owner[held]
+        for name in "step", "position", "speed", "dealt", "has_moved":
+            known[name][rows] = seats[name]
+        for name in "hosts", "job", "weight", "span_s":
+            flows[name][owner] = seats[name]
+        known["at_s"][rows], flows["told"][owner] = at_s, True
+        flows["waited"][owner[seats["step"] > flows["step"][owner]]] = 0
+        np.maximum.at(flows["step"], owner, seats["step"].copy())
+        np.maximum.at(flows["heard_s"], owner, at_s)
+        self._find_new_owners()
+        return keys[~held] & PART_MASK
+
+    def note_moves(self, parts: np.ndarray, tables: bytes) -> None:
+        """Take MOVED rows and their tables, after the seats of the same round."""
+        keys, known = parts["key"].copy(), np.append(self.flows["key"], -1)
+        wanted = known[known[:-1].searchsorted(keys & ~PART_MASK)] == keys & ~PART_MASK
+        self._replace("moved", self._moved, _tables(keys, parts["bytes"], tables, wanted))
+        self._find_new_owners()
+
+    def forget_moves(self, gatherer: np.ndarray) -> None:
+        """Those of gatherers that have no host of their flows left. This has each host's."""
+        seats = self._seats["key"]
+        kept = (seats & ~PART_MASK | gatherer[seats & PART_MASK]).tolist()
+        self._replace("moved", self._moved, dict.fromkeys(self._moved.keys() - kept, b""))
+
+    def planned_among(self, is_left_out: np.ndarray) -> np.ndarray:
+        """The fabric's numbers of those links among these that some plan uses."""
+        unseen = is_left_out[self._cell_link] & (self._cells["planned"] > 0)
+        return self._cells["key"][unseen] & PART_MASK
+
+    def note_plans(self, planned_rate: np.ndarray) -> None:
+        """The plans of the flows that are new were made for these rates."""
+        plan, latest = self.flows["plan"], max(self._plans, default=0)
+        if not latest or not np.array_equal(self._plans[latest], planned_rate):
+            self._plans = {number: self._plans[number] for number in set(plan.tolist()) - {-1}}
+            self._plans[latest := latest + 1] = planned_rate
+        plan[plan < 0] = latest
+
+    def forget_old(self, now: float) -> None:
+        heard_s = self.flows["heard_s"]
+        stale = np.count_nonzero(heard_s[self._seat_owner] < now - STALE_S)
+        is_crowded = stale > max(MANY_SEATS, self._seats.row_count // 2)
+        kept = heard_s > now - (STALE_S if is_crowded else FORGET_S)
+        if not (kept | (heard_s == -inf)).all():
+            gone = set(self.flows["key"][~kept].tolist())
+            for tables in self._loads, self._moved:
+                for key in [key for key in tables if key & ~PART_MASK in gone]:
+                    del tables[key]
+            self._seats.keep(kept[self._seat_owner])
+            self._cells.keep(kept[self._cell_owner])
+            self.flows.keep(kept)
+            self._find_owners()
+
+    def links_of(self, flows: np.ndarray, column: str = "used") -> np.ndarray:
+        """Whether each link has a cell of these flows, which that column marks."""
+        links = np.zeros(self._link_count, bool)
+        if flows.any():
+            links[self._cell_link[flows[self._cell_owner] & (self._cells[column] > 0)]] = True
+        return links
+
+    def on_links(self, weights: np.ndarray) -> np.ndarray:
+        """For each link, the sum of the flows' loads times their weights."""
+        loads = self._cells["load"] * weights[self._cell_owner]
+        return np.bincount(self._cell_link, loads, self._link_count).astype(float, copy=False)
+
+    def seats_of(self, paced: Paced) -> tuple[np.ndarray, np.ndarray]:
+        """Their hosts, and their flows' places among these."""
+        place = np.full(self.flows.row_count, -1)
+        place[paced.flows] = np.arange(len(paced.flows))
+        place = place[self._seat_owner]
+        return self._seats["key"][place >= 0] & PART_MASK, place[place >= 0]
+
+    def locate(self, now: float, round_s: float, since_s: float) -> np.ndarray:
+        """Work out the flows' positions. Returns whether each will send in the coming round."""
+        flows, seats, owner = self.flows, self._seats, self._seat_owner
+
+        def count(some: np.ndarray) -> np.ndarray:
+            return np.bincount(owner[some], minlength=flows.row_count)
+
+        in_step = (seats["step"] == flows["step"][owner]) & (seats["at_s"] > -inf)
+        heard = in_step & (seats["at_s"] > since_s)
+        have_told, are_heard = count(in_step), count(heard)
+        flows["waited"] += flows["heard_s"] > since_s
+        flows["complete"] = have_told >= flows["hosts"]
+        telling = count(heard | in_step & (seats["position"] == inf))
+        flows["is_split"] = telling < tuning.SPLIT * flows["hosts"]
         # A speed for part of the load would be too high.
-        known = self._in_step >= tuning.QUORUM * self.doing.hosts
-        if not positions or not (known or self._waited >= tuning.QUIET_ROUNDS):
-            return False
-        self.position = min(positions[int(tuning.LAGGARDS * len(positions))], 2)
+        known = have_told >= tuning.QUORUM * flows["hosts"]
+        sends = (are_heard > 0) & (known | (flows["waited"] >= tuning.QUIET_ROUNDS))
+        positions = seats["position"][heard] + (now - seats["at_s"][heard]) * seats["speed"][heard]
+        positions = positions[np.argsort(owner[heard] + np.arctan(positions) / 4)]
+        first = starts_of(are_heard)[sends]
+        laggard = first + (tuning.LAGGARDS * are_heard[sends]).astype(int)
+        position = flows["position"][sends] = np.minimum(positions[laggard], 2)
         # Its last advice may have been for a far shorter step.
-        told = max(doing.speed for doing in self._reports if doing.step == self.step)
-        stride = min(self.speed, told or inf) * round_s
-        self.closing = self.position > max(tuning.CLOSING, 1 - tuning.CLOSING_ROUNDS * stride)
+        told = np.zeros(flows.row_count)
+        np.maximum.at(told, owner[in_step], seats["speed"][in_step])
+        stride = np.minimum(flows["speed"], np.where(told > 0, told, inf))[sends] * round_s
+        closing_from = np.maximum(tuning.CLOSING, 1 - tuning.CLOSING_ROUNDS * stride)
+        flows["closing"][sends] = position > closing_from
         # Hosts that are left with frames to send still need advice, however few they are.
-        return self.position + stride / 2 < 1 or 1 + stride / 2 < positions[0] < inf
+        is_left = (1 + stride / 2 < positions[first]) & (positions[first] < inf)
+        sends[sends] = (position + stride / 2 < 1) | is_left
+        return sends
 
-    def weigh(self, state: Links, allowance: np.ndarray) -> bool:
-        """Work out its load. False if it has none."""
-        reports, same = self._reports, self._planned is not None
-        if self._planned is None:
-            self._planned = self._add(doing.load for doing in reports)
-        load = np.maximum(self._planned + self._add(doing.moved for doing in reports), 0)
-        links = np.flatnonzero(self._planned + load)
+    def weigh(self, sending: np.ndarray, state: Links, allowance: np.ndarray) -> Paced:
+        """Work out these flows' loads. Those that have none are left out."""
+        flows, cells = self.flows, self._cells
+        load, theirs = np.maximum(cells["planned"] + cells["moved"], 0), sending[self._cell_owner]
+        used = theirs & (cells["planned"] + load > 0)
+        turned = np.flatnonzero(theirs & (used != cells["used"]))
+        flows["changed"][self._cell_owner[turned]] = True
+        cells["used"][turned], cells["load"][turned] = used[turned], 0
+
+        at = np.flatnonzero(used)
+        owner, link = self._cell_owner[at], self._cell_link[at]
         # Hosts take all frames off dead links.
-        load, allowance = load[links] * ~state.dead[links], allowance[links]
-        self.expected = load
-        if same and np.array_equal(links, self.links):
-            # Dealing gets time to relieve a link that has slowed, and more while it succeeds.
-            falling = np.minimum(load / self.load.clip(1), 1)
-            self.expected = (
-                load * falling * np.minimum(allowance / np.max(self._allowances, axis=0), 1)
-            )
-        else:
-            self._allowances = []
-        self._allowances = [allowance, *self._allowances][: tuning.DEAL_ROUNDS]
-        self.links, self.load = links, load
-        # A queue at one link is for dealing to drain. The pace drains what the full links share.
-        needs_s = self.expected / allowance
-        full = allowance * (needs_s >= tuning.TIGHT * needs_s.max(initial=0))
-        self.drain = float(full @ state.pace_drain[links] / max(full.sum(), 1))
-        return bool(self.expected.any())
-
-    def pace(self, flow: int, state: Links, number: int) -> Pace:
-        """Its speed must have been set."""
-        reports, deal = self._reports, Deal.AS_IT_IS
-        # A deal must show in the loads before the next is asked for.
-        dealt = sum(doing.dealt in (0, self._dealt) for doing in reports) / len(reports)
-        if self._plan_fits(state):
-            deal = Deal.AS_PLANNED if any(doing.moved for doing in reports) else deal
-        elif dealt > 3 / 4 or number > self._dealt + tuning.QUIET_ROUNDS:
-            deal, self._dealt = Deal.BY_USE, number
-        alone = self.complete / float((self.expected / state.rate[self.links]).max())
-        return Pace(flow, self.step, self.speed, alone, self.position, deal)
-
-    def _plan_fits(self, state: Links) -> bool:
-        """A plan is more even than any deal, so it holds while the links bear it out."""
-        assert self._planned is not None
-        links, span_s = self.links, self.doing.span_s
-        if state.dead[links].any() or not np.array_equal(state.dead, self._planned_rate == 0):
-            return False
-        needs_s = self._planned[links] / state.rate[links]
-        change = self._allowances[0] / self._planned_rate[links].clip(1e-9)
-        change = change[needs_s * np.maximum(change, 1) > tuning.ROOMY * needs_s.max()]
-        spans_s = np.array([needs_s.max(), (self.load / state.rate[links]).max()])
-        return bool(
-            np.ptp(change) < tuning.LEAST_CHANGE
-            and spans_s[0] < (1 + tuning.LEAST_CHANGE) * span_s
-            and spans_s.min() > (1 - tuning.LEAST_CHANGE) * span_s
-            and state.pace_drain[links].max() - self.drain < tuning.UNEVEN_DRAIN
+        load, allowance, same = (
+            load[at] * ~state.dead[link],
+            allowance[link],
+            ~flows["changed"][owner],
         )
+        # Dealing gets time to relieve a link that has slowed, and more while it succeeds.
+        allowed = [allowance, *(cells[name][at] * same for name in ALLOWED)]
+        most = reduce(np.maximum, allowed)
+        falling = np.where(same, np.minimum(load / cells["load"][at].clip(1), 1), 1)
+        for name, values in zip(ALLOWED, allowed, strict=False):
+            cells[name][at] = values
+        cells["load"][at], flows["changed"][sending] = load, False
 
-    def _add(self, tables: Iterable[bytes]) -> np.ndarray:
+        have_cells = np.bincount(owner, minlength=flows.row_count) > 0
+        places = np.flatnonzero(have_cells), at, (np.cumsum(have_cells) - 1)[owner]
+        paced = Paced(*places, link, load, load * falling * (allowance / most))
+        # A queue at one link is for dealing to drain. The pace drains what the full links share.
+        needs_s = paced.expected / allowance
+        longest_s = paced.by_flow(np.maximum, needs_s)
+        full = allowance * (needs_s >= tuning.TIGHT * longest_s[paced.owner])
+        drained = paced.by_flow(np.add, full * state.pace_drain[link])
+        flows["drain"][paced.flows] = drained / paced.by_flow(np.add, full).clip(1)
+        paced = paced.only(longest_s > 0)
+        flows["paced"][:], flows["paced"][paced.flows] = False, True
+        return paced
+
+    def set_speeds(self, paced: Paced, allowance: np.ndarray) -> np.ndarray:
+        """Returns the bytes a second that they are to send into each link."""
+        flows = self.flows
+        # A step that is past its end has few frames left, and the others need not leave it room.
+        sharing = flows["position"][paced.flows] < 1
+        for kept in filter(np.ndarray.any, (sharing, ~sharing)):
+            some = paced.only(kept)
+            own = (flows[name][some.flows] for name in ("job", "weight", "position", "closing"))
+            speed = share(Claims(some.owner, some.link, some.expected, *own), allowance)
+            flows["speed"][some.flows] = speed * (1 - flows["drain"][some.flows])
+        counts = flows["paced"] & ((flows["position"] < 1) | (not sharing.any()))
+        return self.on_links(flows["speed"] * counts)
+
+    def paces(self, paced: Paced, state: Links, number: int) -> np.ndarray:
+        """A PACE for each, in the round of this number. Their speeds must have been set."""
+        flows, seats, owner = self.flows, self._seats, self._seat_owner
+
+        def count(some: np.ndarray) -> np.ndarray:
+            return np.bincount(owner[some], minlength=flows.row_count)[paced.flows]
+
+        # A deal must show in the loads before the next is asked for.
+        dealt = count((seats["dealt"] == 0) | (seats["dealt"] == flows["dealt"][owner]))
+        is_due = dealt > 3 / 4 * count(owner >= 0)
+        is_due |= number > flows["dealt"][paced.flows] + tuning.QUIET_ROUNDS
+        fits = self._plans_fit(paced, state)
+        flows["dealt"][paced.flows[is_due & ~fits]] = number
+        paces = np.empty(len(paced.flows), PACE)
+        for name in "key", "step", "speed", "position":
+            paces[name] = flows[name][paced.flows]
+        alone_s = paced.by_flow(np.maximum, paced.expected / state.rate[paced.link])
+        paces["alone"] = flows["complete"][paced.flows] / alone_s
+        as_planned = (count(seats["has_moved"]) > 0) * int(Deal.AS_PLANNED)
+        paces["deal"] = np.where(fits, as_planned, is_due * int(Deal.BY_USE))
+        return paces
+
+    def _plans_fit(self, paced: Paced, state: Links) -> np.ndarray:
+        """A plan is more even than any deal, so it holds while the links bear it out."""
+        link, owner = paced.link, paced.owner
+        plan, span_s, drain = (self.flows[it][paced.flows] for it in ("plan", "span_s", "drain"))
+        fits, planned_rate = ~paced.by_flow(np.logical_or, state.dead[link]), np.ones(len(link))
+        for number in distinct(plan).tolist():
+            rate = self._plans[number]
+            fits[plan == number] &= np.array_equal(state.dead, rate == 0)
+            np.copyto(planned_rate, rate[link], where=(plan == number)[owner])
+
+        def most(by_cell: np.ndarray) -> np.ndarray:
+            return paced.by_flow(np.maximum, by_cell)
+
+        needs_s = self._cells["planned"][paced.cells] / (rate := state.rate[link])
+        planned_s, dealt_s = most(needs_s), most(paced.load / rate)
+        change = self._cells[ALLOWED[0]][paced.cells] / planned_rate.clip(1e-9)
+        matters = needs_s * np.maximum(change, 1) > tuning.ROOMY * planned_s[owner]
+        spread = most(np.where(matters, change, -inf)) + most(np.where(matters, -change, -inf))
+        fits &= spread < tuning.LEAST_CHANGE
+        fits &= planned_s < (1 + tuning.LEAST_CHANGE) * span_s
+        fits &= np.minimum(planned_s, dealt_s) > (1 - tuning.LEAST_CHANGE) * span_s
+        return fits & (most(state.pace_drain[link]) - drain < tuning.UNEVEN_DRAIN)
+
+    def _replace(self, column: str, known: dict[int, bytes], news: dict[int, bytes]) -> None:
+        """That column of the cells is the sum of the `known` tables, of which these are new.
+
+        It is in whole bytes, so that a table which is taken away leaves nothing.
+        """
+        if not (news := {key: it for key, it in news.items() if it != known.get(key, b"")}):
+            return
+        tables = [*news.values(), *(known.get(key, b"") for key in news)]
+        sizes = np.fromiter(map(len, tables), np.int64, len(tables)) // BY_LINK.itemsize
         links, values = unpack(b"".join(tables))
-        return np.bincount(self._leader[links], values, len(self._leader))
+        values = np.ceil(values, dtype=float)
+        values[sizes[: len(news)].sum() :] *= -1
+        flows = (np.array(2 * list(news)) & ~PART_MASK).repeat(sizes)
+        rows = self._cells.rows_of(flows | self._leader[links])
+        self._cells[column] += np.bincount(rows, values, self._cells.row_count)
+        known |= news
+
+    def _find_new_owners(self) -> None:
+        if self._sizes != (self.flows.row_count, self._seats.row_count, self._cells.row_count):
+            self._find_owners()
+
+    def _find_owners(self) -> None:
+        self._seat_owner, self._cell_owner = (
+            self.flows["key"].searchsorted(table["key"] & ~PART_MASK)
+            for table in (self._seats, self._cells)
+        )
+        self._cell_link = self._place[self._cells["key"] & PART_MASK]
+        self._sizes = self.flows.row_count, self._seats.row_count, self._cells.row_count
+
+
+def _tables(
+    keys: np.ndarray, sizes: np.ndarray, data: bytes, wanted: np.ndarray
+) -> dict[int, bytes]:
+    """Some of the tables that lie end to end in the data. One of a negative size is not there."""
+    ends = np.cumsum(sizes.clip(0))[wanted]
+    spans = map(slice, (ends - sizes[wanted]).tolist(), ends.tolist())
+    return dict(zip(keys[wanted].tolist(), map(data.__getitem__, spans), strict=True))

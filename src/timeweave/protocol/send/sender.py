@@ -12,6 +12,7 @@ import numpy as np
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Advice, Counted, Deal, Echo, Frames, Message, Report, Steering
 from timeweave.protocol.fabric import Way
+from timeweave.protocol.gathering import Gathering
 from timeweave.protocol.scouts import Scouts
 from timeweave.protocol.send.ceilings import Debts
 from timeweave.protocol.send.choices import Choices
@@ -38,6 +39,7 @@ class Sender:
         self._world, self.now, self.paths, self._post = world, world.now, paths, post
         self.scouts = Scouts(world, paths.fabric, paths.suspects, paths.me, post)
         self.line = Line(paths.fabric, paths.suspects, self.scouts, paths.me)
+        self.gathering = Gathering(world, paths.fabric, self.line, paths.me, post)
         self.debts = Debts(paths.fabric.table.host_count)
         self._repair, self._effort = Repair(paths, self.scouts), paths.fabric.effort
         self._rehash = None if paths.fabric.knows_routes else Rehash(world, paths, self._revive)
@@ -107,6 +109,7 @@ class Sender:
         if not self.line.heard(advice.coordinator, advice.heard):
             return
         self._effort.begin_turn()
+        advice = self.gathering.hear(advice)
         table, slow = self.paths.fabric.table, advice.slow
         self.paths.suspects.explain(advice.dead_switches)
         self.paths.drop_lanes(self._dead_switches.difference(advice.dead_switches))
@@ -247,7 +250,8 @@ class Sender:
             head = self.paths.fabric.topology.wiring, self.paths.me, now, line.way_back
             blind = self._world.blind_share() if self._rehash else 0.0
             times_s = line.round_trip_s / 2, round_trip_s, stall_s
-            self._post(line.way, Report(*head, *times_s, doing, frames, blind, line.strays))
+            report = Report(*head, *times_s, doing, frames, blind, line.strays)
+            self.gathering.report(report, self.shunned)
             least_s = max(self._least_gap_s(steered, now), min(4 * stall_s, 1))
             self._quiet_until_s = now + least_s
             gap_s = max(gap_s, 1.2 * self._round_s or self._hosts_gap_s(steered), least_s)
@@ -264,9 +268,11 @@ class Sender:
         stalled_s = min((now - self._moved_s - tuning.SILENT_S / 2) / 4, IDLE_S)
         return max(hosts * REPORT_BYTES / (REPORTS_SHARE * self.line.rate_bytes_per_s), stalled_s)
 
-    @staticmethod
-    def _hosts_gap_s(steered: list[Sending]) -> float:
-        return max(len(s.flow.party.roster.hosts) for s in steered) / tuning.REPORTS_PER_S
+    def _hosts_gap_s(self, steered: list[Sending]) -> float:
+        """Before any advice. A small group may begin along with all the other hosts."""
+        all_s = min(self.paths.fabric.table.host_count / tuning.MOST_REPORTS_PER_S, IDLE_S)
+        hosts = max(len(sending.flow.party.roster.hosts) for sending in steered)
+        return max(hosts / tuning.REPORTS_PER_S, all_s)
 
     def _frames(
         self, counts: np.ndarray, samples: np.ndarray, overdue: np.ndarray, summary: Summary
