@@ -104,7 +104,10 @@ class Hails:
                         sending.run.copy(row, paths.number(path))
                     elif frame["unheard_s"] > STARVED_S:
                         hailed.next_s = max(hailed.next_s, now + STARVED_GAP_S)
-                        sending.run.copy(row, paths.number(path, 1 + hailed.count % (SPARES - 1)))
+                        other = paths.number(path, 1 + hailed.count % (SPARES - 1))
+                        if other not in taken:  # the answer to its last copy may be backed off too
+                            paths.net.pump.reset(paths.lanes[other])
+                        sending.run.copy(row, other)
 
     def _scouted(self, search: Search, choices: Choices, find: Find, now: float) -> Path | None:
         """A way that a scout has just gone, if no copy has yet been lost on it."""
