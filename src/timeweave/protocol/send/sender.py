@@ -44,6 +44,7 @@ class Sender:
         self._repair, self._effort = Repair(paths, self.scouts), paths.fabric.effort
         self._rehash = None if paths.fabric.knows_routes else Rehash(world, paths, self._revive)
         self._choices: dict[str, Choices] = {}
+        self._background: dict[Sending, None] = {}  # they use the time that the others leave
         self._open: dict[Sending, tuple[float, bool]] = {}  # when it began, and if it is long
         self.paced_count = 0
         self._advised: dict[int, float] = {}  # slow links, as the coordinator has them
@@ -80,10 +81,13 @@ class Sender:
         now = self.now()
         self.paths.bypasses.test(self._world)
         self._counting &= bool(self._open)
-        self.paced_count += not sending.brief
+        self.paced_count += not (sending.brief or sending.is_background)
         # The sooner a long step is known, the sooner it has its share of the links.
         long = not sending.brief and planned_s > tuning.MIN_ROUND_S
         self._open[sending] = now, long
+        if sending.is_background and not sending.brief:
+            self._background[sending] = None
+        self._pace_background()
         self._finish_soon()
         self._wake_at(now if long or self._owes_sample(now) else now + self._gap_s(sending))
         if long and sending.flow.haste > 1:  # it waits for advice, so ask ahead of its frames
@@ -93,8 +97,14 @@ class Sender:
         """False if it was not open."""
         if self._open.pop(sending, None) is None:
             return False
-        self.paced_count -= not sending.brief
+        self.paced_count -= not (sending.brief or sending.is_background)
+        self._background.pop(sending, None)
+        self._pace_background()
         return True
+
+    def _pace_background(self) -> None:
+        for sending in self._background:
+            sending.give_way(self.paced_count > 0)
 
     def heed(self, steering: Steering) -> None:
         self._closed, self.paths.silent_hosts = steering.closed, steering.silent
@@ -228,7 +238,7 @@ class Sender:
             return
         counts, samples, summary = self.paths.net.summary()
         # A long step's last frames tell of queues that are gone by the next.
-        recent = now < self._summed_s + tuning.SILENT_S and not self.paced_count
+        recent = now < self._summed_s + tuning.SILENT_S and not self.paced_count + len(self._background)
         samples, self._summed_s = samples if self._counting or recent else samples[:0], now
         usual_s, longest_s = summary.usual_trip_s, summary.longest_trip_s
         stall_s = max(now - alarm_s - tuning.JITTER_S, 0)
