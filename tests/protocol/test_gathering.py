@@ -98,11 +98,11 @@ def test_new_loads_that_were_lost_with_a_digest_are_sent_again():
 
 
 def test_in_a_large_fabric_the_coordinator_has_only_its_own_hosts_links(monkeypatch):
-    groups = range(8), range(96, 104)
+    groups = range(96, 104), range(8)
     whole = running(False, groups)
     monkeypatch.setattr(tuning, "WHOLE_LINKS", 100)
     cluster = Cluster(TOPOLOGY, groups, blind=False)
-    coordinator, port = cluster.agents[1].coordinator, cluster.fabric.table.links_out[3][0]
+    coordinator, port = cluster.agents[97].coordinator, cluster.fabric.table.links_out[99][0]
     for host in groups[1]:
         cluster.agents[host].is_dead = True
     cluster.begin_step()
@@ -116,7 +116,7 @@ def test_in_a_large_fabric_the_coordinator_has_only_its_own_hosts_links(monkeypa
     cluster.begin_step()
     cluster.run(0.02)
     assert len(coordinator.links.rate) == 2 * (2 * (16 + 4 + 4) + 1)
-    assert cluster.agents[96].advice.slow == {port: 0.5}
+    assert cluster.agents[0].advice.slow == {port: 0.5}
 
 
 def test_long_advice_is_squeezed_and_says_the_same():

@@ -77,8 +77,9 @@ class Coordinator:
         self.round_s, self._turned_s, self._due_s = tuning.MIN_ROUND_S, -inf, inf
         self._queue_s = 0.0  # in which a report may wait
         self._seed: np.ndarray | None = None  # the controllers' factors
-        all_hosts = np.full(fabric.table.host_count, len(fabric.rate) <= tuning.WHOLE_LINKS)
-        self._start(Bundles(fabric, not fabric.knows_routes, all_hosts))
+        hosts = np.full(fabric.table.host_count, len(fabric.rate) <= tuning.WHOLE_LINKS)
+        hosts[me] = True
+        self._start(Bundles(fabric, not fabric.knows_routes, hosts))
         self._forget_flows()
 
     def on_message(self, message: Report | Parcel | Seed | Echo, arrived_s: float) -> None:
@@ -336,7 +337,7 @@ class Coordinator:
 
     def _choose_round_s(self, news: News, stall_s: float) -> float:
         """Long enough for advice to take effect, and for its messages to cost little."""
-        links, ports = self.links, self.fabric.table.links_in[self._me]
+        links, ports = self.links, self._bundles.place[self.fabric.table.links_in[self._me]]
         room = np.maximum(links.rate - self._offered, 0.05 * links.rate)[ports].sum() / 4
         full = (self._offered > tuning.ROOMY * links.rate) | (links.drain > 0)
         frame_s = float(links.own_frame_s[full].min()) if full.any() else 0.0

@@ -238,7 +238,9 @@ class Sender:
             return
         counts, samples, summary = self.paths.net.summary()
         # A long step's last frames tell of queues that are gone by the next.
-        recent = now < self._summed_s + tuning.SILENT_S and not self.paced_count + len(self._background)
+        recent = now < self._summed_s + tuning.SILENT_S and not self.paced_count + len(
+            self._background
+        )
         samples, self._summed_s = samples if self._counting or recent else samples[:0], now
         usual_s, longest_s = summary.usual_trip_s, summary.longest_trip_s
         stall_s = max(now - alarm_s - tuning.JITTER_S, 0)
