@@ -388,7 +388,7 @@ def _renumber(monkeypatch):
 
 
 def _ignore_the_term(monkeypatch):
-    def start(self, store, running, fence, real=rendezvous.Rendezvous.__init__):
+    def start(self, store, running, *_, real=rendezvous.Rendezvous.__init__):
         real(self, store, running)
 
     monkeypatch.setattr(rendezvous.Rendezvous, "__init__", start)
