@@ -131,6 +131,17 @@ def test_a_false_alarm_splits_no_verdict(seed):
     assert len({bool(client.failure) for client in job.clients}) == 1
 
 
+def test_a_root_that_is_always_behind_still_notices_a_loss():
+    job = stepping(1, 2)
+    network, start_s = job.network, job.network.now
+    job.hosts[5].pause()
+    for turn in range(20):
+        network.at(start_s + 0.4 * turn + 0.01, job.hosts[0].pause)
+        network.at(start_s + 0.4 * (turn + 1), job.hosts[0].resume)
+    network.run(start_s + 4)
+    assert {job.clients[i].cause.ranks for i in (0, 1, 7)} == {(5,)}
+
+
 def test_another_job_on_the_same_hosts_keeps_its_own_limit():
     hasty = stepping(1)
     network, patient = hasty.network, group_on(hasty.network, 20, "other")

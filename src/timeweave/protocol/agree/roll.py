@@ -274,7 +274,8 @@ class Roll:
         # Hosts that are lost together were last heard a heartbeat or so apart.
         before_s = min(since_s + warn_s, now - warn_s)
         silent = [position for position, peer in peers.items() if peer.heard_s <= before_s]
-        if 2 * sum(p.heard_s < now - warn_s for p in peers.values()) > len(peers) + 1:
+        unheard_s = now - min(timing.WARN_S, silence_s)  # a busy root hears everybody late
+        if 2 * sum(p.heard_s < unheard_s for p in peers.values()) > len(peers) + 1:
             self._cut_off_s = now
         names, for_s = self._name(silent), peers[silent[0]].patience_s(silence_s, since_s)
         reason = f"{names} gave no sign of life for {silence_s:g} s: dead, frozen or cut off"

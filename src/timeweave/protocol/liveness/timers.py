@@ -19,8 +19,12 @@ class Clock:
         self._hiccups = deque([(-inf, 0.0)], timing.HICCUPS)  # when each ended, and its length
 
     def stood_still_s(self, since_s: float) -> float:
-        """For how long this agent is known to have been unable to listen."""
-        return sum(min(for_s, end_s - since_s) for end_s, for_s in self._hiccups if end_s > since_s)
+        """For how long this agent is known to have been unable to listen, up to STALL_S.
+
+        One that is always late does listen meanwhile, and `attentive` allows for a longer stall.
+        """
+        each_s = (min(for_s, end_s - since_s) for end_s, for_s in self._hiccups if end_s > since_s)
+        return min(sum(each_s), timing.STALL_S)
 
     @property
     def attentive(self) -> bool:
