@@ -11,7 +11,7 @@ from timeweave.control.state.records import Demand
 
 # A solve of one group takes about a second for every 10,000 links, and each new sibling may cause
 # another. So a job is planned jointly from so many groups, or from so many groups times links.
-JOINT_FROM_GROUPS, JOINT_FROM_GROUP_LINKS, FEWEST_JOINT_GROUPS = 64, 50_000, 4
+JOINT_FROM_GROUPS, JOINT_FROM_GROUP_LINKS, FEWEST_JOINT_GROUPS = 256, 50_000, 4
 MOST_JOINT_HOSTS = 128  # a wider group is solved alone, and holds up no others
 MOST_BATCH_PAIRS = 250_000
 # Calls that are smaller by more than this are another flow. Beside the larger ones they would weigh

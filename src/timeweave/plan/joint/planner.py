@@ -135,7 +135,7 @@ def _relieved(
         own = call.traffic, may_pass_on(call), parts.take(call.hosts, axis=1)
         summed = int(call.collective == "reduce-scatter")
         changed = relieve(parent, depth, *own, summed, ledger, aim_s)
-        return trees_with(call, (parent, depth), options) if changed else trees
+        return trees_with(call, (parent, depth), supply[0, 0], options) if changed else trees
 
     for part in tuning.RELIEF_AIMS * bool(least_s * gain < time_s):
         ledger, aim_s = Ledger(need * byte_s, byte_s), least_s + part * (time_s - least_s)

@@ -71,11 +71,14 @@ def trees_of(workload: Workload, shape: Shape, port_rate: np.ndarray, options: O
         ends, each = (hosts[talks[0]], hosts[talks[1]]), np.arange(len(talks[0]))
         grains = options.chunks or (1 if is_wide(workload) else tuning.GRAINS)
         return Trees(workload, *ends, traffic[talks], each, each, 0 * each, *ends, grains, 1)
-    return trees_with(workload, _parents(workload, shape, port_rate[hosts]), options)
+    return trees_with(workload, _parents(workload, shape, port_rate[hosts]), port_rate, options)
 
 
 def trees_with(
-    workload: Workload, branches: tuple[np.ndarray, np.ndarray], options: Options
+    workload: Workload,
+    branches: tuple[np.ndarray, np.ndarray],
+    port_rate: np.ndarray,
+    options: Options,
 ) -> Trees:
     (parent, depth), hosts, traffic = branches, np.array(workload.hosts), workload.traffic
     count, summed = len(hosts), workload.collective == "reduce-scatter"
@@ -86,9 +89,11 @@ def trees_with(
     nobody, repeats = np.full(count, -1), 1
     usual = int(np.clip(tuning.TREE_GRAINS // count, tuning.LEAST_GRAINS, tuning.GRAINS))
     if depth.max() > 1 and options.streamed and not (options.chunks or options.epochs):
-        pieces = traffic.min() // tuning.AGENTS_BYTES_A_REPEAT
-        repeats = int(np.clip(pieces, 1, tuning.AGENTS_REPEATS))
-        usual = min(usual, tuning.AGENTS_GRAINS) if repeats > 1 else usual
+        message_bytes = np.median(port_rate[hosts]) * workload.message_cost_s
+        piece_bytes = np.clip(message_bytes, *tuning.AGENTS_PIECE_BYTES)
+        repeats = int(np.clip(traffic.min() // piece_bytes, 1, tuning.AGENTS_REPEATS))
+        frames = traffic.min() // (repeats * piece_bytes)
+        usual = min(usual, int(np.clip(frames, *tuning.AGENTS_GRAINS))) if repeats > 1 else usual
     elif depth.max() > 1 and may_repeat(workload, options):
         repeats = int(np.clip(traffic.min() // tuning.SHARD_BYTES_A_REPEAT, 1, tuning.MOST_REPEATS))
     return Trees(

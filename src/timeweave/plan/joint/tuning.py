@@ -34,9 +34,11 @@ SPREADING = 16.0, 32.0, 64.0, 64.0  # of the passes over only the calls whose co
 MOST_REPEATS = 128  # a tree loses one period for each hop after its first
 SHARD_BYTES_A_REPEAT = 16 << 10  # so that the pieces of a shard's chunks are about a kilobyte
 DEEPER_GAIN = 1.002  # what trees with more tiers of envoys must gain
-# The same three for agents, to whom each piece of a sum is a frame, and each relay a wait.
-AGENTS_REPEATS, AGENTS_BYTES_A_REPEAT, AGENTS_DEEPER_GAIN = 32, 128 << 10, 1.15
-AGENTS_GRAINS = 16  # of a shard that repeats
+# The same for agents, to whom each piece of a sum is a frame, and each relay a wait. A piece is
+# what a host's ports send in the time of one message, within these limits.
+AGENTS_REPEATS, AGENTS_DEEPER_GAIN = 32, 1.15
+AGENTS_PIECE_BYTES = 16 << 10, 128 << 10
+AGENTS_GRAINS = 2, 16  # of a shard that repeats: the least, and the most
 # Of the slowest host's time. An all-gather and a reduce-scatter together cost a host with deputies
 # at least half as much as one without, so faster hosts than this would gain nothing.
 SLOW = 0.5
