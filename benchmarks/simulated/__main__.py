@@ -80,6 +80,7 @@ def line(step: Step, links: bool) -> str:
     type=NOT_NEGATIVE,
     help="Agents' Python takes so many times its time here; 0 only counts it. Else it is free.",
 )
+@click.option("--connect", "connects", is_flag=True, help="Agents prepare before the first call.")
 @click.option("--fault", "faults", multiple=True, help="One more, as JSON.")
 @click.option("--churn", "churns", is_flag=True, help="Random links fail or slow, and recover.")
 @click.option("--skewed", is_flag=True, help="Experts' counts, reshuffled at every step.")

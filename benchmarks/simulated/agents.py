@@ -52,6 +52,15 @@ class Agents:
         self._ids = {call.name: call.ranks for call in calls}
         self._groups: dict[str, Group] = {}
         self._waiting: list[Client] = []
+        if scene.connects and isinstance(scene.calls, Workload) and not scene.tokens:
+            self._connect(scene.calls)
+
+    def _connect(self, workload: Workload) -> None:
+        group = Group("world", workload, self.hosts, range(sum(workload.ranks)))
+        self._groups["world"], self._waiting = group, group.clients.copy()
+        for client in group.clients:
+            client.get_ready()
+        self._network.run(inf, self.is_over)
 
     def await_plans(self) -> None:
         network, until_s = self._network, self._network.now + UPGRADE_S

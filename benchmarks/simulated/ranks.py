@@ -36,6 +36,10 @@ class Client:
     def _attach(self, membership: Membership) -> None:
         self._group = self.host.node.attach(self, membership, self.ranks, ARRIVAL_TIMEOUT_S)
 
+    def get_ready(self) -> None:
+        self.waiting = True
+        self.host.run(self._group.when_ready, lambda _: setattr(self, "waiting", False))
+
     def call_at(self, time_s: float, steps: list[Calls]) -> None:
         self.waiting, (calls, *self._later) = not self.failure, steps
         self.host.network.at(time_s, partial(self.host.run, self._group.call, self, calls))

@@ -46,6 +46,7 @@ class Scene:
     processor_factor: float | None = None
     processor_clock: Callable[[], float] = time.thread_time
     packed_share: float = 1.0  # that is left of each frame which is packed; 1 for noise
+    connects: bool = False  # ranks wait for their agents to get ready, as `connect()` does
     warm_up_steps: int = 1
     seed: int = 1
 

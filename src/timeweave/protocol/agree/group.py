@@ -30,6 +30,7 @@ from timeweave.protocol.agree.messages import (
     Verdict,
     Vote,
 )
+from timeweave.protocol.agree.readiness import Readiness
 from timeweave.protocol.agree.root import Phase, Root
 from timeweave.protocol.agree.versions import DIRECT_KEY, bequest
 from timeweave.protocol.calls import RankCall, Roster
@@ -73,6 +74,7 @@ class Group:
         self._last_orders: Orders | None = None
         member = self.member = Member(context, self)
         self.root: Root | None = None
+        self._readiness: Readiness | None = None
         if not roster.me:
             self.root = Root(context, member, self._summon_own, self._close, inherited)
         counter = self.root or member
@@ -119,6 +121,12 @@ class Group:
             tell(client, verdict, certain=True)
         else:
             self.member.callers.attach(client, launch_ids, timeout_s, can_reform)
+
+    def when_ready(self, tell: Callable[[int], object]) -> None:
+        """Call back once this host has prepared what the job submitted, unless the group ends."""
+        if not self.verdict:
+            self._readiness = self._readiness or Readiness(self.context, self.member)
+            self._readiness.when_ready(tell)
 
     def call(self, client: Client, calls: list[RankCall]) -> None:
         if not self.verdict:
@@ -229,5 +237,5 @@ class Group:
                 part.close()
                 vars(part).clear()  # its parts refer to each other, and would wait for a collection
         del self.member, self.context, self._run
-        self.root = None
+        self.root = self._readiness = None
         self._on_closed(self)

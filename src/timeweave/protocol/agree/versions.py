@@ -21,7 +21,7 @@ from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Table
 from timeweave.protocol.agree.predecessors import NONE, Schedules
-from timeweave.protocol.calls import Roster, plan_key, plan_size
+from timeweave.protocol.calls import VARYING_KEY, Roster, plan_key, plan_size
 from timeweave.protocol.exchange.direct import origin, summarize, use_of
 from timeweave.protocol.exchange.passes import can_carry, passes_needed
 from timeweave.protocol.exchange.trimmed import is_trimmed, trimmed_name
@@ -79,6 +79,17 @@ def _outlines(steering: Steering, roster: Roster) -> list[Outline]:
     """Those of its job's workloads that are for a group like this one."""
     shape = steering.outlines and shape_of(*seats_of(roster.membership))
     return [outline for outline in steering.outlines if outline.shape == shape]
+
+
+def submitted_kinds(steering: Steering, roster: Roster) -> dict[str, PlanKey]:
+    """The kinds of call that a group will likely make, by what its job has submitted."""
+    kinds = {}
+    for outline in _outlines(steering, roster):
+        size = plan_size(outline.size, roster.size)
+        key = VARYING_KEY if outline.any_counts else f"{outline.collective} {size}"
+        if outline.serves(wanted := plan_key(key, size, roster.size)):
+            kinds[key] = wanted
+    return kinds
 
 
 @dataclass
@@ -196,6 +207,9 @@ class Versions:
 
         What a host that has lost the controllers cannot fetch must not hold up what it has.
         """
+        if submitted and not self._has_orders and not self._kinds:
+            expected = submitted_kinds(steering, self._roster)
+            self._kinds = {key: Kind(wanted, asked=True) for key, wanted in expected.items()}
         self._has_orders = True
         if self._inherits and DIRECT_KEY not in self.table.active:
             self._held_back, assignments = assignments, []
