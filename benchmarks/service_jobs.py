@@ -22,7 +22,6 @@ from pathlib import Path
 
 import click
 import numpy as np
-from msgspec.structs import replace
 
 from benchmarks.service import LocalService, Root, Service
 from timeweave.control.state.demands import request_for
@@ -209,13 +208,14 @@ def groups(folder, controllers, all_slices, logs, submit, over_s, dispatch) -> N
     """Each group asks for its call's schedule, and for the one that short calls take."""
     mix, draw = load_calls(folder), random.Random(1)
 
+    def as_run(workload: Workload) -> Workload:
+        experts = Experts(256, top_k=8, tokens=workload.size // 8192, token_bytes=8192)
+        has_experts = dispatch and workload.collective == "all-to-all"
+        return dataclasses.replace(workload, experts=experts) if has_experts else workload
+
     def follower(workload: Workload) -> Follower:
         hosts, ranks = [mix.topology.names[h] for h in workload.hosts], sum(workload.ranks)
-        key = PlanKey(workload.collective, workload.size, workload.varying)
-        if dispatch and key.collective == "all-to-all":
-            key = replace(
-                key, experts=Experts(256, top_k=8, tokens=key.size // 8192, token_bytes=8192)
-            )
+        key = PlanKey(workload.collective, workload.size, workload.varying, workload.experts)
         short = plan_size(SHORT_BYTES * len(hosts) // ranks, ranks)
         keys, delay_s = (
             [key, PlanKey("all-to-all", short, True, direct=True)],
@@ -223,6 +223,7 @@ def groups(folder, controllers, all_slices, logs, submit, over_s, dispatch) -> N
         )
         return Follower(scene.service, hosts, keys, all_slices=all_slices, delay_s=delay_s)
 
+    calls = list(map(as_run, mix.workloads))
     with scene_on(mix.topology, controllers, logs) as scene:
         if submit:
             began_s = time.monotonic()
@@ -230,12 +231,12 @@ def groups(folder, controllers, all_slices, logs, submit, over_s, dispatch) -> N
                 "PUT", "/v1/jobs/job", request_for(mix), into=JobInfo, timeout_s=300
             )
             click.echo(f"submit: {time.monotonic() - began_s:.1f} s, fallback {job.fallback}")
-        scene.start(f"{len(mix.workloads)} groups", list(map(follower, mix.workloads)))
-        scene.judge(mix.workloads)
+        scene.start(f"{len(calls)} groups", list(map(follower, calls)))
+        scene.judge(calls)
         switch = scene.upper_end(scene.fullest_trunk())
         for title, factor in ("dies", 0.0), ("returns", 1.0):
             scene.fault(f"{mix.topology.names[switch]} {title}", scene.links_of(switch), factor)
-            scene.judge(mix.workloads)
+            scene.judge(calls)
 
 
 @command
