@@ -22,7 +22,7 @@ from timeweave.remote.locations import SOURCE_PORTS
 if TYPE_CHECKING:
     from benchmarks.simulated.host import Host
 
-UNCHOSEN_PORT = 1
+ANY_PORTS = range(32768, 61000)  # those that Linux deals out
 
 
 def _paths(network: Network, port: int, entry: int) -> list[Route]:
@@ -31,27 +31,24 @@ def _paths(network: Network, port: int, entry: int) -> list[Route]:
     return list(table.paths(table.head[port], table.tail[entry])) if port != entry else []
 
 
-def _any_route(network: Network, route: Route, random: Random) -> Route:
+def _hashed_route(network: Network, route: Route, port: int) -> Route:
+    flow = network.seed, route[0], route[-1], *[port] * (not network.ignores_ports)
     paths = _paths(network, route[0], route[-1])
-    if network.ignores_ports:
-        random = Random(hash((network.seed, route[0], route[-1])))
-    return (route[0], *random.choice(paths), route[-1]) if paths else route
+    return (route[0], *Random(hash(flow)).choice(paths), route[-1]) if paths else route
 
 
 def datagram_route(network: Network, lane: Lane) -> Route:
-    route = network.route_of(lane)
-    flow = network.seed, route[0], route[-1], lane[-1] % SALTED_PORTS
-    return _any_route(network, route, Random(hash(flow)))
+    return _hashed_route(network, network.route_of(lane), lane[-1] % SALTED_PORTS)
 
 
 class Socket:
     """From a chosen port it takes its lane's route, and from any other a random one each way."""
 
     def __init__(self, network: Network, lane: Lane, origin: tuple[str, int] | None = None) -> None:
-        self._network, self._name = network, origin or ("", UNCHOSEN_PORT)
+        self._network, self._name = network, origin or ("", network.random.choice(ANY_PORTS))
         ways = (route := network.route_of(lane)), mirror(route)
-        if not origin:
-            ways = (_any_route(network, way, network.random) for way in ways)
+        if (port := self._name[1]) not in SOURCE_PORTS:
+            ways = (_hashed_route(network, way, port) for way in ways)
         self._pipe = network.connect(*ways)
 
     def fileno(self) -> int:

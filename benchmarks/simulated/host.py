@@ -65,7 +65,7 @@ class Host:
 
     def broken(self, handle: int, lane: Lane | None, cause: int) -> None:
         if lane:
-            self._dialer.broken(lane, handle)
+            self._dialer.broken(lane, handle, cause)
         if lane and cause == errno.ECONNRESET:
             self.after(REDIAL_S, partial(self.pump.open, lane))
 

@@ -62,7 +62,7 @@ class Transport:
     def broken(self, handle: int, lane: Lane | None, cause: int) -> None:
         if not lane:
             return
-        self.hashed.broken(lane, handle)
+        self.hashed.broken(lane, handle, cause)
         refusals = self._refusals.pop(lane, 0) + 1
         if cause == errno.ECONNREFUSED:
             if refusals == REFUSALS:

@@ -104,7 +104,7 @@ class Loop:
 
         def open_from(first: int) -> None:
             for path in paths[first : first + batch]:
-                self._world.pump.open(first_lane(path))
+                self.sender(part.summary.wiring).paths.open(path)
             if first + batch < len(paths):
                 self._world.after(OPEN_GAP_S, partial(open_from, first + batch))
 

@@ -230,6 +230,14 @@ class Net(_Handle):
         if not native.pump_net_twins(self.pump.address, self.address, packed, len(numbers)):
             raise TimeweaveError("only distinct paths along the same links can be twins, and once")
 
+    def share_fan(self, number: int, like: int, first_stripe: int) -> None:
+        """Two paths leave by the same connections while the net is blind. They may be one path."""
+        if not native.pump_net_fan(self.pump.address, self.address, number, like, first_stripe):
+            raise TimeweaveError("only known paths can share a fan")
+
+    def set_blind(self, is_blind: bool) -> None:
+        native.pump_net_blind(self.pump.address, self.address, is_blind)
+
     def summary(self) -> tuple[np.ndarray, np.ndarray, Summary]:
         """Since the last call: a COUNT for each link that was crossed, and SAMPLEs of frames."""
         counts, summary = np.empty(self.link_count, COUNT), Summary()

@@ -22,9 +22,11 @@ from timeweave.agent.ecmp.book import Ends
 from timeweave.agent.ecmp.leisure import Leisure
 from timeweave.agent.ecmp.race import Race
 from timeweave.agent.ecmp.service import Steering
+from timeweave.agent.ecmp.strands import Strands
 from timeweave.agent.lanes import unpack_lane
 from timeweave.agent.port_rules import separate_ports
 from timeweave.model.topology import PS_PER_S
+from timeweave.protocol.send.fans import is_strand
 from timeweave.pump.pump import Lane, Pump
 from timeweave.remote.locations import SOURCE_PORTS, Locations
 from timeweave.remote.obstacles import Obstacle
@@ -63,7 +65,7 @@ class Dialer:
         self.is_paused: Callable[[], bool] = lambda: False  # while a survey probes
         self._steering: Steering | None = None
         self._locations: Locations | None = None
-        self._shares_a_port = False
+        self._shares_a_port, self._strands = False, Strands()
         self._told_to_hold: bool | None = None  # until a coordinator says
         self._connections: dict[Lane, Connection] = {}
         self._ends: dict[Lane, Ends | None] = {}
@@ -128,9 +130,16 @@ class Dialer:
             if lane in self._connections and self._holds(lane):  # it may have set out before that
                 self._correct(lane)
 
-        self._race(lane, done)
+        if not is_strand(lane):
+            self._race(lane, done)
+            return
+        try:
+            self._attach(lane, self._strands.dial(lane))
+        except OSError as error:
+            self._loop.call_later(0.05, self._pump.reset, lane, error.errno or 0)
 
-    def broken(self, lane: Lane, handle: int) -> None:
+    def broken(self, lane: Lane, handle: int, cause: int) -> None:
+        self._strands.broken(lane, cause)
         connection = self._connections.get(lane)
         if connection is None or connection.handle == handle:
             self._connections.pop(lane, None)

@@ -12,6 +12,7 @@ from timeweave.protocol.advice import link_type
 from timeweave.protocol.fabric import Fabric, salted
 from timeweave.protocol.send.bonds import Bonds
 from timeweave.protocol.send.bypasses import Bypasses
+from timeweave.protocol.send.fans import Fans
 from timeweave.protocol.send.neighbours import Neighbours
 from timeweave.protocol.slices import Path
 from timeweave.protocol.suspects import Suspects
@@ -29,16 +30,27 @@ class Paths:
         self.net = Net(pump, self.link_count + hosts, hosts, tuning.POLICY)
         self.net.set_ports([head < hosts for head in fabric.table.head])
         self.suspects = Suspects(fabric, self.net.crossed_s)
-        self.bundled = False  # whether the coordinator takes its lanes for blind
+        self._fans = Fans(self.net, fabric)
+        self.take_for_blind(not fabric.knows_routes)
         self.neighbours, self.bypasses = Neighbours(self), Bypasses(self)
         self.bonds = Bonds(self)
         self.silent_hosts: tuple[int, ...] = ()
         self.paths: list[Path] = []
         self.packed: list[bytes] = []  # as reports name them
         self.lanes: list[Lane] = []  # the first of each
+        self.strands: list[Lane] = []  # and what stands for that while they are blind
         self.round_trips_s: list[float] = []
         self._numbers: dict[tuple[Path, int, bool], int] = {}
         self._diverse: dict[int, np.ndarray] = {}  # the order of the shortest routes to a host
+
+    def take_for_blind(self, bundled: bool) -> None:
+        """As the coordinator does. Frames then leave by their paths' fans."""
+        self.bundled = bundled
+        self.net.set_blind(bundled)
+
+    def open(self, path: Path) -> None:
+        """Connect a path ahead of its first frame."""
+        self.net.pump.open((self.strands if self.bundled else self.lanes)[self.number(path)])
 
     def number(self, path: Path, stripe: int = 0, throughout: bool = False) -> int:
         """Each stripe of a path has a connection of its own, named by its lane's last byte.
@@ -65,6 +77,7 @@ class Paths:
             self.paths.append(path)
             self.packed.append(np.array(path, self.link_type).tobytes())
             self.lanes.append(way[:LANE_BYTES])
+            self.strands.append(self._fans.add(number, path, self.lanes[-1]))
             self.round_trips_s.append(round_trip_s)
             self.bonds.consider(path)
         return number

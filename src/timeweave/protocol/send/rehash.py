@@ -56,26 +56,8 @@ class Rehash:
             if age_s > tuning.STALL_S and (draw := self._random.random()) < (age_s / sure_s) ** 2:
                 if self._world.ignores_ports(self._paths.lanes[number]):
                     neighbours.move(number, choices[number], slow, now)
-                elif draw < (age_s / sure_s) ** 4:
-                    self._redial(number)
-
-    def _redial(self, number: int) -> None:
-        if not self._world.ignores_ports(lane := self._paths.lanes[number]):
-            self._paths.neighbours.restore(number)
-            self._world.redial(lane)
-
-    def explore(self, slow: Mapping[int, float], now: float) -> None:
-        """Lanes that fled a link of a bundle would never find that it has healed."""
-        if now < self._explored_s + EXPLORE_GAP_S:
-            return
-        self._explored_s = now
-        self._halved_s |= {link: now for link, left in slow.items() if left <= 0.5}
-        self._halved_s = {k: at_s for k, at_s in self._halved_s.items() if now < at_s + EXPLORE_S}
-        paths, random = self._paths.paths, self._random
-        count = min(int(len(paths) * tuning.EXPLORED + random.random()), len(paths))
-        for number in random.sample(range(len(paths)), count):
-            if random.random() < USUAL_SHARE or not self._halved_s.keys().isdisjoint(paths[number]):
-                self._redial(number)
+                else:
+                    neighbours.restore(number)
 
     def test(self, slow: Mapping[int, float], peers: Sequence[int], now: float) -> None:
         """Look for dead links to come back. A datagram cannot be aimed at one, but a lane can."""

@@ -131,9 +131,7 @@ class Sender:
         self.paths.bonds.suspect(advice.slow)
         if self._rehash:
             self._world.hold_routes(not advice.bundled)
-            self.paths.bundled = advice.bundled
-            if advice.bundled:
-                self._rehash.explore(slow, self.now())
+            self.paths.take_for_blind(advice.bundled)
         paces = {pace.flow: pace for pace in advice.paces}
         for sending in self._open:
             if pace := paces.get(sending.flow.id):

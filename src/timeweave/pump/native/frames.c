@@ -218,7 +218,9 @@ void frame_receive(Pump *pump, Connection *from, const uint8_t *frame, double ar
     if (readable && header.kind >= ACKNOWLEDGEMENT) {
         header.length = 0;
         if (header.hop) pass_back(pump, header, frame);
-        else send_answered(pump, frame, arrived_s);
+        else send_answered(pump, frame, arrived_s), fan_hear(pump, from, &header);
+    } else if (readable && header.kind >= PING) {
+        fan_hear(pump, from, &header);
     } else if (carries && (readable || !header.hops)) {
         /* If a damaged header misnames its frame, the worst outcome is a needless resend. */
         if (!readable) header.hop = 0;

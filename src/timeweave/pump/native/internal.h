@@ -56,7 +56,7 @@ typedef struct Buffer {
 
 #define STAMP_S 1e-7 /* the unit of those */
 
-enum { DATA, PROD, ACKNOWLEDGEMENT, REFUSAL, CONVOY };
+enum { DATA, PROD, PING, PONG, ACKNOWLEDGEMENT, REFUSAL, CONVOY };
 enum { HELD = CUT + 1 }; /* a refusal's cause: the relay keeps this term until the others come */
 
 /* A frame is a header, a lane for each relay, and a payload. Each relay swaps its lane for the
@@ -99,6 +99,7 @@ typedef struct {
     bool attached, can_read, can_write, hung_up, heard, reading, writing, dead;
     Buffer *unfinished; /* `written` of its `length` have come */
     double heard_s, moved_s, prodded_s;
+    double answered_s; /* when the latest of this host's frames to be acknowledged was sent */
     uint32_t repeats, known_repeats; /* packets that TCP has sent again. In memory, its maker counts */
 } Connection;
 
@@ -111,6 +112,8 @@ typedef struct {
     uint32_t run;
 } Twin;
 
+typedef struct Fan Fan;
+
 typedef struct Path {
     int32_t host, link_count, lane_count;
     double latency_s, bytes_per_s, heard_s;
@@ -120,6 +123,7 @@ typedef struct Path {
     double busy_s;             /* since when it has had any in flight */
     double stalled_s, retry_s; /* when a frame on it was last given up, and how long it then waits */
     Twin twin;
+    Fan *fan; /* if a hash chooses the links of its first leg */
     uint8_t *lanes;
     int32_t links[];
 } Path;
@@ -169,6 +173,7 @@ struct Net {
     Node blocked, counted; /* Links */
     double open_s;         /* when the tasks that wait should next be offered */
     double usual_trip_s;
+    Fan *fans; bool is_blind, sprays; Node polling; int retries; double retry_s;
     double lost_s; /* when a packet was last known to be lost */
     double summed_s; /* the last summary's time; what follows is since then */
     Sample samples[SAMPLES];
@@ -250,7 +255,7 @@ struct Run {
     Group *group;
     Start start; /* its position is as of `paced_s` */
     uint32_t serial;
-    double paced_s, look_s;
+    double paced_s, look_s, fan_s;
     int due_count, busy;
     int64_t kept_bytes;
     bool starting, stopping, reported_lost;
@@ -470,6 +475,12 @@ bool path_has_stand_in(const Task *task, double now_s);
 double path_trip_s(const Net *net, const Path *path);
 void path_take_turn(const Task *task, const Path *path, double now_s);
 void path_adapt(const Task *task, double now_s);
+
+/* fans.c */
+Node *fan_admit(Pump *pump, Task *task, double now_s);
+void fan_hear(Pump *pump, Connection *from, const Header *answer);
+double fan_look(Pump *pump, Run *run, double now_s);
+void fans_free(Net *net);
 
 /* twins.c */
 int twin_choose(const Task *task, double now_s);

@@ -24,6 +24,7 @@ Net *pump_net(Pump *pump, int links, int hosts, const Policy *policy) {
     for (int i = 0; i < HOP_CLASSES; i++) net->unexplained[i] = UNKNOWN;
     list_init(&net->node);
     list_init(&net->blocked);
+    list_init(&net->polling);
     list_init(&net->counted);
     lock(pump);
     net->summed_s = clock_s(pump);
@@ -38,6 +39,7 @@ void pump_net_free(Pump *pump, Net *net) {
     list_remove(&net->node);
     unlock(pump);
     for (int i = 0; i < net->path_count; i++) free(net->paths[i]);
+    fans_free(net);
     free(net->paths);
     free(net->links);
     free(net->floors);

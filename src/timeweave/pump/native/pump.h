@@ -242,6 +242,9 @@ API Net *pump_net(Pump *pump, int links, int hosts, const Policy *policy);
 API void pump_net_ports(Pump *pump, Net *net, const uint8_t *ports, int count);
 /* Returns 0 unless they are distinct paths along the same links, none of which has twins yet. */
 API int pump_net_twins(Pump *pump, Net *net, const int32_t *numbers, int count);
+/* A path shares the fan of path `like`. If that has none, it gets one, with stripes from this on. */
+API int pump_net_fan(Pump *pump, Net *net, int number, int like, int first_stripe);
+API void pump_net_blind(Pump *pump, Net *net, int is_blind); /* whether paths use their fans */
 API void pump_net_free(Pump *pump, Net *net);
 /* A path's links are the fabric's, and then one for each relay's buffer. Returns -1 if unsound. */
 API int pump_path(Pump *pump, Net *net, int host, const int32_t *links, int link_count,

@@ -51,11 +51,12 @@ void send_launch(Pump *pump, Task *task, int number, Connection *shared) {
     if (number == task->own && run->net->paths[number]->twin.first) number = twin_choose(task, clock_s(pump));
     Path *path = run->net->paths[task->path = number];
     list_remove(&task->line);
+    bool fans_out = !shared && path->fan && run->net->is_blind;
     /* TCP has backed off by now, so the path gets its next chance on a new connection. */
     if (!shared && path_has_stalled(path) && clock_s(pump) > path->stalled_s + path->retry_s) {
-        Connection *connection = connection_to(pump, path->lanes);
+        Connection *connection = fans_out ? NULL : connection_to(pump, path->lanes);
         path->stalled_s = 0;
-        if (connection->attached && !connection_has_delivered(connection))
+        if (connection && connection->attached && !connection_has_delivered(connection))
             connection_break(pump, connection, ECONNABORTED);
     }
     if (!path->flight_bytes) path->busy_s = clock_s(pump);
@@ -70,8 +71,8 @@ void send_launch(Pump *pump, Task *task, int number, Connection *shared) {
         task->first_s = task->queued_s;
         list_put(&run->unanswered, &task->unanswered); /* only once: others may be walking it */
     }
-    task->connection = shared ? shared : connection_to(pump, path->lanes);
-    list_put(&task->connection->sends, &task->line);
+    if (!fans_out) task->connection = shared ? shared : connection_to(pump, path->lanes);
+    list_put(fans_out ? fan_admit(pump, task, task->queued_s) : &task->connection->sends, &task->line);
     connection_review(pump, task->connection);
     if (run->look_s == INFINITY) run->look_s = task->queued_s + path_trip_s(run->net, path);
     tie_lead(pump, task);
@@ -444,7 +445,7 @@ int pump_unanswered(Pump *pump, Run *run, double age_s, Unanswered *frames, int 
         if (count == most) break;
         if (task->stage != MISSED && waited_s < age_s) continue;
         /* A path keeps its frames in order, so this one or its answer is gone. */
-        if (task->stage == FLYING && task->sent_s < path_of(task)->answered_s) {
+        if (task->stage == FLYING && task->sent_s < fmin(path_of(task)->answered_s, connection->answered_s)) {
             send_miss(pump, task, DAMAGED);
             connection = NULL;
         }
