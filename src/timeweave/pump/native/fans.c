@@ -7,7 +7,9 @@ enum { STRANDS = 8 };
 typedef struct {
     uint64_t handle;
     double asked_s; /* of the ping that it has yet to answer; 0 for none */
-    float cost, turn;
+    double measured_s;
+    float delay_s, weight;
+    bool is_retried;
 } Strand;
 
 struct Fan {
@@ -15,7 +17,7 @@ struct Fan {
     uint8_t lane[LANE_BYTES];
     uint8_t count, best, rival, asks;
     double polled_s, next_s, answered_s;
-    float usual;
+    double used_s, scouted_s, heard_s, trip_s, draw;
     Strand strands[STRANDS];
 };
 
@@ -24,7 +26,8 @@ int pump_net_fan(Pump *pump, Net *net, int number, int like, int first_stripe) {
     bool fit = number >= 0 && number < net->path_count && like >= 0 && like < net->path_count;
     if (fit && !net->paths[like]->fan) {
         Fan *fan = net->paths[like]->fan = zeroed(sizeof(Fan));
-        *fan = (Fan){.older = net->fans, .count = 1, .answered_s = -INFINITY};
+        *fan = (Fan){.older = net->fans, .count = 1, .answered_s = -INFINITY, .strands[0].weight = 1};
+        fan->draw = (double)(pump->hash(net->paths[like]->lanes, LANE_BYTES, 0) >> 11) * 0x1p-53;
         memcpy(fan->lane, net->paths[like]->lanes, LANE_BYTES);
         fan->lane[LANE_BYTES - 1] = (uint8_t)first_stripe;
         net->fans = fan;
@@ -87,9 +90,9 @@ static double quiet_trip_s(const Task *task) { return 2 * path_of(task)->latency
 
 static double patience_s(const Pump *pump, const Task *task) {
     const Net *net = task->run->net;
-    double trip_s = fmax(net->usual_trip_s, quiet_trip_s(task));
+    double trip_s = fmax(net->long_trip_s, quiet_trip_s(task));
     bool lazy = task->run->start.flags & (TINY | LAZY) || !net->usual_trip_s;
-    return X(PT,2) * trip_s + X(PF,12) * frame_s(task) + net->policy.late_s + lazy * 5 * pump->limits.lazy_s;
+    return X(PT,1.5) * trip_s + X(PF,12) * frame_s(task) + net->policy.late_s + lazy * 5 * pump->limits.lazy_s;
 }
 
 /* The next question of a poll. */
@@ -132,66 +135,109 @@ static void retry(Pump *pump, const Task *task, double now_s) {
         if (net->retries) net->retries--;
         else net->retry_s = now_s + X(RETRY,0.25);
         redial(pump, task, place, ECONNABORTED, now_s);
-        fan->strands[place].turn = -1;
+        fan->strands[place].is_retried = true;
     }
 }
 
-static int by_weight(Fan *fan) {
-    int best = -1;
-    for (int place = 0; place < fan->count; place++)
-        if (!fan->strands[place].asked_s && (best < 0 || fan->strands[place].turn < fan->strands[best].turn)) best = place;
-    if (best < 0) return -1;
-    float turn = fan->strands[best].turn;
-    for (int place = 0; place < fan->count; place++) if (fan->strands[place].turn >= 0) fan->strands[place].turn = fmaxf(fan->strands[place].turn - turn, 0);
-    fan->strands[best].turn = expf(fan->strands[best].cost);
-    return best;
+static int choose(const Task *task, double now_s) {
+    Fan *fan = path_of(task)->fan;
+    const Net *net = task->run->net;
+    double gains[STRANDS], shares[STRANDS], gain = 0, mean_s = 0, total = 0, weight = 0;
+    double unit_s = frame_s(task), gap_s = now_s - fan->used_s;
+    double overdue_s = fmax(net->long_trip_s, quiet_trip_s(task)) * X(OD,1);
+    for (int i = 0; i < fan->count; i++) {
+        Strand *strand = &fan->strands[i];
+        bool is_out = strand->asked_s && (!strand->measured_s || strand->is_retried || now_s - strand->asked_s > (fan->heard_s >= strand->asked_s ? fmin(overdue_s, X(OT,2) * fan->trip_s + 4 * unit_s) : X(OH,1.5) * overdue_s));
+        gains[i] = is_out ? 0 : 1 / (now_s - strand->measured_s + X(LAG,4) * unit_s);
+        gain += gains[i], mean_s += gains[i] * strand->delay_s;
+    }
+    if (!gain) return -1;
+    for (int i = 0; i < fan->count; i++) {
+        Strand *strand = &fan->strands[i];
+        double change = X(K,1) * gains[i] * (mean_s / gain - strand->delay_s);
+        total += shares[i] = gains[i] ? fmax(strand->weight + change, 0) + 1e-6 * gains[i] / gain : 0;
+        if (gains[i]) strand->weight = (float)(fmax(strand->weight + change * fmin(gap_s * gains[i] * X(I,0.25), X(IM,0.5)), 0) + 1e-6 * gains[i] / gain);
+        else strand->weight *= (float)(1 - fmin(gap_s / overdue_s * X(I,0.25), X(IM,0.5)));
+        weight += strand->weight;
+    }
+    fan->used_s = now_s, fan->draw = fmod(fan->draw + 0.6180339887, 1);
+    double left = fan->draw * total;
+    int chosen = -1;
+    for (int i = 0; i < fan->count; i++) {
+        fan->strands[i].weight /= (float)weight;
+        if (left >= 0 && shares[i]) chosen = i;
+        left -= shares[i];
+    }
+    return chosen;
 }
 
 Node *fan_admit(Pump *pump, Task *task, double now_s) {
     Run *run = task->run;
     Fan *fan = path_of(task)->fan;
     retry(pump, task, now_s);
-    bool holds = false;
-    if (run->start.route.spares && !X(POLL,0) || X(SPRAY,0)) {
-        int place = X(SHIFT,0) ? (fan->strands[fan->best].asked_s ? -1 : fan->best) : by_weight(fan);
-        if (place >= 0) fan->best = (uint8_t)place;
-        holds = place < 0;
-    } else if (!(run->start.flags & (TINY | URGENT))) {
-        double age_s = now_s - fan->answered_s;
-        holds = age_s > X(FRESH,8) * frame_s(task) + quiet_trip_s(task);
-        if (!fan->polled_s && age_s > X(AGAIN,2) * frame_s(task)) ask(pump, task, now_s);
-        if (X(LEAD,0) && now_s > run->net->links[path_of(task)->links[0]].crossed_s + patience_s(pump, task)) holds = false;
-    }
-    if (holds && !fan->polled_s) ask(pump, task, now_s);
+    int place = choose(task, now_s);
+    if (place >= 0) fan->best = (uint8_t)place;
+    else if (!fan->polled_s) ask(pump, task, now_s);
     task->connection = connection_for(pump, fan, fan->best);
     run->fan_s = fmin(run->fan_s, fan->polled_s ? fan->next_s : now_s + patience_s(pump, task));
-    return holds && !task->tied ? &run->net->polling : &task->connection->sends;
+    return place < 0 && !task->tied ? &run->net->polling : &task->connection->sends;
 }
 
-static void weigh(Pump *pump, Net *net, int number, int place, double now_s) {
-    Path *path = net->paths[number];
-    Fan *fan = path->fan;
-    double fill = fmin(fmax(path->delay_s - X(WN,0) * net->noise_s, 0) * path->bytes_per_s / net->policy.full_queue_bytes, X(CAP,2));
-    if (X(SHIFT,0)) {
-        net->random = net->random * 6364136223846793005u + 1442695040888963407u;
-        if (place != fan->best || (net->random >> 11) * 0x1p-53 > X(SHIFT,0) * pow(fill, X(POW,3))) return;
-        if (fan->count < X(WIDTH,4)) ping(pump, net, number, fan->count++, now_s);
-        for (int turn = 1; turn < fan->count; turn++)
-            if (!fan->strands[(place + turn) % fan->count].asked_s) { fan->best = (uint8_t)((place + turn) % fan->count); break; }
-        return;
+static void scout(Pump *pump, const Task *task, double now_s) {
+    const Net *net = task->run->net;
+    Fan *fan = path_of(task)->fan;
+    if (!fan || fan->count < X(SC,2) || now_s < fan->scouted_s + net->long_trip_s * X(AGAIN,0.5)) return;
+    fan->scouted_s = now_s;
+    int rivals = 0, first = fan->rival;
+    for (int turn = 1; turn <= fan->count; turn++) {
+        int place = (first + turn) % fan->count;
+        if (fan->strands[place].asked_s) continue;
+        if (fan->strands[place].weight < 0.1) {
+            if (rivals++) continue;
+            fan->rival = (uint8_t)place;
+        }
+        ping(pump, net, task->path, place, now_s);
     }
-    fan->strands[place].cost += (float)(X(GAIN,0.5) * (fill - fan->usual));
-    fan->usual += (float)((fill - fan->usual) / X(MEM,4));
-    float least = INFINITY;
+}
+
+static double look_ahead(Pump *pump, Run *run, double now_s) {
+    if (run->start.flags & (TINY | URGENT) || (run->start.route.spares && !X(POLL,0)) || X(SPRAY,0) || !(run->start.speed > 0)) return INFINITY;
+    double ahead_s = X(AHEAD,1.2) * run->net->long_trip_s, reached_s = run_position_s(run, now_s + ahead_s);
+    if (run->scouted_count < run->due_count) run->scouted_count = run->due_count;
+    for (; run->scouted_count < run->program->send_count; run->scouted_count++) {
+        const Task *task = &run->tasks[run->scouted_count];
+        if (row_of(task)->due_s > run->start.limit_s) break;
+        if (row_of(task)->due_s > reached_s) return now_s + ahead_s / 8 + (row_of(task)->due_s - reached_s) / run->start.speed;
+        scout(pump, task, now_s);
+    }
+    return INFINITY;
+}
+
+static void measure(Pump *pump, Net *net, const Header *answer, int place, double now_s) {
+    Path *path = net->paths[answer->path];
+    Fan *fan = path->fan;
+    Strand *strand = &fan->strands[place];
+    double trip_s = now_s - answer->sent_s;
+    double delay_s = answer->kind == PONG ? answer->received_s - answer->sent_s - path->latency_s - net->floors[path->host].there_s : path->delay_s;
+    if (answer->kind == PONG && (!strand->measured_s || strand->is_retried)) delay_s = (trip_s / 2 - 2 * path->latency_s) / 2, trip_s /= 2;
+    net->long_trip_s = net->long_trip_s ? net->long_trip_s * (trip_s > net->long_trip_s ? 1.09 : 0.99) : trip_s;
+    strand->delay_s = (float)fmin(fmax(delay_s, 0), X(CAP,4) * net->policy.full_queue_bytes / path->bytes_per_s), strand->measured_s = answer->sent_s;
+    if (answer->sent_s > fan->heard_s) fan->heard_s = answer->sent_s, fan->trip_s = trip_s;
+    double least_s = INFINITY;
     int sound = 0;
-    for (int i = 0; i < fan->count; i++) if (!fan->strands[i].asked_s || i == place) least = fminf(least, fan->strands[i].cost), sound++;
-    for (int i = 0; i < fan->count; i++) fan->strands[i].cost = fminf(fmaxf(fan->strands[i].cost - least, 0) * (1 - X(LEAK,0.005)), X(MOST,3));
-    if (sound < X(WIDTH,4) && fan->count < STRANDS && fan->count < sound + 2 && fan->usual > X(WIDEN,0.4)) ping(pump, net, number, fan->count++, now_s), fan->usual *= X(KEEP,1);
+    for (int i = 0; i < fan->count; i++) {
+        Strand *other = &fan->strands[i];
+        if (other->asked_s && i != place && (other->is_retried || now_s > other->asked_s + 4 * net->long_trip_s)) continue;
+        sound++, least_s = fmin(least_s, other->delay_s);
+    }
+    double queue_bytes = (least_s - X(WN,1) * net->noise_s) * path->bytes_per_s;
+    if (fan->count < STRANDS && sound < X(WIDTH,4) && queue_bytes > (sound - X(W0,0.3)) * X(WIDEN,256) * 1024)
+        ping(pump, net, (int)answer->path, fan->count++, now_s);
 }
 
 void fan_hear(Pump *pump, Connection *from, const Header *answer) {
     if (answer->kind == PING) {
-        Header pong = {.kind = PONG, .net = answer->net, .path = answer->path, .sent_s = answer->sent_s};
+        Header pong = {.kind = PONG, .net = answer->net, .path = answer->path, .sent_s = answer->sent_s, .received_s = from->heard_s};
         frame_seal(pump, pong, connection_append(pump, from, sizeof pong));
         list_remove(&from->lazy);
         return connection_review(pump, from);
@@ -206,9 +252,9 @@ void fan_hear(Pump *pump, Connection *from, const Header *answer) {
     if (place < 0) return;
     double now_s = clock_s(pump);
     Strand *strand = &fan->strands[place];
-    if (answer->kind == ACKNOWLEDGEMENT && !answer->tiny && !answer->waited && (net->sprays && !X(POLL,0) || X(SPRAY,0))) weigh(pump, net, (int)answer->path, place, now_s);
+    if (answer->kind != REFUSAL && !answer->tiny && !answer->waited) measure(pump, net, answer, place, now_s);
     if (answer->kind != PONG) return;
-    if (strand->turn < 0) net->retries = LESSER(net->retries + 4, 64), strand->turn = 0;
+    if (strand->is_retried) net->retries = LESSER(net->retries + 4, 64), strand->is_retried = false;
     strand->asked_s = 0;
     if (!fan->polled_s) return;
     if (answer->sent_s < fan->polled_s) return ping(pump, net, (int)answer->path, place, now_s);
@@ -222,9 +268,7 @@ void fan_hear(Pump *pump, Connection *from, const Header *answer) {
     connection_review(pump, from);
 }
 
-double fan_look(Pump *pump, Run *run, double now_s) {
-    if (run->stopping) return INFINITY;
-    run->net->sprays = run->start.route.spares;
+static double look_back(Pump *pump, Run *run, double now_s) {
     if (now_s < run->fan_s) return run->fan_s;
     run->fan_s = INFINITY;
     EACH(node, &run->unanswered) {
@@ -234,8 +278,9 @@ double fan_look(Pump *pump, Run *run, double now_s) {
         if (place < 0) continue;
         double wait_s = patience_s(pump, task), since_s = fmax(task->queued_s, task->connection->heard_s);
         bool is_late = now_s >= since_s + wait_s;
-        if (is_late && task->stage != BUSY && place != fan->best && fan->answered_s > since_s) {
+        if (is_late && task->stage != BUSY && fan->heard_s > since_s) {
             ping(pump, run->net, task->path, place, now_s);
+            fan->strands[place].asked_s = fmin(fan->strands[place].asked_s, since_s);
             send_withdraw(pump, task);
             send_offer(pump, task);
             continue;
@@ -248,4 +293,9 @@ double fan_look(Pump *pump, Run *run, double now_s) {
         run->fan_s = fmin(run->fan_s, fan->polled_s ? fmin(due_s, fan->next_s) : due_s);
     }
     return run->fan_s = fmax(run->fan_s, now_s + run->net->policy.grain_s);
+}
+
+double fan_look(Pump *pump, Run *run, double now_s) {
+    if (run->stopping || !run->net->fans) return INFINITY;
+    return fmin(run->net->is_blind ? look_ahead(pump, run, now_s) : INFINITY, look_back(pump, run, now_s));
 }

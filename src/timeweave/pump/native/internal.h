@@ -173,7 +173,7 @@ struct Net {
     Node blocked, counted; /* Links */
     double open_s;         /* when the tasks that wait should next be offered */
     double usual_trip_s;
-    Fan *fans; bool is_blind, sprays; Node polling; int retries; double retry_s;
+    Fan *fans; bool is_blind, sprays; Node polling; int retries; double retry_s, long_trip_s;
     double lost_s; /* when a packet was last known to be lost */
     double summed_s; /* the last summary's time; what follows is since then */
     Sample samples[SAMPLES];
@@ -256,7 +256,7 @@ struct Run {
     Start start; /* its position is as of `paced_s` */
     uint32_t serial;
     double paced_s, look_s, fan_s;
-    int due_count, busy;
+    int due_count, scouted_count, busy;
     int64_t kept_bytes;
     bool starting, stopping, reported_lost;
     bool starved; /* it has been refused memory, and will never be whole */
