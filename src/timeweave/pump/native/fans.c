@@ -17,7 +17,7 @@ struct Fan {
     uint8_t lane[LANE_BYTES];
     uint8_t count, best, rival, asks;
     double polled_s, next_s, answered_s;
-    double used_s, scouted_s, heard_s, trip_s, draw;
+    double used_s, scouted_s, heard_s, trip_s, delay_s, draw;
     Strand strands[STRANDS];
 };
 
@@ -95,35 +95,24 @@ static double patience_s(const Pump *pump, const Task *task) {
     return X(PT,1.5) * trip_s + X(PF,12) * frame_s(task) + net->policy.late_s + lazy * 5 * pump->limits.lazy_s;
 }
 
-/* The next question of a poll. */
-static void ask(Pump *pump, const Task *task, double now_s) {
+static double trip_s(const Task *task) { return fmax(task->run->net->usual_trip_s, quiet_trip_s(task) + 2 * frame_s(task)); }
+
+/* Nothing has answered in time: ask all that owe no answer, or else more. */
+static void widen(Pump *pump, const Task *task, double now_s) {
     Net *net = task->run->net;
     Fan *fan = path_of(task)->fan;
-    double stagger_s = X(ST,2) * frame_s(task);
-    if (!fan->polled_s) {
-        fan->polled_s = now_s, fan->asks = 1;
-        fan->next_s = now_s + fmax(quiet_trip_s(task), X(US,0) * net->usual_trip_s) + stagger_s;
-        if (!fan->strands[fan->best].handle || fan->answered_s < 0) fan->next_s += X(NEW,1) * (quiet_trip_s(task) + net->usual_trip_s);
-        ping(pump, net, task->path, fan->best, now_s);
-        return;
-    }
-    double waited_s = now_s - fan->polled_s;
-    fan->next_s = now_s + fmax(stagger_s, waited_s * X(GROW,0.5));
-    for (int turn = 0; turn < fan->count; turn++) {
-        fan->rival = (uint8_t)((fan->rival + 1) % fan->count);
-        if (!fan->strands[fan->rival].asked_s) return ping(pump, net, task->path, fan->rival, now_s);
-    }
-    double newest_s = 0;
-    int oldest = 0;
+    int asked = 0, oldest = 0;
     for (int place = 0; place < fan->count; place++) {
-        newest_s = fmax(newest_s, fan->strands[place].asked_s);
+        asked += !fan->strands[place].asked_s;
+        ping(pump, net, task->path, place, now_s);
         if (fan->strands[place].asked_s < fan->strands[oldest].asked_s) oldest = place;
     }
-    double due_s = newest_s + (fan->count < X(FREE,2) ? X(G1,1) : X(G2,1.5)) * fmax(net->usual_trip_s, quiet_trip_s(task));
-    if (fan->count == STRANDS) due_s = fmax(due_s, fan->strands[oldest].asked_s + 1.5);
-    if (now_s < due_s) fan->next_s = due_s;
-    else if (fan->count < STRANDS) ping(pump, net, task->path, fan->count++, now_s);
-    else redial(pump, task, oldest, ECANCELED, now_s);
+    double waited_s = now_s - fan->polled_s;
+    bool is_late = waited_s >= patience_s(pump, task);
+    fan->next_s = now_s + fmax(X(GAP,1.5) * trip_s(task), waited_s / 4);
+    if (asked && !is_late) return;
+    if (fan->count == STRANDS && is_late && now_s > fan->strands[oldest].asked_s + 2 * patience_s(pump, task) + X(RD,0.0)) redial(pump, task, oldest, ECANCELED, now_s);
+    for (int more = is_late ? fan->count : fan->count < X(WIDTH,4); more && fan->count < STRANDS; more--) ping(pump, net, task->path, fan->count++, now_s);
 }
 
 static void retry(Pump *pump, const Task *task, double now_s) {
@@ -139,78 +128,107 @@ static void retry(Pump *pump, const Task *task, double now_s) {
     }
 }
 
-static int choose(const Task *task, double now_s) {
-    Fan *fan = path_of(task)->fan;
-    const Net *net = task->run->net;
-    double gains[STRANDS], shares[STRANDS], gain = 0, mean_s = 0, total = 0, weight = 0;
-    double unit_s = frame_s(task), gap_s = now_s - fan->used_s;
-    double overdue_s = fmax(net->long_trip_s, quiet_trip_s(task)) * X(OD,1);
+typedef struct { double gains[STRANDS], changes[STRANDS]; int place; } Choice;
+
+static Choice choose(const Task *task, double now_s) {
+    const Fan *fan = path_of(task)->fan;
+    Choice choice = {.place = -1};
+    double delays_s[STRANDS], shares[STRANDS], gain = 0, mean_s = 0, total = 0, unit_s = frame_s(task);
     for (int i = 0; i < fan->count; i++) {
-        Strand *strand = &fan->strands[i];
-        bool is_out = strand->asked_s && (!strand->measured_s || strand->is_retried || now_s - strand->asked_s > (fan->heard_s >= strand->asked_s ? fmin(overdue_s, X(OT,2) * fan->trip_s + 4 * unit_s) : X(OH,1.5) * overdue_s));
-        gains[i] = is_out ? 0 : 1 / (now_s - strand->measured_s + X(LAG,4) * unit_s);
-        gain += gains[i], mean_s += gains[i] * strand->delay_s;
+        const Strand *strand = &fan->strands[i];
+        double since_s = strand->measured_s;
+        delays_s[i] = strand->delay_s;
+        if (strand->asked_s) {
+            double behind_s = now_s - strand->asked_s - fan->trip_s;
+            if (!since_s || strand->is_retried || behind_s > X(OT,2) * fan->trip_s + 8 * unit_s) continue;
+            if (fan->heard_s >= strand->asked_s && since_s < strand->asked_s - fan->trip_s) delays_s[i] = fan->delay_s + behind_s, since_s = strand->asked_s;
+        }
+        gain += choice.gains[i] = 1 / (now_s - since_s + X(LAG,4) * unit_s);
+        mean_s += choice.gains[i] * delays_s[i];
     }
-    if (!gain) return -1;
+    if (!gain) return choice;
     for (int i = 0; i < fan->count; i++) {
-        Strand *strand = &fan->strands[i];
-        double change = X(K,1) * gains[i] * (mean_s / gain - strand->delay_s);
-        total += shares[i] = gains[i] ? fmax(strand->weight + change, 0) + 1e-6 * gains[i] / gain : 0;
-        if (gains[i]) strand->weight = (float)(fmax(strand->weight + change * fmin(gap_s * gains[i] * X(I,0.25), X(IM,0.5)), 0) + 1e-6 * gains[i] / gain);
-        else strand->weight *= (float)(1 - fmin(gap_s / overdue_s * X(I,0.25), X(IM,0.5)));
-        weight += strand->weight;
+        choice.changes[i] = X(K,1) * choice.gains[i] * (mean_s / gain - delays_s[i]) + 1e-6 * choice.gains[i] / gain;
+        total += shares[i] = choice.gains[i] ? fmax(fan->strands[i].weight + choice.changes[i], 0) : 0;
     }
-    fan->used_s = now_s, fan->draw = fmod(fan->draw + 0.6180339887, 1);
     double left = fan->draw * total;
-    int chosen = -1;
-    for (int i = 0; i < fan->count; i++) {
-        fan->strands[i].weight /= (float)weight;
-        if (left >= 0 && shares[i]) chosen = i;
-        left -= shares[i];
-    }
-    return chosen;
+    for (int i = 0; i < fan->count && left >= 0; left -= shares[i++])
+        if (shares[i]) choice.place = i;
+    return choice;
 }
 
-Node *fan_admit(Pump *pump, Task *task, double now_s) {
-    Run *run = task->run;
+Connection *fan_take(Pump *pump, Task *task, double now_s) {
     Fan *fan = path_of(task)->fan;
     retry(pump, task, now_s);
-    int place = choose(task, now_s);
-    if (place >= 0) fan->best = (uint8_t)place;
-    else if (!fan->polled_s) ask(pump, task, now_s);
-    task->connection = connection_for(pump, fan, fan->best);
-    run->fan_s = fmin(run->fan_s, fan->polled_s ? fan->next_s : now_s + patience_s(pump, task));
-    return place < 0 && !task->tied ? &run->net->polling : &task->connection->sends;
+    Choice choice = choose(task, now_s);
+    double gap_s = now_s - fan->used_s, total = 0;
+    for (int i = 0; i < fan->count && choice.place >= 0; i++) {
+        Strand *strand = &fan->strands[i];
+        double kept = fmin(gap_s * (choice.gains[i] ? choice.gains[i] : 1 / trip_s(task)) * X(I,0.25), X(IM,0.5));
+        total += strand->weight = (float)fmax(strand->weight + kept * (choice.gains[i] ? choice.changes[i] : -strand->weight), 1e-6);
+    }
+    for (int i = 0; i < fan->count && total; i++) fan->strands[i].weight /= (float)total;
+    fan->used_s = now_s, fan->draw = fmod(fan->draw + 0.6180339887, 1);
+    if (choice.place >= 0) fan->best = (uint8_t)choice.place;
+    task->run->fan_s = fmin(task->run->fan_s, now_s + patience_s(pump, task));
+    return connection_for(pump, fan, fan->best);
 }
 
 static void scout(Pump *pump, const Task *task, double now_s) {
     const Net *net = task->run->net;
     Fan *fan = path_of(task)->fan;
-    if (!fan || fan->count < X(SC,2) || now_s < fan->scouted_s + net->long_trip_s * X(AGAIN,0.5)) return;
     fan->scouted_s = now_s;
+    if (!fan->polled_s) fan->polled_s = now_s, fan->next_s = now_s + X(GAP,1.5) * trip_s(task) * (fan->heard_s ? 1 : 2);
     int rivals = 0, first = fan->rival;
     for (int turn = 1; turn <= fan->count; turn++) {
         int place = (first + turn) % fan->count;
         if (fan->strands[place].asked_s) continue;
         if (fan->strands[place].weight < 0.1) {
-            if (rivals++) continue;
+            if (rivals++ >= X(RIVALS,1)) continue;
             fan->rival = (uint8_t)place;
         }
         ping(pump, net, task->path, place, now_s);
     }
 }
 
-static double look_ahead(Pump *pump, Run *run, double now_s) {
-    if (run->start.flags & (TINY | URGENT) || (run->start.route.spares && !X(POLL,0)) || X(SPRAY,0) || !(run->start.speed > 0)) return INFINITY;
-    double ahead_s = X(AHEAD,1.2) * run->net->long_trip_s, reached_s = run_position_s(run, now_s + ahead_s);
-    if (run->scouted_count < run->due_count) run->scouted_count = run->due_count;
-    for (; run->scouted_count < run->program->send_count; run->scouted_count++) {
-        const Task *task = &run->tasks[run->scouted_count];
-        if (row_of(task)->due_s > run->start.limit_s) break;
-        if (row_of(task)->due_s > reached_s) return now_s + ahead_s / 8 + (row_of(task)->due_s - reached_s) / run->start.speed;
-        scout(pump, task, now_s);
+static bool is_ready(const Task *task, double now_s) {
+    const Fan *fan = path_of(task)->fan;
+    int place = choose(task, now_s).place;
+    if (place < 0) return false;
+    const Strand *strand = &fan->strands[place];
+    return !strand->asked_s || now_s < strand->measured_s + X(FRESH,2) * fan->trip_s;
+}
+
+bool fan_holds(Pump *pump, Task *task) {
+    Run *run = task->run;
+    Fan *fan = run->net->paths[task->own]->fan;
+    if (!fan || !run->net->is_blind || task->stage != WAITING || task->tied || run->start.flags & (TINY | URGENT)) return false;
+    if (run->start.route.spares && !X(POLL,0)) return false;
+    double now_s = clock_s(pump);
+    task->path = task->own;
+    if (now_s > fan->scouted_s + X(AGAIN,0.5) * fan->trip_s) scout(pump, task, now_s);
+    if (is_ready(task, now_s)) return false;
+    if (X(LEAD,0) && fan->heard_s && now_s > run->net->links[path_of(task)->links[0]].crossed_s + patience_s(pump, task)) return false;
+    task->stage = BLOCKED, task->queued_s = now_s;
+    list_put(&run->net->polling, &task->line);
+    run->net->poll_s = fmin(run->net->poll_s, fan->polled_s ? fan->next_s : now_s);
+    return true;
+}
+
+static double look_at_held(Pump *pump, Net *net, double now_s) {
+    if (now_s < net->poll_s) return net->poll_s;
+    net->poll_s = INFINITY;
+    EACH(node, &net->polling) {
+        Task *task = OWNER(node, Task, line);
+        Fan *fan = path_of(task)->fan;
+        if (is_ready(task, now_s) || now_s > task->queued_s + X(HOLD,3) * patience_s(pump, task)) {
+            send_offer(pump, task);
+            continue;
+        }
+        if (fan->polled_s && now_s >= fan->next_s) widen(pump, task, now_s);
+        net->poll_s = fmin(net->poll_s, fan->polled_s ? fan->next_s : now_s + 2 * frame_s(task));
     }
-    return INFINITY;
+    return net->poll_s;
 }
 
 static void measure(Pump *pump, Net *net, const Header *answer, int place, double now_s) {
@@ -222,7 +240,8 @@ static void measure(Pump *pump, Net *net, const Header *answer, int place, doubl
     if (answer->kind == PONG && (!strand->measured_s || strand->is_retried)) delay_s = (trip_s / 2 - 2 * path->latency_s) / 2, trip_s /= 2;
     net->long_trip_s = net->long_trip_s ? net->long_trip_s * (trip_s > net->long_trip_s ? 1.09 : 0.99) : trip_s;
     strand->delay_s = (float)fmin(fmax(delay_s, 0), X(CAP,4) * net->policy.full_queue_bytes / path->bytes_per_s), strand->measured_s = answer->sent_s;
-    if (answer->sent_s > fan->heard_s) fan->heard_s = answer->sent_s, fan->trip_s = trip_s;
+    if (answer->sent_s > fan->heard_s) fan->heard_s = answer->sent_s, fan->trip_s = trip_s, fan->delay_s = strand->delay_s;
+    if (answer->sent_s >= fan->polled_s) fan->polled_s = 0;
     double least_s = INFINITY;
     int sound = 0;
     for (int i = 0; i < fan->count; i++) {
@@ -256,16 +275,7 @@ void fan_hear(Pump *pump, Connection *from, const Header *answer) {
     if (answer->kind != PONG) return;
     if (strand->is_retried) net->retries = LESSER(net->retries + 4, 64), strand->is_retried = false;
     strand->asked_s = 0;
-    if (!fan->polled_s) return;
-    if (answer->sent_s < fan->polled_s) return ping(pump, net, (int)answer->path, place, now_s);
-    fan->polled_s = 0, fan->answered_s = now_s, fan->best = (uint8_t)place;
-    EACH(node, &net->polling) {
-        Task *task = OWNER(node, Task, line);
-        if (path_of(task)->fan != fan) continue;
-        task->connection = from, task->queued_s = now_s;
-        list_put(&from->sends, node);
-    }
-    connection_review(pump, from);
+    if (!list_empty(&net->polling)) net->poll_s = now_s;
 }
 
 static double look_back(Pump *pump, Run *run, double now_s) {
@@ -285,17 +295,15 @@ static double look_back(Pump *pump, Run *run, double now_s) {
             send_offer(pump, task);
             continue;
         }
-        if (fan->polled_s ? now_s >= fan->next_s : is_late) {
-            if (is_late) ping(pump, run->net, task->path, place, now_s);
-            ask(pump, task, now_s);
-        }
-        double due_s = is_late ? now_s + fmax(wait_s, now_s - since_s) / 4 : since_s + wait_s;
-        run->fan_s = fmin(run->fan_s, fan->polled_s ? fmin(due_s, fan->next_s) : due_s);
+        if (is_late && !fan->polled_s) fan->polled_s = fan->next_s = now_s;
+        if (is_late && now_s >= fan->next_s) ping(pump, run->net, task->path, place, now_s), widen(pump, task, now_s);
+        run->fan_s = fmin(run->fan_s, is_late ? fmin(fan->next_s, now_s + (now_s - since_s) / 8) : since_s + wait_s);
     }
     return run->fan_s = fmax(run->fan_s, now_s + run->net->policy.grain_s);
 }
 
 double fan_look(Pump *pump, Run *run, double now_s) {
     if (run->stopping || !run->net->fans) return INFINITY;
-    return fmin(run->net->is_blind ? look_ahead(pump, run, now_s) : INFINITY, look_back(pump, run, now_s));
+    double next_s = look_at_held(pump, run->net, now_s);
+    return fmin(next_s, look_back(pump, run, now_s));
 }

@@ -173,7 +173,7 @@ struct Net {
     Node blocked, counted; /* Links */
     double open_s;         /* when the tasks that wait should next be offered */
     double usual_trip_s;
-    Fan *fans; bool is_blind, sprays; Node polling; int retries; double retry_s, long_trip_s;
+    Fan *fans; bool is_blind, sprays; Node polling; int retries; double retry_s, poll_s, long_trip_s;
     double lost_s; /* when a packet was last known to be lost */
     double summed_s; /* the last summary's time; what follows is since then */
     Sample samples[SAMPLES];
@@ -256,7 +256,7 @@ struct Run {
     Start start; /* its position is as of `paced_s` */
     uint32_t serial;
     double paced_s, look_s, fan_s;
-    int due_count, scouted_count, busy;
+    int due_count, busy;
     int64_t kept_bytes;
     bool starting, stopping, reported_lost;
     bool starved; /* it has been refused memory, and will never be whole */
@@ -477,7 +477,8 @@ void path_take_turn(const Task *task, const Path *path, double now_s);
 void path_adapt(const Task *task, double now_s);
 
 /* fans.c */
-Node *fan_admit(Pump *pump, Task *task, double now_s);
+bool fan_holds(Pump *pump, Task *task);
+Connection *fan_take(Pump *pump, Task *task, double now_s);
 void fan_hear(Pump *pump, Connection *from, const Header *answer);
 double fan_look(Pump *pump, Run *run, double now_s);
 void fans_free(Net *net);

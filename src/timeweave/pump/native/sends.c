@@ -71,8 +71,8 @@ void send_launch(Pump *pump, Task *task, int number, Connection *shared) {
         task->first_s = task->queued_s;
         list_put(&run->unanswered, &task->unanswered); /* only once: others may be walking it */
     }
-    if (!fans_out) task->connection = shared ? shared : connection_to(pump, path->lanes);
-    list_put(fans_out ? fan_admit(pump, task, task->queued_s) : &task->connection->sends, &task->line);
+    task->connection = fans_out ? fan_take(pump, task, task->queued_s) : shared ? shared : connection_to(pump, path->lanes);
+    list_put(&task->connection->sends, &task->line);
     connection_review(pump, task->connection);
     if (run->look_s == INFINITY) run->look_s = task->queued_s + path_trip_s(run->net, path);
     tie_lead(pump, task);
@@ -84,7 +84,7 @@ void send_offer(Pump *pump, Task *task) {
         return;
     }
     task->wire_bytes = code_expected_bytes(task);
-    if (tie_follows(task)) return;
+    if (tie_follows(task) || fan_holds(pump, task)) return;
     int closed, number = path_choose(task, clock_s(pump), &closed);
     if (number < 0) block(task, &task->run->net->links[closed]);
     else send_launch(pump, task, number, NULL);
