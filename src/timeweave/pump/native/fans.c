@@ -17,7 +17,8 @@ struct Fan {
     uint8_t lane[LANE_BYTES];
     uint8_t count, best, rival, asks;
     double polled_s, next_s, answered_s;
-    double used_s, scouted_s, heard_s, trip_s, delay_s, draw;
+    double used_s, scouted_s, heard_s, trip_s, delay_s, draw, first_draw, slow_gain;
+    uint32_t run, takes;
     Strand strands[STRANDS];
 };
 
@@ -27,7 +28,8 @@ int pump_net_fan(Pump *pump, Net *net, int number, int like, int first_stripe) {
     if (fit && !net->paths[like]->fan) {
         Fan *fan = net->paths[like]->fan = zeroed(sizeof(Fan));
         *fan = (Fan){.older = net->fans, .count = 1, .answered_s = -INFINITY, .strands[0].weight = 1};
-        fan->draw = (double)(pump->hash(net->paths[like]->lanes, LANE_BYTES, 0) >> 11) * 0x1p-53;
+        uint64_t mix = 1; for (int i = 0; i < LANE_BYTES; i++) mix = (mix ^ mix >> 29 ^ net->paths[like]->lanes[i]) * 0x9E3779B97F4A7C15u;
+        fan->first_draw = (double)(mix >> 11) * 0x1p-53;
         memcpy(fan->lane, net->paths[like]->lanes, LANE_BYTES);
         fan->lane[LANE_BYTES - 1] = (uint8_t)first_stripe;
         net->fans = fan;
@@ -128,6 +130,7 @@ static void retry(Pump *pump, const Task *task, double now_s) {
     }
 }
 
+static double beyond(double value, double band) { return value - fmax(fmin(value, band), -band); }
 typedef struct { double gains[STRANDS], changes[STRANDS]; int place; } Choice;
 
 static Choice choose(const Task *task, double now_s) {
@@ -148,10 +151,10 @@ static Choice choose(const Task *task, double now_s) {
     }
     if (!gain) return choice;
     for (int i = 0; i < fan->count; i++) {
-        choice.changes[i] = X(K,1) * choice.gains[i] * (mean_s / gain - delays_s[i]) + 1e-6 * choice.gains[i] / gain;
+        choice.changes[i] = X(K,3) * choice.gains[i] * beyond(mean_s / gain - delays_s[i], task->run->start.route.spares ? 0 : X(BAND,5) * unit_s) + 1e-6 * choice.gains[i] / gain;
         total += shares[i] = choice.gains[i] ? fmax(fan->strands[i].weight + choice.changes[i], 0) : 0;
     }
-    double left = fan->draw * total;
+    double left = (task->run->serial > fan->run ? fan->first_draw : fan->draw) * total;
     for (int i = 0; i < fan->count && left >= 0; left -= shares[i++])
         if (shares[i]) choice.place = i;
     return choice;
@@ -168,6 +171,8 @@ Connection *fan_take(Pump *pump, Task *task, double now_s) {
         total += strand->weight = (float)fmax(strand->weight + kept * (choice.gains[i] ? choice.changes[i] : -strand->weight), 1e-6);
     }
     for (int i = 0; i < fan->count && total; i++) fan->strands[i].weight /= (float)total;
+    if (task->run->serial > fan->run) fan->run = task->run->serial, fan->draw = fan->first_draw, fan->takes = 0;
+    fan->takes++;
     fan->used_s = now_s, fan->draw = fmod(fan->draw + 0.6180339887, 1);
     if (choice.place >= 0) fan->best = (uint8_t)choice.place;
     task->run->fan_s = fmin(task->run->fan_s, now_s + patience_s(pump, task));
@@ -177,6 +182,9 @@ Connection *fan_take(Pump *pump, Task *task, double now_s) {
 static void scout(Pump *pump, const Task *task, double now_s) {
     const Net *net = task->run->net;
     Fan *fan = path_of(task)->fan;
+    double speed = task->run->start.speed;
+    fan->slow_gain = X(C,1) * fmin((now_s - fan->scouted_s) * speed, 1) * speed;
+    if (task->run->serial > fan->run) fan->slow_gain = X(C,1) * speed / fmax(fan->takes, 1);
     fan->scouted_s = now_s;
     if (!fan->polled_s) fan->polled_s = now_s, fan->next_s = now_s + X(GAP,1.5) * trip_s(task) * (fan->heard_s ? 1 : 2);
     int rivals = 0, first = fan->rival;
@@ -196,7 +204,7 @@ static bool is_ready(const Task *task, double now_s) {
     int place = choose(task, now_s).place;
     if (place < 0) return false;
     const Strand *strand = &fan->strands[place];
-    return !strand->asked_s || now_s < strand->measured_s + X(FRESH,2) * fan->trip_s;
+    return !strand->asked_s || X(NOHOLD,0) || now_s < strand->measured_s + X(FRESH,2) * fan->trip_s;
 }
 
 bool fan_holds(Pump *pump, Task *task) {
@@ -206,9 +214,9 @@ bool fan_holds(Pump *pump, Task *task) {
     if (run->start.route.spares && !X(POLL,0)) return false;
     double now_s = clock_s(pump);
     task->path = task->own;
-    if (now_s > fan->scouted_s + X(AGAIN,0.5) * fan->trip_s) scout(pump, task, now_s);
+    if (now_s > fan->scouted_s + 2 * run->net->long_trip_s) scout(pump, task, now_s);
     if (is_ready(task, now_s)) return false;
-    if (X(LEAD,0) && fan->heard_s && now_s > run->net->links[path_of(task)->links[0]].crossed_s + patience_s(pump, task)) return false;
+    if (X(LEAD,1) && fan->heard_s && now_s > run->net->links[path_of(task)->links[0]].crossed_s + patience_s(pump, task)) return false;
     task->stage = BLOCKED, task->queued_s = now_s;
     list_put(&run->net->polling, &task->line);
     run->net->poll_s = fmin(run->net->poll_s, fan->polled_s ? fan->next_s : now_s);
@@ -231,6 +239,20 @@ static double look_at_held(Pump *pump, Net *net, double now_s) {
     return net->poll_s;
 }
 
+static double look_ahead(Pump *pump, Run *run, double now_s) {
+    if (run->start.flags & (TINY | URGENT) || (run->start.route.spares && !X(POLL,0)) || X(SPRAY,0) || !(run->start.speed > 0)) return INFINITY;
+    double ahead_s = X(AHEAD,0.5) * run->net->long_trip_s, reached_s = run_position_s(run, now_s + ahead_s);
+    if (run->scouted_count < run->due_count) run->scouted_count = run->due_count;
+    for (; run->scouted_count < run->program->send_count; run->scouted_count++) {
+        const Task *task = &run->tasks[run->scouted_count];
+        if (row_of(task)->due_s > run->start.limit_s) break;
+        if (row_of(task)->due_s > reached_s) return now_s + ahead_s / 8 + (row_of(task)->due_s - reached_s) / run->start.speed;
+        Fan *fan = path_of(task)->fan;
+        if (fan && now_s > fan->scouted_s + X(AGAIN,0.5) * fan->trip_s) scout(pump, task, now_s);
+    }
+    return INFINITY;
+}
+
 static void measure(Pump *pump, Net *net, const Header *answer, int place, double now_s) {
     Path *path = net->paths[answer->path];
     Fan *fan = path->fan;
@@ -242,6 +264,12 @@ static void measure(Pump *pump, Net *net, const Header *answer, int place, doubl
     strand->delay_s = (float)fmin(fmax(delay_s, 0), X(CAP,4) * net->policy.full_queue_bytes / path->bytes_per_s), strand->measured_s = answer->sent_s;
     if (answer->sent_s > fan->heard_s) fan->heard_s = answer->sent_s, fan->trip_s = trip_s, fan->delay_s = strand->delay_s;
     if (answer->sent_s >= fan->polled_s) fan->polled_s = 0;
+    for (int i = 0; i < fan->count && answer->kind == PONG; i++) {
+        Strand *other = &fan->strands[i];
+        if (i == place || other->measured_s != strand->measured_s) continue;
+        float moved = (float)fmax(fmin(fan->slow_gain * (strand->delay_s - other->delay_s), strand->weight), -other->weight);
+        strand->weight -= moved, other->weight += moved;
+    }
     double least_s = INFINITY;
     int sound = 0;
     for (int i = 0; i < fan->count; i++) {
@@ -250,7 +278,7 @@ static void measure(Pump *pump, Net *net, const Header *answer, int place, doubl
         sound++, least_s = fmin(least_s, other->delay_s);
     }
     double queue_bytes = (least_s - X(WN,1) * net->noise_s) * path->bytes_per_s;
-    if (fan->count < STRANDS && sound < X(WIDTH,4) && queue_bytes > (sound - X(W0,0.3)) * X(WIDEN,256) * 1024)
+    if (fan->count < STRANDS && sound < X(WIDTH,4) && queue_bytes > (sound - X(W0,0.3)) * X(WIDEN,160) * 1024)
         ping(pump, net, (int)answer->path, fan->count++, now_s);
 }
 
@@ -305,5 +333,6 @@ static double look_back(Pump *pump, Run *run, double now_s) {
 double fan_look(Pump *pump, Run *run, double now_s) {
     if (run->stopping || !run->net->fans) return INFINITY;
     double next_s = look_at_held(pump, run->net, now_s);
+    if (run->net->is_blind) next_s = fmin(next_s, look_ahead(pump, run, now_s));
     return fmin(next_s, look_back(pump, run, now_s));
 }

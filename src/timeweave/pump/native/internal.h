@@ -256,7 +256,7 @@ struct Run {
     Start start; /* its position is as of `paced_s` */
     uint32_t serial;
     double paced_s, look_s, fan_s;
-    int due_count, busy;
+    int due_count, scouted_count, busy;
     int64_t kept_bytes;
     bool starting, stopping, reported_lost;
     bool starved; /* it has been refused memory, and will never be whole */
