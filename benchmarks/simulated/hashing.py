@@ -5,8 +5,10 @@ no route's port is ever known, unless the scene has `known_routes`.
 from __future__ import annotations
 
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
+from functools import lru_cache
+from itertools import islice
 from pathlib import Path
 from random import Random
 from typing import TYPE_CHECKING
@@ -25,16 +27,23 @@ if TYPE_CHECKING:
 ANY_PORTS = range(32768, 61000)  # those that Linux deals out
 
 
-def _paths(network: Network, port: int, entry: int) -> list[Route]:
+def _paths(network: Network, port: int, entry: int) -> Collection[Route]:
     """Between a host's port and the link by which another is reached."""
     table = network.fabric.table
-    return list(table.paths(table.head[port], table.tail[entry])) if port != entry else []
+    return table.paths(table.head[port], table.tail[entry]) if port != entry else []
 
 
 def _hashed_route(network: Network, route: Route, port: int) -> Route:
     flow = network.seed, route[0], route[-1], *[port] * (not network.ignores_ports)
     paths = _paths(network, route[0], route[-1])
-    return (route[0], *Random(hash(flow)).choice(paths), route[-1]) if paths else route
+    if not paths:
+        return route
+    return route[0], *next(islice(paths, _draw(hash(flow), len(paths)), None)), route[-1]
+
+
+@lru_cache(1 << 16)
+def _draw(flow: int, count: int) -> int:
+    return Random(flow).randrange(count)
 
 
 def datagram_route(network: Network, lane: Lane) -> Route:
@@ -61,6 +70,9 @@ class Socket:
         """No error: a handshake is answered, or it goes on."""
         return 0
 
+    def setsockopt(self, level: int, option: int, value: int) -> None:
+        pass
+
     def close(self) -> None:
         self._network.native.sim_close(self._pipe)
 
@@ -71,6 +83,13 @@ class _PortBook:
 
     network: Network
     is_full: bool
+
+    @property
+    def learns_all(self) -> bool:
+        return self.is_full
+
+    def progress(self) -> tuple[int, int, int]:
+        return 1, self.is_full, self.is_full
 
     def paths_of(self, ends: tuple[str, ...]) -> range:
         links = (int.from_bytes(socket.inet_aton(address)) for address in ends[:2])

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import errno
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -98,8 +98,8 @@ class Host:
     def report_links(self, report: LinkReport) -> None:
         self._controller.report_links(report)
 
-    def blind_share(self) -> float:
-        return self._dialer.blind_share()
+    def blind_share(self, lanes: Sequence[Lane], must_steer: bool) -> float:
+        return self._dialer.blind_share(lanes, must_steer)
 
     def hold_routes(self, holds: bool) -> None:
         self._dialer.hold_routes(holds)

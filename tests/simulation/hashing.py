@@ -16,10 +16,11 @@ import numpy as np
 from benchmarks import clusters
 from tests.simulation.job import Controller, Job, Version
 from tests.simulation.network import Connection, Host, Network
-from timeweave.agent.ecmp import dialer, race
+from timeweave.model.addresses import reverse
 from timeweave.model.routes import Route
 from timeweave.model.workload import Workload
 from timeweave.plan.api import bound_s, plan
+from timeweave.protocol.send.fans import is_strand
 
 
 class SteeredHost(Host):
@@ -39,71 +40,32 @@ class SteeredHost(Host):
 
 
 class BlindHost(SteeredHost):
-    """Where switches are silent. It races handshakes, and backs off, as the agent's dialer does."""
+    """Where switches are silent. A lane keeps its hash until the pump asks for another."""
 
     def start(self) -> None:
-        self._races: dict[bytes, object] = {}
-        self._stalls: dict[bytes, tuple[int, float]] = {}  # in a row, and patient until when
-        self._handshake_s = dialer.FIRST_HANDSHAKE_S
+        self._ways: dict[bytes, list[Route]] = {}
         super().start()
 
-    def blind_share(self) -> float:
+    def blind_share(self, lanes, must_steer) -> float:
         return 1.0
 
     def dial(self, lane: bytes) -> None:
-        def give_up() -> None:
-            self.pump.reset(lane, errno.ETIMEDOUT)
+        if lane not in self._ways or not is_strand(lane):
+            self._ways[lane] = self._draw(lane)
+        Connection(self, lane, *self._ways[lane])
 
-        if len(self._paths(self.network.route(lane))) > 1:
-            self._race(lane, 1, partial(Connection, self, lane), give_up)
-        else:
-            super().dial(lane)
-
-    def redial(self, lane: bytes) -> None:
-        def swap(route: Route, back: Route, looks: int = dialer.IDLE_LOOKS) -> None:
-            if self.pump.silent_s(lane) > self.now() - began_s:
-                Connection(self, lane, route, back)
-                count = 1 + stalls * (began_s < patient_s + dialer.LONGEST_PATIENCE_S)
-                wait_s = min(self._handshake_s * 2 ** min(count, 16), dialer.LONGEST_PATIENCE_S)
-                self._stalls[lane] = count, self.now() + wait_s
-            elif looks:
-                self.after(self._handshake_s, partial(swap, route, back, looks - 1))
-
-        began_s, (stalls, patient_s) = self.now(), self._stalls.get(lane, (0, 0.0))
-        is_free = lane not in self._races and began_s > patient_s
-        if is_free and len(self._paths(self.network.route(lane))) > 1:
-            self._race(lane, dialer.RIVALS, swap)
+    def broken(self, handle: int, lane: bytes | None, cause: int) -> None:
+        if cause == errno.ECANCELED:
+            self._ways.pop(lane, None)
+        super().broken(handle, lane, cause)
 
     def test_lane(self, lane: bytes, works) -> None:
-        if lane not in self._races:
-            self._race(lane, 1, lambda *_: works())
+        there, back = self._draw(lane)
+        self.network.carry(there + back, 60, partial(self.post, works, self.node))
 
-    def _race(self, lane: bytes, rivals: int, won, lost=lambda: None) -> None:
-        network, named, began_s = self.network, self.network.route(lane), self.now()
-        mirror = tuple(link ^ 1 for link in reversed(named))
-        this = self._races[lane] = object()
-
-        def answered(route: Route, back: Route) -> None:
-            if self._races.get(lane) is this:
-                del self._races[lane]
-                taken_s = min(self.now() - began_s, 2 * self._handshake_s)
-                self._handshake_s += (taken_s - self._handshake_s) / 8
-                won(route, back)
-
-        def enter(count: int, gap_s: float) -> None:
-            if self._races.get(lane) is not this:
-                return
-            if self.now() > began_s + race.GIVE_UP_S:
-                del self._races[lane]
-                lost()
-                return
-            for _ in range(count):
-                ways = [self.any_route(way, network.random) for way in (named, mirror)]
-                arrive = partial(self.post, partial(answered, *ways), self.node)
-                network.carry(ways[0] + ways[1], 60, arrive)
-            self.after(gap_s, partial(enter, dialer.RIVALS, min(1.5 * gap_s, race.LONGEST_GAP_S)))
-
-        enter(rivals, 2 * self._handshake_s + dialer.LEAST_GAP_S)
+    def _draw(self, lane: bytes) -> list[Route]:
+        named = self.network.route(lane)
+        return [self.any_route(way, self.network.random) for way in (named, reverse(named))]
 
 
 def run(host_type, factor, steps, racks=4, servers=8, block=256 << 10, seed=1, healed=None):

@@ -382,7 +382,7 @@ class Host:
     def follow(self, group: int, report) -> None:
         self.network.controller.follow(self, group, report)
 
-    def blind_share(self) -> float:
+    def blind_share(self, lanes, must_steer) -> float:
         return 0.0
 
     def hold_routes(self, holds) -> None:

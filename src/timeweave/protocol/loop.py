@@ -28,7 +28,6 @@ from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.telemetry.meter import Meter
 from timeweave.protocol.world import World
-from timeweave.pump.pump import Lane
 from timeweave.remote.messages import GroupOrders
 
 PROGRAM_BYTES = 16 << 20  # of compiled steps that a host keeps
@@ -95,7 +94,7 @@ class Loop:
 
     def open_lanes(self, part: Slice) -> None:
         """Connect a coming version's lanes in the order of their use, a little ahead of it."""
-        fabric, sends = self._fabrics[part.summary.wiring], part.sends.rows
+        sender, sends = self.sender(part.summary.wiring), part.sends.rows
         due_s = sends["start_s"] + sends["phase"] * (sends["sent_s"] - sends["start_s"]) / 2
         order = dict.fromkeys(sends["path"][np.argsort(due_s)].tolist())
         batch = np.clip(
@@ -104,12 +103,9 @@ class Loop:
 
         def open_from(first: int) -> None:
             for path in paths[first : first + batch]:
-                self.sender(part.summary.wiring).paths.open(path)
+                sender.open(path)
             if first + batch < len(paths):
                 self._world.after(OPEN_GAP_S, partial(open_from, first + batch))
-
-        def first_lane(path: tuple[int, ...]) -> Lane:
-            return fabric.describe(fabric.legs(path)[0]).way
 
         paths = [part.sends.paths[number] for number in order]
         open_from(0)

@@ -28,8 +28,11 @@ class World(Protocol):
     def datagrams(self, lanes: Sequence[Lane], data: bytes) -> None:
         """Send the same on each lane. Any may be lost, repeated or late."""
 
-    def blind_share(self) -> float:
-        """Of the connected lanes on which switches hash, those that may not take their routes."""
+    def blind_share(self, lanes: Sequence[Lane], must_steer: bool) -> float:
+        """Of these lanes, if switches hash on them, the share that may not take their routes.
+
+        It seeks their ports if that is cheap, or if it must.
+        """
 
     def hold_routes(self, holds: bool) -> None:
         """Whether lanes must keep to their routes, or may take any that a hash allows."""

@@ -1,10 +1,10 @@
 """Connects the lanes on which switches hash, and moves them to better source ports.
 
 A lane is *steered* once a port is known to take its route both ways, or none ever does. Until then
-it is *blind*. While many are, the coordinator tells no link of a bundle from another, so any lane
-that stalls may race for whatever port works. Once few are, lanes are *held* to their routes, and
-one on a dead link is as dead as on a static fabric. But if the chosen ports of every route to a
-peer go unanswered, the ports may be at fault, so its lanes take any that works.
+it is *blind*. While many are, frames leave by the `strands` of the pump's fans instead. Once few
+are, lanes are *held* to their routes, and one on a dead link is as dead as on a static fabric. But
+if the chosen ports of every route to a peer go unanswered, the ports may be at fault, so its lanes
+take any that works.
 """
 
 from __future__ import annotations
@@ -12,7 +12,7 @@ from __future__ import annotations
 import asyncio
 import socket
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from math import inf
 from pathlib import Path
@@ -74,6 +74,8 @@ class Dialer:
         self._unanswered: dict[Ends, set[int]] = defaultdict(set)  # paths, from their chosen ports
         self._shut: set[Ends] = set()  # where only other ports work
         self._handshake_s, self._leisure = FIRST_HANDSHAKE_S, Leisure()
+        self._must_steer = False
+        self._wanted: dict[Lane, bool] = {}  # by the protocol, and whether switches hash on each
         self._blind_share, self._counted_s = 1.0, -inf
 
     def use(self, locations: Locations) -> None:
@@ -81,6 +83,7 @@ class Dialer:
         topology, before, self._locations = locations.topology, self._locations, locations
         if not before or before.topology.address != topology.address:
             self.check_ports()
+        self._wanted.clear()
         self._ends = {lane: ends for lane, ends in self._ends.items() if ends}
         if self._steering and self._steering.wiring == topology.wiring:
             self._steering.relocate(locations)
@@ -135,8 +138,8 @@ class Dialer:
             return
         try:
             self._attach(lane, self._strands.dial(lane))
-        except OSError as error:
-            self._loop.call_later(0.05, self._pump.reset, lane, error.errno or 0)
+        except OSError as error:  # not at once, or a sender short of descriptors would spin
+            self._loop.call_later(FIRST_HANDSHAKE_S, self._pump.reset, lane, error.errno or 0)
 
     def broken(self, lane: Lane, handle: int, cause: int) -> None:
         self._strands.broken(lane, cause)
@@ -146,12 +149,25 @@ class Dialer:
             if race := self._races.pop(lane, None):
                 race.cancel()
 
-    def blind_share(self) -> float:
-        is_due = self._loop.time() > self._counted_s + RECOUNT_S
-        if is_due and (lanes := self._connections.keys() | self._races.keys()):
-            self._blind_share = 1 - sum(map(self._is_steered, lanes)) / len(lanes)
+    def blind_share(self, lanes: Sequence[Lane], must_steer: bool) -> float:
+        self._must_steer = must_steer
+        if not (steering := self._steering) or not self._steers:
+            return 1.0
+        for lane in [lane for lane in lanes if lane not in self._wanted]:
+            self._wanted[lane] = self.takes(lane)
+            self._known_ports(lane)  # so that the search takes it up
+        if self._loop.time() > self._counted_s + RECOUNT_S:
             self._counted_s = self._loop.time()
+            if hashed := [lane for lane in lanes if self._wanted[lane]]:
+                self._blind_share = 1 - sum(map(self._is_steered, hashed)) / len(hashed)
+            else:
+                sought, _, mirrored = steering.progress()
+                self._blind_share = 1 - mirrored / max(sought, 1)
         return self._blind_share
+
+    @property
+    def _steers(self) -> bool:
+        return self._must_steer or bool(self._steering and self._steering.learns_all)
 
     def hold_routes(self, holds: bool) -> None:
         if holds != self._told_to_hold:
@@ -302,7 +318,7 @@ class Dialer:
 
     def _known_ports(self, lane: Lane) -> list[int] | None:
         """None if it is held to a route that no port takes."""
-        if not self._steering or not (ends := self._ends_of(lane)):
+        if not (self._steering and self._steers and (ends := self._ends_of(lane))):
             return []
         ports = self._steering.ports(ends, *unpack_lane(lane)[3:])
         return ports if self._holds(lane) else ports or []

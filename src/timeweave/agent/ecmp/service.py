@@ -36,7 +36,10 @@ log = logging.getLogger(__name__)
 
 Post = Callable[[Ends, bytes], None]
 
-MOST_LANES_AHEAD = 1024  # up to this many are learned before any job asks for them
+# Up to so many expected tries, a minute or two, all routes are learned before any job asks. Beyond
+# that the probes would cost more than steering gains over fans (journal/fans.md).
+MOST_TRIES_AHEAD = 1024
+SAMPLE_LOOKS = 256  # at the next hosts' ports, for one with a choice of paths
 CHECKS_PER_S = 0.25  # by a host, for a rehash; each takes one of the few answers that spines give
 SAVE_EVERY_S = 10.0
 MOST_QUESTIONS = 4096
@@ -90,12 +93,22 @@ class Steering:
         self._search_by_addresses.clear()
         entries = [link for links in table.links_in[: table.host_count] for link in links]
         ports = table.links_out[self._host]
-        if len(ports) * len(entries) <= MOST_LANES_AHEAD:
-            pairs = list(product(ports, entries))
-            if sum(len(self._paths(*pair)) for pair in pairs) <= MOST_LANES_AHEAD:
-                for port, entry in pairs:
-                    if (ends := self._ends(port, entry)) and (search := self._search(port, entry)):
-                        search.add(ends, self.book.page(ends))
+        self.learns_all = len(ports) * len(entries) <= MOST_TRIES_AHEAD
+        if self.learns_all:
+            counts = (len(self._paths(*pair)) for pair in product(ports, entries))
+            self.learns_all = sum(n * n for n in counts if n > 1) <= MOST_TRIES_AHEAD
+        for port, entry in product(ports, entries) if self.learns_all else self._samples(entries):
+            if (ends := self._ends(port, entry)) and (search := self._search(port, entry)):
+                search.add(ends, self.book.page(ends))
+
+    def _samples(self, entries: list[int]) -> Iterator[tuple[int, int]]:
+        """One near peer for each port, which is enough to show what the switches can do."""
+        table = self._table
+        onward = sorted(entries, key=lambda k: (table.head[k] - self._host) % table.host_count)
+        for port in table.links_out[self._host]:
+            far = (k for k in onward[:SAMPLE_LOOKS] if len(self._paths(port, k)) > 1)
+            if (entry := next((k for k in far if self._ends(port, k)), None)) is not None:
+                yield port, entry
 
     def close(self) -> None:
         for task in self._tasks:

@@ -12,6 +12,7 @@ from contextlib import suppress
 
 from timeweave.agent import sockets
 from timeweave.agent.lanes import unpack_lane
+from timeweave.agent.probe import share_port
 from timeweave.pump.pump import Lane
 
 # After any other end, the pump wants another hash, or the port itself may be at fault.
@@ -28,6 +29,7 @@ class Strands:
             with suppress(OSError):  # another socket has taken the port
                 return sockets.dial(lane, (unpack_lane(lane).source, port))
         sock = sockets.dial(lane)
+        share_port(sock)  # Linux may give the same port to a strand with another destination
         self._ports[lane] = sock.getsockname()[1]
         return sock
 

@@ -114,8 +114,6 @@ class Dealer:
                 self.moved = pack(links, added[links])
                 shares = shares.copy()
                 shares[: len(added)] += np.maximum(added, 0) * haste / self.paced.span_s
-            if choices.paths.bundled and len(choices.nodes) <= tuning.FEW_HOSTS:
-                numbers = self._spread_out(numbers)
             if choices.paths.bundled and neighbours.changes:
                 tied = self._ties is not None and self._ties["leader"] >= 0
                 numbers = np.where(tied, numbers, neighbours.apply(numbers, choices, slow))
@@ -222,16 +220,6 @@ class Dealer:
         added -= np.bincount(self._planned[moving], sizes, len(weight))
         added = np.bincount(table.links, added[table.owners], len(self._told))
         return numbers, added * self.paced.density
-
-    def _spread_out(self, numbers: np.ndarray) -> np.ndarray:
-        """A hash splits few connections very unevenly, so a small group has several a path."""
-        paths, spread = self.choices.paths, numbers.copy()
-        for number in np.unique(numbers).tolist():
-            if len(path := paths.paths[number]) > 3:
-                rows = np.flatnonzero(numbers == number)
-                stripes = [paths.number(path, stripe) for stripe in range(MAX_STRIPES)]
-                spread[rows] = np.resize(stripes, len(rows))
-        return spread
 
     def _striped(self, numbers: np.ndarray) -> np.ndarray:
         """One connection moves no more than one thread does, so a fast path gets several."""

@@ -23,6 +23,12 @@ class Fans:
     def __init__(self, net: Net, fabric: Fabric) -> None:
         self._net, self._fabric = net, fabric
         self._firsts: dict[tuple[int, int, int], tuple[int, Lane]] = {}  # by ports and stripe
+        self._from_port: dict[int, Lane] = {}
+
+    @property
+    def first_strands(self) -> list[Lane]:
+        """One from each of this host's ports."""
+        return list(self._from_port.values())
 
     def add(self, number: int, path: Path, lane: Lane) -> Lane:
         """Returns the lane by which a new path's frames first leave while routes are not known."""
@@ -32,4 +38,5 @@ class Fans:
         own = number, lane[:-1] + bytes([stripe])
         like, strand = self._firsts.setdefault((leg[0], leg[-1], stripe), own)
         self._net.share_fan(number, like, stripe)
+        self._from_port.setdefault(leg[0], strand)
         return strand

@@ -30,7 +30,7 @@ class Paths:
         self.net = Net(pump, self.link_count + hosts, hosts, tuning.POLICY)
         self.net.set_ports([head < hosts for head in fabric.table.head])
         self.suspects = Suspects(fabric, self.net.crossed_s)
-        self._fans = Fans(self.net, fabric)
+        self.fans = Fans(self.net, fabric)
         self.take_for_blind(not fabric.knows_routes)
         self.neighbours, self.bypasses = Neighbours(self), Bypasses(self)
         self.bonds = Bonds(self)
@@ -43,14 +43,10 @@ class Paths:
         self._numbers: dict[tuple[Path, int, bool], int] = {}
         self._diverse: dict[int, np.ndarray] = {}  # the order of the shortest routes to a host
 
-    def take_for_blind(self, bundled: bool) -> None:
-        """As the coordinator does. Frames then leave by their paths' fans."""
+    def take_for_blind(self, bundled: bool, ports_count: bool = True) -> None:
+        """As the coordinator does. Frames then leave by their paths' fans, if that can help."""
         self.bundled = bundled
-        self.net.set_blind(bundled)
-
-    def open(self, path: Path) -> None:
-        """Connect a path ahead of its first frame."""
-        self.net.pump.open((self.strands if self.bundled else self.lanes)[self.number(path)])
+        self.net.set_blind(bundled and ports_count)
 
     def number(self, path: Path, stripe: int = 0, throughout: bool = False) -> int:
         """Each stripe of a path has a connection of its own, named by its lane's last byte.
@@ -77,7 +73,7 @@ class Paths:
             self.paths.append(path)
             self.packed.append(np.array(path, self.link_type).tobytes())
             self.lanes.append(way[:LANE_BYTES])
-            self.strands.append(self._fans.add(number, path, self.lanes[-1]))
+            self.strands.append(self.fans.add(number, path, self.lanes[-1]))
             self.round_trips_s.append(round_trip_s)
             self.bonds.consider(path)
         return number

@@ -1,8 +1,8 @@
 """A sender's part in the loop where switches hash.
 
-A coordinator that sees only bundles sets the pace, and the split within a bundle is made here.
-A lane whose frames are overdue may be dialled again, and lands where the handshake is quickest.
-Where switches hash no ports, its path goes by one of the receiver's `neighbours` instead.
+While routes are not known, the coordinator sees only bundles, and the pump's fans even those out.
+Once lanes are held to their routes, one whose frames are overdue may be dialled again. Where
+switches hash no ports, a late path goes by one of the receiver's `neighbours` instead.
 """
 
 from __future__ import annotations
@@ -15,23 +15,63 @@ from random import Random
 import numpy as np
 
 from timeweave.protocol import tuning
+from timeweave.protocol.coordinate.bundles import bundle_leaders
+from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.world import World
 
-EXPLORE_S = 6.0  # after a bundle last had half of its rate or less
-EXPLORE_GAP_S = 0.08  # fast links have rounds far shorter than handshakes are worth
-USUAL_SHARE = 0.1  # of that exploring, on other bundles
+GUESS_GAP_S = 1.0
 TEST_GAP_S = 0.25
 TESTERS, PEERS_TRIED = 4, 8  # hosts that look for a route over a dead link in each gap
 
 
+def needs_routes(fabric: Fabric, avoided: set[int]) -> bool:
+    """Whether a hash may put frames on a link that must be spared, which no delay would show."""
+    table = fabric.table
+    trunks = [
+        link
+        for link in avoided | fabric.capped
+        if min(table.tail[link], table.head[link]) >= table.host_count
+    ]
+    if not trunks:
+        return False
+    leaders = bundle_leaders(fabric.topology)
+    others = np.bincount(np.delete(leaders, trunks), minlength=len(leaders))
+    return bool(others[leaders[trunks]].any())
+
+
 class Rehash:
-    def __init__(self, world: World, paths: Paths, revive: Callable[[list[int]], None]) -> None:
-        self._world, self._paths, self._revive = world, paths, revive
+    def __init__(
+        self,
+        world: World,
+        paths: Paths,
+        revive: Callable[[list[int]], None],
+        avoided: Callable[[], set[int]],
+    ) -> None:
+        self._world, self._paths, self._revive, self._avoided = world, paths, revive, avoided
         self._random = Random(paths.me)
-        self._tested_s = self._explored_s = -inf
-        self._halved_s: dict[int, float] = {}
+        self._tested_s = self._guessed_s = -inf
+        self._guessed_lanes = 0
+        self._must_steer: tuple[set[int] | None, bool] = None, False  # with these links avoided
+
+    def blind_share(self) -> float:
+        if (avoided := self._avoided()) != self._must_steer[0]:
+            self._must_steer = avoided, needs_routes(self._paths.fabric, avoided)
+        return self._world.blind_share(self._paths.lanes, self._must_steer[1])
+
+    def take_view(self, bundled: bool) -> None:
+        self._world.hold_routes(not bundled)
+        ignored = [self._world.ignores_ports(lane) for lane in self._paths.fans.first_strands]
+        self._paths.take_for_blind(bundled, ports_count=not (ignored and all(ignored)))
+
+    def guess_view(self, now: float) -> None:
+        """As a coordinator would, if all hosts were like this one."""
+        count = len(self._paths.lanes)
+        if now > self._guessed_s + GUESS_GAP_S or count > 2 * self._guessed_lanes:
+            self._guessed_s, self._guessed_lanes = now, count
+            limit = tuning.BLIND_UNTIL if self._paths.bundled else tuning.BLIND_FROM
+            self.take_view(self.blind_share() > limit)
 
     def look(
         self,
@@ -56,8 +96,10 @@ class Rehash:
             if age_s > tuning.STALL_S and (draw := self._random.random()) < (age_s / sure_s) ** 2:
                 if self._world.ignores_ports(self._paths.lanes[number]):
                     neighbours.move(number, choices[number], slow, now)
-                else:
+                elif draw < (age_s / sure_s) ** 4:
                     neighbours.restore(number)
+                    if not self._paths.bundled:
+                        self._world.redial(self._paths.lanes[number])
 
     def test(self, slow: Mapping[int, float], peers: Sequence[int], now: float) -> None:
         """Look for dead links to come back. A datagram cannot be aimed at one, but a lane can."""

@@ -21,7 +21,7 @@ from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.rehash import Rehash
 from timeweave.protocol.send.repair import Repair
 from timeweave.protocol.send.sending import Sending
-from timeweave.protocol.slices import Slice
+from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.world import World
 from timeweave.pump.library import Summary
 from timeweave.pump.tables import SAMPLES
@@ -42,7 +42,8 @@ class Sender:
         self.gathering = Gathering(world, paths.fabric, self.line, paths.me, post)
         self.debts = Debts(paths.fabric.table.host_count)
         self._repair, self._effort = Repair(paths, self.scouts), paths.fabric.effort
-        self._rehash = None if paths.fabric.knows_routes else Rehash(world, paths, self._revive)
+        hashes = not paths.fabric.knows_routes
+        self._rehash = Rehash(world, paths, self._revive, self._avoided) if hashes else None
         self._choices: dict[str, Choices] = {}
         self._background: dict[Sending, None] = {}  # they use the time that the others leave
         self._open: dict[Sending, tuple[float, bool]] = {}  # when it began, and if it is long
@@ -77,9 +78,22 @@ class Sender:
     def keep_only(self, versions: Mapping[str, Slice]) -> None:
         self._choices = {v: choices for v, choices in self._choices.items() if v in versions}
 
+    def open(self, path: Path) -> None:
+        """Connect a path ahead of its first frame."""
+        if not (paths := self.paths).net.closed:
+            self._guess_view()
+            self._world.pump.open(
+                (paths.strands if paths.bundled else paths.lanes)[paths.number(path)]
+            )
+
+    def _guess_view(self) -> None:
+        if self._rehash and not self._round_s:  # short steps never get advice
+            self._rehash.guess_view(self.now())
+
     def add(self, sending: Sending, planned_s: float) -> None:
         now = self.now()
         self.paths.bypasses.test(self._world)
+        self._guess_view()
         self._counting &= bool(self._open)
         self.paced_count += not (sending.brief or sending.is_background)
         # The sooner a long step is known, the sooner it has its share of the links.
@@ -130,8 +144,7 @@ class Sender:
         self._slow_s = self.now() if slow else self._slow_s
         self.paths.bonds.suspect(advice.slow)
         if self._rehash:
-            self._world.hold_routes(not advice.bundled)
-            self.paths.take_for_blind(advice.bundled)
+            self._rehash.take_view(advice.bundled)
         paces = {pace.flow: pace for pace in advice.paces}
         for sending in self._open:
             if pace := paces.get(sending.flow.id):
@@ -147,6 +160,9 @@ class Sender:
             due_s = min(advice.at_s, self.now()) + advice.round_s - self.line.round_trip_s / 2
             self._alarm_s = inf
             self._wake_at(max(due_s, self.now(), self._quiet_until_s))
+
+    def _avoided(self) -> set[int]:
+        return set(self._closed).union(*(each.forbidden for each in self._choices.values()))
 
     def _revive(self, links: list[int]) -> None:
         for link in links:
@@ -258,7 +274,7 @@ class Sender:
             line.prepare(party.coordinators, len(party.roster.hosts), self.shunned, now)
             round_trip_s = max(sending.dealer.choices.round_trip_s for sending in steered)
             head = self.paths.fabric.topology.wiring, self.paths.me, now, line.way_back
-            blind = self._world.blind_share() if self._rehash else 0.0
+            blind = self._rehash.blind_share() if self._rehash else 0.0
             times_s = line.round_trip_s / 2, round_trip_s, stall_s
             report = Report(*head, *times_s, doing, frames, blind, line.strays)
             self.gathering.report(report, self.shunned)

@@ -1,338 +1,351 @@
-#include "internal.h"
+/* Sends where switches hash, and nobody knows which links a connection takes.
+ *
+ * The paths between two ports share a *fan* of standing connections, its *strands*. A fan begins with
+ * one, and gains another while all that it has meet long queues, or go unanswered. weights.c shares
+ * out its frames.
+ *
+ * A *ping* is a bare header that the far end returns. It waits in the queues that a frame would. Where
+ * links are deep, a pair's frames are too few to keep its delays fresh, so pings go ahead of them. They
+ * do so everywhere after some strand has died. A frame waits for its strand's answer, outside the windows.
+ */
+#include "fans.h"
+
 #include <errno.h>
-#define X(name, usual) ({ static double v = NAN; if (isnan(v)) v = getenv("X_" #name) ? atof(getenv("X_" #name)) : usual; v; })
 
-enum { STRANDS = 8 };
+#define AHEAD_TRIPS 0.5     /* long ones. Earlier pings are stale, and later ones hold frames up */
+#define FRESH_TRIPS 2       /* for which an answer shows that its strand works */
+#define QUIET_NOISES 4      /* that hosts may add to a round trip */
+#define PATIENCE_TRIPS 1.5  /* long ones, and frames: a strand that is silent for longer may be dead */
+#define PATIENCE_FRAMES 12
+#define PATIENCE_LAZY 5     /* times the wait of lazy answers, and likewise before any has come */
+#define HELD_PATIENCES 3    /* then a frame leaves all the same, so that its loss is noticed and repaired */
+#define WIDEN_TRIPS 1.5     /* usual ones, between a silent fan's tries */
+#define REDRAW_PATIENCES 16 /* after so long the fault is hardly the hash's, and tries become rare */
+#define LONG_UP 1.09        /* so one trip in ten is longer than a long one */
+#define LONG_DOWN 0.99
+#define DEAD_S 1.0          /* beyond its patience, after which TCP has backed off */
+#define RETRY_GAP_S 0.25    /* between a host's tries of dead strands, while those fail */
+#define DOUBT_GAP_S 1.0     /* between two sweeps of pings over all fans */
+#define MOST_QUEUES 4       /* full ones: a longer delay is TCP's repair */
 
-typedef struct {
-    uint64_t handle;
-    double asked_s; /* of the ping that it has yet to answer; 0 for none */
-    double measured_s;
-    float delay_s, weight;
-    bool is_retried;
-} Strand;
+enum { WORKING_STRANDS = 4 };    /* more are only for when those are dead */
+enum { WIDER_BYTES = 160 << 10, FIRST_WIDER_BYTES = 112 << 10 }; /* of queue, for each further strand */
+enum { EARNED_RETRIES = 4, MOST_RETRIES = 64 }; /* for each that succeeds: a link is back */
 
-struct Fan {
-    Fan *older;
+/* Strands */
+
+static Connection *connect_strand(Pump *pump, Fan *fan, int place) {
+    Connection *connection = connection_of(pump, fan->strands[place].handle);
+    if (connection) return connection;
     uint8_t lane[LANE_BYTES];
-    uint8_t count, best, rival, asks;
-    double polled_s, next_s, answered_s;
-    double used_s, scouted_s, heard_s, trip_s, delay_s, draw, first_draw, slow_gain;
-    uint32_t run, takes;
-    Strand strands[STRANDS];
-};
+    memcpy(lane, fan->lane, LANE_BYTES);
+    lane[LANE_BYTES - 1] += (uint8_t)place;
+    connection = connection_to(pump, lane);
+    fan->strands[place].handle = connection->handle;
+    return connection;
+}
+
+static int place_of(const Fan *fan, const Connection *connection) {
+    for (int place = 0; fan && connection && place < fan->count; place++)
+        if (fan->strands[place].handle == connection->handle) return place;
+    return -1;
+}
+
+static void send_bare(Pump *pump, Connection *connection, Header header) {
+    frame_seal(pump, header, connection_append(pump, connection, sizeof header));
+    list_remove(&connection->lazy);
+    connection_review(pump, connection);
+}
+
+/* Unless one is on its way. */
+static void ping(Pump *pump, const Net *net, int number, int place, double now_s) {
+    Strand *strand = &net->paths[number]->fan->strands[place];
+    bool is_connected = connection_of(pump, strand->handle);
+    if (strand->asked_s && is_connected) return;
+    strand->asked_s = now_s, strand->is_unproven = !is_connected;
+    Header header = {.kind = PING, .net = net->serial, .path = (uint32_t)number, .sent_s = now_s};
+    send_bare(pump, connect_strand(pump, net->paths[number]->fan, place), header);
+}
+
+/* After ECONNABORTED it keeps its source port, and after ECANCELED it gets another. */
+static void redial(Pump *pump, const Task *task, int place, int cause, double now_s) {
+    Connection *old = connection_of(pump, task_path(task)->fan->strands[place].handle);
+    if (old) connection_break(pump, old, cause);
+    ping(pump, task->run->net, task->path, place, now_s);
+}
+
+/* Times */
+
+static double quiet_trip_s(const Task *task) {
+    return 2 * (task_path(task)->latency_s + fan_frame_s(task)) + QUIET_NOISES * task->run->net->noise_s;
+}
+
+static double usual_trip_s(const Task *task) { return fmax(task->run->net->usual_trip_s, quiet_trip_s(task)); }
+
+static double patience_s(const Pump *pump, const Task *task) {
+    const Net *net = task->run->net;
+    bool is_lazy = task->run->start.flags & (TINY | LAZY) || !net->fans.long_trip_s;
+    return PATIENCE_TRIPS * fmax(net->fans.long_trip_s, usual_trip_s(task)) + PATIENCE_FRAMES * fan_frame_s(task) +
+           net->policy.late_s + is_lazy * PATIENCE_LAZY * pump->limits.lazy_s;
+}
+
+/* Asking */
+
+/* Pings the strands that have weight, and one of the others in turn. */
+static void scout(Pump *pump, const Task *task, double now_s) {
+    Fan *fan = task_path(task)->fan;
+    weights_prepare(task, now_s);
+    fan->scouted_s = now_s;
+    if (!fan->silent_s) /* its first answer follows a handshake */
+        fan->silent_s = now_s, fan->widen_s = now_s + WIDEN_TRIPS * usual_trip_s(task) * (fan->heard_s ? 1 : 2);
+    for (int turn = 1, first = fan->rival, rivals = 0; turn <= fan->count; turn++) {
+        int place = (first + turn) % fan->count;
+        bool is_idle = fan->strands[place].weight < 0.8 / STRANDS;
+        if (fan->strands[place].asked_s || (is_idle && rivals++)) continue;
+        if (is_idle) fan->rival = (uint8_t)place;
+        ping(pump, task->run->net, task->path, place, now_s);
+    }
+}
+
+static bool needs_scouts(const Task *task) {
+    const Run *run = task->run;
+    const Fan *fan = task_path(task)->fan;
+    return fan && (fan->scouted_s < run->net->fans.doubt_s || !run->start.route.spares);
+}
+
+/* Then its host is late, and no other strand would be answered sooner. */
+static bool has_delivered(Pump *pump, const Fan *fan) {
+    for (const Strand *strand = fan->strands; strand < fan->strands + fan->count; strand++) {
+        Connection *connection = strand->asked_s ? connection_of(pump, strand->handle) : NULL;
+        if (connection && connection_has_delivered(connection)) return true;
+    }
+    return false;
+}
+
+/* A silent fan asks its other strands, then new ones, and at last draws its strands afresh. */
+static void widen(Pump *pump, const Task *task, double now_s) {
+    Fan *fan = task_path(task)->fan;
+    double silent_s = now_s - fan->silent_s, wait_s = patience_s(pump, task);
+    bool is_late = silent_s >= wait_s, had_others = false, is_host_late = has_delivered(pump, fan);
+    fan->widen_s = now_s + fmax(WIDEN_TRIPS * usual_trip_s(task), silent_s - REDRAW_PATIENCES * wait_s);
+    for (int place = 0; place < fan->count; place++) {
+        double asked_s = fan->strands[place].asked_s;
+        bool is_hopeless = is_late && !is_host_late && fan->count == STRANDS && asked_s && now_s > asked_s + wait_s;
+        had_others |= !asked_s;
+        if (is_hopeless && place != fan->latest) redial(pump, task, place, ECANCELED, now_s);
+        else ping(pump, task->run->net, task->path, place, now_s);
+    }
+    int more = is_host_late ? 0 : is_late ? fan->count : !had_others && fan->count < WORKING_STRANDS;
+    while (more-- && fan->count < STRANDS) ping(pump, task->run->net, task->path, fan->count++, now_s);
+}
+
+/* Only its dead strands can show a fan that their link is back. */
+static void retry(Pump *pump, const Task *task, double now_s) {
+    Fans *fans = &task->run->net->fans;
+    Fan *fan = task_path(task)->fan;
+    for (int place = 0; place < fan->count && (fans->retries || now_s > fans->retry_s); place++) {
+        Strand *strand = &fan->strands[place];
+        if (!strand->asked_s || fan->heard_s < strand->asked_s) continue;
+        if (now_s < strand->asked_s + DEAD_S + HELD_PATIENCES * patience_s(pump, task)) continue;
+        if (fans->retries) fans->retries--;
+        else fans->retry_s = now_s + RETRY_GAP_S;
+        redial(pump, task, place, ECONNABORTED, now_s);
+        strand->is_retried = true;
+    }
+}
+
+/* Sending */
+
+static bool is_ready(const Task *task, double now_s) {
+    const Fan *fan = task_path(task)->fan;
+    int place = weights_peek(task, now_s);
+    return place >= 0 && (!fan->strands[place].asked_s || now_s < fan->strands[place].measured_s + FRESH_TRIPS * fan->trip_s);
+}
+
+static bool is_scouted(const Run *run) { return run->net->fans.are_used && !(run->start.flags & (TINY | URGENT)); }
+
+bool fan_holds(Pump *pump, Task *task) {
+    Net *net = task->run->net;
+    if (!is_scouted(task->run) || task->stage != WAITING || task->tied || !task_path(task)->fan) return false;
+    Fan *fan = task_path(task)->fan;
+    double now_s = clock_s(pump);
+    if (needs_scouts(task) && now_s > fan->scouted_s + FRESH_TRIPS * net->fans.long_trip_s) scout(pump, task, now_s);
+    if (is_ready(task, now_s)) return false;
+    /* A step's first frames will meet no queue, and the links are idle until they leave. */
+    bool is_first = now_s > net->links[task_path(task)->links[0]].crossed_s + patience_s(pump, task);
+    if (is_first && weights_peek(task, now_s) >= 0) return false;
+    task->stage = BLOCKED, task->queued_s = net->fans.held_s = now_s;
+    list_put(&net->fans.held, &task->line);
+    return true;
+}
+
+Connection *fan_take(Pump *pump, Task *task, double now_s) {
+    Fan *fan = task_path(task)->fan;
+    int place = weights_take(task, now_s);
+    if (place >= 0) fan->latest = (uint8_t)place;
+    if (fan->strands[fan->latest].asked_s) ping(pump, task->run->net, task->path, fan->latest, now_s);
+    task->run->fan_s = fmin(task->run->fan_s, now_s + patience_s(pump, task));
+    return connect_strand(pump, fan, fan->latest);
+}
+
+/* Hearing */
+
+static void measure(Net *net, const Header *answer, Strand *strand, double now_s) {
+    const Path *path = net->paths[answer->path];
+    Fan *fan = path->fan;
+    double trip_s = now_s - answer->sent_s, delay_s = path->delay_s, *long_s = &net->fans.long_trip_s;
+    if (answer->kind == PONG && strand->is_unproven) /* it waited for a handshake */
+        trip_s /= 2, delay_s = trip_s / 2 - path->latency_s;
+    else if (answer->kind == PONG)
+        delay_s = answer->received_s - answer->sent_s - path->latency_s - net->floors[path->host].there_s;
+    *long_s = *long_s > 0 ? *long_s * (trip_s > *long_s ? LONG_UP : LONG_DOWN) : trip_s;
+    strand->delay_s = (float)fmin(fmax(delay_s, 0), MOST_QUEUES * net->policy.full_queue_bytes / path->bytes_per_s);
+    strand->measured_s = answer->sent_s;
+    if (answer->sent_s > fan->heard_s) fan->heard_s = answer->sent_s, fan->trip_s = trip_s, fan->delay_s = strand->delay_s;
+}
+
+static bool is_crowded(const Net *net, const Path *path, double now_s) {
+    const Fan *fan = path->fan;
+    double least_s = INFINITY;
+    int working = 0;
+    for (const Strand *strand = fan->strands; strand < fan->strands + fan->count; strand++) {
+        if (strand->asked_s && (strand->is_retried || now_s > strand->asked_s + 2 * FRESH_TRIPS * net->fans.long_trip_s)) continue;
+        working++, least_s = fmin(least_s, strand->delay_s);
+    }
+    double queue_bytes = (least_s - net->noise_s) * path->bytes_per_s;
+    return fan->count < STRANDS && working < WORKING_STRANDS && queue_bytes > FIRST_WIDER_BYTES + (working - 1) * WIDER_BYTES;
+}
+
+static Net *net_of(Pump *pump, const Header *answer) {
+    EACH(node, &pump->nets) {
+        Net *net = OWNER(node, Net, node);
+        if (net->serial == answer->net && answer->path < (uint32_t)net->path_count) return net;
+    }
+    return NULL;
+}
+
+void fan_answer(Pump *pump, Connection *from, Header ping, double arrived_s) {
+    Header pong = {.kind = PONG, .net = ping.net, .path = ping.path, .sent_s = ping.sent_s, .received_s = arrived_s};
+    if (!from->dead) send_bare(pump, from, pong);
+}
+
+void fan_hear(Pump *pump, const Connection *from, const Header *answer) {
+    Net *net = net_of(pump, answer);
+    Fan *fan = net ? net->paths[answer->path]->fan : NULL;
+    int place = place_of(fan, from);
+    if (place < 0) return;
+    double now_s = clock_s(pump);
+    Strand *strand = &fan->strands[place];
+    bool tells_delay = answer->kind != REFUSAL && !answer->tiny && !answer->waited;
+    if (tells_delay) measure(net, answer, strand, now_s);
+    if (answer->kind == PONG) weights_compare(fan, place);
+    if (answer->sent_s >= fan->silent_s) fan->silent_s = 0;
+    if (strand->is_retried) net->fans.retries = LESSER(net->fans.retries + EARNED_RETRIES, MOST_RETRIES);
+    if (answer->sent_s >= strand->asked_s) strand->asked_s = 0, strand->is_unproven = strand->is_retried = false;
+    if (tells_delay && is_crowded(net, net->paths[answer->path], now_s)) ping(pump, net, (int)answer->path, fan->count++, now_s);
+    if (!list_empty(&net->fans.held)) net->fans.held_s = now_s;
+}
+
+/* By the clock. Each returns when it next has work. */
+
+static double look_ahead(Pump *pump, Run *run, double now_s) {
+    double ahead_s = AHEAD_TRIPS * run->net->fans.long_trip_s, reached_s = run_position_s(run, now_s + ahead_s);
+    for (; is_scouted(run) && run->scouted_count < run->program->send_count; run->scouted_count++) {
+        const Task *task = &run->tasks[run->scouted_count];
+        const Fan *fan = task_path(task)->fan;
+        double due_s = row_of(task)->due_s;
+        if (due_s > reached_s) { /* a little late, so that several leave with one wake-up */
+            bool is_awaited = needs_scouts(task) && due_s <= run->start.limit_s;
+            return is_awaited ? now_s + ahead_s / 8 + (due_s - reached_s) / run->start.speed : INFINITY;
+        }
+        if (fan) retry(pump, task, now_s);
+        if (task->stage == WAITING && needs_scouts(task) && now_s > fan->scouted_s + fan->trip_s / 2) scout(pump, task, now_s);
+    }
+    return INFINITY;
+}
+
+static double look_at_held(Pump *pump, Fans *fans, double now_s) {
+    if (now_s < fans->held_s) return fans->held_s;
+    fans->held_s = INFINITY;
+    EACH(node, &fans->held) {
+        Task *task = OWNER(node, Task, line);
+        Fan *fan = task_path(task)->fan;
+        double until_s = task->queued_s + HELD_PATIENCES * patience_s(pump, task);
+        if (now_s >= until_s || is_ready(task, now_s)) {
+            send_offer(pump, task);
+            continue;
+        }
+        if (fan->silent_s && now_s >= fan->widen_s) widen(pump, task, now_s);
+        double soon_s = now_s + fmax(2 * fan_frame_s(task), task->run->net->policy.grain_s);
+        fans->held_s = fmin(fans->held_s, fmin(fan->silent_s ? fan->widen_s : soon_s, until_s));
+    }
+    return fans->held_s;
+}
+
+/* A frame leaves a silent strand only once another has answered, and so shown that its peer lives. */
+static double look_at_sent(Pump *pump, Task *task, double now_s) {
+    Net *net = task->run->net;
+    Fan *fan = task_path(task)->fan;
+    int place = place_of(fan, task->connection);
+    if (place < 0) return INFINITY;
+    double wait_s = patience_s(pump, task), since_s = fmax(task->queued_s, task->connection->heard_s);
+    if (now_s < since_s + wait_s) return since_s + wait_s;
+    ping(pump, net, task->path, place, now_s);
+    fan->strands[place].asked_s = fmin(fan->strands[place].asked_s, since_s);
+    int other = fan->heard_s > since_s && task->stage != BUSY ? weights_peek(task, now_s) : -1;
+    if (other >= 0 && other != place) {
+        if (now_s > net->fans.doubt_s + DOUBT_GAP_S) net->fans.doubt_s = now_s;
+        send_withdraw(pump, task);
+        send_offer(pump, task);
+        return INFINITY;
+    }
+    if (!fan->silent_s) fan->silent_s = fan->widen_s = now_s;
+    if (now_s >= fan->widen_s) widen(pump, task, now_s);
+    return fmin(fan->widen_s, now_s + (now_s - since_s) / 8);
+}
+
+double fan_look(Pump *pump, Run *run, double now_s) {
+    if (run->stopping || !run->net->fans.newest) return INFINITY;
+    double next_s = look_ahead(pump, run, now_s);
+    next_s = fmin(next_s, look_at_held(pump, &run->net->fans, now_s));
+    if (now_s >= run->fan_s) {
+        run->fan_s = INFINITY;
+        EACH(node, &run->unanswered) {
+            double due_s = look_at_sent(pump, OWNER(node, Task, unanswered), now_s);
+            run->fan_s = fmin(run->fan_s, fmax(due_s, now_s + run->net->policy.grain_s));
+        }
+    }
+    return fmin(next_s, run->fan_s);
+}
+
+/* Making */
+
+static Fan *new_fan(Net *net, const uint8_t *lane, int first_stripe) {
+    Fan *fan = zeroed(sizeof(Fan));
+    *fan = (Fan){.older = net->fans.newest, .count = 1, .strands[0].weight = 1};
+    memcpy(fan->lane, lane, LANE_BYTES);
+    fan->lane[LANE_BYTES - 1] = (uint8_t)first_stripe;
+    uint64_t mixed = 1; /* fans with one phase would all move their frames at once */
+    for (int i = 0; i < LANE_BYTES; i++) mixed = (mixed ^ mixed >> 29 ^ fan->lane[i]) * 0x9E3779B97F4A7C15u;
+    fan->phase = (double)(mixed >> 11) * 0x1p-53;
+    return net->fans.newest = fan;
+}
 
 int pump_net_fan(Pump *pump, Net *net, int number, int like, int first_stripe) {
     lock(pump);
     bool fit = number >= 0 && number < net->path_count && like >= 0 && like < net->path_count;
-    if (fit && !net->paths[like]->fan) {
-        Fan *fan = net->paths[like]->fan = zeroed(sizeof(Fan));
-        *fan = (Fan){.older = net->fans, .count = 1, .answered_s = -INFINITY, .strands[0].weight = 1};
-        uint64_t mix = 1; for (int i = 0; i < LANE_BYTES; i++) mix = (mix ^ mix >> 29 ^ net->paths[like]->lanes[i]) * 0x9E3779B97F4A7C15u;
-        fan->first_draw = (double)(mix >> 11) * 0x1p-53;
-        memcpy(fan->lane, net->paths[like]->lanes, LANE_BYTES);
-        fan->lane[LANE_BYTES - 1] = (uint8_t)first_stripe;
-        net->fans = fan;
-    }
-    if (fit) net->paths[number]->fan = net->paths[like]->fan;
+    if (fit && !net->paths[like]->fan) net->paths[like]->fan = new_fan(net, net->paths[like]->lanes, first_stripe);
+    if (fit && !net->paths[number]->fan) net->paths[number]->fan = net->paths[like]->fan;
     unlock(pump);
     return fit;
 }
 
 void pump_net_blind(Pump *pump, Net *net, int is_blind) {
     lock(pump);
-    net->is_blind = is_blind;
+    net->fans.are_used = is_blind;
     unlock(pump);
 }
 
 void fans_free(Net *net) {
-    for (Fan *fan; (fan = net->fans); free(fan)) net->fans = fan->older;
-}
-
-static Path *path_of(const Task *task) { return task->run->net->paths[task->path]; }
-
-static Connection *connection_for(Pump *pump, Fan *fan, int place) {
-    Strand *strand = &fan->strands[place];
-    Connection *connection = connection_of(pump, strand->handle);
-    if (connection) return connection;
-    uint8_t lane[LANE_BYTES];
-    memcpy(lane, fan->lane, LANE_BYTES);
-    lane[LANE_BYTES - 1] += (uint8_t)place;
-    connection = connection_to(pump, lane);
-    strand->handle = connection->handle, strand->asked_s = 0;
-    return connection;
-}
-
-static int place_of(const Fan *fan, const Connection *connection) {
-    for (int place = 0; place < fan->count; place++)
-        if (fan->strands[place].handle == connection->handle) return place;
-    return -1;
-}
-
-static void ping(Pump *pump, const Net *net, int number, int place, double now_s) {
-    Fan *fan = net->paths[number]->fan;
-    Connection *connection = connection_for(pump, fan, place);
-    if (fan->strands[place].asked_s) return;
-    Header header = {.kind = PING, .net = net->serial, .path = (uint32_t)number, .sent_s = now_s};
-    frame_seal(pump, header, connection_append(pump, connection, sizeof header));
-    connection_review(pump, connection);
-    fan->strands[place].asked_s = now_s;
-}
-
-static void redial(Pump *pump, const Task *task, int place, int cause, double now_s) {
-    Fan *fan = path_of(task)->fan;
-    Connection *old = connection_of(pump, fan->strands[place].handle);
-    if (old) connection_break(pump, old, cause);
-    ping(pump, task->run->net, task->path, place, now_s);
-}
-
-static double frame_s(const Task *task) { return fmax(row_of(task)->length, 32 << 10) / path_of(task)->bytes_per_s; }
-
-static double quiet_trip_s(const Task *task) { return 2 * path_of(task)->latency_s + X(NOISE,4) * task->run->net->noise_s; }
-
-static double patience_s(const Pump *pump, const Task *task) {
-    const Net *net = task->run->net;
-    double trip_s = fmax(net->long_trip_s, quiet_trip_s(task));
-    bool lazy = task->run->start.flags & (TINY | LAZY) || !net->usual_trip_s;
-    return X(PT,1.5) * trip_s + X(PF,12) * frame_s(task) + net->policy.late_s + lazy * 5 * pump->limits.lazy_s;
-}
-
-static double trip_s(const Task *task) { return fmax(task->run->net->usual_trip_s, quiet_trip_s(task) + 2 * frame_s(task)); }
-
-/* Nothing has answered in time: ask all that owe no answer, or else more. */
-static void widen(Pump *pump, const Task *task, double now_s) {
-    Net *net = task->run->net;
-    Fan *fan = path_of(task)->fan;
-    int asked = 0, oldest = 0;
-    for (int place = 0; place < fan->count; place++) {
-        asked += !fan->strands[place].asked_s;
-        ping(pump, net, task->path, place, now_s);
-        if (fan->strands[place].asked_s < fan->strands[oldest].asked_s) oldest = place;
-    }
-    double waited_s = now_s - fan->polled_s;
-    bool is_late = waited_s >= patience_s(pump, task);
-    fan->next_s = now_s + fmax(X(GAP,1.5) * trip_s(task), waited_s / 4);
-    if (asked && !is_late) return;
-    if (fan->count == STRANDS && is_late && now_s > fan->strands[oldest].asked_s + 2 * patience_s(pump, task) + X(RD,0.0)) redial(pump, task, oldest, ECANCELED, now_s);
-    for (int more = is_late ? fan->count : fan->count < X(WIDTH,4); more && fan->count < STRANDS; more--) ping(pump, net, task->path, fan->count++, now_s);
-}
-
-static void retry(Pump *pump, const Task *task, double now_s) {
-    Net *net = task->run->net;
-    Fan *fan = path_of(task)->fan;
-    for (int place = 0; place < fan->count && (net->retries || now_s > net->retry_s); place++) {
-        double asked_s = fan->strands[place].asked_s;
-        if (!asked_s || place == fan->best || fan->answered_s < asked_s || now_s < asked_s + 1 + 4 * patience_s(pump, task)) continue;
-        if (net->retries) net->retries--;
-        else net->retry_s = now_s + X(RETRY,0.25);
-        redial(pump, task, place, ECONNABORTED, now_s);
-        fan->strands[place].is_retried = true;
-    }
-}
-
-static double beyond(double value, double band) { return value - fmax(fmin(value, band), -band); }
-typedef struct { double gains[STRANDS], changes[STRANDS]; int place; } Choice;
-
-static Choice choose(const Task *task, double now_s) {
-    const Fan *fan = path_of(task)->fan;
-    Choice choice = {.place = -1};
-    double delays_s[STRANDS], shares[STRANDS], gain = 0, mean_s = 0, total = 0, unit_s = frame_s(task);
-    for (int i = 0; i < fan->count; i++) {
-        const Strand *strand = &fan->strands[i];
-        double since_s = strand->measured_s;
-        delays_s[i] = strand->delay_s;
-        if (strand->asked_s) {
-            double behind_s = now_s - strand->asked_s - fan->trip_s;
-            if (!since_s || strand->is_retried || behind_s > X(OT,2) * fan->trip_s + 8 * unit_s) continue;
-            if (fan->heard_s >= strand->asked_s && since_s < strand->asked_s - fan->trip_s) delays_s[i] = fan->delay_s + behind_s, since_s = strand->asked_s;
-        }
-        gain += choice.gains[i] = 1 / (now_s - since_s + X(LAG,4) * unit_s);
-        mean_s += choice.gains[i] * delays_s[i];
-    }
-    if (!gain) return choice;
-    for (int i = 0; i < fan->count; i++) {
-        choice.changes[i] = X(K,3) * choice.gains[i] * beyond(mean_s / gain - delays_s[i], task->run->start.route.spares ? 0 : X(BAND,5) * unit_s) + 1e-6 * choice.gains[i] / gain;
-        total += shares[i] = choice.gains[i] ? fmax(fan->strands[i].weight + choice.changes[i], 0) : 0;
-    }
-    double left = (task->run->serial > fan->run ? fan->first_draw : fan->draw) * total;
-    for (int i = 0; i < fan->count && left >= 0; left -= shares[i++])
-        if (shares[i]) choice.place = i;
-    return choice;
-}
-
-Connection *fan_take(Pump *pump, Task *task, double now_s) {
-    Fan *fan = path_of(task)->fan;
-    retry(pump, task, now_s);
-    Choice choice = choose(task, now_s);
-    double gap_s = now_s - fan->used_s, total = 0;
-    for (int i = 0; i < fan->count && choice.place >= 0; i++) {
-        Strand *strand = &fan->strands[i];
-        double kept = fmin(gap_s * (choice.gains[i] ? choice.gains[i] : 1 / trip_s(task)) * X(I,0.25), X(IM,0.5));
-        total += strand->weight = (float)fmax(strand->weight + kept * (choice.gains[i] ? choice.changes[i] : -strand->weight), 1e-6);
-    }
-    for (int i = 0; i < fan->count && total; i++) fan->strands[i].weight /= (float)total;
-    if (task->run->serial > fan->run) fan->run = task->run->serial, fan->draw = fan->first_draw, fan->takes = 0;
-    fan->takes++;
-    fan->used_s = now_s, fan->draw = fmod(fan->draw + 0.6180339887, 1);
-    if (choice.place >= 0) fan->best = (uint8_t)choice.place;
-    task->run->fan_s = fmin(task->run->fan_s, now_s + patience_s(pump, task));
-    return connection_for(pump, fan, fan->best);
-}
-
-static void scout(Pump *pump, const Task *task, double now_s) {
-    const Net *net = task->run->net;
-    Fan *fan = path_of(task)->fan;
-    double speed = task->run->start.speed;
-    fan->slow_gain = X(C,1) * fmin((now_s - fan->scouted_s) * speed, 1) * speed;
-    if (task->run->serial > fan->run) fan->slow_gain = X(C,1) * speed / fmax(fan->takes, 1);
-    fan->scouted_s = now_s;
-    if (!fan->polled_s) fan->polled_s = now_s, fan->next_s = now_s + X(GAP,1.5) * trip_s(task) * (fan->heard_s ? 1 : 2);
-    int rivals = 0, first = fan->rival;
-    for (int turn = 1; turn <= fan->count; turn++) {
-        int place = (first + turn) % fan->count;
-        if (fan->strands[place].asked_s) continue;
-        if (fan->strands[place].weight < 0.1) {
-            if (rivals++ >= X(RIVALS,1)) continue;
-            fan->rival = (uint8_t)place;
-        }
-        ping(pump, net, task->path, place, now_s);
-    }
-}
-
-static bool is_ready(const Task *task, double now_s) {
-    const Fan *fan = path_of(task)->fan;
-    int place = choose(task, now_s).place;
-    if (place < 0) return false;
-    const Strand *strand = &fan->strands[place];
-    return !strand->asked_s || X(NOHOLD,0) || now_s < strand->measured_s + X(FRESH,2) * fan->trip_s;
-}
-
-bool fan_holds(Pump *pump, Task *task) {
-    Run *run = task->run;
-    Fan *fan = run->net->paths[task->own]->fan;
-    if (!fan || !run->net->is_blind || task->stage != WAITING || task->tied || run->start.flags & (TINY | URGENT)) return false;
-    if (run->start.route.spares && !X(POLL,0)) return false;
-    double now_s = clock_s(pump);
-    task->path = task->own;
-    if (now_s > fan->scouted_s + 2 * run->net->long_trip_s) scout(pump, task, now_s);
-    if (is_ready(task, now_s)) return false;
-    if (X(LEAD,1) && fan->heard_s && now_s > run->net->links[path_of(task)->links[0]].crossed_s + patience_s(pump, task)) return false;
-    task->stage = BLOCKED, task->queued_s = now_s;
-    list_put(&run->net->polling, &task->line);
-    run->net->poll_s = fmin(run->net->poll_s, fan->polled_s ? fan->next_s : now_s);
-    return true;
-}
-
-static double look_at_held(Pump *pump, Net *net, double now_s) {
-    if (now_s < net->poll_s) return net->poll_s;
-    net->poll_s = INFINITY;
-    EACH(node, &net->polling) {
-        Task *task = OWNER(node, Task, line);
-        Fan *fan = path_of(task)->fan;
-        if (is_ready(task, now_s) || now_s > task->queued_s + X(HOLD,3) * patience_s(pump, task)) {
-            send_offer(pump, task);
-            continue;
-        }
-        if (fan->polled_s && now_s >= fan->next_s) widen(pump, task, now_s);
-        net->poll_s = fmin(net->poll_s, fan->polled_s ? fan->next_s : now_s + 2 * frame_s(task));
-    }
-    return net->poll_s;
-}
-
-static double look_ahead(Pump *pump, Run *run, double now_s) {
-    if (run->start.flags & (TINY | URGENT) || (run->start.route.spares && !X(POLL,0)) || X(SPRAY,0) || !(run->start.speed > 0)) return INFINITY;
-    double ahead_s = X(AHEAD,0.5) * run->net->long_trip_s, reached_s = run_position_s(run, now_s + ahead_s);
-    if (run->scouted_count < run->due_count) run->scouted_count = run->due_count;
-    for (; run->scouted_count < run->program->send_count; run->scouted_count++) {
-        const Task *task = &run->tasks[run->scouted_count];
-        if (row_of(task)->due_s > run->start.limit_s) break;
-        if (row_of(task)->due_s > reached_s) return now_s + ahead_s / 8 + (row_of(task)->due_s - reached_s) / run->start.speed;
-        Fan *fan = path_of(task)->fan;
-        if (fan && now_s > fan->scouted_s + X(AGAIN,0.5) * fan->trip_s) scout(pump, task, now_s);
-    }
-    return INFINITY;
-}
-
-static void measure(Pump *pump, Net *net, const Header *answer, int place, double now_s) {
-    Path *path = net->paths[answer->path];
-    Fan *fan = path->fan;
-    Strand *strand = &fan->strands[place];
-    double trip_s = now_s - answer->sent_s;
-    double delay_s = answer->kind == PONG ? answer->received_s - answer->sent_s - path->latency_s - net->floors[path->host].there_s : path->delay_s;
-    if (answer->kind == PONG && (!strand->measured_s || strand->is_retried)) delay_s = (trip_s / 2 - 2 * path->latency_s) / 2, trip_s /= 2;
-    net->long_trip_s = net->long_trip_s ? net->long_trip_s * (trip_s > net->long_trip_s ? 1.09 : 0.99) : trip_s;
-    strand->delay_s = (float)fmin(fmax(delay_s, 0), X(CAP,4) * net->policy.full_queue_bytes / path->bytes_per_s), strand->measured_s = answer->sent_s;
-    if (answer->sent_s > fan->heard_s) fan->heard_s = answer->sent_s, fan->trip_s = trip_s, fan->delay_s = strand->delay_s;
-    if (answer->sent_s >= fan->polled_s) fan->polled_s = 0;
-    for (int i = 0; i < fan->count && answer->kind == PONG; i++) {
-        Strand *other = &fan->strands[i];
-        if (i == place || other->measured_s != strand->measured_s) continue;
-        float moved = (float)fmax(fmin(fan->slow_gain * (strand->delay_s - other->delay_s), strand->weight), -other->weight);
-        strand->weight -= moved, other->weight += moved;
-    }
-    double least_s = INFINITY;
-    int sound = 0;
-    for (int i = 0; i < fan->count; i++) {
-        Strand *other = &fan->strands[i];
-        if (other->asked_s && i != place && (other->is_retried || now_s > other->asked_s + 4 * net->long_trip_s)) continue;
-        sound++, least_s = fmin(least_s, other->delay_s);
-    }
-    double queue_bytes = (least_s - X(WN,1) * net->noise_s) * path->bytes_per_s;
-    if (fan->count < STRANDS && sound < X(WIDTH,4) && queue_bytes > (sound - X(W0,0.3)) * X(WIDEN,160) * 1024)
-        ping(pump, net, (int)answer->path, fan->count++, now_s);
-}
-
-void fan_hear(Pump *pump, Connection *from, const Header *answer) {
-    if (answer->kind == PING) {
-        Header pong = {.kind = PONG, .net = answer->net, .path = answer->path, .sent_s = answer->sent_s, .received_s = from->heard_s};
-        frame_seal(pump, pong, connection_append(pump, from, sizeof pong));
-        list_remove(&from->lazy);
-        return connection_review(pump, from);
-    }
-    if (answer->kind == ACKNOWLEDGEMENT && !answer->waited) from->answered_s = fmax(from->answered_s, answer->sent_s);
-    if (from->dead) return;
-    Net *net = NULL;
-    EACH(node, &pump->nets) if (OWNER(node, Net, node)->serial == answer->net) net = OWNER(node, Net, node);
-    Path *path = net && answer->path < (uint32_t)net->path_count ? net->paths[answer->path] : NULL;
-    Fan *fan = path ? path->fan : NULL;
-    int place = fan ? place_of(fan, from) : -1;
-    if (place < 0) return;
-    double now_s = clock_s(pump);
-    Strand *strand = &fan->strands[place];
-    if (answer->kind != REFUSAL && !answer->tiny && !answer->waited) measure(pump, net, answer, place, now_s);
-    if (answer->kind != PONG) return;
-    if (strand->is_retried) net->retries = LESSER(net->retries + 4, 64), strand->is_retried = false;
-    strand->asked_s = 0;
-    if (!list_empty(&net->polling)) net->poll_s = now_s;
-}
-
-static double look_back(Pump *pump, Run *run, double now_s) {
-    if (now_s < run->fan_s) return run->fan_s;
-    run->fan_s = INFINITY;
-    EACH(node, &run->unanswered) {
-        Task *task = OWNER(node, Task, unanswered);
-        Fan *fan = path_of(task)->fan;
-        int place = fan && task->connection ? place_of(fan, task->connection) : -1;
-        if (place < 0) continue;
-        double wait_s = patience_s(pump, task), since_s = fmax(task->queued_s, task->connection->heard_s);
-        bool is_late = now_s >= since_s + wait_s;
-        if (is_late && task->stage != BUSY && fan->heard_s > since_s) {
-            ping(pump, run->net, task->path, place, now_s);
-            fan->strands[place].asked_s = fmin(fan->strands[place].asked_s, since_s);
-            send_withdraw(pump, task);
-            send_offer(pump, task);
-            continue;
-        }
-        if (is_late && !fan->polled_s) fan->polled_s = fan->next_s = now_s;
-        if (is_late && now_s >= fan->next_s) ping(pump, run->net, task->path, place, now_s), widen(pump, task, now_s);
-        run->fan_s = fmin(run->fan_s, is_late ? fmin(fan->next_s, now_s + (now_s - since_s) / 8) : since_s + wait_s);
-    }
-    return run->fan_s = fmax(run->fan_s, now_s + run->net->policy.grain_s);
-}
-
-double fan_look(Pump *pump, Run *run, double now_s) {
-    if (run->stopping || !run->net->fans) return INFINITY;
-    double next_s = look_at_held(pump, run->net, now_s);
-    if (run->net->is_blind) next_s = fmin(next_s, look_ahead(pump, run, now_s));
-    return fmin(next_s, look_back(pump, run, now_s));
+    for (Fan *fan; (fan = net->fans.newest); free(fan)) net->fans.newest = fan->older;
 }

@@ -201,6 +201,13 @@ int frame_deliver(Pump *pump, const uint8_t *frame) {
     return 0;
 }
 
+static void take_answer(Pump *pump, Connection *from, const uint8_t *frame, double arrived_s) {
+    Header answer = header_of(frame);
+    if (answer.kind == ACKNOWLEDGEMENT && !answer.waited) from->answered_s = fmax(from->answered_s, answer.sent_s);
+    send_answered(pump, frame, arrived_s);
+    fan_hear(pump, from, &answer);
+}
+
 /* Called without the lock, by the thread that is reading `from`. */
 void frame_receive(Pump *pump, Connection *from, const uint8_t *frame, double arrived_s) {
     Header header;
@@ -218,8 +225,10 @@ void frame_receive(Pump *pump, Connection *from, const uint8_t *frame, double ar
     if (readable && header.kind >= ACKNOWLEDGEMENT) {
         header.length = 0;
         if (header.hop) pass_back(pump, header, frame);
-        else send_answered(pump, frame, arrived_s), fan_hear(pump, from, &header);
-    } else if (readable && header.kind >= PING) {
+        else take_answer(pump, from, frame, arrived_s);
+    } else if (readable && header.kind == PING) {
+        fan_answer(pump, from, header, arrived_s);
+    } else if (readable && header.kind == PONG) {
         fan_hear(pump, from, &header);
     } else if (carries && (readable || !header.hops)) {
         /* If a damaged header misnames its frame, the worst outcome is a needless resend. */

@@ -157,6 +157,18 @@ typedef struct {
     double frames, least_s, usual_s;
 } Noise;
 
+/* What a net's fans have in common: see fans.c. */
+typedef struct {
+    Fan *newest;
+    bool are_used;
+    Node held;          /* Tasks that wait for a ping's answer */
+    double held_s;      /* when those next need a look */
+    double long_trip_s; /* of frames and pings */
+    double doubt_s;     /* when a strand was found dead */
+    double retry_s;     /* when a dead one may next be dialled */
+    int retries;        /* and how many may be before that */
+} Fans;
+
 enum { HOP_CLASSES = 8 };
 
 struct Net {
@@ -173,7 +185,7 @@ struct Net {
     Node blocked, counted; /* Links */
     double open_s;         /* when the tasks that wait should next be offered */
     double usual_trip_s;
-    Fan *fans; bool is_blind, sprays; Node polling; int retries; double retry_s, poll_s, long_trip_s;
+    Fans fans;
     double lost_s; /* when a packet was last known to be lost */
     double summed_s; /* the last summary's time; what follows is since then */
     Sample samples[SAMPLES];
@@ -477,9 +489,10 @@ void path_take_turn(const Task *task, const Path *path, double now_s);
 void path_adapt(const Task *task, double now_s);
 
 /* fans.c */
-bool fan_holds(Pump *pump, Task *task);
+bool fan_holds(Pump *pump, Task *task); /* for a send that is offered: whether it now waits */
 Connection *fan_take(Pump *pump, Task *task, double now_s);
-void fan_hear(Pump *pump, Connection *from, const Header *answer);
+void fan_answer(Pump *pump, Connection *from, Header ping, double arrived_s);
+void fan_hear(Pump *pump, const Connection *from, const Header *answer);
 double fan_look(Pump *pump, Run *run, double now_s);
 void fans_free(Net *net);
 

@@ -24,7 +24,7 @@ Net *pump_net(Pump *pump, int links, int hosts, const Policy *policy) {
     for (int i = 0; i < HOP_CLASSES; i++) net->unexplained[i] = UNKNOWN;
     list_init(&net->node);
     list_init(&net->blocked);
-    list_init(&net->polling);
+    list_init(&net->fans.held);
     list_init(&net->counted);
     lock(pump);
     net->summed_s = clock_s(pump);

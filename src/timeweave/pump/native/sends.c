@@ -51,7 +51,7 @@ void send_launch(Pump *pump, Task *task, int number, Connection *shared) {
     if (number == task->own && run->net->paths[number]->twin.first) number = twin_choose(task, clock_s(pump));
     Path *path = run->net->paths[task->path = number];
     list_remove(&task->line);
-    bool fans_out = !shared && path->fan && run->net->is_blind;
+    bool fans_out = !shared && path->fan && run->net->fans.are_used;
     /* TCP has backed off by now, so the path gets its next chance on a new connection. */
     if (!shared && path_has_stalled(path) && clock_s(pump) > path->stalled_s + path->retry_s) {
         Connection *connection = fans_out ? NULL : connection_to(pump, path->lanes);

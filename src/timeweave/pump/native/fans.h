@@ -1,0 +1,39 @@
+/* What fans.c and weights.c share. journal/fans.md has the designs that lost, and the numbers. */
+#pragma once
+
+#include "internal.h"
+
+enum { STRANDS = 8 };
+
+/* One of a fan's connections, and so one draw of the switches' hash. */
+typedef struct {
+    uint64_t handle;
+    double asked_s;    /* since when it has owed the answer to a ping; 0 if it owes none */
+    double measured_s; /* when the frame or ping left that gave it its delay */
+    float delay_s, weight;
+    bool is_unproven; /* it takes no frame until it has answered */
+    bool is_retried;  /* it was dead, and has been dialled again from the same port */
+} Strand;
+
+struct Fan {
+    Fan *older;
+    uint8_t lane[LANE_BYTES]; /* of its first strand. The others' last bytes follow on */
+    uint8_t count;
+    uint8_t latest, rival; /* the strand that last took a frame, and the idle one that was last asked */
+    uint32_t run, frames;  /* the latest run to use it, and its frames since that began */
+    double phase;          /* of its frames' draws */
+    double used_s, scouted_s;
+    double silent_s, widen_s; /* since when all that it sent is unanswered, or 0; and its next try */
+    double heard_s, trip_s, delay_s; /* when the latest thing to be answered left, and how it fared */
+    double slow_gain;
+    Strand strands[STRANDS];
+};
+
+static inline Path *task_path(const Task *task) { return task->run->net->paths[task->path]; }
+
+/* weights.c */
+double fan_frame_s(const Task *task);
+int weights_peek(const Task *task, double now_s); /* the strand for its next frame; -1 if none works */
+int weights_take(const Task *task, double now_s);
+void weights_prepare(const Task *task, double now_s); /* before its fan's strands are pinged together */
+void weights_compare(Fan *fan, int place);            /* after one of them has answered */
