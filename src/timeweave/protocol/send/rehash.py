@@ -51,8 +51,8 @@ class Rehash:
     ) -> None:
         self._world, self._paths, self._revive, self._avoided = world, paths, revive, avoided
         self._random = Random(paths.me)
-        self._tested_s = self._guessed_s = -inf
-        self._guessed_lanes = 0
+        self._tested_s = self._guessed_s = self._looked_s = -inf
+        self._guessed_lanes, self._ignores_ports = 0, False
         self._must_steer: tuple[set[int] | None, bool] = None, False  # with these links avoided
 
     def blind_share(self) -> float:
@@ -63,7 +63,10 @@ class Rehash:
     def take_view(self, bundled: bool) -> None:
         self._world.hold_routes(not bundled)
         ignored = [self._world.ignores_ports(lane) for lane in self._paths.fans.first_strands]
-        self._paths.take_for_blind(bundled, ports_count=not (ignored and all(ignored)))
+        self._ignores_ports = bool(ignored) and all(ignored)
+        self._paths.take_for_blind(bundled, ports_count=not self._ignores_ports)
+        if not self._ignores_ports and self._paths.neighbours.changes:
+            self._paths.neighbours.restore()
 
     def guess_view(self, now: float) -> None:
         """As a coordinator would, if all hosts were like this one."""
@@ -76,30 +79,28 @@ class Rehash:
     def look(
         self,
         steps: Sequence[Sending],
-        overdue: Sequence[np.ndarray],
+        samples: np.ndarray,
+        overdue: np.ndarray,
         round_s: float,
         slow: Mapping[int, float],
     ) -> None:
-        """If all that are late moved at once, they would only carry their queue to another link."""
-        ages_s: dict[int, float] = {}
-        choices = {}
-        for sending, frames in zip(steps, overdue, strict=True):
-            for number, age_s in frames[["path", "age_s"]].tolist():
-                ages_s[number] = max(ages_s.get(number, 0), age_s)
-                choices[number] = sending.dealer.choices
-        neighbours, now = self._paths.neighbours, self._world.now()
-        if self._paths.bundled:
-            neighbours.note(ages_s, now)
-        sure_s = tuning.REDIAL_ROUNDS * max(round_s, tuning.STALL_S)
-        for number, age_s in ages_s.items():
-            # A neighbour costs no race, and is taken only if it is known to be better.
-            if age_s > tuning.STALL_S and (draw := self._random.random()) < (age_s / sure_s) ** 2:
-                if self._world.ignores_ports(self._paths.lanes[number]):
-                    neighbours.move(number, choices[number], slow, now)
-                elif draw < (age_s / sure_s) ** 4:
-                    neighbours.restore(number)
-                    if not self._paths.bundled:
-                        self._world.redial(self._paths.lanes[number])
+        now = self._world.now()
+        took_s, self._looked_s = min(now - self._looked_s, 2 * round_s), now
+        ages_s = dict(np.sort(overdue, order="age_s")[["path", "age_s"]].tolist())
+        if self._ignores_ports and self._paths.bundled:
+            dealer = max((sending.dealer for sending in steps), key=lambda it: it.paced.span_s)
+            span_s = dealer.paced.span_s
+            delays_s = dict(samples[samples["first"] == 0][["path", "delay_s"]].tolist())
+            ages_s = {k: age_s / 2 for k, age_s in ages_s.items()}  # of a round trip
+            self._paths.neighbours.learn(
+                delays_s, ages_s, min(took_s / span_s, 1), span_s, dealer.choices, slow
+            )
+        elif not self._paths.bundled:
+            # If all that are late moved at once, they would only carry their queue to another link.
+            sure_s = tuning.REDIAL_ROUNDS * max(round_s, tuning.STALL_S)
+            for number, age_s in ages_s.items():
+                if age_s > tuning.STALL_S and self._random.random() < (age_s / sure_s) ** 4:
+                    self._world.redial(self._paths.lanes[number])
 
     def test(self, slow: Mapping[int, float], peers: Sequence[int], now: float) -> None:
         """Look for dead links to come back. A datagram cannot be aimed at one, but a lane can."""

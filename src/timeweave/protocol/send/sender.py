@@ -263,7 +263,9 @@ class Sender:
         self._effort.begin_turn()
         overdue = [self._repair.look(sending, self.shunned, now) for sending in steered]
         if self._rehash:
-            self._rehash.look(steered, overdue, self._round_s, self.shunned)
+            self._rehash.look(
+                steered, samples, np.concatenate(overdue), self._round_s, self.shunned
+            )
             self._rehash.test(self._advised, steered[-1].dealer.choices.nodes, now)
         self._reroute()
         doing = [doing for sending in steered if (doing := sending.doing())]
