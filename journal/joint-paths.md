@@ -68,26 +68,30 @@ So a plan for agents keeps direct joint paths up to 1.1. That rests on this one 
 - **Holding varying pairs still for the first passes** changed nothing, and is gone.
 - **The flow's own smooth prices as a certificate.** Packing cuts under them took 27 s for 512 gathers, and proved no more than the tightest cut. Prices are now 0 or 1.
 - **A rival for every plan above 1.008.** `sites-training` spent 20 s on it, to go from 1.0085 to 1.0067. Larger jobs now get one only above 1.02.
-- **Periods in a plan for agents.** With a message cost, a streamed all-gather with envoys broke that cost between periods, and the verifier refused it. Such trees no longer repeat.
+- **Periods in a plan for agents.** With a message cost, a streamed all-gather with envoys broke that cost between periods, and the verifier refused it. A schedule for agents now carries no such cost.
 - **A table that is emptied when full.** On 8,192 hosts every class was made twice. It now keeps what fits.
 - **Deleting the planner of shares** was the intent. It stays, because joint paths have no relays outside a group, and a torus needs them.
 
+## The gap at 4,096 hosts
+
+`pods-full` ended at 1.115 and `rails-full` at 1.199. I guessed that most of that was the bound's, which let switches copy. That was half right.
+
+| Job | What was wrong | Now, with seeds 1 and 7 |
+|---|---|---|
+| `pods-full` | The bound came from one host's ports, but the pods' uplinks needed 1.05 to 1.11 times that | 1.0057, 1.0037 |
+| `rails-full` | The trees. Every host counted as slow, so none could be a deputy, and a whole deputy's work would have overloaded it | 1.0198, 1.0178 |
+| `dragonfly-full` | A few cables between groups are full. Neither change touches that | 1.0213, 1.0034 |
+
+The bound now shifts each price across the switches, which leaves every route's price the same. A shard then pays to leave a pod once for each pod that it enters. All the links
+that leave a tier are tried as the priced set. *Relief* hands single hops of a tree to members in cuts that have room. The two were not measured apart.
+
+An all-to-all's fallback for agents now takes joint paths. Its worst case in `fallbacks all-to-all` fell from 19 times its bound to 1.8, in at most 0.2 s.
+
 ## What is left
 
-- `rails-full` and `pods-full` miss 1.02. My guess, not yet tested, is that much of the gap is the bound's. It lets switches copy, so a shard pays to enter 15 units but
-  to leave only one. Switches conserve bytes, so prices may be shifted across them, downstream for an all-gather and upstream for a sum, before cuts are packed.
-- Four of the 24 fallbacks stay above 3 times their bound, all on rails. Their messages alone take up to 2.5 times the bound, which ignores them, and joint paths add that time to the bytes' time.
-- On worn rails one gather reaches 1.03, with 44 routes at once on a port. On rails thinned 2:1, list scheduling still takes over 20 s and gains nothing.
+- Three of the 48 fallbacks of the other two collectives stay above 3 times their bound, at 3.04, 4.11 and 4.12. All are 16 hosts on 1/128 of the rails' uplinks, with messages
+  of 50 us, which the bound ignores. Two take over 1 s, at 1.02 and 1.38. The tightest cut is still found twice in each.
+- On worn rails one gather reaches 1.0295, with 44 routes at once on a port. Its links need 1.004, and the rest is one latency of 10 us in a step of 400.
+  On rails thinned 2:1, list scheduling still takes over 20 s and gains nothing.
 - With `--chunks 64 --epochs 200`, a gather takes 16 s whatever the limit, since its first schedule takes that long.
-- An all-to-all's fallback is unchanged, and ended 19 times above its bound in one case of `fallbacks all-to-all`.
-
-## What the service should do next
-
-The service still solves each group alone, on an even share. It gains from the arrays and from the gathers' joint paths, but not from the joint flow.
-
-1. Give a worker all of a job's groups as one task, and call `plan_jointly`. It planned 384 groups in 2 s of processor time. `Share` then replaces `with_rates` and `with_buffer_shares`.
-2. Store the topology once, and each group's schedule without it, as the file of several groups does.
-3. Keep the `Flow`. After a switch dies, lay again only the grains that crossed it, level, and cut new slices only for groups whose routes changed.
-4. Use joint paths as the all-to-all's fallback, and let joint trees repeat for agents, with no message cost in the schedule, as floods do.
-5. Make `graph_forwarding` list each switch's nearer links once, and not for every class. It is 2 s of `pods-training`, and every new worker pays it.
-6. Find the tightest cut once in a fallback. It is found twice, and is most of the slowest ones' time.
+- A workload's `groups` cannot have a `dispatch`, so only [the service](joint-service.md) plans those jointly.
