@@ -167,7 +167,7 @@ class Scene:
                 self.world.report = message if isinstance(message, Report) else self.world.report
                 post(way, message)
 
-            sender._post = note
+            sender.gathering._post = note
 
         def load() -> None:
             self.node.services.shelf.want(partial(self.world.after, 0, start), ["v"])

@@ -78,7 +78,8 @@ class Edges:
 
     @cached_property
     def paths(self) -> list[Path]:
-        links = self.links.tolist()
+        distinct, which = np.unique(self.links, return_inverse=True)
+        links = distinct.astype(object)[which].tolist()  # one object for each link
         return [tuple(links[start:end]) for start, end in pairwise(self._starts.tolist())]
 
     def along(self, paths: np.ndarray, sizes: np.ndarray) -> np.ndarray:
