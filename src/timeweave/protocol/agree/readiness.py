@@ -78,7 +78,8 @@ class Readiness:
         # Each host begins at another peer, or all would dial the same one at once.
         first = len(numbers) * self._context.roster.me // len(self._context.roster.hosts)
         for count, number in enumerate(dict.fromkeys(numbers[first:] + numbers[:first]), 1):
-            site.world.pump.open(sender.paths.lanes[number])
+            paths = sender.paths
+            site.world.pump.open((paths.strands if paths.bundled else paths.lanes)[number])
             if not count % LANES_A_TURN:
                 yield True
         yield True  # for the last handshakes
