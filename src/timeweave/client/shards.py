@@ -143,6 +143,7 @@ class _Shelf:
         self._wanted: dict[int, Label] = {}  # each process's own shard and layout
         self._sizes_bytes: dict[tuple[Number, int], int] = {}  # by number and shard
         self._wards: dict[int, int] = {}  # whose copy each process keeps
+        self._own_wards: dict[int, int] = {}  # those entries that name this process
         self._first = NOT_HELD  # the number from which this generation went on
 
     def clear(self) -> None:
@@ -181,6 +182,7 @@ class _Shelf:
             self._require_equal(values, f"at step {number.step}, though they hold the same shard")
         exposed = without_far_replicas(list(replicas.values()), places)
         self.lags, self._wards = bool(exposed), choose_wards(exposed, places)
+        self._own_wards = dict(pair for pair in self._wards.items() if self._group.rank in pair)
         return {number for number, held in self.holders.items() if held.keys() >= replicas.keys()}
 
     def lacking(self, number: Number) -> list[int]:
@@ -224,13 +226,16 @@ class _Shelf:
 
     def start_copy(self, group: Group, number: Number, sizes_bytes: np.ndarray | None) -> None:
         """A copy that survives from the last generation is not sent again, over the one before."""
-        moves, held = {}, self.holders[self._first] if number == self._first else {}
-        for keeper, ward in self._wards.items():
-            if keeper not in held.get(self._wanted[ward].shard, ()):
-                *_, shard, layout, size_bytes = self._label(ward, self._first)
-                size_bytes = size_bytes if sizes_bytes is None else int(sizes_bytes[ward])
-                moves[ward] = keeper, Label(*number, shard, layout, size_bytes)
-        if moves:
+        pairs = self._own_wards
+        if number == self._first:
+            held = self.holders[number]
+            pairs = {k: w for k, w in self._wards.items() if k not in held[self._wanted[w].shard]}
+        moves = {}
+        for keeper, ward in pairs.items():
+            *_, shard, layout, size_bytes = self._label(ward, self._first)
+            size_bytes = size_bytes if sizes_bytes is None else int(sizes_bytes[ward])
+            moves[ward] = keeper, Label(*number, shard, layout, size_bytes)
+        if moves or (self._wards and number != self._first):
             self._start(group, moves, self._copies)
 
     def note_arrival(self) -> None:
