@@ -64,7 +64,8 @@ def main(backend: str) -> None:
         for own, mean in zip(gradients, flat.split([g.numel() for g in gradients]), strict=True):
             own.copy_(mean.view_as(own))
         optimizer.step()
-        if manager.current_step() > before and (replicas or manager.num_participants() == size):
+        has_begun = replicas or manager.num_participants() == size
+        if rank == 0 and has_begun and manager.current_step() > before:
             note = " (replicas changed)" * (replicas != (replicas := manager.num_participants()))
             print(f"step {next(steps)} loss {loss.item()!r}{note}", flush=True)
 
