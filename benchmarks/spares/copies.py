@@ -51,10 +51,10 @@ def median_step_s(sent_bytes: int, layers: int, computing_s: float, shard_bytes:
 
 
 @click.command(help=__doc__)
-@click.option("--shard", "shards", multiple=True, default=[0.25, 0.5], show_default=True)
+@click.option("--shard", "shards", multiple=True, default=[0.4], show_default=True)
 @click.option("--layers", "depths", multiple=True, default=[1, 4], show_default=True)
-@click.option("--sent-bytes", default=4 << 20, show_default=True, help="By a rank in a step.")
-@click.option("--slowdown", default=1000.0, show_default=True)
+@click.option("--sent-bytes", default=8 << 20, show_default=True, help="By a rank in a step.")
+@click.option("--slowdown", default=500.0, show_default=True)
 @click.option("--rounds", default=3, show_default=True)
 @click.option("--as-rank", is_flag=True, hidden=True)
 def main(

@@ -1,0 +1,54 @@
+# Spares and shards
+
+## The problem
+
+`run` went on without a lost host, which a device mesh or a sharded model cannot do. A PyTorch job had to restart from its checkpoint, which took 49 to 55 s with
+torchrun's defaults on four hosts. `control/groups/spares.py` and `client/shards.py` state the rules that replace that.
+
+## Who gives a spare its ranks
+
+| Option | Outcome |
+|---|---|
+| The spare asks which ranks are missing, and joins as their replacement | Not built. It needs a second reform, and two spares would claim one place |
+| The reform seats spares once it knows who is left out | Chosen. It is one step at the end of the decision, and `drain` is the same step |
+| A spare takes only the ranks that died | Not built. A group numbers its ranks host by host, so the others would be renumbered, and `dispatch` would deal experts to the wrong ranks |
+
+## The lagging copy
+
+A step is applied after its commit, so no commit can wait for the copy of the state that it leads to. Some window always remains in which only the older copy exists.
+So each process keeps its last two states, and all may go back one step. The commit waits for the copy of the state that the step *began* with, which bounds that to one step.
+
+A step that is computed again may give other values under the same number. That is safe because every process drops its later images before the next commit, and a process
+that missed a generation holds nothing. The simulation gives each try its own result, and catches the planted bug in which later images are kept.
+
+Shards are compared by section and not by array. A table of 1,000 arrays from 16,384 ranks would be 400 MB on every rank.
+
+## Sending copies while links are idle
+
+Eight hosts in two racks send 8 MiB each in a step, in one or four all-to-alls, and sleep as long as those take. The copy alone takes 0.34 s, which is 80 to 90% of the idle time.
+These are single runs on four busy cores. [Benchmarks](../docs/benchmarks.md) has the final figures.
+
+| Design | One call | Four calls |
+|---|---|---|
+| A subgroup like any other. This row is from a quarter of the bytes on links half as fast, with a copy as long as the traffic | +38% | +23% |
+| The coordinator treats it as another job, with a twelfth of the weight. Not committed | +24% | +18% |
+| Each sender slows it to the least pace while another step is open | +7% | +11% |
+| And it starts with no lead | +3.5% | +7% |
+
+I expected the weight to be enough. With it, the other call took 420 and 550 ms by turns, against 365 ms alone. My guess is that advice comes too late for such short calls. The
+sender knows at once when a step opens. Cutting the copy into pieces in the client was not built, since each call cost about 23 ms beyond its bytes here.
+
+## PyTorch
+
+- The process groups stay the same objects, and get new subgroups in each generation. Making them again would mean making the meshes and the wrapped model again.
+- A spare builds its model only once it has a rank, since FSDP2's shards differ in shape. That time is part of the recovery.
+- An image is a pickle with its tensors beside it. A fixed layout would need the optimizer's state before its first step, and no way to make that suits every optimizer.
+- An exception cannot be thrown into a `for` loop's generator, which is why a step is also a `with` block.
+- `shrink_group` and `reconfigure` start a launch whose name every rank can work out, since PyTorch's store is lost with rank 0.
+
+## What the checks found
+
+- In 2 of 200 random stories, a replica that also kept a copy of its own shard was counted as two holders, and one of two spares got nothing.
+- A test that fails each call of a step in turn showed that many failures were followed by a second. Closing the old process groups after the reform left their error for the new generation.
+- A run of random faults under the PyTorch example stood still at its fourteenth fault. Both idle hosts had been members, and a PyTorch process cannot change its rank.
+  That limit remains, and the manual states it. Lifting it needs a way for the program to build its model again.
