@@ -2,12 +2,14 @@
 
 import os
 import signal
+import time
 
 import pytest
 
 import timeweave
 from tests.recovery.counting import add_up, assert_one_state, train
 from tests.recovery.scene import star
+from tests.waiting import eventually
 
 SOON_S = 15  # before which the usual limit would lose nobody
 
@@ -48,3 +50,24 @@ def test_a_limit_that_cannot_be_kept_is_refused(given, monkeypatch):
     monkeypatch.setenv("TIMEWEAVE_SILENCE_S", str(given))
     with pytest.raises(timeweave.InputError, match="TIMEWEAVE_SILENCE_S is"):
         timeweave.connect()
+
+
+def steps_with_no_reform(rank):
+    with timeweave.connect(silence_s=2) as group:
+        while True:
+            group.barrier()
+            rank.say("again" if rank.has("restarted") else "up")
+            time.sleep(0.05)
+
+
+@pytest.mark.cluster
+def test_an_orderly_restart_may_take_longer_than_the_limit(tmp_path):
+    with star(tmp_path, 3) as scene:
+        scene.launch(steps_with_no_reform)
+        scene.each("up", range(3))
+        old = scene.agent("h0")
+        scene.fault("partition", controllers=("leader",), plane="control", duration_s=6)
+        scene.fault("restart-agent", host="h0")  # whose next agent must wait for a controller
+        eventually(lambda: scene.agent("h0") not in (old, None))
+        scene.put("restarted")
+        assert scene.each("again", range(3)) == [True] * 3
