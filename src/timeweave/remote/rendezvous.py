@@ -177,6 +177,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     restarting: bool = False  # answers an `inquiry`
     launch_id: str = ""  # in an admission to a whole launch: what a replacement must show
     is_first: bool = False  # that admission is to the launch's first generation
+    is_submitted: bool = False  # its job has workloads, which the agents can prepare
     ranks: tuple[int, ...] = ()  # the ids that it gives the caller, in a launch with spares
     running: bool = False  # the caller's launch is alive, and may yet admit it
     may_admit: bool = False  # by its record, whether or not it shows life

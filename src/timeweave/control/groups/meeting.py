@@ -181,7 +181,7 @@ class Meeting:
         known = record and (join.ticket in record.tickets or not record.has_outlived(join))
         return record.settled.get(join.generation) if record and known else None
 
-    def admission(self, join: Join) -> bytes:
+    def admission(self, join: Join, is_submitted: bool) -> bytes:
         record, settled = self.record, self._settled_step(join)
         assert record
         if (key := (settled, record.seated.get(join.ticket, ()))) not in self.encoded:
@@ -195,6 +195,7 @@ class Meeting:
                 subgroup_steps=record.subgroup_steps,
                 launch_id=record.launch_id,
                 is_first=record.membership.generation == record.first_generation,
+                is_submitted=is_submitted,
                 ranks=key[1],
             )
             self.encoded[key] = msgspec.json.encode(answer)

@@ -93,12 +93,13 @@ class Rendezvous:
         running: Callable[[], Iterable[str]] = tuple,
         fence: Mapping[str, int] | None = None,
         drained: Callable[[], Collection[str]] = tuple,
+        is_submitted: Callable[[str], bool] = lambda job: False,
     ) -> None:
         """`running` names the groups whose records must be kept, however old they are.
 
         Every commit expects the revisions in `fence`. Ranks leave `drained` hosts for spares.
         """
-        self._drained = drained
+        self._drained, self._is_submitted = drained, is_submitted
         self._sightings, self.deaths = Sightings(), Deaths()
         self._attendance = Attendance(self._sightings, self.deaths, running)
         self._archive = Archive(store, running, fence or {})
@@ -279,7 +280,7 @@ class Rendezvous:
 
     def _answer(self, meeting: Meeting, join: Join) -> bytes:
         if meeting.admits(join):
-            return meeting.admission(join)
+            return meeting.admission(join, self._is_submitted(join.job))
         outlook = self._outlook(join.group, meeting) if join.resuming else CLEAR
         return meeting.delay(join, outlook, time.monotonic())
 
