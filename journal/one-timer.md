@@ -49,4 +49,4 @@ Eighteen more bytes in the root's orders made two tests of long calls fail. Both
 
 A wrong guess on the second: that the receiver timed its own long queue. Dating that by its own progress changed nothing.
 
-**Still open.** Two overlapping pauses of 24 s in all fail a step of 13 s, since its rate leaves out only its longest pause. Leaving out both would let them hide a slow link.
+Two overlapping pauses of 24 s in all still failed a step of 13 s. [A later change](silence.md#pauses-and-forecasts) mended that.
