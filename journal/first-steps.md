@@ -88,3 +88,20 @@ That step alone, on 64 hosts and with no probes. The bound is 106 ms, and the tw
 
 None was kept: each helps one plan only, or costs memory or speed in steps that are sound. On worn links, where one host binds, a lone
 reduce-scatter's first losses have another cause. They begin with the first probe above the file's rates, and without it there are none.
+
+## A submitted job's first step
+
+The controllers have such a job's schedule before its ranks start, yet nothing used it until the first call. That call then waited for two answers of the
+controllers, the slices, the spare paths, every connection, and the copying of each buffer into huge pages.
+
+The root now asks for the submitted schedules as the group forms. `connect()` waits for up to 4 s while its agent numbers and connects the paths,
+and the next arrays from `empty()` get their huge pages at once. Spares are connected only if a host has at most 1,024, since a wider group uses few of its own.
+
+| `larchmont` at real speed, simulated, with agents' Python charged; one run each | First step over the bound | Connections made in it |
+|---|---|---|
+| Before | 2.40 | 306,534 |
+| With [gatherers](gathering.md) | 2.09 | 310,247 |
+| And prepared | 1.10 | 2,043 |
+
+Waiting in every `connect()` was built first. It would cost each launch an answer of the controllers, so the admission now says whether the job was submitted.
+Scratch memory for ordinary arrays is not prepared: a program that uses `empty()` would pay for twice its buffers, and never touch them.

@@ -145,3 +145,19 @@ Growing it fourfold with each answer, in place of twofold, helped one of the thr
 - **Planted bugs** in repeats and checksums are planted in a copy of the C. One more has a witness confirm on most votes.
 - **Stories** (`tests/simulation/story.py`) have the kinds that histories lack. Histories keep their draws, so their seeds keep
   their faults.
+
+## Processor time and speed in the simulator of links
+
+`benchmarks.simulated` can charge each agent's Python by the thread's own clock. A callback runs at once, and its datagrams, its timers and the
+start of its step's timetable are put off by the time that it had used. Suspending it at each of those would be truer, but needs a stack for every host.
+
+A step of 256 hosts spent 96% of its time in C, nearly all of it waiting for memory. One run each, on a busy machine:
+
+| | Seconds for a step of `larchmont` |
+|---|---|
+| Before | 57 |
+| Huge pages for the whole heap | 55. Not kept |
+| All frames of a tick fetch their pumps' memory together, a pointer a round | 36 |
+
+That is about a microsecond a packet, so the 320 million packets of `pods-training` still took 640 s. That run held 38 GB after its first step, and 53 GB when it
+was stopped in the second. Each pump has a record for every link of the cluster, which is 13 GB in all, and could make one only when a path first crosses the link.
