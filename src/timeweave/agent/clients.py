@@ -78,7 +78,7 @@ class Connection:
         self._sounding: Sounding | None = None
         self.has_stepped = False
         self.resumed_s = -inf  # when it attached after a restart
-        self._told_to_resume = False
+        self._told_to_resume = self._asked_if_ready = False
         self._owner = self._token = ""  # of its credential, once it has been welcomed
         self._memory = SharedMemory()
         self._member: Group | None = None
@@ -324,6 +324,9 @@ class Connection:
                 self._hold_messages_during(self._attach(message))
             case ipc.Piece() if self.joining:
                 self._take_piece(message)
+            case ipc.GetReady() if self._member and not self._asked_if_ready:
+                self._asked_if_ready = True
+                self._member.when_ready(lambda call_bytes: self._send(ipc.Ready(call_bytes)))
             case ipc.SetTimeout() if self._member:
                 self._member.set_arrival_timeout(self, message.arrival_timeout_s)
             case ipc.Share() if descriptors and self._member:

@@ -100,6 +100,14 @@ class SetTimeout(msgspec.Struct, tag=True):
     arrival_timeout_s: Timeout
 
 
+class GetReady(msgspec.Struct, tag=True):
+    """Prepare for the calls that the job has submitted. The answer is Ready, or Failed."""
+
+
+class Ready(msgspec.Struct, tag=True):
+    call_bytes: int  # of a rank's buffer, in the largest of those calls; 0 if there are none
+
+
 class Share(msgspec.Struct, tag=True):
     """Map the sealed memfd that comes with this message, under the client's own number."""
 
@@ -194,6 +202,16 @@ class Beat(msgspec.Struct, tag=True):
 
 
 ToAgent = (
-    Hello | SharePulse | Attach | Piece | SetTimeout | Share | Unshare | Call | Abort | EndMessages
+    Hello
+    | SharePulse
+    | Attach
+    | Piece
+    | SetTimeout
+    | Share
+    | Unshare
+    | Call
+    | Abort
+    | EndMessages
+    | GetReady
 )
-ToClient = Welcome | AllCalled | Held | Decided | Committed | Failed | Beat
+ToClient = Welcome | Ready | AllCalled | Held | Decided | Committed | Failed | Beat

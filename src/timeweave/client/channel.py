@@ -30,6 +30,7 @@ from timeweave.client.deadline import OVERRUN, Deadline
 from timeweave.client.hazards import Hazards
 from timeweave.client.joining import GREETING_S, Admission, Seat
 from timeweave.client.ledger import Ledger, OpenCall
+from timeweave.client.memory import expect_calls
 from timeweave.client.nesting import is_nested
 from timeweave.client.operations import Operation, Programs
 from timeweave.client.pending import Pending
@@ -45,6 +46,7 @@ from timeweave.signals import ignoring_system_errors
 TICK_S = 0.5  # how often the group's thread looks at an idle connection
 ABORT_ANSWER_S = 0.2
 IDLE_MEMORY_S = 30
+READY_S = 5.0  # for an agent to prepare a submitted job, which it gives up sooner
 SIGN_DELAY_S = 0.1
 OWN_AGENT_S = 1.5  # beyond a short limit on silence, since other hosts can give a better verdict
 DOUBT_S = 4.0  # after a resumption, for which a failure may be another restart in disguise
@@ -81,6 +83,7 @@ class _Wishes:
     hung_up = False  # so the agent may not have let go of the buffers
     closed = False
     subgroups = False  # it has been asked for one
+    readiness = False  # a thread waits for Ready; this one alone is cleared again
 
 
 class _Clocks:
@@ -135,6 +138,19 @@ class Channel:
             if self._is_outdated():
                 agent.send(ipc.Abort("its hosts' agents have restarted", resumable=True))
         self._thread.start()
+
+    def get_ready(self) -> None:
+        """Wait until the agent has prepared the first step. A failure is left for calls."""
+        wishes = self._wishes
+        with self._lock, ignoring_system_errors():
+            if self.phase is RUNNING:
+                wishes.readiness = True
+                self.agent.send(ipc.GetReady())
+        self._nudges.put(None)
+        try:
+            self._bell.until(lambda: not wishes.readiness or self.phase is not RUNNING, READY_S)
+        finally:
+            wishes.readiness = False
 
     def check(self) -> None:
         if reason := self.failure or self._wishes.reason:
@@ -405,6 +421,10 @@ class Channel:
             self._on_committed(message.step)
         elif type(message) is ipc.Decided:
             self.ledger.committed = message.step
+        elif type(message) is ipc.Ready:
+            expect_calls(message.call_bytes, len(self.seat.ranks))
+            self._wishes.readiness = False
+            self._bell.ring()
         elif type(message) is ipc.AllCalled:
             self._all_called = message.step
         elif type(message) is ipc.Beat:
@@ -535,7 +555,7 @@ class Channel:
 
     @property
     def _expects_news(self) -> bool:
-        return bool(self.ledger.open or self._wishes.reason)
+        return bool(self.ledger.open or self._wishes.reason or self._wishes.readiness)
 
     @property
     def is_new_subgroup(self) -> bool:

@@ -156,6 +156,12 @@ def connect(
     else:
         group = Group(identity, request, Joiner(identity).join(request))
     _open_groups.add(group)
+    if group._is_first and group._is_submitted:
+        try:
+            group._channel.get_ready()
+        except BaseException:
+            group.close()
+            raise
     return group
 
 
@@ -190,6 +196,7 @@ class Group:
         self._descendants = self._family.descendants
         self.launch_id = parent.launch_id if parent else admission[1].launch_id
         self._is_first = admission[1].is_first  # it entered in its launch's first generation
+        self._is_submitted = admission[1].is_submitted
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
         self._orphans: list[Pairs] = []  # the messages of closed subgroups that it asks about

@@ -21,7 +21,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from timeweave.agent import ipc
-from timeweave.agent.mapping import Mapping, sealed_file
+from timeweave.agent.mapping import HUGE_PAGE_BYTES, Mapping, sealed_file
 from timeweave.client.arguments import has_gaps
 from timeweave.client.spares import Spares
 from timeweave.signals import ignoring_system_errors
@@ -32,10 +32,12 @@ SMALL_BYTES = 1 << 20  # such arrays are cheap to copy, and leave half of that t
 ALIGNMENT_BYTES = 64
 WORTH_FINDING_BYTES = 1 << 16  # in another library's memory; less is copied in the time of a search
 INDEX_WAIT_S = 1.0
+EXPECTED_BUFFERS = 3  # of a rank: its input, its output, and room for uneven counts
 
 _numbers = itertools.count()
 _index_lock = threading.RLock()
 _index: tuple[list[int], list[weakref.ref[Segment]]] = [], []  # users' segments, by address
+_expected_bytes = 0  # of the arrays that a submitted job has yet to allocate for its calls
 
 
 class MemoryFile:
@@ -157,16 +159,28 @@ def _may_share(length: int) -> bool:
     return sum(bool(segment.file) for segment in _living()) < most // (1 + (length < SMALL_BYTES))
 
 
+def expect_calls(call_bytes: int, ranks: int) -> None:
+    """The next arrays get their huge pages at once, which a first call would wait for otherwise."""
+    global _expected_bytes
+    _expected_bytes = EXPECTED_BUFFERS * ranks * call_bytes
+
+
 def allocate(length: int) -> np.ndarray:
     """Zeroed bytes, which `locate` will find unless too many are shared already."""
-    global _index
+    global _index, _expected_bytes
+    shared = None
     with _index_if_free() as is_free, ignoring_system_errors():
         if is_free and _may_share(length):
             segment = Segment(length)
             living = sorted([*_living(), segment], key=lambda each: each.address)
             _index = [each.address for each in living], list(map(weakref.ref, living))
-            return np.asarray(segment)[:length]
-    return np.zeros(length, np.uint8)
+            shared = segment
+    if shared is None:
+        return np.zeros(length, np.uint8)
+    if HUGE_PAGE_BYTES <= length <= _expected_bytes:
+        _expected_bytes -= length
+        shared.enlarge_pages(0, length)
+    return np.asarray(shared)[:length]
 
 
 def is_shared(allocated: np.ndarray) -> bool:

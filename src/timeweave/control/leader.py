@@ -60,7 +60,11 @@ class Leader:
         self.orders = Orders(cluster, groups, planning)
         self.versions = Versions(catalog, groups, planning)
         self.rendezvous = Rendezvous(
-            catalog.store, groups.running, catalog.fence, lambda: cluster.drained_hosts
+            catalog.store,
+            groups.running,
+            catalog.fence,
+            lambda: cluster.drained_hosts,
+            is_submitted=lambda job: job in catalog.jobs,
         )
         self.telemetry = Telemetry()
         self.surveys = Surveys()
