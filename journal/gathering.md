@@ -56,7 +56,10 @@ all three connections that had hailed it, and later hails waited behind those. E
 A host of a wide group has about four connections to each peer and as many from it, or 8,800 at 1,024 hosts. In the trial (38f54638), a frame for another rack
 first goes to the neighbour that has its receiver's place. Simulated, with one seed:
 
-RACKFIRST
+| | Connections made in three steps | Second and third steps over the bound |
+|---|---|---|
+| 64 hosts on static routes, direct | 11,664 | 1.028, 1.029 |
+| The same, by way of the rack | 5,825 | 1.038, 1.031 |
 
 Frames go directly. A connection costs about 0.3 ms of an agent, once, and `connect()` now pays that. Relaying costs a second pass over nearly every byte in every
 step, which the simulator does not charge, and a slow host then holds up its whole rack's frames.
