@@ -22,6 +22,8 @@ from timeweave.protocol.liveness.peers import Peer, Watcher
 from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble, shift, worst
 from timeweave.remote.rendezvous import name_ranks
 
+FURTHER_HASHES = 3  # with a quarter of the ways dead, one host in 1,000 then misses its orders
+
 
 def _is_only_late(peer: Peer, now: float) -> bool:
     """Its messages still come, too old to count. A lost host's last ones may have been late too."""
@@ -51,6 +53,7 @@ class Roll:
         self._deaf: dict[int, Trouble | None] = {}  # these two as each last told, in this step
         self._gone: dict[int, Trouble | None] = {}
         self._roll_call: dict[int, float] | None = None  # when each first answered it
+        self._wary_s = -inf  # until when a hash may have put any member's way on a dead link
         self._cut_off_s = -inf  # when it last heard fewer than half of the hosts
         self._late: set[int] = set()  # those that have answered it twice
 
@@ -160,8 +163,17 @@ class Roll:
         else:
             ways = [peer.way for peer in peers]
             ways += [peer.other_way() for peer in peers if orders.reminder or peer.wary_s > now]
+        if (orders.reminder is Reminder.COPY or orders.answers) and not site.fabric.knows_routes:
+            ways += self._further_hashes(peers, now)
         if ways:
             site.post_all(filter(None, ways), orders)
+
+    def _further_hashes(self, peers: list[Peer], now: float) -> list[Way | None]:
+        """A dead switch takes a share of all ways, so a loss on one puts the others in doubt."""
+        if any(peer.wary_s > now for peer in peers):
+            self._wary_s = now + timing.WARY_S
+        tries = FURTHER_HASHES * (now < self._wary_s)
+        return [peer.other_way() for peer in peers for _ in range(tries)]
 
     def reassure(self) -> None:
         for peer in self._peers.values():
