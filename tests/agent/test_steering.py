@@ -260,3 +260,21 @@ def test_a_host_whose_timers_are_late_probes_less_until_they_are_not(tmp_path):
         assert await probes_in(5) > 6
 
     simulated(scenario, leaf_spine(4, 4, 4), tmp_path)
+
+
+@pytest.mark.parametrize(("hashing", "named"), [("ports", set()), ("no-ports", {"no-ports"})])
+def test_a_large_cluster_traces_only_enough_to_learn_how_its_switches_hash(
+    tmp_path, hashing, named
+):
+    async def main():
+        fabric = HashedFabric(leaf_spine(4, 6, 4), tmp_path)
+        fabric.hash = hashing
+        await asyncio.sleep(120)
+        fabric.close()
+        assert not any(host.learns_all for host in fabric.hosts)
+        assert fabric.probes.total() < 1.1 * 120 * len(fabric.hosts)
+        assert {kind for kind, _ in obstacles(fabric)} == named
+
+    random.seed(0)
+    with asyncio.Runner(loop_factory=SimulatedLoop) as runner:
+        runner.run(main())

@@ -97,6 +97,8 @@ class Steering:
         if self.learns_all:
             counts = (len(self._paths(*pair)) for pair in product(ports, entries))
             self.learns_all = sum(n * n for n in counts if n > 1) <= MOST_TRIES_AHEAD
+        if not self.learns_all:
+            self.tracer.only_sample()
         for port, entry in product(ports, entries) if self.learns_all else self._samples(entries):
             if (ends := self._ends(port, entry)) and (search := self._search(port, entry)):
                 search.add(ends, self.book.page(ends))

@@ -74,6 +74,10 @@ class Tracer:
         self.is_paused: Callable[[], bool] = lambda: False
         self.on_misled: Callable[[], None] = lambda: None  # paths that it gave may be false
 
+    def only_sample(self) -> None:
+        """Few flows may all meet one switch, whose refusals would hide that it ignores ports."""
+        self._spare.gap_s = max(self._spare.gap_s, 1 / self._per_s)
+
     def turn_s(self, source: str, paths: Sequence[Route], need: int) -> float:
         """When a trace among these paths could begin, on the loop's clock."""
         return self._turn(source, paths, self._depths(paths, (), False), need)[0]

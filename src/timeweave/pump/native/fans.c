@@ -20,7 +20,7 @@
 #define PATIENCE_LAZY 5     /* times the wait of lazy answers, and likewise before any has come */
 #define HELD_PATIENCES 3    /* then a frame leaves all the same, so that its loss is noticed and repaired */
 #define WIDEN_TRIPS 1.5     /* usual ones, between a silent fan's tries */
-#define REDRAW_PATIENCES 16 /* after so long the fault is hardly the hash's, and tries become rare */
+#define REDRAW_PATIENCES 5  /* after so long the fault is hardly the hash's, and tries become rare */
 #define LONG_UP 1.09        /* so one trip in ten is longer than a long one */
 #define LONG_DOWN 0.99
 #define DEAD_S 1.0          /* beyond its patience, after which TCP has backed off */
