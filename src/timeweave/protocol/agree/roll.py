@@ -17,6 +17,7 @@ from timeweave.protocol.agree.reasons import lost_ranks
 from timeweave.protocol.agree.trickle import is_out_of_time
 from timeweave.protocol.calls import abridge
 from timeweave.protocol.datagrams import Datagram
+from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer, Watcher
 from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble, shift, worst
