@@ -44,6 +44,8 @@ Wrong guesses:
 
 ## Blind lanes
 
+[Fans](fans.md) have since replaced the redialling of this section, and only small clusters still learn all their routes.
+
 `python -m tests.simulation.hashing blind 1`, on the loop as it was at e788ddf: 32 hosts, healthy, steps after the first.
 
 | Coordinator | Sender redials | Ratio |
