@@ -51,11 +51,8 @@ def calls(group):
     (work := group.allreduce(pair())).wait()
     (later := group.allreduce(pair())).wait()
     backend = group._get_backend(torch.device("cpu"))
-    return (
-        seen,
-        later._get_sequence_number() - work._get_sequence_number(),
-        backend.supports_shrinking,
-    )
+    assert backend.supports_shrinking == (dist.get_backend(group) == "timeweave")
+    return seen, later._get_sequence_number() - work._get_sequence_number()
 
 
 def nan_check(group):
