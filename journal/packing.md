@@ -64,49 +64,54 @@ Normal values alone flatter a codec, so `bench/tensors.py` gives each row and ea
 Sums of 2, 8, 32 and 128 of `bench`'s gradients gain 2.06, 1.72, 1.52 and 1.34, much as Pythia's do.
 
 The random payload's sums are exact in any order, since its terms are small whole numbers. Realistic terms could be rounded to a grid that keeps them so, but their sums would end in more zeros than
-real ones do, and would pack too well. So sums of realistic payloads are checked to within their worst rounding error instead. Those small whole numbers pack too, by 1.59 as a dispatch's rows and by 2.4 as sums of 8: once the pump
-packs, a reduce-scatter, dispatch or combine of the random payload will need other values, or it will seem faster than it is.
+real ones do, and would pack too well. So sums of realistic payloads are checked to within their worst rounding error instead. Those small whole numbers packed too, by 1.59 as a dispatch's rows and by 2.4 as sums of 8, which would have faked a gain.
+Random exponents would not do, since a sum takes its largest term's. So all terms at one place share a random power of two.
 
-## The design for the pump
+## The design in the pump and the loop
 
-This is not built yet. The trial put its codec in the pump, and a 64-host all-to-all of real bfloat16 activations went from 1.056 of the payload's
-bound to 0.722. These are its steps, in an order in which each can be tested alone.
-
-1. **Wiring.** `pump_new` takes `pack_encode`, `pack_decode`, `packer_new` and `packer_free` as pointers, as it takes the hash. Each worker, and the
-   calling thread of a `SHORT` run, needs its own `Packer` and room for one plain frame, made at first use and counted with the pump's buffers.
-   The simulated hosts send no real bytes, so they need stand-ins that shrink a frame by a stated gain and charge the costs above.
-2. **Receiving.** `Header` gives one of `waited`'s seven bits to `packed`. `length` is then the bytes on the wire, so `frame_size`, forwarding and
-   `answered_length` stay as they are. The payload is its plain length in 4 bytes, and then the code. `frame_receive` decodes only at the last hop, outside the lock, after
-   it has checked that length against `MAX_FRAME_BYTES`. It then compares the checksum, which is of the plain bytes, and answers last. A code that is refused is `DAMAGED`.
-   Resend such a frame plain, so that a fault in the codec costs time and never a step. Early frames are kept plain. A relay's buffer is charged the plain length.
-3. **Convoys.** A relay that only passes a convoy on does not decode. One that adds terms, and a host that is a rider's target, decodes after `convoy_receive`'s
-   head check, and a relay packs the new sum again where it hashes it. `Rider.length` stays the plain length. The trial skipped convoys, and so packed no sums.
-4. **Sending.** A run's start names the `Kind`: the call's type; `float32` for a row that carries a partial sum; and E4M3 for bytes, since that is how FP8 arrives. `fill`
-   encodes straight from `space_view` where a row is only copied, and from the worker's room otherwise. It closes up a batch's frames, and a packed frame is never spliced.
-   Pass the row's `source` as the offset: frames are cut at any byte, and without it the trial took 0.737 in place of 0.709. Stamp `sent_s` after encoding.
-5. **Which frames.** `Route` gains a flag for each link: packing pays there. Python sets it for links whose busy time at today's rates is over the step's busiest divided by
-   the gain, which is about 0.7 of it. A link that is less busy cannot limit the packed step. A frame is packed if its path has such a link, and the call is not brief.
-6. **When to stop.** A flow keeps its gain and the codec's seconds, from `Progress`. It stops packing if the gain is under about 1.05, or if the agent is short of processor time,
-   and then packs one frame in a few hundred to sample. A receiver that is short must say so in its answers, since it pays for decoding.
-7. **Counting wire bytes in the pump.** A frame passes the windows before it is packed, so `charge`, `link_is_open`'s window, the turns and `waiting_bytes` go by its length times
-   the run's ratio so far. The task keeps what it was charged, to give back exactly that. `net_note_sent` counts the bytes as built.
-8. **Counting wire bytes in the loop.** A flow keeps two ratios, sent and received, and changes them only by over 1%: a load that keeps changing makes the coordinator forget how dealing is
-   going. They scale `Flow.opening` and `begin` (speed and bytes), `Dealer.load` and `moved`, and `Doing.span_s`. Since only some paths pack, keep the ratio for each link, which the trial did not.
-   `max_gbps` counts the same bytes. Plans, relay credit and deadlines keep the plain size.
-9. **Reports.** Receipts carry the plain and the wire bytes. Metrics and `why` show them, and `bench`'s `wire_ratio` is the time over the bound for each pair's wire bytes.
-
-The trial's traps, each as the median over the payload's bound:
+`pump/native/codes.c` and `protocol/send/packing.py` hold it, and [the manual](../docs/packing.md) has the rules. A trial showed that the codec gains nothing until the loop
+counts bytes on the wire. Each figure is the median over the payload's bound, on 64 hosts with real bytes:
 
 | What knew of packing | Ratio | What went wrong |
 |---|---|---|
 | Nothing | 0.788, 1.013 | In the first run, links seemed 1.37 times as fast as they are, and the controllers were told so |
 | Nothing but the answers, which gave plain lengths | 1.015 | The pace stayed that of plain bytes |
-| The pump's windows and estimates (step 7) | 1.009 | The same |
-| The loop too (step 8) | 0.722 | |
+| The pump's windows and estimates | 1.009 | The same |
+| The loop too | 0.722 | |
 
-- **The codec's time read as a slow link.** With portable code on busy cores, ports were reported at 0.05 to 0.08 of their rates, and the step was slower than unpacked (1.083 against 1.043). Decoding
-  must fall after `arrived_s`, but frames that wait in the socket behind it look queued too. Leave packing off with the portable variant until that is solved, and test it with a slowed codec.
-- **Fast links lose.** On the loopback a step took 53 ms in place of 41, and 47 to 56 ms on noise, where a run that might pack gave up splicing. Step 6 must give splicing back.
-- **Steps of noise among steps of tensors** ended with one link reported at 1.07 of its rate. The ratio should rise at once, and may fall slowly.
-- **A step in which a link slowed** took 1.44 times its packed bound.
-- **Relays on busy cores gained nothing** (1.87 against 1.71).
+| Question | Choice | Instead of |
+|---|---|---|
+| Which kind of float is it? | A run tries all five on one frame in 512 | Passing the call's type down. Programs hand over FP8 and bfloat16 as integers, and a wrong kind costs only bytes |
+| What does a window charge a frame that is not built yet? | Its length times the run's recent ratio, put right once it is built | Keeping the guess until the answer, which would let noise overfill a window by half |
+| What does the coordinator hear? | Each host scales its load on scarce links, by one ratio as a sender and one as a receiver. Other links keep the plain size | A ratio for each link. A deal's bytes are taken off a load that another host told, so the two must be scaled alike, or a slow link keeps a load that is not there |
+| What if the data turns to noise? | The pump slows its own timetable within about eight frames | Waiting for a round, in which a full link is offered 1.48 times its rate |
+| How is a host known to be short of processor time? | By the time between a frame's arrival and its answer, which answers carry already | A new flag, or the kernel's figures for each thread |
+| Should such a host always stop? | No: it compares three plain steps with three packed ones | Stopping. With eight agents on four cores, fewer packets saved about what the codec cost: medians of 85 to 94 ms packed, and 92 to 109 on noise |
+
+- **The brake's margin.** On 16 simulated hosts at real speed, data turned to noise in mid-step with three seeds. With a margin of 3%, each run had a timeout of TCP, and the step took up to 1.107 of its
+  packed bound. With 1% none had, and it took up to 1.063. Judging by four frames in place of eight gave 1.123. On 256 hosts, with the margin of 3%, a step of noise after steps of tensors took 1.042, against 1.030.
+- **A wrong guess: that a link which carries under half of the busiest's bytes cannot limit a step.** That holds for an all-to-all, whose rates are steady. An all-gather's own shards fill the uplinks early.
+  With those frames plain it gained 1.33 on 8 real hosts, and with all packed 1.46.
+- **Faults.** On 64 simulated hosts, an old uplink fell to a quarter, healed, was cut and healed, at the same share of each step. Each cell is one run's step over its own bound, plain and then packed.
+
+  | Speed | Healthy | Slows | Heals | Is cut | Heals |
+  |---|---|---|---|---|---|
+  | Real | 1.028, 1.030 | 1.009, 1.000 | 1.084, 1.089 | 0.990, 0.980 | 1.078, 1.064 |
+  | Slowed 1,500 times | 1.047, 1.070 | 1.454, 1.261 | 1.061, 1.086 | 1.016, 1.032 | 1.299, 1.368 |
+
+  A healthy step on slow links loses the same time either way, so that is a larger share of the shorter step.
+- **Where latency sets the time, packing gains less:** 1.10 to 1.12 on `small-torus` and its all-gather at real speed, whose plain steps take over twice their bound.
+- **Tests that time a slowed step must send noise.** The simulated jobs' floats packed, so a step that was meant to be slowed to 35 s no longer was.
+
+## Frames of 128 KiB
+
+Of one agent's processor time, 71% is the kernel's, for each frame, and no function of ours has over 6%. Frames of 128 KiB took it from 1.06 to 0.81 core-seconds a GB,
+in one run each on two cores at half speed. But they overfill queues, so frames stay at 64 KiB. These are simulated medians of four steps at real speed, over the bound for the bytes on the wire:
+
+| Hosts, and queues | Plain, 64 KiB | Plain, 128 KiB | Packed, 64 KiB | Packed, 128 KiB |
+|---|---|---|---|---|
+| 256, 1 MiB | 1.03 | 1.12 | 1.03 | 1.09 |
+| 64, 1 MiB | 1.03 | 1.03 | | |
+| 64, 256 KiB | 1.10 | 1.22 | 1.08 | 1.17 |
+
+Not tried: plans that give each scarce link fewer senders, as 64 hosts have; and phases that interleave the edges which have equal numbers of frames.

@@ -6,7 +6,10 @@ import pytest
 from tests.client.ranks import star
 from tests.graphs import COLLECTIVES
 from timeweave.bench.payload import PIECE_ELEMENTS, Payload, Traffic, scaled
+from timeweave.bench.tokens import TokenPayload, Tokens
+from timeweave.model.experts import Experts
 from timeweave.model.workload import Workload
+from timeweave.pump.packing import Kind, Packer
 
 RANKS = (2, 2, 2)
 
@@ -88,3 +91,16 @@ def test_reshuffling_moves_whole_columns(tmp_path):
 
 def test_size_sets_a_matrix_mean_row():
     assert scaled(workload(matrix=skewed()), 1000).matrix.sum() == pytest.approx(6000, abs=18)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+def test_neither_random_terms_nor_their_sums_nor_random_tokens_pack(dtype):
+    traffic = Traffic("reduce-scatter", (8,) * 4, 1 << 16, dtype_name=dtype)
+    terms = Payload(traffic, range(32), range(32))
+    tokens = TokenPayload(Tokens(Experts(8, 4, 16, 4096), (2,), ((0,),)), np.arange(2), [0])
+    terms.prepare(0, 1)
+    tokens.prepare(0, 1)
+    blocks = [data[: len(data) // 32] for data in terms.datas]
+    sums = np.cumsum(blocks, axis=0, dtype=np.float32)
+    for frame in blocks[0], *sums[[0, 1, 7, 31]], tokens.x[0], tokens.results()[0]:
+        assert not any(Packer().encode(kind, frame.tobytes()) for kind in Kind)
