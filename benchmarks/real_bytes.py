@@ -28,7 +28,7 @@ from timeweave.bench.baselines import BASELINES
 from timeweave.bench.mixes import whole_job
 from timeweave.bench.results import Result
 from timeweave.bench.run import Bench, check_fits, compare, controllers_needed
-from timeweave.bench.tensors import PAYLOADS
+from timeweave.bench.tensors import PAYLOADS, default_dtype
 from timeweave.machine import cores
 from timeweave.model.faults import Fault
 from timeweave.testbed import api
@@ -98,7 +98,7 @@ def bench_of(case: Case) -> Bench:
         case.warm_up_steps,
         case.experts,
         case.faults(workload.topology, case),
-        dtype=case.dtype,
+        dtype=case.dtype or default_dtype(case.payload),
         payload=case.payload,
         mix=mix,
         warm_up_s=case.warm_up_s,

@@ -19,7 +19,7 @@ from benchmarks.outcome import require_ok
 from timeweave.bench.baselines import why_not
 from timeweave.bench.results import Result
 from timeweave.bench.run import Bench, run
-from timeweave.bench.tensors import PAYLOADS, RANDOM
+from timeweave.bench.tensors import PAYLOADS, RANDOM, default_dtype
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.units import format_size, parse_size
 from timeweave.model.workload import Collective
@@ -76,7 +76,11 @@ def main(
             for size in map(parse_size, sizes or SIZES):
                 workload = whole_cluster(topology, collective, size - size % (4 * count))
                 bench = Bench(
-                    workload, steps or max(8, min(200, (4 << 30) // size)), 3, payload=payload
+                    workload,
+                    steps or max(8, min(200, (4 << 30) // size)),
+                    3,
+                    dtype=default_dtype(payload),
+                    payload=payload,
                 )
                 results = {}
                 for name in senders or SENDERS:

@@ -151,7 +151,7 @@ def test_a_fault_in_the_codec_costs_only_time(monkeypatch):
         assert transfer.sent.resends == 10
 
 
-@pytest.mark.parametrize(("make", "last_s"), [(tensor, 1.0), (noise, 1.4)])
+@pytest.mark.parametrize(("make", "last_s"), [(tensor, 1.0), (noise, 1 / (0.68 * CODEC.margin))])
 def test_a_timetable_slows_while_frames_are_larger_than_its_pace_counts_on(memory, make, last_s):
     builder, starts = Builder(1), np.arange(200) * 8000
     builder.segments(0, 0, 200 * 8000)
