@@ -26,13 +26,13 @@ other cores were all busy, where equal runs differed by a third. Rows with a sta
 |---|---|---|
 | Gatherers, and all flows in one table | 174%* | 48 |
 | Only the bundles above its own hosts (9,300 for 28,672 links), and flows take turns at telling what dealing has moved (0.2 MB a round for 2.7) | 96% to 108% | 40 |
-| Compressed digests, 4,096 delays a round for 6,144, and longer rounds | 72% to 79% | 44 |
+| Compressed digests, 4,096 delays a round for 6,144, and longer rounds | 72% to 84% | 44 |
 
 The script also changed between the first two rows: it had moved bytes on every port, which hosts report only for full links, and some of its steps ended early.
 The busiest gatherer took 15% of a core. The coordinator holds 13 MB, since a link has a window only while it is counted.
 In the simulator, `larchmont`'s coordinator now takes 114 to 131 ms a step, and steps take 1.06 to 1.07.
 
-No one place is left to gain from: the estimators take about 30%, speeds and advice 30%, and datagrams a quarter. The first round of a new coordinator is
+The aim was half a core, which is missed here, and no idle machine was measured. No one place is left to gain from: the estimators take about 30%, speeds and advice 30%, and datagrams a quarter. The first round of a new coordinator is
 still direct, and the next is then 0.2 s away.
 
 Max-min shares used one pass for each link that filled. A pass now stops every link whose flows meet no fuller one, and ten passes are the most.
@@ -56,10 +56,14 @@ all three connections that had hailed it, and later hails waited behind those. E
 A host of a wide group has about four connections to each peer and as many from it, or 8,800 at 1,024 hosts. In the trial (38f54638), a frame for another rack
 first goes to the neighbour that has its receiver's place. Simulated, with one seed:
 
-| | Connections made in three steps | Second and third steps over the bound |
+| | Connections made in two steps | Second step over the bound |
 |---|---|---|
-| 64 hosts on static routes, direct | 11,664 | 1.028, 1.029 |
-| The same, by way of the rack | 5,825 | 1.038, 1.031 |
+| 64 hosts on static routes, direct | 11,664 | 1.028 |
+| The same, by way of the rack | 5,825 | 1.038 |
+| 256 hosts on three tiers of ECMP, direct | 610,952 | 1.097 |
+| The same, by way of the rack | 304,229 | 3.26 |
 
-Frames go directly. A connection costs about 0.3 ms of an agent, once, and `connect()` now pays that. Relaying costs a second pass over nearly every byte in every
+The trial is not quite fair. Its plan knew nothing of the relays, and only a path's first leg has a fan, so the trunks were left to the hash.
+
+Frames go directly. A connection is paid for once, and for a submitted job that is partly in `connect()`. Relaying costs a second pass over nearly every byte in every
 step, which the simulator does not charge, and a slow host then holds up its whole rack's frames.
