@@ -61,6 +61,8 @@ A piece now follows the ports' rate, from 16 to 128 KiB. Neither method wins on 
 
 ## What is left
 
+- On 8 idle cores a job starts in 10.2 s and has new slices 5.3 s after a dead spine, which is no sooner than on 4 busy ones. So I suspect the leader's one thread, which uses 14 s
+  from its own start until the job has settled, and the wait of each batch for the last to be stored. A wide replan takes 3.1 s, and its slicing could overlap its verifying.
 - Solving alone stays, for small jobs, for groups of over 128 hosts, and for those that need relays. A torus with hundreds of groups still starts slowly.
 - After a flow has failed twice, its groups stay on even shares until their links change.
 - A group that is solved alone is not counted in its job's flow.
