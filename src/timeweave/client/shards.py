@@ -122,8 +122,7 @@ class Shards(Keeper):
             shelf.note_arrival()
 
     def holdings(self) -> list[bool]:
-        is_whole = self._state.number != NOT_HELD
-        return [each for shelf in self._shelves for each in shelf.held(is_whole)]
+        return [each for shelf in self._shelves for each in shelf.held(self._state.number)]
 
     def _keep(self) -> None:
         if (number := self._state.number) != NOT_HELD:
@@ -189,9 +188,11 @@ class _Shelf:
         held = self.holders.get(number, {})
         return [rank for rank, wanted in self._wanted.items() if wanted.shard not in held]
 
-    def held(self, has_own: bool) -> list[bool]:
-        own = {image.label.shard for image in self._own + self._copies}
-        if has_own and self._wanted:
+    def held(self, number: Number) -> list[bool]:
+        """`number` is the state's. An image counts only if all ranks could go back to it."""
+        oldest = max(self._first, Number(number.origin, number.step - 1))
+        own = {each.label.shard for each in self._own + self._copies if each.label.number >= oldest}
+        if number != NOT_HELD and self._wanted:
             own.add(self._own_shard()[0])
         return [shard in own for shard in sorted({each.shard for each in self._wanted.values()})]
 

@@ -11,6 +11,7 @@ from tests.client.simulation.sharded import sharded, strike
 from tests.simulation.job import Violation, require
 from timeweave import CollectiveError, InputError, JobEnded, State, StateError
 from timeweave.client import shards
+from timeweave.protocol.agree import limits
 
 
 @pytest.mark.parametrize("per_host", [1, 2])
@@ -98,6 +99,21 @@ def test_all_raise_if_both_copies_are_lost_and_there_is_no_checkpoint():
         lose_both_copies(job)
         for end in job.ends():
             assert isinstance(end, StateError) and "lack the shards of ranks 0-1" in str(end)
+
+
+def test_an_outdated_copy_does_not_end_the_wait_for_a_shards_last_holders(monkeypatch):
+    """The first spare is in the other rack than its replica, so their shard is no longer copied."""
+    monkeypatch.setattr(limits, "SILENCE_S", 1)  # the simulated agents know no other limit
+    failures = []
+    options = {"restore": None, "silence_s": 1, "on_failure": failures.append}
+    with sharded(spares=3, parts=["near"], **options) as job:
+        strike(job, "kill", "h1")
+        job.make_steps(6)
+        failures.clear()
+        for host in "h3", "h4":
+            strike(job, "freeze", host, for_s=12)
+        job.make_steps(3)
+        assert failures
 
 
 @pytest.mark.parametrize("hosts", [["h0"], ["h0", "h1"]], ids=["one", "both copies"])
