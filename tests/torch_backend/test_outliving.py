@@ -1,11 +1,14 @@
 """PyTorch jobs that go on after a failure."""
 
 import importlib.util
+import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from tests.torch_backend.test_backend import EXAMPLES, HERE, pytestmark, run
+from tests.waiting import eventually
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.testbed import api
 
@@ -24,8 +27,8 @@ def bed(tmp_path_factory):
         yield bed
 
 
-def lines(bed, *words, spares=0) -> set[str]:
-    command = [sys.executable, HERE / "outliving.py", *words]
+def lines(bed, *words, spares=0, script="outliving.py") -> set[str]:
+    command = [sys.executable, HERE / script, *words]
     return set(
         run(bed, bed.folder, command, hosts=list("abc"[: 2 + spares]), spares=spares).splitlines()
     )
@@ -45,6 +48,48 @@ def test_a_step_that_fails_at_any_call_is_repeated_exactly(bed, calm):
 @pytest.mark.parametrize("way", ["fsdp", "hsdp", "ddp"])
 def test_a_spare_goes_on_exactly(bed, calm, way):
     assert lines(bed, "a_rank_dies", way, spares=1) == {it for it in calm if it.startswith(way)}
+
+
+def habits(bed, *words, spares=1) -> set[str]:
+    return lines(bed, *words, spares=spares, script="habits.py")
+
+
+@pytest.fixture(scope="module")
+def with_no_job(bed):
+    found = habits(bed, "train", "none", spares=0)
+    assert len(found) == 10 * 4
+    return found
+
+
+def test_a_trainers_habits_outlive_a_rank(bed, with_no_job):
+    assert habits(bed, "train", "death") == with_no_job
+
+
+def test_they_also_outlive_a_drain(bed, with_no_job, tmp_path):
+    command = [sys.executable, "-m", "timeweave", "drain", "a", "--dir", bed.folder]
+    with ThreadPoolExecutor() as pool:
+        found = pool.submit(habits, bed, "train", "drain", sign := tmp_path / "now")
+        eventually(lambda: sign.exists() or found.done(), 400)
+        try:
+            subprocess.run(command, check=True)
+            sign.unlink()
+            assert found.result() == with_no_job
+        finally:
+            subprocess.run([*command, "--undo"], check=True)
+
+
+def test_a_break_allows_calls_and_releases_the_spares(bed):
+    assert habits(bed, "all_break") == {f"{rank} 4.0" for rank in range(4)}
+
+
+@pytest.mark.parametrize("how", ["breaks", "raises"])
+def test_a_rank_that_leaves_the_loop_alone_is_replaced(bed, how):
+    others = {f"{launched_as} [9.0, 9.0]" for launched_as in range(2, 6)}
+    assert habits(bed, "one_leaves", how) == {"0 raised", *others}
+
+
+def test_gradients_that_could_not_be_kept_are_refused(bed):
+    habits(bed, "unreduced_gradients", spares=0)
 
 
 def test_the_example_goes_on_exactly_from_its_checkpoint(bed, tmp_path):

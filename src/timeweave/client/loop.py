@@ -270,6 +270,22 @@ class Loop:
                 )
             self._next_generation(None)
 
+    def end_early(self) -> None:
+        """For a caller that has stopped making steps. Raises unless all did so at this step."""
+        if self._has_ended:
+            return
+        self.close()
+        self.group._family.is_applying = False
+        calls = self.group.awaited
+        calls.label = f"the end of a loop that was left at step {self.state.step}"
+        try:
+            calls.barrier().wait()
+        except CollectiveError as error:
+            raise CollectiveError(
+                f"this rank left the loop at step {self.state.step}, and not all did: {error}"
+            ).with_fields(error) from error
+        self._announce_end()
+
     def close(self) -> None:
         if self._lookout:
             self._lookout.close()
@@ -293,10 +309,14 @@ class Loop:
         keeper.note_copies()
         if state.step == self._steps:
             keeper.compare()
-            if group.hosts.index(group._identity.host) == group.rank:
-                group._channel.seat.announce_end(group.generation, ANNOUNCE_S)
-            self._has_ended = True
+            self._announce_end()
         return False
+
+    def _announce_end(self) -> None:
+        group = self.group
+        if group.hosts.index(group._identity.host) == group.rank:
+            group._channel.seat.announce_end(group.generation, ANNOUNCE_S)
+        self._has_ended = True
 
     @property
     def _lacks_ranks(self) -> bool:

@@ -12,12 +12,7 @@ from datetime import timedelta
 from types import TracebackType
 from typing import Any
 
-import torch
-import torch._dynamo  # the first optimizer would import it, which would cost a spare seconds
 import torch.distributed as dist
-from torch import nn
-from torch.distributed.fsdp import FSDPModule
-from torch.nn.parallel import DistributedDataParallel
 
 from timeweave.client.loop import Loop, joined, read_steps
 from timeweave.client.state import Sharding, State
@@ -25,9 +20,11 @@ from timeweave.client.torch import NAME
 from timeweave.client.torch.collectives import subgroup_apart
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.saving import state_of
+from timeweave.client.torch.training import clear_gradients, forget_pass, layers_of
 from timeweave.errors import CollectiveError, InputError
 
 OUTSIDE = "a spare could not repeat a call outside a step: make it inside `with step:`"
+UNRECOVERED = "the loop was left just after a failure, so some rank may lack its state"
 
 
 class Job:
@@ -48,6 +45,7 @@ class Job:
     ) -> None:
         self._options = on_failure, 0, rejoin_timeout_s
         self._generation = -1  # whose subgroups the process groups use
+        self._loop: Loop | None = None
         keywords = {"arrival_timeout_s": timeout.total_seconds()} | keywords
         with ExitStack() as stack:
             group = stack.enter_context(
@@ -65,6 +63,7 @@ class Job:
             dist.init_process_group(
                 NAME, None, timeout, group.size, world.rank, store, pg_options=world
             )
+            stack.push(self._end)  # last, so that no rank waits for this one in a process group
             stack.callback(lambda: dist.is_initialized() and dist.destroy_process_group())
             group._family.refusal = OUTSIDE
             group._family.is_applying = group._family.is_setting_up = True
@@ -88,13 +87,19 @@ class Job:
         def load(_: State) -> int | None:
             assert restore
             self._renew(objects)
+            clear_gradients(objects)
+            for layer, mode in modes:  # as on a spare
+                layer.training = mode
             with self._calling():
                 return restore()
 
+        if self._loop:
+            raise InputError("a Job makes its steps only once: put all epochs in one loop")
         state, family = state_of(replicated, sharded, shard_of), self._group._family
         family.is_applying = family.is_setting_up = False
         objects = [*(replicated or {}).values(), *(sharded or {}).values()]
-        loop = Loop(
+        modes = [(layer, layer.training) for layer in layers_of(objects)]
+        self._loop = loop = Loop(
             self._group, state, read_steps(steps), load if restore else None, *self._options
         )
         with closing(loop):
@@ -103,9 +108,17 @@ class Job:
                 self._renew(objects)
                 step = Step(state.step, generation != self._generation, self._try(loop, objects))
                 generation = self._generation
-                yield step
+                try:
+                    yield step
+                except GeneratorExit:  # a `break`, or an exception that may be this rank's alone
+                    family.is_applying = self._generation != self._group.generation
+                    family.refusal = UNRECOVERED
+                    raise
                 if not step.outcome:
-                    raise InputError("every step must be entered once, by `with step:`")
+                    raise InputError(
+                        "every step must be entered once, by `with step:`, and the loop cannot go "
+                        "on after an exception has left that block"
+                    )
         self._renew(objects)
 
     def close(self) -> None:
@@ -118,6 +131,10 @@ class Job:
         self, kind: type | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         self._stack.__exit__(kind, error, traceback)
+
+    def _end(self, kind: type | None, *_: object) -> None:
+        if self._loop and kind is None:
+            self._loop.end_early()
 
     @contextmanager
     def _try(self, loop: Loop, objects: list[Any]) -> Iterator[list[bool]]:
@@ -132,7 +149,8 @@ class Job:
         else:
             outcome.append(loop.commit())
         if not outcome[0]:
-            _forget_pass(objects)
+            forget_pass(objects)
+            clear_gradients(objects)
 
     @contextmanager
     def _calling(self) -> Iterator[None]:
@@ -160,7 +178,7 @@ class Job:
         if self._generation != self._group.generation:
             for runner in self._runners:
                 runner.renew(self._group)
-            _forget_pass(objects)
+            forget_pass(objects)
             self._generation = self._group.generation
 
 
@@ -187,37 +205,3 @@ class Step:
 
     def __exit__(self, *exception: Any) -> bool:
         return bool(self._trying.__exit__(*exception))
-
-
-def _forget_pass(objects: list[Any]) -> None:
-    """Drop the gradients, and whatever else an interrupted forward or backward pass has left."""
-    for it in objects:
-        for module in it.modules() if isinstance(it, nn.Module) else ():
-            if isinstance(module, FSDPModule):
-                _reset_fsdp(module)
-            elif isinstance(module, DistributedDataParallel):
-                _reset_ddp(module)
-        if isinstance(it, nn.Module | torch.optim.Optimizer):
-            it.zero_grad()
-        elif isinstance(it, torch.Tensor):
-            it.grad = None
-
-
-def _reset_fsdp(module: FSDPModule) -> None:
-    """`reset_iter_state` leaves the unsharded gradients, to which the next pass would add."""
-    state = module._get_fsdp_state()
-    if state._is_root:
-        module.reset_iter_state()
-    for parameter in (each for group in state._fsdp_param_groups for each in group.fsdp_params):
-        parameter.unsharded_accumulated_grad = None
-        if hasattr(parameter, "_unsharded_param"):
-            parameter._unsharded_param.grad = None
-
-
-def _reset_ddp(module: DistributedDataParallel) -> None:
-    if module.static_graph or not module.find_unused_parameters:
-        raise InputError(
-            "DistributedDataParallel needs find_unused_parameters=True and no static_graph: "
-            "otherwise it rearranges its buckets after the first step, and a spare's would differ"
-        )
-    module._update_process_group(module.process_group)

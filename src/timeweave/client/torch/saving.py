@@ -18,6 +18,7 @@ from torch.distributed.tensor import DTensor
 from xxhash import xxh3_64_intdigest
 
 from timeweave.client.state import Section, Sharding, ShardOf, State, divide, one_each
+from timeweave.client.torch import training
 from timeweave.errors import InputError
 
 WORD_BYTES = 8
@@ -40,15 +41,19 @@ GLOBAL_GENERATORS = {
 def state_of(
     replicated: Mapping[str, Any] | None, sharded: Mapping[str, Any] | None, shard_of: Sharding
 ) -> State:
-    """Whatever a forward pass may change is each rank's own: buffers and random generators."""
+    """Whatever a pass may change is each rank's own: buffers, modes, generators, gradients."""
     ways, objects = divide(replicated, sharded, shard_of), {**(replicated or {}), **(sharded or {})}
     entries = {way: [(it, _entry(it, objects[it])) for it in names] for way, names in ways.items()}
     own = entries.setdefault(one_each, [])
     own += GLOBAL_GENERATORS.items()
     for name, module in sorted(objects.items()):
         if isinstance(module, nn.Module):
-            buffers = Entry(partial(_buffers, module), partial(_set_buffers, module))
-            own.append((f"{name}.buffers", buffers))
+            layers = training.Layers(module)
+            own.append((f"{name}.buffers", Entry(layers.get, layers.set)))
+    # They come last, when a `state_dict` or its loading has made FSDP show its sharded parameters.
+    listed = [objects[name] for name in sorted(objects)]
+    gradients = Entry(partial(training.gradients, listed), partial(training.set_gradients, listed))
+    own.append(("gradients", gradients))
     state = State()
     state.sections = [Objects(named, way) for way, named in entries.items()]
     return state
@@ -107,15 +112,18 @@ class _Pickler(pickle.Pickler):
                 value.stride(),
             )
         if isinstance(value, Tensor):
-            flat = value.detach().contiguous().as_strided([value.numel()], [1])
-            return _tensor, (flat.view(torch.uint8).numpy(), value.dtype, value.shape)
+            # A fused optimizer takes its moments to lie in memory as their parameter does.
+            order = () if value.is_contiguous() else value.dim_order()
+            laid = value.detach().permute(order) if order else value.detach()
+            flat = laid.contiguous().as_strided([value.numel()], [1])
+            return _tensor, (flat.view(torch.uint8).numpy(), value.dtype, laid.shape, order)
         return NotImplemented
 
 
-def _tensor(data: np.ndarray, dtype: torch.dtype, shape: torch.Size) -> Tensor:
+def _tensor(data: np.ndarray, dtype: torch.dtype, shape: torch.Size, order: Any) -> Tensor:
     flat = torch.empty(shape.numel(), dtype=dtype, device="cpu")
     flat.view(torch.uint8).numpy()[:] = data
-    return flat.view(shape)
+    return flat.view(shape).movedim(tuple(range(len(order))), order).detach()
 
 
 def _dtensor(local: Tensor, mesh: int, placements: Any, shape: torch.Size, stride: Any) -> Tensor:
@@ -124,7 +132,10 @@ def _dtensor(local: Tensor, mesh: int, placements: Any, shape: torch.Size, strid
 
 def _entry(name: str, it: Any) -> Entry:
     if isinstance(it, nn.Module):
-        return Entry(partial(_state_dict, it, True), partial(it.load_state_dict, strict=False))
+        parameters = partial(training.state_dict, it, of_parameters=True)
+        return Entry(parameters, partial(it.load_state_dict, strict=False))
+    if isinstance(it, torch.optim.Optimizer):
+        return Entry(it.state_dict, partial(training.load_optimizer, it))
     if isinstance(it, Tensor):
         return Entry(it.detach, lambda value: it.detach().copy_(value))
     if isinstance(it, torch.Generator):
@@ -135,25 +146,3 @@ def _entry(name: str, it: Any) -> Entry:
         f"state[{name!r}] is a {type(it).__name__}: it must be a tensor or a torch.Generator, "
         "or have state_dict() and load_state_dict()"
     )
-
-
-def _state_dict(module: nn.Module, of_parameters: bool) -> dict[str, Any]:
-    """Only its parameters, or only the rest."""
-    values = module.state_dict(keep_vars=True)
-    for key in [k for k, it in values.items() if isinstance(it, nn.Parameter) != of_parameters]:
-        del values[key]
-    return values
-
-
-def _buffers(module: nn.Module) -> tuple[dict[str, Any], dict[str, Tensor]]:
-    """Those in its `state_dict`, and those that are not persistent."""
-    listed = _state_dict(module, of_parameters=False)
-    known = set(map(id, listed.values()))
-    return listed, {name: it for name, it in module.named_buffers() if id(it) not in known}
-
-
-def _set_buffers(module: nn.Module, values: tuple[dict[str, Any], dict[str, Tensor]]) -> None:
-    module.load_state_dict(values[0], strict=False)
-    for name, value in values[1].items():
-        owner, _, attribute = name.rpartition(".")
-        setattr(module.get_submodule(owner), attribute, value)
