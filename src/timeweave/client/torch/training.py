@@ -50,7 +50,7 @@ class Layers:
                 delattr(layer, key)
             for key, value in buffers.items():
                 old = held.get(key)
-                if old is not None and old is given.get(key) and _can_take(old, value):
+                if old is given.get(key) and old is not None and _can_take(old, value):
                     old.copy_(value)
                 else:
                     layer._buffers[key] = value
