@@ -60,7 +60,7 @@ So on 12 hosts the waits were nearly the whole gain. On 64, a new schedule that 
 The pairs are from before the cap on lateness, and their third run did not end within its 110 s.
 
 `benchmarks.losses --soak-s 1620 --silence-s 1 --block 262144 --slowdown 500` had no false alarm in 288 faults of links and switches, on 12 hosts and 4 cores. Tests shared those cores
-for a third of the time. That too was before the cap.
+for a third of the time. That too was before the cap. With it, 420 s and 77 faults had none either.
 
 **Still open: a frozen rack.** Until the verdict, every survivor looks for new paths to all 16 hosts, and each new path starts its back-off afresh. In the simulator that costs 0.3 to 0.6 of a core
 on each host, so 240 of them swamp one machine. In two of three runs the members then gave up on a live root. Backing off by a frame's attempts cut the cost from 32 to 20 core-seconds on 64 hosts.
