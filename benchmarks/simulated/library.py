@@ -37,6 +37,7 @@ SIGNATURES = {
     "attach": (c_uint64, c_uint32, c_char_p),
     "enter": (None, c_uint32),
     "serve": (None, c_uint32, c_int),
+    "pack_to": (None, c_double),
     "blind_start": (None, c_void_p, c_void_p, c_int),
     "blind_whole_s": (c_double,),
 }

@@ -83,6 +83,7 @@ void host_receive(uint32_t pipe, const uint8_t *head, size_t head_size) {
     uint32_t plain_length = (uint32_t)header_of(head).checksum; /* with which a packed payload begins */
     memcpy(frame_room, head, head_size), memcpy(frame_room + head_size, &plain_length, sizeof plain_length);
     memcpy(frame_room + head_size + sizeof plain_length, PAYLOAD_MARK, sizeof PAYLOAD_MARK);
+    if (connection) connection->window_bytes = tcp_window_bytes(pipe); /* as TCP_INFO would tell */
     if (connection) frame_receive(pump, connection, frame_room, pump->now_s);
 }
 

@@ -53,6 +53,7 @@ void tcp_write(uint32_t pipe, const uint8_t *head, size_t head_size, size_t size
 void tcp_send(uint32_t pipe);
 void tcp_close(uint32_t pipe, int cause);
 uint32_t tcp_way(uint32_t pipe);
+int64_t tcp_window_bytes(uint32_t pipe);
 void tcp_prefetch(const Item **items, int count);
 double tcp_in_order(uint32_t pipe, double at_s);
 void tcp_dropped(uint32_t pipe);

@@ -90,6 +90,7 @@ void tcp_reset(void) {
 }
 
 uint32_t tcp_way(uint32_t pipe) { return pipes[pipe].way; }
+int64_t tcp_window_bytes(uint32_t pipe) { return (int64_t)LESSER((int)pipes[pipe].cwnd, pipes[pipe].offer) * MSS; }
 Socket *tcp_socket(uint32_t pipe) { return &pipes[pipe].socket; }
 
 /* For segments that are about to take their last link, or have. */

@@ -13,6 +13,7 @@ from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import WIDE_HOSTS, Workload
 from timeweave.protocol import tuning
 from timeweave.protocol.edges import AllEdges, ranges
+from timeweave.protocol.long_links import LONG_FRAME_BYTES, long_links
 from timeweave.protocol.slices import EDGE, LINK, PackedEdges, PackedSlice, Summary
 
 DEAD_BYTES_PER_S = 0.5  # marks a link that is avoided only because it was dead or drained
@@ -153,6 +154,8 @@ class SliceCutter:
         frame_bytes = _frame_bytes(topology.rate[used], links["senders"], trees)
         if not trees and schedule.last_end_ps < tuning.JITTER_S * PS_PER_S:
             frame_bytes = max(frame_bytes, tuning.SHORT_FRAME_BYTES)
+        if long_links(topology)[used].any():
+            frame_bytes = min(frame_bytes, LONG_FRAME_BYTES)
         self._relay_credit, frame_bytes = self._share_relays(hop_bytes, frame_bytes)
         matrix = workload.matrix
         self._summary = Summary(

@@ -224,6 +224,11 @@ class Net(_Handle):
             raise TimeweaveError("a path is too long, or leaves its fabric")
         return number
 
+    def share_sheaf(self, number: int, like: int, packet_bytes: int) -> None:
+        """A long path's frames will leave by the sheaf of path `like`, which may be itself."""
+        if not native.pump_net_sheaf(self.pump.address, self.address, number, like, packet_bytes):
+            raise TimeweaveError("only long paths that go straight to one host can share a sheaf")
+
     def make_twins(self, numbers: Sequence[int]) -> None:
         """These paths have the same links. They will share their frames, by their delays."""
         packed = struct.pack(f"{len(numbers)}i", *numbers)

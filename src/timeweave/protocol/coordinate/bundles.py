@@ -19,6 +19,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.coordinate.links import Links
 from timeweave.protocol.coordinate.switches import Switches
 from timeweave.protocol.fabric import Fabric
+from timeweave.protocol.long_links import LONG_HEADROOM, long_links
 
 UNLIMITED_BYTES_PER_S = 1e15  # of the one cable that stands for all that are left out
 
@@ -101,7 +102,8 @@ class Bundles:
         self._total = np.bincount(leader, self._rate, count)[leader]
         ceiling = np.full(count, np.inf)  # a hash would overrun the one that is held back most
         np.minimum.at(ceiling, leader, topology.ceiling * sizes[leader])
-        usable = fabric.efficiency * (1 - tuning.ACKNOWLEDGEMENTS)
+        spare = LONG_HEADROOM * long_links(topology)
+        usable = fabric.efficiency * (1 - tuning.ACKNOWLEDGEMENTS - spare)
         cables = np.maximum(sizes, topology.bond)  # a bond is a bundle too
         slack = np.where(cables > 1, cables * tuning.BUNDLE_QUEUES, 1)
         rates = np.array([self._total * usable, ceiling[leader].clip(1e-9) * usable])

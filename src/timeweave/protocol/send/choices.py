@@ -13,6 +13,7 @@ import numpy as np
 from timeweave.errors import CollectiveError
 from timeweave.protocol import tuning
 from timeweave.protocol.fabric import Penalties, penalty
+from timeweave.protocol.long_links import long_headroom
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.suspects import add_prices
@@ -92,6 +93,8 @@ class Choices:
             crowd = (part.links["senders"] * whole / part.links["bytes_per_s"]).max()
             crowded = crowd * summary.frame_bytes > tuning.POLICY.full_queue_bytes
             self.headroom = tuning.HEADROOM * bool(shallow and crowded)
+            long = long_headroom(self.fabric.topology, part.links["link"], busy_s)
+            self.headroom = max(self.headroom, long)
         self._spares: tuple[frozenset[int], np.ndarray] | None = None
 
     @property

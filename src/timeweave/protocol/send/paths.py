@@ -14,6 +14,7 @@ from timeweave.protocol.send.bonds import Bonds
 from timeweave.protocol.send.bypasses import Bypasses
 from timeweave.protocol.send.fans import Fans
 from timeweave.protocol.send.neighbours import Neighbours
+from timeweave.protocol.send.sheaves import Sheaves
 from timeweave.protocol.slices import Path
 from timeweave.protocol.suspects import Suspects
 from timeweave.pump.pump import Lane, Net, Pump
@@ -34,6 +35,7 @@ class Paths:
         self.take_for_blind(not fabric.knows_routes)
         self.neighbours, self.bypasses = Neighbours(self), Bypasses(self)
         self.bonds = Bonds(self)
+        self.sheaves = Sheaves(self.net, fabric)
         self.silent_hosts: tuple[int, ...] = ()
         self.paths: list[Path] = []
         self.packed: list[bytes] = []  # as reports name them
@@ -75,6 +77,7 @@ class Paths:
             self.lanes.append(way[:LANE_BYTES])
             self.strands.append(self.fans.add(number, path, self.lanes[-1]))
             self.round_trips_s.append(round_trip_s)
+            self.sheaves.add(number, path)
             self.bonds.consider(path)
         return number
 

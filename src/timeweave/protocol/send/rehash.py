@@ -56,6 +56,8 @@ class Rehash:
         self._must_steer: tuple[set[int] | None, bool] = None, False  # with these links avoided
 
     def blind_share(self) -> float:
+        if self._paths.sheaves.are_used:  # their strands are never steered
+            return 1.0
         if (avoided := self._avoided()) != self._must_steer[0]:
             self._must_steer = avoided, needs_routes(self._paths.fabric, avoided)
         return self._world.blind_share(self._paths.lanes, self._must_steer[1])

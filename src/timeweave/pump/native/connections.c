@@ -119,13 +119,16 @@ void connection_review(Pump *pump, Connection *connection) {
         list_put(&pump->writable, &connection->writable);
 }
 
-/* Whether TCP has had to repeat a packet since this was last asked. */
+/* Whether TCP has had to repeat a packet since this was last asked. It also notes the window. */
 bool connection_has_lost(Connection *connection) {
     /* TCP also repeats a tail whose receiver is only late, which then reports the duplicate. */
     struct tcp_info info = {0};
     socklen_t size = sizeof info;
-    if (connection->fd >= 0 && !getsockopt(connection->fd, IPPROTO_TCP, TCP_INFO, &info, &size))
+    if (connection->fd >= 0 && !getsockopt(connection->fd, IPPROTO_TCP, TCP_INFO, &info, &size)) {
         connection->repeats = info.tcpi_total_retrans - info.tcpi_dsack_dups;
+        int64_t offered_bytes = info.tcpi_snd_wnd ? info.tcpi_snd_wnd : UINT32_MAX; /* 0 before Linux 5.4 */
+        connection->window_bytes = LESSER((int64_t)info.tcpi_snd_cwnd * info.tcpi_snd_mss, offered_bytes);
+    }
     uint32_t known = connection->known_repeats;
     return (int32_t)((connection->known_repeats = connection->repeats) - known) > 0;
 }

@@ -259,6 +259,7 @@ static double look_ahead(Pump *pump, Run *run, double now_s) {
             return is_awaited ? now_s + ahead_s / 8 + (due_s - reached_s) / run->start.speed : INFINITY;
         }
         if (fan) retry(pump, task, now_s);
+        if (run->is_long && run->net->paths[task->own]->sheaf) continue;
         if (task->stage == WAITING && needs_scouts(task) && now_s > fan->scouted_s + fan->trip_s / 2) scout(pump, task, now_s);
     }
     return INFINITY;

@@ -101,6 +101,11 @@ typedef struct {
     double heard_s, moved_s, prodded_s;
     double answered_s; /* when the latest of this host's frames to be acknowledged was sent */
     uint32_t repeats, known_repeats; /* packets that TCP has sent again. In memory, its maker counts */
+    int64_t window_bytes; /* what TCP would let it have in flight, when last asked; likewise */
+    /* As a strand of a sheaf: */
+    int64_t flight_bytes;
+    double asked_s, lost_s; /* since when it has owed answers; and when it was last found to lose */
+    bool ends_in_data;
 } Connection;
 
 /* A path's place among its twins: see twins.c. */
@@ -113,6 +118,7 @@ typedef struct {
 } Twin;
 
 typedef struct Fan Fan;
+typedef struct Sheaf Sheaf;
 
 typedef struct Path {
     int32_t host, link_count, lane_count;
@@ -124,6 +130,7 @@ typedef struct Path {
     double stalled_s, retry_s; /* when a frame on it was last given up, and how long it then waits */
     Twin twin;
     Fan *fan; /* if a hash chooses the links of its first leg */
+    Sheaf *sheaf; /* if it is long */
     uint8_t *lanes;
     int32_t links[];
 } Path;
@@ -182,6 +189,9 @@ struct Net {
     Noise noises[HOP_CLASSES];
     double noise_s;
     Policy policy;
+    Sheaf *sheaves;
+    double review_s, release_s; /* when their strands next need a look, and a frame has its turn */
+    double rested_s;            /* before which they get no look */
     Node blocked, counted; /* Links */
     double open_s;         /* when the tasks that wait should next be offered */
     double usual_trip_s;
@@ -228,6 +238,7 @@ typedef struct {
     Node unanswered; /* from QUEUED on, but not while a relay holds it */
     Run *run;
     Connection *connection;
+    Sheaf *sheaf; /* if that is one of its strands */
     Buffer *kept;
     Stage stage;
     int32_t waits, attempts, lost;
@@ -235,8 +246,10 @@ typedef struct {
     int32_t wire_bytes; /* of its payload, as links count it: a guess from its offer until its frame is built */
     bool goes_plain;   /* it has arrived damaged, which may have been the codec's fault */
     bool pinned;       /* it takes no other */
+    bool cramped, behind; /* TCP may have held this attempt up; it had long waited in its sheaf */
     bool tied;         /* this attempt is */
     bool answered; /* while BUSY, by way of an earlier attempt */
+    float gap_s;   /* after the frame before it in its sheaf */
     double first_s, queued_s, sent_s, acknowledged_s;
 } Task;
 
@@ -271,6 +284,7 @@ struct Run {
     int due_count, scouted_count, busy;
     int64_t kept_bytes;
     bool starting, stopping, reported_lost;
+    bool is_long; /* some of its frames have gone by a sheaf */
     bool starved; /* it has been refused memory, and will never be whole */
     Progress progress;
     Coding coding;
@@ -495,6 +509,15 @@ void fan_answer(Pump *pump, Connection *from, Header ping, double arrived_s);
 void fan_hear(Pump *pump, const Connection *from, const Header *answer);
 double fan_look(Pump *pump, Run *run, double now_s);
 void fans_free(Net *net);
+
+/* sheaves.c */
+bool sheaf_takes(Pump *pump, Task *task);
+void sheaf_leave(Pump *pump, Task *task);
+void sheaf_hear(Pump *pump, Task *task, const Header *answer);
+bool sheaf_delay_tells(const Task *task, double delay_s);
+bool sheaf_minds(const Task *task, double now_s);
+double sheaves_look(Pump *pump, Net *net, double now_s);
+void sheaves_free(Net *net);
 
 /* twins.c */
 int twin_choose(const Task *task, double now_s);

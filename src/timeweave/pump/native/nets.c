@@ -41,6 +41,7 @@ void pump_net_free(Pump *pump, Net *net) {
     for (int i = 0; i < net->path_count; i++) free(net->paths[i]);
     fans_free(net);
     free(net->paths);
+    sheaves_free(net);
     free(net->links);
     free(net->floors);
     free(net);
@@ -206,7 +207,8 @@ static void note_legs(Net *net, const uint8_t *frame, const Task *task, int legs
             late_s = relay_delay_s(&net->links[path->links[links + leg]], &answer, lane, soonest_s, now_s);
         }
         if (tie_pays(task, path, first)) {
-            draw(net, (Sample){(int32_t)answer.path, first, end, (float)(late_s - before_s)});
+            if (!task || !path->sheaf || sheaf_delay_tells(task, late_s))
+                draw(net, (Sample){(int32_t)answer.path, first, end, (float)(late_s - before_s)});
             for (int i = first; i < end; i++) {
                 if (tie_is_term(task)) count_sent(net, path->links[i], answer.answered_length, answer.sent_s);
                 count(net, path->links[i], answer.answered_length, answer.sent_s, soonest_s + late_s);
@@ -252,9 +254,10 @@ static void measure(Net *net, const uint8_t *frame, const Task *task, double arr
     double hidden_s = least_s - unexplained->there_s;
     if (++floor->count > FEW_SAMPLES) hidden_s = fmin(hidden_s, MOST_HIDDEN_BYTES / path->bytes_per_s);
     double delay_s = there_s - floor->there_s + hidden_s;
-    bound_queues(net, path, path->delay_s = delay_s, now_s);
     note_legs(net, frame, task, path->lane_count, delay_s, now_s);
     note_noise(net, path, delay_s);
+    if (task->sheaf || (path->sheaf && !task->connection)) return; /* it was in no link's window */
+    bound_queues(net, path, path->delay_s = delay_s, now_s);
     twin_learn(path, answer->answered_length);
     average(&net->usual_trip_s, trip_s, NET_TRIPS);
     /* Only a host's own port can hold all that its senders' delays elsewhere would let in. */

@@ -269,6 +269,7 @@ Run *pump_start(Pump *pump, Program *program, Net *net, const Start *start, uint
 void pump_pace(Pump *pump, Run *run, double shift_s, double speed, double limit_s) {
     lock(pump);
     double now_s = clock_s(pump);
+    if (run->is_long) shift_s = fmin(shift_s, 0); /* no window would hold the burst back */
     run->start.position_s = run_position_s(run, now_s) + shift_s;
     run->paced_s = now_s;
     if (speed > 0) run->start.speed = run->coding.asked_speed = speed;

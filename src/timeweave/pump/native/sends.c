@@ -13,7 +13,8 @@ static void charge(Task *task, int sign) {
     Path *path = task->run->net->paths[task->path];
     int64_t bytes = task->wire_bytes, least = 2 * sizeof(Header);
     path->flight_bytes += sign * bytes;
-    for (int i = 0; i < path->link_count; i++) {
+    if (task->sheaf) task->connection->flight_bytes += sign * (bytes + (int64_t)sizeof(Header));
+    for (int i = 0; i < path->link_count && !task->sheaf; i++) {
         bool is_buffer = i > path->link_count - path->lane_count;
         if (tie_pays(task, path, i))
             task->run->net->links[path->links[i]].flight_bytes += sign * (is_buffer ? row_of(task)->length : bytes > least ? bytes : least);
@@ -60,8 +61,7 @@ void send_launch(Pump *pump, Task *task, int number, Connection *shared) {
             connection_break(pump, connection, ECONNABORTED);
     }
     if (!path->flight_bytes) path->busy_s = clock_s(pump);
-    path_take_turn(task, path, clock_s(pump));
-    charge(task, 1);
+    if (!task->sheaf) path_take_turn(task, path, clock_s(pump));
     task->stage = QUEUED;
     task->lost = 0;
     task->queued_s = clock_s(pump);
@@ -73,8 +73,10 @@ void send_launch(Pump *pump, Task *task, int number, Connection *shared) {
     }
     task->connection = fans_out ? fan_take(pump, task, task->queued_s) : shared ? shared : connection_to(pump, path->lanes);
     list_put(&task->connection->sends, &task->line);
+    charge(task, 1);
     connection_review(pump, task->connection);
-    if (run->look_s == INFINITY) run->look_s = task->queued_s + path_trip_s(run->net, path);
+    if (run->look_s == INFINITY || run->net->sheaves)
+        run->look_s = fmin(run->look_s, task->queued_s + path_trip_s(run->net, path));
     tie_lead(pump, task);
 }
 
@@ -84,7 +86,7 @@ void send_offer(Pump *pump, Task *task) {
         return;
     }
     task->wire_bytes = code_expected_bytes(task);
-    if (tie_follows(task) || fan_holds(pump, task)) return;
+    if (tie_follows(task) || sheaf_takes(pump, task) || fan_holds(pump, task)) return;
     int closed, number = path_choose(task, clock_s(pump), &closed);
     if (number < 0) block(task, &task->run->net->links[closed]);
     else send_launch(pump, task, number, NULL);
@@ -137,8 +139,9 @@ static void rescue(Pump *pump, Net *net, double now_s) {
 void send_withdraw(Pump *pump, Task *task) {
     list_remove(&task->line);
     if (!task->connection) return;
-    task->connection = NULL;
     charge(task, -1);
+    task->connection = NULL;
+    if (task->sheaf) return sheaf_leave(pump, task);
     const Path *path = path_of(task);
     double now_s = clock_s(pump);
     for (int i = 0; i < path->link_count; i++) wake(pump, task->run->net, path->links[i], now_s);
@@ -163,7 +166,7 @@ static void look_at(Pump *pump, Task *task, double now_s) {
     Path *path = net->paths[task->path];
     double trip_s = path_trip_s(net, path), waited_s = now_s - task->queued_s;
     task->run->look_s = fmin(task->run->look_s, now_s + trip_s);
-    if (task->stage != FLYING && task->stage != QUEUED) return;
+    if (task->sheaf || (task->stage != FLYING && task->stage != QUEUED)) return;
     if (waited_s > net->policy.prod_trips * trip_s) prod(pump, task, now_s);
     double silent_s = now_s - fmax(task->queued_s, path->heard_s);
     if (silent_s < net->policy.patience_trips * trip_s || !path_has_stand_in(task, now_s)) return;
@@ -416,10 +419,11 @@ static void note_lag(Run *run, const Header *answer, double arrived_s, double no
 void send_answered(Pump *pump, const uint8_t *frame, double arrived_s) {
     Header header = header_of(frame), *answer = &header;
     Task *task = answered_task(pump, answer);
+    if (task && task->sheaf) sheaf_hear(pump, task, answer);
     if (answer->kind == ACKNOWLEDGEMENT || answer->cause == HELD) net_sample(pump, frame, task, arrived_s);
     if (!task || !task->attempts || task->stage == DONE || tie_answered(pump, task, answer)) return;
     if (answer->kind == ACKNOWLEDGEMENT) {
-        if (answer->path == (uint32_t)task->path && !answer->tiny && !answer->waited)
+        if (answer->path == (uint32_t)task->path && !answer->tiny && !answer->waited && !task->sheaf)
             path_adapt(task, clock_s(pump));
         if (answer->scarce && !answer->waited) note_lag(task->run, answer, arrived_s, clock_s(pump));
         task->acknowledged_s = arrived_s;
@@ -443,7 +447,7 @@ int pump_unanswered(Pump *pump, Run *run, double age_s, Unanswered *frames, int 
         Connection *connection = task->connection;
         double waited_s = now_s - task->queued_s;
         if (count == most) break;
-        if (task->stage != MISSED && waited_s < age_s) continue;
+        if (task->stage != MISSED && (waited_s < age_s || sheaf_minds(task, now_s))) continue;
         /* A path keeps its frames in order, so this one or its answer is gone. */
         if (task->stage == FLYING && task->sent_s < fmin(path_of(task)->answered_s, connection->answered_s)) {
             send_miss(pump, task, DAMAGED);

@@ -56,6 +56,7 @@ static double keep_time(Pump *pump) {
         if (feeds_release(pump, run)) next_s = fmin(next_s, now_s + pump->limits.feed_s);
         next_s = fmin(next_s, run_release(pump, run, now_s));
     }
+    EACH(node, &pump->nets) next_s = fmin(next_s, sheaves_look(pump, OWNER(node, Net, node), now_s));
     if (list_empty(&pump->lazy)) return next_s;
     if (now_s < pump->lazy_s) return fmin(next_s, pump->lazy_s);
     EACH(node, &pump->lazy) {
