@@ -14,6 +14,7 @@ from timeweave.errors import CollectiveError
 from timeweave.protocol import tuning
 from timeweave.protocol.fabric import Penalties, penalty
 from timeweave.protocol.long_links import long_headroom
+from timeweave.protocol.send.onward import RELAYED_HEADROOM
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.suspects import add_prices
@@ -92,7 +93,8 @@ class Choices:
             whole = self.fabric.topology.rate[part.links["link"]]
             crowd = (part.links["senders"] * whole / part.links["bytes_per_s"]).max()
             crowded = crowd * summary.frame_bytes > tuning.POLICY.full_queue_bytes
-            self.headroom = tuning.HEADROOM * bool(shallow and crowded)
+            headroom = RELAYED_HEADROOM if summary.relayed else tuning.HEADROOM
+            self.headroom = headroom * bool(shallow and crowded)
             long = long_headroom(self.fabric.topology, part.links["link"], busy_s)
             self.headroom = max(self.headroom, long)
         self._spares: tuple[frozenset[int], np.ndarray] | None = None
@@ -246,6 +248,12 @@ class Choices:
             for salt in range(RELAYED_CHOICES):
                 path = self.find(peer, peer + salt, penalties)
                 if path and penalty(path, penalties) < least:
+                    self._add(peer, path)
+        # A host whose ports are all slow needs each of them, even one that leads only to a relay.
+        for port in ends[0] if all(link in penalties for link in ends[0]) else ():
+            if table.head[port] < table.host_count and all(path[0] != port for path in known):
+                others = {link: tuning.KNOWN_BAD for link in ends[0] if link != port}
+                if path := self.find(peer, peer, {**penalties, **others}):
                     self._add(peer, path)
 
     def _tabulate(self) -> Table:

@@ -27,6 +27,8 @@ DEAD_WEIGHT, POOR_RELAY_WEIGHT = 1e-9, 2.5e-3
 SHUNNED_WEIGHT = 1e3 * DEAD_WEIGHT  # below which a path is one with a dead link
 STICKY = 0.01  # of a path's frames: smaller differences are noise, and would only open connections
 MAX_STRIPES = 4
+DAMPING_TRIES = 3  # frames moved are not in proportion to a change, so one leaves it too large
+FAR_RICHER = 3  # a relay with so many times a sender's rate left is not poor to that sender
 
 
 class Paced(NamedTuple):
@@ -142,7 +144,8 @@ class Dealer:
             self._told = self._told | (use > tuning.ROOMY)
             self._basis = None if self._weights is not None else self._basis
         weights = self._normalized(table, self._weights_for(table, slow))
-        share = table.prior * self._normalized(table, weights * self._shunning(table, slow))
+        shunning = self._shunning(table, slow)
+        share = table.prior * self._normalized(table, weights * shunning)
         fullest = np.maximum.reduceat(use[table.links], table.starts)
         error = np.log(fullest)
         error -= np.bincount(table.peer, share * error)[table.peer]
@@ -157,8 +160,37 @@ class Dealer:
         error = np.where(binds[table.peer], error, tuning.DEAL_RETURN * astray)
         error *= share > SHUNNED_WEIGHT
         if error.any():
-            weights = self._normalized(table, weights * np.exp(-tuning.DEAL_GAIN * error))
+            change = -tuning.DEAL_GAIN * error
+            change *= self._damping(table, weights * shunning, change, share)[table.peer]
+            weights = self._normalized(table, weights * np.exp(change))
             self._weights, self._basis = weights.clip(tuning.LEAST_WEIGHT), None
+
+    def _damping(
+        self, table: Table, weights: np.ndarray, change: np.ndarray, share: np.ndarray
+    ) -> np.ndarray:
+        """For each peer, the part of a change of log weights that moves as many frames as meant.
+
+        Frames that have left a path go by g - G, which a small change of g can swing wholly from
+        one path to another. That is so where the plan is far from the prior, as with relays.
+        """
+        planned = np.bincount(self._planned, self.sizes, len(weights))
+        planned /= np.bincount(table.peer, planned)[table.peer].clip(1)
+
+        def dealt(weights: np.ndarray) -> np.ndarray:
+            weights = self._normalized(table, weights)
+            kept, gain = planned * weights.clip(max=1), table.prior * (weights - 1).clip(0)
+            left = np.bincount(table.peer, planned - kept)
+            return kept + gain * (left / np.bincount(table.peer, gain).clip(1e-12))[table.peer]
+
+        before = dealt(weights)
+        meant = np.maximum(before, share) * change
+        meant = np.maximum(*(np.bincount(table.peer, (way * meant).clip(0)) for way in (1, -1)))
+        part = np.ones(len(meant))
+        for _ in range(DAMPING_TRIES):
+            after = dealt(weights * np.exp(change * part[table.peer]))
+            moved = np.bincount(table.peer, abs(after - before)) / 2
+            part *= np.minimum(meant / moved.clip(1e-12), 1) ** (moved > 1e-9)
+        return part
 
     def _weights_for(self, table: Table, slow: Mapping[int, float]) -> np.ndarray:
         """Before any advice, a path has the weight of what is left of its links."""
@@ -172,8 +204,15 @@ class Dealer:
     def _shunning(self, table: Table, slow: Mapping[int, float]) -> np.ndarray:
         factor = np.ones(len(self._told))
         factor[[link for link, left in slow.items() if not left]] = DEAD_WEIGHT
-        for host in self.choices.poor_relays(slow):
-            factor[self.choices.fabric.table.links_in[host]] *= POOR_RELAY_WEIGHT
+        choices, links = self.choices, self.choices.fabric.table
+        rate = choices.fabric.rate
+
+        def ports_rate(host: int) -> float:
+            return sum(rate[link] * slow.get(link, 1) for link in links.links_out[host])
+
+        for host in choices.poor_relays(slow):
+            if ports_rate(host) < FAR_RICHER * ports_rate(choices.paths.me):
+                factor[links.links_in[host]] *= POOR_RELAY_WEIGHT
         return np.multiply.reduceat(factor[table.links], table.starts).clip(1e-200)
 
     @staticmethod

@@ -14,6 +14,7 @@ from timeweave.protocol.send.bonds import Bonds
 from timeweave.protocol.send.bypasses import Bypasses
 from timeweave.protocol.send.fans import Fans
 from timeweave.protocol.send.neighbours import Neighbours
+from timeweave.protocol.send.onward import with_onward_stripes
 from timeweave.protocol.send.sheaves import Sheaves
 from timeweave.protocol.slices import Path
 from timeweave.protocol.suspects import Suspects
@@ -58,12 +59,13 @@ class Paths:
         if (number := self._numbers.get((path, stripe, throughout))) is None:
             self.fabric.effort.spend(tuning.NEW_PATH_US)
             way, round_trip_s, rate, relays = self.fabric.describe(path)
+            legs = self.fabric.legs(path) if relays else ()
+            way = with_onward_stripes(self.fabric, self.me, legs, way)
             if stripe:
                 end = len(way) if throughout else LANE_BYTES
                 way = salted(way[:end], stripe - 1) + way[end:]
             links = [*path, *(self.link_count + relay for relay in relays)]
             # A relay passes a frame on only once it has all of it.
-            legs = self.fabric.legs(path) if relays else ()
             rate = (
                 1 / sum(1 / min(map(self.fabric.rate.__getitem__, leg)) for leg in legs)
                 if relays and rate

@@ -106,6 +106,8 @@ int path_choose(const Task *task, double now_s, int *place) {
         if (closed < 0 && (best < 0 || paths[number]->flight_bytes < paths[best]->flight_bytes))
             best = number;
         if (*place < 0) *place = closed;
+        /* A frame is relayed because the direct routes, which are its spares, are full. */
+        if (turn < 0 && paths[number]->lane_count > 1) break;
     }
     if (best >= 0) return best;
     if (*place < 0) *place = obstacle(task, paths[task->own], false, now_s);
