@@ -4,12 +4,18 @@ from __future__ import annotations
 
 import socket
 import struct
+import threading
+from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
+from cachetools import LRUCache, cached
+from msgspec.structs import astuple
+from xxhash import xxh3_128_digest
+
 from timeweave.model.routes import Route
-from timeweave.model.topology import Topology
+from timeweave.model.topology import Link, Topology
 from timeweave.model.topology_file import decode_topology
 from timeweave.protocol.fabric import Fabric
 from timeweave.pump.pump import Lane
@@ -39,16 +45,19 @@ def unpack_lane(lane: Lane) -> LaneParts:
     return LaneParts(socket.inet_ntoa(source), socket.inet_ntoa(destination), *rest)
 
 
-@lru_cache(maxsize=1)
+@cached(LRUCache(1), lambda text, slowdown: (xxh3_128_digest(text), slowdown), threading.Lock())
 def _topology(text: bytes, slowdown: float) -> Topology:
-    return decode_topology(text).slowed(slowdown)
+    """Its links share their names and their equal numbers, which are most of its memory."""
+    topology, same = decode_topology(text).slowed(slowdown), lru_cache(None, True)(lambda it: it)
+    links = tuple(Link(*map(same, astuple(link))) for link in topology.links)
+    return replace(topology, links=links)
 
 
 def prepare_fabric(cluster: Cluster) -> None:
     """The part of `Directory.fabric` that takes long in a large cluster. Any thread may do it."""
     topology = _topology(bytes(cluster.topology), cluster.slowdown)
-    for cached in "wiring", "head", "rate", "latency_ps", "address", "relay_buffer":
-        getattr(topology, cached)
+    for name in "wiring", "head", "rate", "latency_ps", "address", "relay_buffer":
+        getattr(topology, name)
 
 
 class _Owner(NamedTuple):
