@@ -9,6 +9,7 @@ from timeweave.remote.telemetry import SlowStep, Wait, Why
 
 NOTABLE_SHARE, NOTABLE_S = 0.1, 0.001  # of the step, and at least
 NAMED = 4
+USUAL_LONG_TRIPS = 6  # for the go-ahead, the commit, and a loss near the end
 UNEVEN = "a hash may fill unevenly"
 
 
@@ -117,9 +118,13 @@ def _slow_data(why: Why) -> str:
         return f"it needs all of bonds such as {name}, whose {cables} cables {UNEVEN}"
     if why.long_link:
         name, round_trip_s = why.long_link
-        return (
+        paid = (
             f"its data crosses the long link {name}, whose round trip of "
-            f"{duration(round_trip_s)} may keep connections from filling it"
+            f"{duration(round_trip_s)} each step pays three times"
+        )
+        more = "; its connections were new, or it loses packets or carries less than stated"
+        return paid + more * (
+            over_s > USUAL_LONG_TRIPS * round_trip_s + NOTABLE_SHARE * step.planned_s
         )
     if step.last_host_s > over_s / 3:
         return f"the host {step.last_host} got its data {duration(step.last_host_s)} after most"
