@@ -154,7 +154,8 @@ class SliceCutter:
         frame_bytes = _frame_bytes(topology.rate[used], links["senders"], trees)
         if not trees and schedule.last_end_ps < tuning.JITTER_S * PS_PER_S:
             frame_bytes = max(frame_bytes, tuning.SHORT_FRAME_BYTES)
-        if long_links(topology)[used].any():
+        long_ps = int((topology.latency_ps * long_links(topology))[used].max(initial=0))
+        if long_ps:
             frame_bytes = min(frame_bytes, LONG_FRAME_BYTES)
         self._relay_credit, frame_bytes = self._share_relays(hop_bytes, frame_bytes)
         matrix = workload.matrix
@@ -179,6 +180,7 @@ class SliceCutter:
             ],
             no_relay=[int(host) for host in workload.no_relay],
             relayed=bool(self._relay_credit),
+            long_trip_s=2 * long_ps / PS_PER_S,
             pass_size=pass_size,
             most_passes=max(MAX_PASS_EDGES // max(most_edges, 1), 1),
             domains=list(workload.domains) if workload.experts else [],

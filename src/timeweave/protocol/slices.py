@@ -112,6 +112,7 @@ class Summary(msgspec.Struct):
     most_passes: int = 1
     domains: list[int] = []  # the rule for tokens, if the schedule is for them
     sum_room_bytes: int = 0  # what every host may then fill with sums that wait
+    long_trip_s: float = 0.0  # the longest round trip of a long link that it uses
 
 
 LINK = np.dtype([("link", "<u4"), ("bytes", "<f4"), ("bytes_per_s", "<f4"), ("senders", "<f4")])

@@ -19,6 +19,7 @@ from timeweave.pump.program import Builder
 from timeweave.pump.tables import JOIN, RECEIVE, SEND
 
 SLACK = 1.5  # times the schedule's peak, so that grants come before their sends are due
+LONG_TRIPS = 2  # from a sum's leaving until its room is used again: an answer, a grant, and a loss
 
 
 def gate(
@@ -27,6 +28,7 @@ def gate(
     outbound: tuple[np.ndarray, np.ndarray, np.ndarray],
     tied_after: np.ndarray,
     buffer_bytes: int,
+    long_trip_s: float,
 ) -> int:
     """Add the grants that this host waits for and gives. Returns how many it gives.
 
@@ -53,7 +55,8 @@ def gate(
     together = _peak(from_s, until_s, sizes * senders) <= buffer_bytes
     sizes = sizes * senders if together else sizes
     peak, room = _peak(from_s, until_s, sizes), buffer_bytes // (1 if together else 2)
-    pool = max(peak, min(room, max(SLACK * peak, USUAL_SUMS_BYTES)))
+    wanted = _peak(from_s, until_s + LONG_TRIPS * long_trip_s, sizes) if long_trip_s else peak
+    pool = max(peak, min(room, max(SLACK * wanted, USUAL_SUMS_BYTES)))
 
     # Row i is done once the first i + 1 chunks to be passed on have been.
     by_end, by_start = np.argsort(until_s, kind="stable"), np.argsort(from_s, kind="stable")

@@ -78,7 +78,9 @@ def reduce_scatter(call: HostCall, part: Slice) -> Tables:
     )
     tie_terms(builder, part.sends, sent, leaving, sends["end_s"] / (summary.sent_s or 1))
     inbound, outbound = (receives, edge, folds, length), (sends, sent.edge, leaving)
-    credits = gate(builder, inbound, outbound, knots["after"], part.buffer_bytes)
+    credits = gate(
+        builder, inbound, outbound, knots["after"], part.buffer_bytes, summary.long_trip_s
+    )
     return Tables(builder, np.append(sends["path"][sent.edge], np.full(credits, -1)), paths, sizes)
 
 
