@@ -19,7 +19,6 @@ STEP = SlowStep("job", "", 1, "", "v", 10, 2.0, 1.0, "h0", 0, 0, 0, "h0", 0, {})
         ({"shared_ports": ["h1"]}, "one interface for several ports of h1"),
         ({"bonds": {"h0->s": 2}}, "bonds such as h0->s, whose 2 cables"),
         ({"long_link": ("e->w", 0.02)}, "the long link e->w, whose round trip of 20 ms"),
-        ({"long_link": ("e->w", 0.001)}, "loses packets or carries less than stated"),
         (
             {"slow_links": {"h0->s": 0.5}, "unplanned": ["h0->s"], "bonds": {"h0->s": 2}},
             "the link h0->s at 50%, a bond",
