@@ -173,7 +173,7 @@ class Dealer:
         Frames that have left a path go by g - G, which a small change of g can swing wholly from
         one path to another. That is so where the plan is far from the prior, as with relays.
         """
-        planned = np.bincount(self._planned, self.sizes, len(weights))
+        planned = np.bincount(self._planned, self.sizes, len(weights)).astype(float)
         planned /= np.bincount(table.peer, planned)[table.peer].clip(1)
 
         def dealt(weights: np.ndarray) -> np.ndarray:

@@ -14,8 +14,8 @@ from timeweave.protocol import tuning
 from timeweave.protocol.fabric import Fabric, Way
 from timeweave.pump.tables import LANE_BYTES
 
-# In place of tuning.HEADROOM. A plan with relays fills nearly every link, so a frame that leaves for
-# a spare path only overfills another, and losses never end.
+# In place of tuning.HEADROOM. A plan with relays fills nearly every link, so a frame that leaves
+# for a spare path only overfills another, and losses never end.
 RELAYED_HEADROOM = 0.045
 MOST_ONWARD_STRIPES = 32  # for 400 Gb/s
 

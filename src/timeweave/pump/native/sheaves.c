@@ -55,7 +55,7 @@ struct Sheaf {
     double trip_bytes, most_trip_bytes; /* that fall due in a round trip: lately, and ever */
     double least_trip_s, trip_s, busy_s; /* the last is how long it has been sending, in all */
     double turn_s;  /* of the latest frame to leave */
-    double heard_s; /* on any strand */
+    double heard_s, lost_s; /* on any strand */
     double asked_s; /* when the first frame since then fell due */
     Strand strands[MOST_STRANDS];
 };
@@ -213,7 +213,7 @@ void sheaf_hear(Pump *pump, Task *task, const Header *answer) {
     Sheaf *sheaf = task->sheaf;
     Connection *strand = task->connection;
     double now_s = sheaf->heard_s = clock_s(pump);
-    if (connection_has_lost(strand)) strand->lost_s = now_s;
+    if (connection_has_lost(strand)) sheaf->lost_s = strand->lost_s = now_s;
     task->cramped |= task->queued_s < strand->lost_s || task->attempts > 1;
     if (!task->cramped) sheaf->trip_s += (fmin(fmax(now_s - answer->sent_s, sheaf->least_trip_s), 2 * sheaf->trip_s) - sheaf->trip_s) / 16;
 }
@@ -225,8 +225,12 @@ void sheaf_hear(Pump *pump, Task *task, const Header *answer) {
 bool sheaf_delay_tells(const Task *task, double delay_s) {
     const Sheaf *sheaf = task->sheaf;
     if (!sheaf) return task->connection; /* or else it has left a strand that stalled */
-    if (task->behind && sheaf->busy_s > COLD_TRIPS * sheaf->least_trip_s) return true;
-    return !task->cramped && (delay_s > 2 * task->run->net->policy.late_s || delay_s < task->run->net->noise_s);
+    const Net *net = task->run->net;
+    bool is_warm = sheaf->busy_s > COLD_TRIPS * sheaf->least_trip_s;
+    /* A window may have been halved since it was last read. */
+    bool was_free = !task->cramped && task->queued_s > sheaf->lost_s + STALL_TRIPS * sheaf->trip_s;
+    if (is_warm && (task->behind || (was_free && delay_s > 2 * net->policy.late_s))) return true;
+    return !task->cramped && delay_s < net->noise_s;
 }
 
 /* By the clock */
