@@ -100,6 +100,7 @@ longer with many hosts or slow links.
 | Loses a frame | The frame goes again on another path, away from the links that none has crossed since. This needs no coordinator, and it alone keeps a step alive | `send/repair.py` |
 | Hides a peer for 3 s | Copies of one frame go twice a second, past the windows, by the likeliest path and by another | `send/hails.py` |
 | Slows | Frames move to other routes, as soon as it has a long queue. Where all of a pair's routes are slow, they also go through relays | `send/choices.py` |
+| Falls far behind its parallels | Frames and reports [leave it](parallel-links.md) before it is measured. It then gets only what it can deliver before the step ends | `coordinate/parallels.py`, `links.py` |
 | Is busy and delivers nothing | It is dead, and is tried with a full packet now and then | `coordinate/echoes.py` |
 | Heals | Frames cross it too quickly for its estimate. If they also wait elsewhere, or it limits the step, it is probed | `coordinate/crossings.py`, `probes.py` |
 | Stays changed | The controllers are told | `coordinate/beliefs.py` |

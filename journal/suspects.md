@@ -70,10 +70,12 @@ and cost 5% beside a slow uplink. Commit c4c3fc8 has it.
 | A slow host's last frames all waited for one of its three ports | It gets spare paths | 1.41 to 1.55 on five seeds, from 1.41 to 1.67 on three |
 | A link that healed between two steps was found only in the next | Echoes go on for a minute after the last step | Not measured |
 
-## What is left
+## What was left
+
+[The entry on parallel links](parallel-links.md) takes up several of these.
 
 - Where no route is known, healthy steps take 1.2, and a dead spine is never named. A bundle's estimate rises 4% a round, so the steps after a switch's return take up to 1.74.
-- A plan forbids the links that were dead when it was made, so the step in which a switch returns takes 1.35 to 1.5. Senders cannot tell those links from the ones that an operator forbids.
+- The step in which a switch returns takes 1.35 to 1.5. We guessed that its plan forbade the switch's links, which was wrong: senders may use them. On rails the cause was long rounds.
 - An uplink that falls to a quarter costs its first step 1.5 to 1.8.
 - A flapping link has no rule of its own. Each time that it goes down, the frames across it wait for a timeout.
 - Several tests of one seed sit near their limits, and a few more bytes in a datagram deal them all anew. On other seeds, a quarter of the runs of a slow uplink exceed the limit of 1.1,

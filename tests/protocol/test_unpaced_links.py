@@ -7,6 +7,7 @@ from timeweave.model.topology import Host, Link, Topology
 from timeweave.protocol.coordinate.blame import Samples
 from timeweave.protocol.coordinate.evidence import Evidence
 from timeweave.protocol.coordinate.links import Links
+from timeweave.protocol.coordinate.parallels import Parallels
 from timeweave.protocol.coordinate.switches import Switches
 from timeweave.protocol.coordinate.throughput import Counts
 from timeweave.pump.tables import COUNT
@@ -17,8 +18,9 @@ PAIR = Topology((Host("a"), Host("b")), (Link("a", "b", 1.0),))
 
 def estimate(carried, offered):
     """Of a link whose frames are all late. The arguments and the result are shares of its rate."""
-    links = Links(np.full(2, RATE), np.full(2, np.inf), np.ones(2), Switches(PAIR, np.arange(2)))
-    size, no = carried * RATE * ROUND_S, np.zeros(2, bool)
+    size, no, endless = carried * RATE * ROUND_S, np.zeros(2, bool), np.full(2, np.inf)
+    wiring = Switches(PAIR, np.arange(2)), Parallels(PAIR, np.arange(2), no)
+    links = Links(np.full(2, RATE), endless, np.ones(2), *wiring)
     samples = Samples(np.full(4, DELAY_S), np.ones(4, bool), np.ones(4, int), np.zeros(4, int))
     for now in np.arange(1, 40) * ROUND_S:
         rows = np.zeros(1, COUNT)
@@ -29,7 +31,7 @@ def estimate(carried, offered):
         counts = Counts(rows, np.array([now]), ~no, np.zeros(2), np.full(2, now))
         paced = np.array([offered * RATE, 0])
         seen = Evidence(
-            samples, counts, paced, paced == 0, no, no, no, 0, 0, False, False, 0.01, ROUND_S
+            samples, counts, paced, paced == 0, endless, no, no, 0, 0, False, False, 0.01, ROUND_S
         )
         list(links.learn(seen, ROUND_S))
     return links.factors[0]

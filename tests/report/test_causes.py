@@ -1,10 +1,14 @@
 """What `why` blames for a step whose data came late."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.testbed.meter import two_racks
 from timeweave.control.api.why import dead_switches
+from timeweave.control.groups.slowness import Slowness
 from timeweave.remote.telemetry import SlowStep, Why
 from timeweave.report.why import causes
 
@@ -45,3 +49,16 @@ def test_a_switch_is_dead_once_most_of_its_cables_are():
     assert found("L->S", "S->L") == found("a->L", "b->L") == []
     assert found("L->S", "S->M") == ["S"]
     assert found("a->L", "b->L", "S->L") == ["L"]
+
+
+def test_a_link_that_was_dead_for_a_part_of_the_step_is_named():
+    def met(took_s):
+        step = replace(STEP, took_s=took_s)
+        counters = Mock(stalls=[], slow_steps=[step])
+        slowness.hear(Mock(counters=counters, now_s=step.committed_s))
+        return slowness.why("job", step.step)[0].step.slow_links
+
+    slowness = Slowness()
+    slowness.note_dead(["h0->s"])
+    assert met(took_s=60) == {"h0->s": 0}
+    assert met(took_s=0) == {}

@@ -89,6 +89,8 @@ CLOSING, CLOSING_ROUNDS, CLOSING_WEIGHT = 0.85, 6, 3
 MIN_ROUND_S = 0.01  # Python's timers and threads are late by a tenth of this
 REPORTS_PER_S = 1800  # a tenth of the coordinator's processor
 MOST_REPORTS_PER_S, STEP_ROUNDS = 6000, 10  # where a step would otherwise have fewer rounds
+REPORTS_ROOM = 0.25  # of what steps leave free of the coordinator's ports
+LEAST_ROOM, LEAST_SHARED_ROOM = 0.05, 0.2  # that is taken to be; shares soon go out of date
 ROUND_FRAMES = 4  # on the fastest full link; a shorter round sees nothing new
 LATE_ROUNDS = 0.3  # that the coordinator waits for the last reports
 QUIET_ROUNDS = 3  # a host that has not reported for so many gets no advice
@@ -138,6 +140,8 @@ TRUSTED_ROUNDS = (
 RELAPSE_S, MOST_TRUSTED_ROUNDS = 5.0, 1024  # four times as many, if it is found slow again so soon
 LATE_FRAMES, LATE_STEPS = 12, 6  # in a row, which show a slow link to steps too short to fill it
 LATE_S = 0.7  # such a run needs no more steps: reports that wait in its queue spoil every window
+SURGE_BYTES = QUEUE_BYTES // 2  # beyond a link's rate; as much again goes before counts begin
+READMITTED = 1 / 8  # of its rate, for a port that was silent and then answers late
 SWITCH_CABLES = 2  # dead ones, from which a switch may be dead itself: one is only a cut
 SWITCH_ROUNDS = 2  # if it was offered frames in so many and passed none; a step's first has none
 
@@ -147,7 +151,8 @@ DRAIN_ROUNDS = 2  # a longer queue is drained over so many
 SHALLOW_DRAIN = 0.6  # the part of a drain that hosts' backlogs fill; a deep queue fills it all
 SLOW_SPARE = 0.05  # of a deep link that is far slower than the others, which is left unused
 DEEP_EXCESS = 0.015  # and of any other, which is offered on top, to make up for any idle moment
-ENDING_FRAMES, ENDING_DRAIN_FRAMES = 2, 8  # a slow link's queue near a step's end; and its drain
+ENDING_FRAMES = 3  # of a minor link's: it is to be empty so long before a step ends
+JAMMED = 0.25  # of its rate, for a link that has just fallen silent or far behind its parallels
 MOST_DRAIN = 0.9
 LONG_DRAIN = 0.25  # a link whose queue needs this much is full, whatever its estimate says
 
@@ -157,10 +162,11 @@ PROBE_GROWTH, MOST_PROBE = 3, 2
 PASS_FRAMES, FAIL_FRAMES = 6, 2  # so many extra frames must have made a queue of less than so many
 IDLE_FRAMES, IDLE_FRAMES_SHALLOW = 1.5, 0.25  # a full link has a longer queue, so probe again soon
 PROBE_ROUNDS = 4  # between probes, while the estimate moves or is below the file's
-MINOR = 0.15  # of the full links' rates: a smaller one is not probed while frames can clear it
+MINOR = 0.3  # of its parallels' rates together: a slower link is not worth a wait
+MINOR_EXCESS = 1.5  # times its rate, that a pace may put on such a link
 HINT = 0.5  # of a frame's time: if frames wait less at such a link, it may have healed
 LOW_DRIFT = 0.05  # of a frame's time a round, by which the least wait is forgotten
-ENDING = 0.7  # of a step: a slow link's probe after that would leave a queue at its end
+PROBE_ENDING_FRAMES = 20  # before a step's end: a minor link's probe would then leave a queue
 PROBE_GAP_S = 120.0  # and otherwise, since a probe that fails drops packets
 
 # Telling the controllers
@@ -184,11 +190,10 @@ FLOOR_ROUNDS, FLOOR_QUEUES = 4, 2  # over which a plain count of what crossed is
 BUNDLE_MARGIN = 0.5  # times the blur, for a first fall: its floor already guards a bundle
 BUNDLE_FALL = 2 / 3  # of its estimate, at the least: frames lost on one link make it seem slower
 BUNDLE_RISE = 0.04  # in a round, of a slow bundle that has no queue; 0.1 overshoots
-FEW_HOSTS = 16  # a group of no more has too few connections for a hash to split them evenly
+FIRST_BUNDLE_PROBE = 0.01  # that rise already presses it; a usual probe on top costs 4%
+HOLE_GAP_S, HOLE_LOSSES = 0.1, 5  # between a datagram's copies; a full queue loses fewer in a row
+NEW_HOLES, MOST_HOLES = 2, 16  # ways that are drawn in one such gap, and that are kept
 REDIAL_ROUNDS = 3  # a lane that is overdue for so many is surely dialled again, and seldom for one
-EXPLORED = 0.03  # of the lanes through a bundle that has lost a link, that race again in a round
-SOONER_BY_NEIGHBOUR = 0.5  # of a path's lateness, for it to go by another address
-LATE_MEMORY_S = 10.0  # after which a late address is tried again
 
 # A callback's work, in microseconds of an idle core (effort.py; benchmarks.callbacks checks them)
 TURN_US = 12_000.0  # with the piece that passes it and a look's own work, well under 50 ms

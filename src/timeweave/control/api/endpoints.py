@@ -212,6 +212,9 @@ async def report_links(leader: Leader, request: web.Request) -> object:
 
     def believe() -> object:
         leader.cluster.believe(report)
+        if (topology := leader.cluster.topology).wiring == report.wiring:
+            dead = (link for link, factor in report.factors.items() if not factor)
+            leader.telemetry.slowness.note_dead(map(topology.link_name, dead))
         return {}
 
     return CHANGE.get().once("", believe)

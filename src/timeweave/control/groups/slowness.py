@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import time
 from collections import deque
+from collections.abc import Iterable
 from heapq import nlargest
 from itertools import takewhile
 
@@ -30,6 +31,10 @@ class Slowness:
         self._steps: TTLCache[str, Steps] = TTLCache(MAX_STEPS, KEPT_S, getsizeof=len)
         self._stalls: deque[tuple[str, Stall]] = deque(maxlen=MAX_STALLS)
         self._told_s: dict[str, tuple[int, float]] = {}  # by host: whose clock, and its last beat
+        self._deaths: deque[tuple[float, str]] = deque(maxlen=MAX_STALLS)  # of links, as reported
+
+    def note_dead(self, links: Iterable[str]) -> None:
+        self._deaths.extend((time.monotonic(), link) for link in links)
 
     def hear(self, heartbeat: Heartbeat) -> None:
         host, counters = heartbeat.agent.host, heartbeat.counters
@@ -77,7 +82,9 @@ class Slowness:
         chain = [max(steps, key=lambda it: (not it.planning_s, it.took_s - it.planned_s))]
         while len(chain) < MAX_HOPS and (earlier := _holder_of(chain, known)):
             chain.append(earlier)
-        chain = [replace(it, slow_links=_settled_links(it, known)) for it in chain]
+        chain = [
+            replace(it, slow_links=self._died_in(it) | _settled_links(it, known)) for it in chain
+        ]
         return [Why(it, time.monotonic() - it.committed_s, self._stalls_in(it)) for it in chain]
 
     def _of_job(self, job: str) -> Steps:
@@ -87,6 +94,11 @@ class Slowness:
         if not (jobs := [self._steps[job]] if job else list(self._steps.values())):
             raise Refused("no job has lately committed a step", 404)
         return max(jobs, key=lambda steps: max(it.committed_s for it in steps.values()))
+
+    def _died_in(self, step: SlowStep) -> dict[str, float]:
+        """A link that flaps may be back by the end of the step that it held up."""
+        began_s = step.committed_s - step.took_s
+        return {link: 0.0 for at_s, link in self._deaths if began_s < at_s <= step.committed_s}
 
     def _stalls_in(self, step: SlowStep) -> dict[str, float]:
         stalls: dict[str, float] = {}

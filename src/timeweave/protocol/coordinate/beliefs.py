@@ -15,6 +15,7 @@ class Beliefs:
     def __init__(self, links: Links) -> None:
         self._links = links
         self.told = np.ones(len(links.rate))  # each link's factor, as the controllers have it
+        self._confirmed = self.told.copy()  # as they last said that they have it
         self._anchor = self.told.copy()  # as estimated when it last moved much
         self._steady_s = np.zeros(len(self.told))  # of steps since then
 
@@ -26,7 +27,10 @@ class Beliefs:
     def adopt(self, told: np.ndarray) -> None:
         """Take the controllers' word for the links that this coordinator has not measured."""
         links = self._links
-        news, self.told = (told != self.told) & ~links.measured, told
+        # Another coordinator has seen these work. One that few hosts follow might never.
+        is_back = links.dead & (self.told == 0) & (self._confirmed == 0) & (told > 0)
+        news, self.told = (told != self.told) & ~links.measured | is_back, told
+        self._confirmed = told.copy()
         links.dead[news] = told[news] == 0
         links.unproven |= links.dead
         living = news & ~links.dead

@@ -17,6 +17,7 @@ import numpy as np
 from timeweave.model.topology import Topology
 from timeweave.protocol import tuning
 from timeweave.protocol.coordinate.links import Links
+from timeweave.protocol.coordinate.parallels import Parallels, levels
 from timeweave.protocol.coordinate.switches import Switches
 from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.long_links import LONG_HEADROOM, long_links
@@ -24,18 +25,9 @@ from timeweave.protocol.long_links import LONG_HEADROOM, long_links
 UNLIMITED_BYTES_PER_S = 1e15  # of the one cable that stands for all that are left out
 
 
-def _levels(topology: Topology) -> np.ndarray:
-    """Each node's hops from the nearest host."""
-    tail, head, nodes, height = topology.tail, topology.head, len(topology.names), 0
-    level = np.where(np.arange(nodes) < len(topology.hosts), 0, nodes)
-    while (rising := (level[tail] == height) & (level[head] > height)).any():
-        level[head[rising]] = height = height + 1
-    return level
-
-
 def _links_above(topology: Topology, hosts: np.ndarray) -> np.ndarray:
     """Whether each link is among these hosts and the switches that they reach with no descent."""
-    tail, head, level = topology.tail, topology.head, _levels(topology)
+    tail, head, level = topology.tail, topology.head, levels(topology)
     reached = np.zeros(len(level), bool)
     reached[: len(hosts)], onward = hosts, (level[head] >= level[tail]) & (level[head] > 0)
     while (new := onward & reached[tail] & ~reached[head]).any():
@@ -49,7 +41,7 @@ def bundle_leaders(topology: Topology) -> np.ndarray:
     Above the leaves, switches that serve the same lower one count as one, as a hash chose them too.
     """
     tail, head, hosts = topology.tail, topology.head, len(topology.hosts)
-    level = _levels(topology)
+    level = levels(topology)
     family = np.arange(len(level))
     for height in range(1, level[level < len(level)].max()):
         rising = (level[tail] == height) & (level[head] > height)
@@ -109,9 +101,12 @@ class Bundles:
         rates = np.array([self._total * usable, ceiling[leader].clip(1e-9) * usable])
         nominal, ceiling = rates = rates.take(self.first, axis=1)
         rates[:, left_out] = UNLIMITED_BYTES_PER_S
-        self.links = Links(nominal, ceiling, slack[self.first], Switches(topology, self.place))
         self.tail, self.head = topology.tail[self.first], topology.head[self.first]
         self.is_left_out = nominal == UNLIMITED_BYTES_PER_S
+        self.is_hashed = sizes[leader[self.first]] > 1
+        parallels = Parallels(topology, self.first, self.is_hashed | self.is_left_out)
+        switches = Switches(topology, self.place)
+        self.links = Links(nominal, ceiling, slack[self.first], switches, parallels)
 
     def factors(self, by_link: np.ndarray) -> np.ndarray:
         """The share left of each bundle, from that of each link."""

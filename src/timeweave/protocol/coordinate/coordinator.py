@@ -293,7 +293,7 @@ class Coordinator:
             counts,
             offered,
             traffic.links_of(flows["told"] & ~paced, "planned"),
-            ~traffic.links_of(paced & (flows["position"] <= tuning.ENDING)) & (offered > 0),
+            traffic.left_s(paced) if self.links.minor.any() else np.full(len(offered), inf),
             unheard[tail] | unheard[head],
             excused,
             waiting_bytes=float(heard["waiting_bytes"].sum()),
@@ -338,9 +338,10 @@ class Coordinator:
     def _choose_round_s(self, news: News, stall_s: float) -> float:
         """Long enough for advice to take effect, and for its messages to cost little."""
         links, ports = self.links, self._bundles.place[self.fabric.table.links_in[self._me]]
-        room = np.maximum(links.rate - self._offered, 0.05 * links.rate)[ports].sum() / 4
         full = (self._offered > tuning.ROOMY * links.rate) | (links.drain > 0)
-        frame_s = float(links.own_frame_s[full].min()) if full.any() else 0.0
+        frames_s = np.where(links.minor, links.frame_s, links.own_frame_s)
+        frame_s = float(frames_s[full].min()) if full.any() else 0.0
+        hashes_bind = (self._bundles.is_hashed & (self._offered > tuning.SLOW * links.rate)).any()
         self._queue_s = min(2 * tuning.BUSY_FRAMES * frame_s, 1)
         step_s = 1 / max(_median(news.seats["speed"]), 1e-9)
         port_rate = links.nominal[ports].max(initial=0)
@@ -352,14 +353,24 @@ class Coordinator:
                 work.least_round_s,
                 work.thrifty_round_s(step_s, is_shallow),
                 2 * float(news.heard["round_trip_s"].max()),
-                news.wire_bytes / max(float(room), 1),
-                tuning.ROUND_FRAMES
-                * frame_s
-                * (tuning.BUNDLE_ROUNDS if self._bundles.blind else 1),
+                news.wire_bytes / max(self._room_for_reports(), 1),
+                tuning.ROUND_FRAMES * frame_s * (tuning.BUNDLE_ROUNDS if hashes_bind else 1),
                 4 * stall_s,
             ),
             1.0,
         )
+
+    def _room_for_reports(self) -> float:
+        """In bytes a second. Ports that are full now have room, if others will be full longer."""
+        flows, rate = self._traffic.flows, self.links.rate
+        ports = self._bundles.place[self.fabric.table.links_in[self._me]]
+        spare = (1 - self._offered[ports] / rate[ports]).clip(tuning.LEAST_ROOM)
+        is_deep = tuning.POLICY.full_queue_bytes > tuning.SHALLOW_S * rate[ports].max(initial=0)
+        if is_deep and np.count_nonzero(flows["paced"]) > 1:
+            need_s = self._traffic.on_links(flows["paced"] * (1 - flows["position"]).clip(0)) / rate
+            spare = np.maximum(spare, 1 - need_s[ports] / max(need_s.max(), 1e-9))
+            spare = spare.clip(tuning.LEAST_SHARED_ROOM)
+        return float(spare @ rate[ports]) * tuning.REPORTS_ROOM
 
     def _work(self, news: News) -> rounds.Work:
         blocks = np.bincount(self._roll.gatherer[news.hosts], minlength=self._me + 1)
@@ -387,7 +398,7 @@ class Coordinator:
         if frozen:
             paces["deal"] = Deal.AS_IT_IS
         hosts, dealing = int(advised.sum()), bool((paces["deal"] == Deal.BY_USE).any())
-        advice = self._common_advice(allowance, hosts, dealing, now)
+        advice = self._common_advice(hosts, dealing, now)
         if hosts > rounds.GATHER_FROM:
             advice = squeezed(advice, len(self.fabric.rate))
         sampled = self._direct.wanted.sampled = min(rounds.MOST_SAMPLES / (SAMPLES * hosts), 1)
@@ -400,11 +411,9 @@ class Coordinator:
             self._post(way, it)
         yield from self._direct.advise(own, self._gatherers.of) if own else ()
 
-    def _common_advice(
-        self, allowance: np.ndarray, hosts: int, dealing: bool, now: float
-    ) -> Advice:
+    def _common_advice(self, hosts: int, dealing: bool, now: float) -> Advice:
         links, place = self.links, self._bundles.place
-        use = np.maximum(self._offered / allowance, links.overrated) / (1 - links.drain)
+        use = links.use(self._offered)
         # Each host's deal is out by a frame or two on a link, and these errors add as chance does.
         step_bytes = self._traffic.on_links(self._traffic.flows["paced"])
         frames = np.maximum(step_bytes / links.frame_bytes, 1)
@@ -434,7 +443,7 @@ class Coordinator:
             busy_s += (self._traffic.on_links(begun) / self.links.nominal)[place]
 
     def _slow_links(self) -> dict[int, float]:
-        factors, usual = self.links.factors, self.links.usual
+        factors, usual = self.links.advised, self.links.usual
         slow = np.flatnonzero((factors < tuning.SLOW * usual) & ~self.links.switches.links)
         slow = slow[np.argsort(factors[slow], kind="stable")[:MOST_SLOW]]
         # In coarse steps, so that hosts seldom see a change.

@@ -111,3 +111,20 @@ class Late:
         explained = links[samples.along(np.logical_or, np.isin(np.arange(count), slow))[owners]]
         self._run[:, explained], self._least_s[explained] = 0, np.inf
         return found
+
+
+class Sparse:
+    """Links that get a frame now and then. Of a dozen, some have met no queue there."""
+
+    def __init__(self, link_count: int) -> None:
+        self._frames, self._least_s = np.zeros(link_count), np.full(link_count, np.inf)
+
+    def learn(self, waits: Samples, sparse: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Returns those that have had so many, and the least that one of the frames waited."""
+        self._frames[~sparse], self._least_s[~sparse] = 0, np.inf
+        crossings = sparse[waits.links] & waits.arrived[waits.owners]
+        np.add.at(self._frames, waits.links[crossings], 1)
+        np.minimum.at(self._least_s, waits.links[crossings], waits.delay_s[waits.owners[crossings]])
+        least_s = self._least_s[links := np.flatnonzero(self._frames >= tuning.LATE_FRAMES)]
+        self._frames[links], self._least_s[links] = 0, np.inf
+        return links, least_s

@@ -13,6 +13,7 @@ from timeweave.model.routes import Route
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Echo, Message
 from timeweave.protocol.coordinate.bundles import Bundles
+from timeweave.protocol.coordinate.holes import Holes
 from timeweave.protocol.fabric import Fabric, Way, both_ways, penalty
 from timeweave.protocol.world import World
 
@@ -22,7 +23,9 @@ MOST_ECHOES = 16  # at one time
 LEAST_ECHO_BYTES = 2000  # on a very slow link; still more than a plain Ethernet packet
 ECHO_HEAD_BYTES = 200  # of a packet, for its lanes and headers
 PAIRS_TRIED, ROUTES_TRIED = 24, 32  # the second for each pair
+HOLE_PAIRS_TRIED = 4  # fewer, since any route will do
 _DUE = Struct("<d")  # at the start of the padding
+_HOLE = Struct("<IB")  # the whole padding of a datagram of `holes`
 
 
 class Echoes:
@@ -38,10 +41,16 @@ class Echoes:
         self._place, self._first = bundles.place, bundles.first
         self._me, self._post = me, post
         self._echoed_s, self._random = -inf, Random(me)
+        self._is_hashed, self._holes = bundles.is_hashed, Holes(self._hashed_way)
+        self._hosts: set[int] = set()
 
     def send(self, hosts: set[int], unproven: np.ndarray) -> None:
         """Also across these links, which are back, but have had only late ones."""
         links = self._links
+        slow = self._is_hashed & ~links.dead & (links.rate < tuning.TIGHT * links.nominal)
+        self._hosts, wiring = hosts, self._fabric.topology.wiring
+        for way, *names in self._holes.due(np.flatnonzero(slow).tolist(), self._world.now()):
+            self._post(way, Echo(wiring, 0, _HOLE.pack(*names)))
         doubted = np.flatnonzero(links.dead | unproven).tolist()
         if doubted and self._world.now() > self._echoed_s + ECHO_GAP_S:
             self._echoed_s, dead = self._world.now(), self._first[links.dead].tolist()
@@ -54,9 +63,26 @@ class Echoes:
 
     def hear(self, echo: Echo, arrived_s: float) -> None:
         """A late one shows that its link lives, but it may crawl. A sender's own has no time."""
+        if len(echo.padding) == _HOLE.size:
+            if (healed := self._holes.hear(*_HOLE.unpack(echo.padding))) is not None:
+                self._links.restore(healed)
+            return
         self._links.revive(link := int(self._place[echo.link]))
         if len(echo.padding) < _DUE.size or arrived_s <= _DUE.unpack_from(echo.padding)[0]:
             self._links.unproven[link] = False
+
+    def _hashed_way(self, bundle: int) -> Way | None:
+        fabric, salt = self._fabric, self._random.getrandbits(16)
+        route = self._route_across(int(self._first[bundle]), self._hosts, {}, HOLE_PAIRS_TRIED)
+        path = route and self._circuit(route, {}, salt)
+        return fabric.way(path, salt) if path else None
+
+    def _circuit(self, route: Route, dead: Mapping[int, float], salt: int) -> Route | None:
+        """From this host to the start of a route, along it, and back here."""
+        fabric, table = self._fabric, self._fabric.table
+        there = fabric.find(self._me, table.tail[route[0]], dead, salt)
+        back = fabric.find(table.head[route[-1]], self._me, dead, salt)
+        return None if there is None or back is None else (*there, *route, *back)
 
     def _patience_s(self, way: list[int], size: int) -> float:
         links = self._links
@@ -69,26 +95,22 @@ class Echoes:
         fabric, table = self._fabric, self._fabric.table
         route = self._route_across(link, preferred, dead)
         # Where a hash might take it round the link, senders test that instead.
-        if route and (
-            fabric.knows_routes or min(table.tail[link], table.head[link]) < table.host_count
-        ):
-            salt = self._random.getrandbits(16)
-            there = fabric.find(self._me, table.tail[route[0]], dead, salt)
-            back = fabric.find(table.head[route[-1]], self._me, dead, salt)
-            if there is not None and back is not None:
-                way = b"".join(fabric.describe(leg).way for leg in (there, route, back))
-                slowest = self._links.rate[self._place[[*there, *route, *back]]].min()
-                size = min(fabric.mtu, max(int(slowest * ECHO_GAP_S), LEAST_ECHO_BYTES))
-                due_s = self._world.now() + self._patience_s([*there, *route, *back], size)
-                padding = _DUE.pack(due_s).ljust(size - ECHO_HEAD_BYTES, b"\0")
-                self._post(way, Echo(fabric.topology.wiring, link, padding))
-                wait_s = min(size / (ECHO_SHARE * slowest) - ECHO_GAP_S, MOST_ECHO_GAP_S)
-                self._echoed_s = max(self._echoed_s, self._world.now() + wait_s)
-                return True
-        return False
+        is_aimed = fabric.knows_routes or min(table.tail[link], table.head[link]) < table.host_count
+        if not route or not is_aimed:
+            return False
+        if not (path := self._circuit(route, dead, self._random.getrandbits(16))):
+            return False
+        slowest = self._links.rate[self._place[list(path)]].min()
+        size = min(fabric.mtu, max(int(slowest * ECHO_GAP_S), LEAST_ECHO_BYTES))
+        due_s = self._world.now() + self._patience_s(list(path), size)
+        padding = _DUE.pack(due_s).ljust(size - ECHO_HEAD_BYTES, b"\0")
+        self._post(fabric.describe(path).way, Echo(fabric.topology.wiring, link, padding))
+        wait_s = min(size / (ECHO_SHARE * slowest) - ECHO_GAP_S, MOST_ECHO_GAP_S)
+        self._echoed_s = max(self._echoed_s, self._world.now() + wait_s)
+        return True
 
     def _route_across(
-        self, link: int, preferred: set[int], dead: Mapping[int, float]
+        self, link: int, preferred: set[int], dead: Mapping[int, float], tries: int = PAIRS_TRIED
     ) -> Route | None:
         table = self._fabric.table
 
@@ -106,7 +128,7 @@ class Echoes:
         if not sources or not targets:
             return None
         pick = self._random.choice
-        pairs = dict.fromkeys((pick(sources), pick(targets)) for _ in range(PAIRS_TRIED))
+        pairs = dict.fromkeys((pick(sources), pick(targets)) for _ in range(tries))
         listed = (self._fabric.routes(a, b) for a, b in pairs if a != b)
         rows = (row for some in listed for row in some[(some == link).any(axis=1)][:ROUTES_TRIED])
         routes = map(table.route_of, rows)

@@ -16,7 +16,7 @@ class Evidence:
     counts: Counts
     offered: np.ndarray  # the bytes a second that paces asked of each link
     unpaced: np.ndarray  # whether it also had frames that keep to no pace
-    ending: np.ndarray  # whether all the steps across it will soon end
+    left_s: np.ndarray  # until the last of the timetables across it ends
     unheard: np.ndarray  # whether a host at either end has sent no report
     excused: np.ndarray  # whether a stall of such a host may explain its delays
     waiting_bytes: float  # at the hosts

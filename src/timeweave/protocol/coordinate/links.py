@@ -14,9 +14,10 @@ import numpy as np
 
 from timeweave.protocol import tuning
 from timeweave.protocol.coordinate.blame import Blame, Samples, opposite
-from timeweave.protocol.coordinate.crossings import Late, Quick
+from timeweave.protocol.coordinate.crossings import Late, Quick, Sparse
 from timeweave.protocol.coordinate.evidence import Evidence
 from timeweave.protocol.coordinate.floors import Floors
+from timeweave.protocol.coordinate.parallels import Parallels
 from timeweave.protocol.coordinate.probes import Outlook, Probes
 from timeweave.protocol.coordinate.slump import Slump
 from timeweave.protocol.coordinate.switches import Switches
@@ -27,7 +28,12 @@ class Links:
     """Rates count frames and their headers, and leave room for acknowledgements."""
 
     def __init__(
-        self, nominal: np.ndarray, ceiling: np.ndarray, slack: np.ndarray, switches: Switches
+        self,
+        nominal: np.ndarray,
+        ceiling: np.ndarray,
+        slack: np.ndarray,
+        switches: Switches,
+        parallels: Parallels,
     ) -> None:
         """`slack` is how many times the usual queue keeps each one busy."""
         count, self._slack, self.switches = len(nominal), slack, switches
@@ -40,19 +46,28 @@ class Links:
         self._crawled_s = np.full(count, np.inf)  # of its life, since it last showed itself slow
         self.measured = np.zeros(count, bool)  # frames have changed its estimate
         self.usual = 1.0  # the factor of most links that have been full, or 1 if that is less
-        self._binding_rate = 0.0  # of the fullest links together
+        self._parallels = parallels
+        self.minor = np.zeros(count, bool)  # deep, and far slower than its parallels together
+        self._dispensable = np.zeros(count, bool)  # some of its parallels deliver
+        self._held_out = np.zeros(count)  # the share of its allowance that deals leave unused
+        self._peak_s = np.zeros(count)  # of its frames' usual wait, since it has been busy
+        self._jammed = np.zeros(count, bool)  # it is surely slow, but has yet to be measured
         self._filled = np.zeros(count, bool)  # a pace has asked for all of it
         self._strained_s = np.full(count, np.inf)  # since it was last offered more than it took
         self.frame_bytes = np.full(count, float(tuning.MIN_FRAME_BYTES))
+        self._sent_bytes = self.frame_bytes.copy()  # the same, however short
+        self._surge_bytes = np.zeros(count)  # that hosts have sent into it beyond its whole rate
         self.drain = np.zeros(count)  # the share of its allowance that is held back for its queue
         self.blame = Blame(count, bundled=bool(slack.max() > 1))
-        self.probes, self._throughput = Probes(count), Throughput(count)
+        self.probes, self._throughput = Probes((slack > 1) & switches.is_trunk), Throughput(count)
         self._busy_rounds = np.zeros(count, np.int64)  # in a row, in which frames waited at it
         self._silent_s = np.zeros(count)  # for how long it has had blame, and no frame has crossed
         self._mending_s = np.zeros(count)  # in which connections across it may still be backed off
         self._low_s = np.zeros(count)  # the least that its frames have lately waited
+        self._is_back = np.zeros(count, bool)  # it was dead in the last round
         self._slow_both_ways = np.zeros(count, bool)  # and neither has been whole since
         self._quick, self._late = Quick(count), Late(count)
+        self._sparse = Sparse(count)
 
     @property
     def factors(self) -> np.ndarray:
@@ -69,13 +84,23 @@ class Links:
         return self._slack * self.frame_bytes / self.rate
 
     @property
-    def allowance(self) -> np.ndarray:
+    def _target(self) -> np.ndarray:
         """The bytes a second that steps may send into each link."""
         most = np.where(self.rate < self.nominal, self.nominal, self._ceiling)
-        spare = np.where(self._lagging, tuning.SLOW_SPARE, -tuning.DEEP_EXCESS * self._deep)
-        return np.maximum(
-            np.minimum(self.probes.offers, most), np.minimum(self.rate * (1 - spare), self._ceiling)
+        rate = self.rate * (1 + tuning.DEEP_EXCESS * self._deep)
+        return np.maximum(np.minimum(self.probes.offers, most), np.minimum(rate, self._ceiling))
+
+    @property
+    def allowance(self) -> np.ndarray:
+        """The same for paces. A minor link sets none while deals may yet relieve it."""
+        return np.minimum(
+            self._target * np.where(self.minor, tuning.MINOR_EXCESS, 1), self._ceiling
         )
+
+    def use(self, offered: np.ndarray) -> np.ndarray:
+        """How full deals should take each link to be."""
+        held = np.maximum(self.drain, self._held_out)
+        return np.maximum(offered / self._target, self.overrated | self._mute) / (1 - held)
 
     @property
     def longest_queue_s(self) -> float:
@@ -96,7 +121,12 @@ class Links:
     @property
     def pace_drain(self) -> np.ndarray:
         """The part of the drain that paces take up. Dealing takes all of it, if it can."""
-        return self.drain / (1 + self.drain * (self._deep & self._slow))
+        return self.drain / (1 + self.drain * (self._deep & self._slow)) * ~self.minor
+
+    @property
+    def advised(self) -> np.ndarray:
+        """The factors that hosts are to go by. Their reports must leave a jam to measure it."""
+        return np.minimum(self.factors, np.where(self._jammed, tuning.JAMMED, np.inf))
 
     @property
     def overrated(self) -> np.ndarray:
@@ -112,10 +142,10 @@ class Links:
         return self.rate < tuning.SLOW * self.nominal
 
     @property
-    def _lagging(self) -> np.ndarray:
-        """Deep, far slower than the others, and minor: a step would wait for its queue in vain."""
-        slow = self.rate < tuning.SLOW * self.usual * self.nominal
-        return self._deep & slow & (self.rate < tuning.MINOR * self._binding_rate)
+    def _mute(self) -> np.ndarray:
+        """It may be dead. Frames that have yet to leave need not wait for proof."""
+        is_silent = self._silent_s > tuning.KEPT_QUEUES * tuning.BUSY_FRAMES * self.frame_s
+        return is_silent & self._dispensable & self.blame.busy & ~self._slow & self._deep
 
     def wanted(self, use: np.ndarray) -> np.ndarray:
         """The links whose counts would tell most, if hosts cannot send all."""
@@ -127,12 +157,20 @@ class Links:
         """No step is sending, so the queues will be empty when the next begins."""
         self.blame.clear(slice(None))
         self._throughput.clear()
-        self._busy_rounds[:] = self._silent_s[:] = self.drain[:] = 0
+        self._busy_rounds[:] = self._silent_s[:] = self._held_out[:] = 0
+        self.drain[:] = self._jammed[:] = 0
 
     def revive(self, link: int) -> None:
         if self.dead[link]:
             self._revive(np.array([link]))
             self._revive_switches(np.array([link]))
+
+    def restore(self, link: int) -> None:
+        """Something in this bundle is back. If more is amiss, frames will soon show that again."""
+        links = np.array([link, link ^ 1])
+        self._set_rates(links, np.maximum(self.nominal, self.rate)[links])
+        self.blame.clear(links)
+        self._throughput.rounds[links] = 0
 
     def _revive_switches(self, working: np.ndarray) -> None:
         """Their other links need no echoes of their own, since no crawling had silenced them."""
@@ -143,14 +181,17 @@ class Links:
     def _revive(self, links: np.ndarray) -> None:
         self.blame.clear(links)
         self._throughput.rounds[links] = 0
-        self.dead[links] = False
+        self.dead[links], self._is_back[links] = False, True
         # A deep link's silence is as likely to have been its queue, which must not be excused.
         self._mending_s[links] = tuning.POLICY.prod_until_s * ~self._deep[links]
 
     def learn(self, seen: Evidence, round_s: float) -> Iterator[None]:
         """It pauses wherever a large round may give way to other callbacks."""
         self._mending_s -= seen.took_s
-        seen = replace(seen, excused=seen.excused | (self._mending_s > 0))
+        excused = seen.excused | (self._mending_s > 0)
+        # A jam holds up the frames of the links before and after it, which would then seem slow.
+        excused |= self._jammed.any() & ~(self._jammed | self._slow | opposite(self._jammed))
+        seen = replace(seen, excused=excused, samples=self._unexplained(seen.samples))
         blame, samples, deep = self.blame, seen.samples, self._deep
         use = seen.offered / self.rate / (1 - self.drain)
         # A link that is being drained has more to carry than it is offered.
@@ -160,14 +201,17 @@ class Links:
             self._floors.add(size, seen.counts.whole, seen.took_s, self.longest_queue_s)
         self.frame_bytes += (frames > 0) * (size / frames.clip(1) - self.frame_bytes) / 4
         self.frame_bytes = self.frame_bytes.clip(tuning.MIN_FRAME_BYTES)
+        self._sent_bytes += (frames > 0) * (size / frames.clip(1) - self._sent_bytes) / 4
+        self._sent_bytes = np.where(self._dispensable & deep, self._sent_bytes, self.frame_bytes)
         self._learn_scale(use)
+        self._learn_surges(seen)
         yield
 
         frame_s = self.own_frame_s
         least_s = max(seen.noise_s, tuning.JITTER_S * (not seen.lossy))
         patience_s = np.maximum(tuning.BUSY_FRAMES * frame_s, least_s)
         # A slow link's own time for a frame is no queue.
-        own_s = self.frame_bytes * np.maximum(1 / self.rate - 1 / (self.usual * self.nominal), 0)
+        own_s = self._sent_bytes * np.maximum(1 / self.rate - 1 / (self.usual * self.nominal), 0)
         waited_s = samples.delay_s - samples.along(np.add, own_s) - seen.noise_s
         waits = replace(samples, delay_s=waited_s)
         waiting = blame.learn(waits, patience_s, use, self._slow & (own_s > 0), seen.took_s)
@@ -179,6 +223,8 @@ class Links:
         crossings = np.bincount(samples.links, None, len(use))
         own = np.bincount(samples.links, samples.counting(self._slow), len(use))
         waiting &= ~((crossings > 0) & (own == 0) & (seen.offered == 0) & self.switches.is_trunk)
+        # Frames are overdue at a link whose way back is slow, but only their answers wait.
+        waiting &= ~(opposite(blame.least_s > patience_s) & (blame.least_s < patience_s))
         self._busy_rounds = (self._busy_rounds + 1) * (waiting & ~seen.excused)
 
         # A deep link that is kept full has a queue whatever its rate, unless that needs draining.
@@ -189,20 +235,95 @@ class Links:
         strained[counted] |= self._learn_rates(counted, seen)
         if len(back := np.flatnonzero(was_dead & ~self.dead)):
             self._revive_switches(back)
+        self._readmit((self._is_back | was_dead) & ~self.dead)
         self._learn_deaths(frames, patience_s, seen)
         yield
         visible = self._learn_healing(own_s, use, seen)
         self._learn_slowness(waits, patience_s, size, seen)
+        self._refine_minor(waits, use)
         self._press_bundles(use * (frames > 0), patience_s)
         if len(undone := self.slump.undo(self.rate)):
             self._crawled_s[undone] = np.inf
         self._probe(use, frame_s, strained, visible, seen)
         self._heal_cables(was_below & (self.rate >= self.nominal))
         self._learn_drain(frame_s, deep, seen.waiting_bytes, round_s)
-        # A step would wait at its end for the queue that a probe has left, however short.
-        excess = (blame.least_s / frame_s - tuning.ENDING_FRAMES) / tuning.ENDING_DRAIN_FRAMES
-        ending = seen.ending & self._lagging
-        self.drain = np.maximum(self.drain, ending * excess.clip(0, tuning.LONG_DRAIN))
+        self._hold_out(seen.left_s - round_s)
+
+    def _hold_out(self, left_s: np.ndarray) -> None:
+        """No step should wait for a minor link, so it gets only what it can deliver in time."""
+        blame, doubted = self.blame, self.blame.busy & self._dispensable & self._deep
+        if not (self.minor | doubted).any():
+            self._held_out[:] = self._jammed[:] = self._peak_s[:] = 0
+            return
+        theirs_s = self._of_parallels(blame.usual_s)
+        usual_s = np.maximum(theirs_s, tuning.BUSY_FRAMES * self.frame_s)
+        is_behind = doubted & (blame.mean_s > tuning.LATEST * usual_s)
+        has_queue = blame.least_s > usual_s + tuning.BUSY_FRAMES * self.frame_s
+        # Or else only the answers are held up, by the other direction.
+        is_behind &= has_queue | opposite(is_behind & ~has_queue)
+        self._peak_s = np.maximum(self._peak_s, blame.usual_s) * doubted
+        is_behind &= blame.usual_s >= self._peak_s  # or it is only the last of them to drain
+        self._jammed = doubted & ~self._slow & (self._jammed | is_behind)
+        self._mending_s[self._jammed] = 0  # a surge would have filled its parallels too
+        queue_s = (blame.usual_s - theirs_s - blame.unused_s).clip(0)
+        share = (queue_s + tuning.ENDING_FRAMES * self.own_frame_s) / left_s.clip(1e-9)
+        share = share.clip(tuning.SLOW_SPARE, tuning.MOST_DRAIN)
+        self._held_out = np.where(self._mute | self._jammed, 1 - tuning.JAMMED, self.minor * share)
+
+    def _of_parallels(self, wait_s: np.ndarray) -> np.ndarray:
+        """What frames wait across each link's sound parallels, and so elsewhere on their way."""
+        sound, others = 1.0 * ~(self._slow | self.dead), self._parallels.others
+        return others(wait_s * sound) / others(sound).clip(1)
+
+    def _refine_minor(self, waits: Samples, use: np.ndarray) -> None:
+        """One that deals spare is never busy again, and its first estimate may be far out."""
+        if self.minor.any():
+            queueing = ((self.blame.level > 0) | (use > tuning.TIGHT)) & ~self.minor
+            waits = waits.only(~waits.along(np.logical_or, queueing))
+        links, least_s = self._sparse.learn(
+            waits, self.minor & (use < tuning.SLOW) & ~self.blame.busy
+        )
+        if not len(links):
+            return
+        rate, frame = self.rate[links], self._sent_bytes[links]
+        extra = (least_s - self._of_parallels(self._low_s)[links]) * rate / frame
+        found = rate / (1 + extra.clip(-0.5, 1) * (abs(extra) > tuning.EXACT))
+        # A token bucket passes single frames too soon, so the other direction limits a rise.
+        most = np.maximum(rate, self._opposite_rate(links))
+        self._set_rates(links, np.minimum(found, most))
+
+    def _lower_opposites(self, fallen: np.ndarray) -> None:
+        """Their other directions fall with them, if those have queues and were nearly as slow."""
+        links = (fallen ^ 1)[(self.minor & (self.blame.level > 0))[fallen ^ 1]]
+        share = self._opposite_rate(links) / self.rate[links]
+        self._set_rates(links, self.rate[links] * np.where((share > 0.5) & (share < 1), share, 1))
+
+    def _opposite_rate(self, links: np.ndarray) -> np.ndarray:
+        """What each would have if it were as slow as its cable's other direction; else 0."""
+        return (self.factors * self._slow)[links ^ 1] * self.nominal[links]
+
+    def _unexplained(self, samples: Samples) -> Samples:
+        """A frame that seems overdue may only have its answer held up on the way back."""
+        bad = self.dead | self._slow & self.blame.busy
+        if not (behind := opposite(bad) & ~bad & self._dispensable).any():
+            return samples
+        # Such a frame accuses that cable alone.
+        kept = samples.arrived[samples.owners] | samples.counting(behind)
+        hops = np.bincount(samples.owners[kept], minlength=len(samples.hops))
+        return Samples(samples.delay_s, samples.arrived, hops, samples.links[kept])
+
+    def _readmit(self, back: np.ndarray) -> None:
+        """A port that answers late after a silence probably crawls, and would be flooded again.
+
+        If it is whole after all, its first few frames show that.
+        """
+        self._is_back[:] = False
+        late = back & self.unproven & self._deep & ~self.switches.is_trunk & (self._slack == 1)
+        if not late.any():
+            return
+        late &= self._parallels.others(1.0 * ~self.unproven) > 0  # or else its host was paused
+        links = np.flatnonzero((late | opposite(late) & self.dead) & ~self._slow)
+        self._set_rates(links, tuning.READMITTED * self.nominal[links])
 
     def _learn_drain(
         self, frame_s: np.ndarray, deep: np.ndarray, waiting_bytes: float, round_s: float
@@ -221,17 +342,30 @@ class Links:
 
     def _learn_scale(self, use: np.ndarray) -> None:
         """A link that has never been strained is taken to be as much faster as the full ones."""
-        # A link that is being probed is offered more than its rate, and binds no more for that.
-        if (pressed := use > tuning.TIGHT * min(use.max(), 1)).any():
-            self._binding_rate = float(self.rate[pressed].sum())
         self._filled |= (use > tuning.TIGHT) | self.measured & (self.rate < self.nominal)
         full = np.sort(self.factors[self._filled & ~self.dead])
         self.usual = min(float(full[len(full) * 3 // 4]), 1) if len(full) > 2 else 1.0
+        others = self._parallels.others(self.rate * (~self.dead & (self._silent_s == 0)))
+        slow = self.rate < np.minimum(
+            tuning.SLOW * self.usual * self.nominal, tuning.MINOR * others
+        )
+        self.minor, self._dispensable = self._deep & slow, others > tuning.MINOR * self.rate
         untried, faster = self._strained_s == np.inf, np.sort(self.factors[self.factors > 1])
         if len(faster) > (witnesses := max(2, (~untried).sum() // 2)):
             guess = faster[-1 - witnesses] * self.nominal
             links = np.flatnonzero(untried & (self.nominal <= self.rate) & (self.rate < guess))
             self._set_rates(links, guess[links])
+
+    def _learn_surges(self, seen: Evidence) -> None:
+        """Steps that open too fast overfill a queue. Its link seems slow while TCP recovers."""
+        rows, whole = seen.counts.rows, np.maximum(self.rate, self.nominal)
+        sent = np.bincount(rows["link"], rows["sent_bytes"], len(whole))
+        self._surge_bytes = (self._surge_bytes + sent - whole * seen.took_s / tuning.TIGHT).clip(0)
+        links = np.flatnonzero(
+            (self._surge_bytes > tuning.SURGE_BYTES) & self._dispensable & self._deep
+        )
+        repair_s = tuning.LATEST * tuning.POLICY.full_queue_bytes / whole[links]
+        self._mending_s[links], self._surge_bytes[links] = repair_s.clip(0, tuning.SILENT_S), 0
 
     def _file_is_doubted(self) -> bool:
         """Until more links have been found full at its rates than at others."""
@@ -243,11 +377,12 @@ class Links:
         """Returns whether each has refused its probe."""
         sent_s, byte_s, error, took_s, offered, doubt = self._throughput.windows(links)
         rate, frame, blame = self.rate[links], self.frame_bytes[links], self.blame
+        straggling = self._has_stragglers(seen)[links]
         busy = np.arange(len(byte_s))[:, None] < self._busy_rounds[links]
         blur_s = tuning.BLUR_FRAMES * self.frame_s[links] + seen.noise_s
         blur_s = blur_s + tuning.BLUR_ROUNDS * seen.took_s
         least = 1 / (sent_s + error * np.maximum(blur_s, 2 * frame / rate))
-        least = np.minimum(least, offered).max(axis=0) * ~busy[0]
+        least = np.minimum(least, offered).max(axis=0) * ~(busy[0] | straggling)
         least = np.minimum(least, np.maximum(self.nominal, self.probes.offers)[links])
         # The file's rate is likely to be right, and an earlier estimate is not.
         margin = np.where(self._deep[links], tuning.DEEP_MARGIN, 1)
@@ -275,6 +410,7 @@ class Links:
         found = np.maximum(1 / byte_s[worst], by_queue)
         is_bundle = (self._slack > 1) & self.switches.is_trunk
         found = np.maximum(found, tuning.BUNDLE_FALL * rate * is_bundle[links])
+        falls &= ~straggling | (2 * found > rate)
         exact = (
             busy
             & (
@@ -290,11 +426,16 @@ class Links:
         )
         self._quick.note_falls(links[falls & (found < tuning.SLOW * rate)], ~self._slow)
         self._set_rates(links, np.where(falls, found, kept))
+        self._lower_opposites(links[self.rate[links] < (1 - tuning.EXACT) * rate])
         fallen = links[falls]
         self._throughput.rounds[fallen] = worst[0][falls] * self._deep[fallen]
         # One frame may only have been long in a queue, and must not bring all the others back.
         self.dead[links[falls | ~blame.busy[links]]] = False
         return self.probes.judge(links, offered, 1 / sent_s, most)
+
+    def _has_stragglers(self, seen: Evidence) -> np.ndarray:
+        """All but a few frames have left it, and those are late because TCP had to repeat them."""
+        return self.minor & (seen.offered < tuning.UNPACED * self.rate)
 
     def _set_rates(self, links: np.ndarray, rate: np.ndarray) -> None:
         nominal = self.nominal[links]
@@ -324,7 +465,9 @@ class Links:
         died = blame.busy & (self._silent_s > patience_s) & ~self.dead
         # A cable's other direction carries the acknowledgements, so it is of no use alone. But a
         # port that has begun to crawl is as silent as a dead one, and may be a host's only way.
-        self.dead |= died | opposite(died & ~self.crawled) & silent & self.switches.is_trunk
+        self.dead |= died | opposite(died & ~self.crawled) & silent & (
+            self.switches.is_trunk | self._dispensable
+        )
         self.unproven |= self.dead
         # Frames that a cut loses are missed at every link before it, which would then seem slow.
         cutting = blame.busy & (self._silent_s > 0) & (died | ~self.dead) & ~self.crawled
@@ -333,7 +476,7 @@ class Links:
         crossed = frames > 0
         crossed[seen.samples.links[seen.samples.arrived[seen.samples.owners]]] = True
         cut = self.dead & ~self.crawled
-        self.dead[self.switches.learn(cut, seen.offered > 0, crossed, seen.took_s)] = True
+        self.dead[self.switches.learn(cut, crossed, seen)] = True
 
     def _learn_healing(self, own_s: np.ndarray, use: np.ndarray, seen: Evidence) -> np.ndarray:
         """The only way to clear a link with room to spare, and the quickest for a slow one.
@@ -385,9 +528,9 @@ class Links:
         links, least_s, carried = self._late.learn(
             waits, patience_s, telling, known, size, seen.began, seen.took_s
         )
-        frame = self.frame_bytes[links]
+        frame = self._sent_bytes[links]
         rate = np.maximum(frame / (least_s + frame / self.rate[links]), carried)
-        falls = rate < tuning.UNPACED * self.rate[links]
+        falls = (rate < tuning.UNPACED * self.rate[links]) & ~self._has_stragglers(seen)[links]
         self._quick.note_falls(links[falls], ~self._slow)
         self._set_rates(links[falls], rate[falls])
 
@@ -414,16 +557,17 @@ class Links:
             queue_s - others_s > tuning.FAIL_FRAMES * frame_s
         )
         # Only a probe can clear a slow link whose frames hide its healing, even if it is not full.
-        least_use = tuning.TIGHT * (1 - tuning.SLOW_SPARE * self._lagging)
-        least_use[self._lagging & ~visible] = tuning.ROOMY
+        least_use = tuning.TIGHT * (1 - self._held_out)
+        least_use[self.minor & ~visible] = tuning.ROOMY
+        ending = seen.left_s < tuning.PROBE_ENDING_FRAMES * frame_s
         outlook = Outlook(
             self.rate,
             use,
             room,
             most=np.where(below, self.nominal / self.rate - 1, np.inf),
-            wanted=(below | self._file_is_doubted()) & ~(self._lagging & visible),
+            wanted=(below | self._file_is_doubted()) & ~(self.minor & visible),
             full=use > least_use,
-            strained=strained | self.dead | seen.lossy & ~below | seen.ending & self._lagging,
+            strained=strained | self.dead | seen.lossy & ~below | ending & self.minor,
             idle=(self.rate != self.nominal) & (queue_s < idle_s),
             queue_s=np.where(deep, queue_s, np.nan),
             frame_s=frame_s,

@@ -11,6 +11,7 @@ import numpy as np
 
 from timeweave.model.topology import Topology
 from timeweave.protocol import tuning
+from timeweave.protocol.coordinate.evidence import Evidence
 
 
 class Switches:
@@ -35,19 +36,17 @@ class Switches:
         self._trusted_s = np.zeros(nodes)  # for which its links are judged one by one
         self.lost = np.zeros(nodes, bool)
 
-    def learn(
-        self, dead: np.ndarray, offered: np.ndarray, crossed: np.ndarray, took_s: float
-    ) -> np.ndarray:
+    def learn(self, dead: np.ndarray, crossed: np.ndarray, seen: Evidence) -> np.ndarray:
         """Returns the links of the switches that are now found dead."""
-        self._trusted_s -= took_s
-        self._losing_rounds += self._count(offered) > 0
+        self._trusted_s -= seen.took_s
+        self._losing_rounds += self._count(seen.offered > 0) > 0
         self._losing_rounds *= self._count(crossed) == 0
         found = (self._losing_rounds >= tuning.SWITCH_ROUNDS) & (self._trusted_s <= 0) & ~self.lost
         if found.any():
-            # Its neighbour's death says nothing of it, and ports alone may be of stopped hosts.
+            # Its neighbour's death says nothing of it, and nor does the port of a stopped host.
             cables = np.repeat((dead & ~self._of(self.lost)).reshape(-1, 2).any(axis=1), 2)
             found &= self._count(cables) >= 2 * tuning.SWITCH_CABLES
-            found &= self._count(cables & self.is_trunk) > 0
+            found &= self._count(cables & ~seen.unheard) > 0
             self.lost |= found
         return self._link[found[self._switch]]
 

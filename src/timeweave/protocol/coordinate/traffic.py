@@ -169,6 +169,13 @@ class Traffic:
         loads = self._cells["load"] * weights[self._cell_owner]
         return np.bincount(self._cell_link, loads, self._link_count).astype(float, copy=False)
 
+    def left_s(self, flows: np.ndarray) -> np.ndarray:
+        """For each link, until the last of these flows across it ends. Infinite if none is."""
+        own_s = flows * (1 - self.flows["position"]) / self.flows["speed"].clip(1e-9)
+        left_s = np.zeros(self._link_count)
+        np.maximum.at(left_s, self._cell_link, own_s[self._cell_owner] * self._cells["used"])
+        return np.where(left_s > 0, left_s, inf)
+
     def seats_of(self, paced: Paced) -> tuple[np.ndarray, np.ndarray]:
         """Their hosts, and their flows' places among these."""
         place = np.full(self.flows.row_count, -1)

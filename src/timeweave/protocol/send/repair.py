@@ -33,6 +33,7 @@ from timeweave.protocol.tuning import CONVINCING, FORGET_S, KNOWN_BAD
 from timeweave.pump.tables import Loss
 
 MOST_PATIENCE_S = 4.0  # leaves time for a few tries before a peer counts as deaf
+DOOMED_S = 0.25  # the longest that a frame on a bad link waits to be called overdue
 LAST_TRY_S = 22.0  # by when an answer must be able to come, for the same reason
 FIRST_BUDGET_S = 0.1  # more than a window, on all but very slow links
 BUDGET_GROWTH = 4  # with each answer; it must outrun a storm, in which each break halves it
@@ -104,7 +105,10 @@ class Repair:
         """Resend what needs it. Returns the frames that are still in flight, and overdue."""
         usual_s = self.usual_s or sending.dealer.choices.round_trip_s
         overdue_s = 1.5 * usual_s + 2 * tuning.JITTER_S
-        frames = sending.run.unanswered(min(overdue_s, MOST_PATIENCE_S))
+        # Once the timetable has ended, other links are free for what waits on a slow one.
+        ended = bool(slow) and sending.run.progress().position_s > 1
+        dead = {link for link, left in slow.items() if ended or not left}
+        frames = self._unanswered(sending, min(overdue_s, MOST_PATIENCE_S), dead)
         unseen = self.unseen.pop(sending, None)
         if not len(frames):
             return frames
@@ -112,9 +116,6 @@ class Repair:
         self._owing, self._overdue_s = set(frames["path"][lost == 0].tolist()), overdue_s
         for peer in sending.dealer.peers[frames["row"][lost == Loss.NO_ROOM]].tolist():
             sending.refused_s[peer] = now
-        # Once the timetable has ended, other links are free for what waits on a slow one.
-        ended = bool(slow) and sending.run.progress().position_s > 1
-        dead = {link for link, left in slow.items() if ended or not left}
         late = frames[(lost > 0) | (frames["age_s"] > tuning.STALL_S) | bool(dead)]
         if unseen is not None:
             late = late[np.isin(late["path"], unseen)]
@@ -130,6 +131,16 @@ class Repair:
         self._hails.look(sending, frames, slow, partial(self._penalties, slow, now), within, now)
         frames["age_s"] -= np.array(self._paths.round_trips_s)[frames["path"]]
         return frames[(lost == 0) & (frames["age_s"] > 0)]
+
+    def _unanswered(self, sending: Sending, age_s: float, dead: set[int]) -> np.ndarray:
+        """Those on dead links count sooner: a link that crawls makes the usual trip long."""
+        has_choice = len(self._fabric.table.links_out[self._paths.me]) > 1
+        if not dead or age_s <= DOOMED_S or not has_choice:
+            return sending.run.unanswered(age_s)
+        frames, paths = sending.run.unanswered(DOOMED_S), self._paths.paths
+        doomed = [k for k in set(frames["path"].tolist()) if not dead.isdisjoint(paths[k])]
+        is_young = (frames["lost"] == 0) & (frames["age_s"] > 0) & (frames["age_s"] < age_s)
+        return frames[~is_young | np.isin(frames["path"], doomed) & (frames["attempts"] == 1)]
 
     def _in_turn(self, sending: Sending, frames: np.ndarray) -> Iterator[tuple[int, list[Frame]]]:
         """Each path's frames, for as long as this callback has time. The next look goes on."""
@@ -196,8 +207,8 @@ class Repair:
         due = [f for f in frames if f.age_s > patience_s or (doomed and f.attempts == 1)]
         # A host whose own ports are slow would only make them slower with copies.
         ports = self._fabric.table.links_out[paths.me]
-        crawling = any(slow.get(link) for link in ports) and first.unheard_s < tuning.SILENT_S
-        if not due or crawling:
+        crawling = all(link in slow for link in ports) and any(map(slow.get, ports))
+        if not due or (crawling and first.unheard_s < tuning.SILENT_S):
             return
         relayed = len(self._fabric.describe(paths.paths[number]).relays) > 0
         if min(first.age_s, first.path_idle_s) <= patience_s:
@@ -269,6 +280,11 @@ class Repair:
         trip_s = max(own_s, min(self._longest_s, MOST_PATIENCE_S / (4 if struck else 1)))
         queue_s = tuning.BUSY_FRAMES * frame_s
         patience_s = min(tuning.PATIENCE_ROUND_TRIPS * trip_s, 1.5 * trip_s + 0.5 + queue_s)
+        # A trunk's queue can fill before any answer shows it, and copies would add to it.
+        path = self._paths.paths[number]
+        if not struck and len(path) > 2 and not self._fabric.describe(path).relays:
+            filled_s = tuning.POLICY.full_queue_bytes * max(byte_s)
+            patience_s = max(patience_s, min(filled_s, tuning.DEAD_S))
         patience_s = (patience_s + tuning.STALL_S) * 1.3 ** min(timeouts, 20)
         # A queue is waited out for no longer than leaves a second try as much time.
         queued_s = min(1.2 * own_s + queue_s, LAST_TRY_S / 2)
