@@ -60,6 +60,32 @@ takes several steps to recover.
 **The commit.** In the step in which the spine died, all data had come at 1.02 times the bound, but the step took 3.3. The root answered a member's repeated question by
 the one way that the spine had taken. It now adds three other hashes for two seconds after any loss, and the step takes 1.11 and 1.10 on two seeds.
 
+## As shipped
+
+At a8f8e474, simulated. Each run but the last two has three healthy steps before its fault.
+
+| Case | First step | Later steps | Dials: first step, median later |
+|---|---|---|---|
+| 128 deep hosts, an uplink at 25%; two seeds | 1.23; 1.25 | 1.14 (1.47); 1.13 (1.33) | 29,000, 750 |
+| 256 deep hosts, the same | 1.25 | 1.19 (1.38) | 94,000, 2,800 |
+| 256 deep hosts, a cut uplink | 1.25 | 1.135 (1.22) | 94,000, 4,700 |
+| 64 real hosts on three tiers; a spine dies and returns | 2.70 | 1.10 (1.21) | 32,000, 1,200 |
+| `training-ecmp-degraded` | 1.37 | 1.12 (1.16) | 10,000, 200 |
+| `pods-training` with two racks a pod: 256 real hosts of 512 | 6.17 | 1.21 (1.26) | 42,000, 280 |
+
+In the last, the coordinator rated some 1,800 healthy links slow, and did not recover. `pods-1024` did not finish its first step in 18 minutes and 24 GB, nor the whole
+`pods-training` in 9 minutes and 31 GB. I did not find out whether those steps were stuck or only slow to simulate.
+
+On real sockets: 32 hosts on four spines, slowdown 1,300, with an uplink at 25% from step 3 of 9. The runs alternated on two cores that were nearly full, so they are noisy.
+
+| | Three runs | An agent's Python, ms/s | Its pump, ms/s |
+|---|---|---|---|
+| 0.4.0, which is tracing meanwhile | 1.38 (1.89), 1.32 (1.56), 1.38 (1.59) | 26, 26, 28 | 7, 9, 10 |
+| Fans | 1.24 (1.63), 1.18 (1.40), 1.23 (1.53) | 18, 27, 19 | 14, 13, 13 |
+
+So pings cost the pump about half as much again on deep links. On 16 deep hosts with a slow uplink, about one settled step in six still takes 1.8. Resends
+that `repair` makes to leave a slow bundle seem to be a part of that.
+
 ## Where probes still pay
 
 Tracing gains about 5% on deep links, names single links, and is the only way to keep off a drained one. So it stays for clusters that finish in a minute
