@@ -57,6 +57,21 @@ It does count once a warm sheaf is three round trips behind, or a slow link with
 A reduce-scatter granted room for 1.5 times its schedule's peak, which a round trip of 10 ms drains. Adding two round trips to each sum's stay took 16 hosts from 6.2 to 2.85, at a bound of 57 ms.
 Healthy ports are still rated slow there.
 
+## Results
+
+| Median of the steps after the first | Now | 0.4.0 |
+|---|---|---|
+| Large at 5 ms; at 20 ms | 1.23; 1.78 | 3.5; 12.9 |
+| Not tuned to: 24 hosts at 2 ms; 24 at 10 ms; 12 at 50 ms | 1.11; 1.37; 1.37 | |
+| Real sockets and random bytes on four cores: 4 hosts, fibres of 1 Gb/s, 80 ms | 1.15 | 1.98 |
+| The same at 4 Gb/s and 20 ms, which those cores cannot carry | **2.97** | 2.14 |
+| Real sockets, 6 hosts at 40 ms, with a fibre cut for five steps | 1.17, and 1.47 at worst | |
+
+Each is one run, and the first row's earlier figures are from just before this work. Where processors are short, nothing is lost, so windows grow until 30 MB of one sheaf wait in sockets.
+A limit on a sheaf's bytes in flight is the likely cure, and has not been tried.
+
+A training job on 32 hosts whose fibres have a round trip of only 80 µs, and are cut and flap, takes 1.50 at a slowdown of 1,000. Taking those fibres for long gave 1.49, so sheaves are not what it lacks.
+
 ## Not solved: a training job's mix
 
 Skewed expert groups beside strided reduce-scatters, on 64 hosts in two sites 1 ms apart, take 2.1. **They take 1.75 to 1.83 with no long link at all**, and the experts alone take 1.10.
