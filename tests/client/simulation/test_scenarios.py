@@ -94,10 +94,20 @@ def a_rank_turns_busy_inside_a_reform():
     """A reform that knew its lost host to be dead would be over by then."""
     with patch.object(attendance.Attendance, "are_dead", nothing), running(hosts=5, size=5) as job:
         job.kill("h3")
-        until(job, lambda: all(rank.doing == "reform" for rank in job.healthy))
-        job.run(0.5)
-        job.keep_busy(job.ranks[2], 40)
-        job.make_steps(2)
+        turn_busy_inside_the_reform(job)
+
+
+def so_it_does_after_a_cut():
+    with running(hosts=5, size=5) as job:
+        job.cut("h3")
+        turn_busy_inside_the_reform(job)
+
+
+def turn_busy_inside_the_reform(job):
+    until(job, lambda: all(rank.doing == "reform" for rank in job.healthy))
+    job.run(0.5)
+    job.keep_busy(job.ranks[2], 40)
+    job.make_steps(2)
 
 
 def turn_busy_once_admitted(job, owner, entry):
@@ -418,6 +428,7 @@ BUGS = {
     a_rank_is_busy_while_its_own_agent_restarts: planting(presence.Reporter, "bequeath", nothing),
     a_rank_is_busy_while_the_rest_reform: together(no_reports, no_holdings),
     a_rank_turns_busy_inside_a_reform: planting(clients.Connection, "_await_admission", nothing),
+    so_it_does_after_a_cut: planting(clients.Connection, "_await_admission", nothing),
     a_rank_turns_busy_as_it_connects: planting(clients.Connection, "_await_admission", nothing),
     a_replacement_turns_busy_as_it_is_admitted: planting(clients.Connection, "_ask_later", nothing),
     a_host_dies_while_its_group_resumes: planting(deaths.Deaths, "note_closed", nothing),
