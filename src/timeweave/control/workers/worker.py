@@ -37,6 +37,7 @@ from timeweave.plan import api
 from timeweave.plan.options import Options
 from timeweave.protocol.cutter import DEAD_BYTES_PER_S, SliceCutter, as_agents_run_it
 from timeweave.verify import Verdict, verify
+from timeweave.verify.capacity import RATE_SLACK
 
 log = logging.getLogger("timeweave.control.workers.worker")
 
@@ -63,16 +64,27 @@ def solve(task: tasks.Solve) -> tasks.Verified:
 
 def vet(task: tasks.Vet) -> list[tasks.Verified]:
     """Each file is verified as it will be stored."""
-    found, buffers = [], None
+    found, buffers, part = [], None, task.basis.factors * task.basis.shares
     for data, cut in zip(task.schedules, task.cut, strict=True):
         schedule = decode_schedule(data)
         share = schedule.workload.topology
         assert isinstance(share, Share)
         buffers = buffer_shares(share.whole, task.basis.shares) if buffers is None else buffers
+        _check_share(schedule, share.whole.rate * part, buffers)
         facts = joint_facts_of(schedule, verify(schedule), buffers)
         slices = _slices(schedule, tasks.Cut(data, version_of(data))) if cut else {}
         found.append(tasks.Verified(data, facts, slices))
     return found
+
+
+def _check_share(schedule: Schedule, rate: np.ndarray, buffers: np.ndarray) -> None:
+    """The verifier takes a file's share on trust, so that must be within what its job has."""
+    share = schedule.workload.topology
+    if len(over := np.flatnonzero(share.relay_buffer > buffers)):
+        raise InvalidSchedule(f"it takes more relay buffer on {share.names[over[0]]} than there is")
+    too_fast = (share.rate > rate * (1 + RATE_SLACK)) & (schedule.link_bytes > 0)
+    if len(over := np.flatnonzero(too_fast)):
+        raise InvalidSchedule(f"it takes more of {share.link_name(over[0])} than there is")
 
 
 def _unbarred(schedule: Schedule, demand: Demand) -> Schedule:

@@ -15,6 +15,7 @@ import numpy as np
 from timeweave.model.schedule import Schedule
 from timeweave.model.share import Amounts, Share
 from timeweave.model.workload import Workload
+from timeweave.plan.joint import tuning
 from timeweave.plan.joint.cuts import divisions, tightest_cut
 from timeweave.plan.joint.planner import Running, route_jointly
 from timeweave.plan.joint.rules import with_rules
@@ -60,26 +61,36 @@ def _plan(
     routed = route_jointly(workloads, running, options)
     loads = {kind: kept.get(kind, nothing).copy() for kind in {call.kind for call in calls}}
     seats = {kind: np.zeros(len(shared.topology.hosts), np.int64) for kind in loads}
-    for call, sends in zip(calls, routed.calls, strict=True):
+    spare = {kind: shared.topology.relay_buffer.copy() for kind in loads}
+    for call, sends, slowest in zip(calls, routed.calls, routed.schedules, strict=True):
         loads[call.kind][sends.load.at] += sends.load.values
         seats[call.kind][list(call.workload.hosts)] += 1
-    schedules = [
-        _on_its_share(sends, loads[call.kind], seats[call.kind], parts)
-        for call, sends in zip(calls, routed.calls, strict=True)
-    ]
-    return schedules, float(routed.busy_s.max() / routed.aim_s)
+        spare[call.kind] -= _room_of(slowest)
+    whole_s, schedules = float(routed.busy_s.max()), []
+    for call, sends, slowest in zip(calls, routed.calls, routed.schedules, strict=True):
+        room = _room_of(slowest) + spare[call.kind] // seats[call.kind].clip(min=1)
+        schedules.append(_on_its_share(sends, loads[call.kind], room, whole_s, parts))
+    return schedules, whole_s / routed.aim_s
+
+
+def _room_of(schedule: Schedule) -> np.ndarray:
+    return schedule.workload.topology.relay_buffer
 
 
 def _on_its_share(
-    sends: Sends, load: np.ndarray, seats: np.ndarray, parts: Sequence[np.ndarray]
+    sends: Sends, load: np.ndarray, room: np.ndarray, whole_s: float, parts: Sequence[np.ndarray]
 ) -> Schedule:
-    """`load` and `seats` are its kind's: the bytes on each link, and the calls on each host."""
+    """`load` is its kind's bytes on each link, and `room` its own part of each relay buffer.
+
+    The faster it runs, the more pieces wait at its envoys. They are known to fit in `whole_s`.
+    """
     topology, (links, own) = sends.workload.topology, sends.load
     rates = Amounts(links, topology.rate[links] * own / load[links])
-    schedule = sends.schedule(float((own / rates.values).max()))
+    schedule = sends.schedule(time_s := float((own / rates.values).max()))
+    while time_s < whole_s and (_room_of(schedule) > room).any():
+        schedule = sends.schedule(time_s := min(tuning.ROOM_SLOWING * time_s, whole_s))
     hosts = np.sort(sends.workload.hosts)
-    needed = schedule.workload.topology.relay_buffer[hosts]
-    rooms = Amounts(hosts, np.maximum(needed, topology.relay_buffer[hosts] // seats[hosts]))
+    rooms = Amounts(hosts, room[hosts])
     workload = replace(schedule.workload, topology=Share.of(topology, rates, rooms))
     certificate = tightest_cut([workload], parts).certificate(workload)
     return replace(schedule, workload=replace(workload), certificate=certificate)

@@ -47,3 +47,4 @@ MOST_STAGES = 3  # of a tree whose hops are moved to relieve a cut
 # low an aim spends the spare room on cuts that do not matter.
 RELIEF_AIMS = 0.03, 0.15, 0.5
 WORTH_RELIEF = 1.01  # of that lowest time; a second stage costs about as much
+ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try: 16 tries span a flow

@@ -1,0 +1,83 @@
+"""Drains, `no_relay` and relay buffers hold in a job that is planned as one flow."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace as changed
+
+from tests.control.test_groups import used_links
+from tests.control.test_joint_jobs import SIZE, few_are_many  # noqa: F401
+from timeweave.control.state.records import Basis, pack_by_link
+from timeweave.control.workers import tasks, worker
+from timeweave.control.workers.facts import facts_of
+from timeweave.errors import InvalidSchedule
+from timeweave.model.experts import Experts
+from timeweave.model.schedule_file import encode_schedule
+from timeweave.remote.admin import Drain, GroupRequest
+from timeweave.verify import verify
+
+EXPERTS = Experts(64, 8, 256, 4096)
+CALLS = {
+    "reduce-scatter": {"collective": "reduce-scatter", "size": 2 * SIZE},
+    "all-gather": {"collective": "all-gather", "size": 16 * SIZE},
+    "dispatch": {"collective": "all-to-all", "size": SIZE, "varying": True, "experts": EXPERTS},
+}
+
+
+def submit(service, *calls, **limits):
+    """Each group has two hosts in each of two racks, so it gains by passing bytes on."""
+    pairs = [service.hosts[at : at + 2] for at in range(0, 16, 2)]
+    places = [tuple(pairs[at] + pairs[(at + 3) % 8]) for at in range(8)]
+    groups = tuple(GroupRequest(hosts=it, **call) for call in calls for it in places)
+    service.submit("job", size=0, groups=groups, **limits)
+
+
+def schedules(service):
+    return [service.schedule(plan.version) for plan in service.settle()["job"].plans]
+
+
+def relays(service):
+    facts = (facts_of(it, verify(it), np.zeros(16)) for it in schedules(service))
+    return {service.hosts[host] for it in facts for host in it.relays}
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_barred_and_drained_hosts_pass_nothing_on(service, call):
+    barred = service.hosts[0]
+    submit(service, CALLS[call], no_relay=(barred,))
+    before = relays(service)
+    assert barred not in before
+    drained, switch = max(before), service.topology.switches[0].name
+    for target in drained, switch:
+        service.call("POST", "/v1/drains", Drain(target))
+    assert relays(service).isdisjoint({barred, drained})
+    for schedule in schedules(service):
+        assert schedule.method == "joint paths"
+        assert used_links(schedule).isdisjoint(service.links_of(switch))
+
+
+def cramped(topology, room):
+    """Its latency has many pieces of a sum on their way at once."""
+    hosts = tuple(changed(it, relay_buffer_bytes=room) for it in topology.hosts)
+    links = tuple(changed(it, latency_us=500) for it in topology.links)
+    return replace(topology, hosts=hosts, links=links)
+
+
+@pytest.mark.parametrize("room", [0, 512 << 10, 2 << 20])
+def test_sums_that_run_faster_than_their_flow_still_fit_the_relay_buffers(service, room):
+    service.call("PUT", "/v1/topology", cramped(service.topology, room).to_json())
+    submit(service, CALLS["reduce-scatter"], CALLS["all-gather"] | {"size": 32 * SIZE})
+    sums = [it for it in schedules(service) if it.workload.collective == "reduce-scatter"]
+    assert {it.method for it in sums} == {"joint paths"}
+    assert sum(it.workload.topology.relay_buffer for it in sums).max() <= room
+    assert bool(room) <= max(verify(it).relay_peak_bytes for it in sums) <= room
+
+
+@pytest.mark.parametrize(("factor", "share", "what"), [(1, 0.25, "relay buffer"), (0.25, 1, "of")])
+def test_a_draft_that_claims_more_than_its_job_has_is_refused(service, factor, share, what):
+    submit(service, CALLS["reduce-scatter"])
+    draft, links = encode_schedule(schedules(service)[0]), np.ones(len(service.topology.rate))
+    basis = Basis("", pack_by_link(factor * links), pack_by_link(share * links))
+    with pytest.raises(InvalidSchedule, match=f"takes more {what}"):
+        worker.vet(tasks.Vet([draft], basis, [False]))
