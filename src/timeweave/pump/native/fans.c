@@ -68,10 +68,10 @@ static void ping(Pump *pump, const Net *net, int number, int place, double now_s
 }
 
 /* After ECONNABORTED it keeps its source port, and after ECANCELED it gets another. */
-static void redial(Pump *pump, const Task *task, int place, int cause, double now_s) {
-    Connection *old = connection_of(pump, task_path(task)->fan->strands[place].handle);
+static void redial(Pump *pump, const Net *net, int number, int place, int cause, double now_s) {
+    Connection *old = connection_of(pump, net->paths[number]->fan->strands[place].handle);
     if (old) connection_break(pump, old, cause);
-    ping(pump, task->run->net, task->path, place, now_s);
+    ping(pump, net, number, place, now_s);
 }
 
 /* Times */
@@ -132,7 +132,7 @@ static void widen(Pump *pump, const Task *task, double now_s) {
         double asked_s = fan->strands[place].asked_s;
         bool is_hopeless = is_late && !is_host_late && fan->count == STRANDS && asked_s && now_s > asked_s + wait_s;
         had_others |= !asked_s;
-        if (is_hopeless && place != fan->latest) redial(pump, task, place, ECANCELED, now_s);
+        if (is_hopeless && place != fan->latest) redial(pump, task->run->net, task->path, place, ECANCELED, now_s);
         else ping(pump, task->run->net, task->path, place, now_s);
     }
     int more = is_host_late ? 0 : is_late ? fan->count : !had_others && fan->count < WORKING_STRANDS;
@@ -141,6 +141,7 @@ static void widen(Pump *pump, const Task *task, double now_s) {
 
 /* Only its dead strands can show a fan that their link is back. */
 static void retry(Pump *pump, const Task *task, double now_s) {
+    int number = task->path; /* a break frees windows, so the task may leave for a spare path with no fan */
     Fans *fans = &task->run->net->fans;
     Fan *fan = task_path(task)->fan;
     for (int place = 0; place < fan->count && (fans->retries || now_s > fans->retry_s); place++) {
@@ -149,7 +150,7 @@ static void retry(Pump *pump, const Task *task, double now_s) {
         if (now_s < strand->asked_s + DEAD_S + HELD_PATIENCES * patience_s(pump, task)) continue;
         if (fans->retries) fans->retries--;
         else fans->retry_s = now_s + RETRY_GAP_S;
-        redial(pump, task, place, ECONNABORTED, now_s);
+        redial(pump, task->run->net, number, place, ECONNABORTED, now_s);
         strand->is_retried = true;
     }
 }
