@@ -136,6 +136,7 @@ _SIGNATURES = {
     "net_blind": (None, P, P, c_int),
     "net_twins": (c_int, P, P, c_char_p, c_int),
     "net_sheaf": (c_int, P, P, c_int, c_int, c_int),
+    "net_rest_sheaves": (None, P, P, c_int),
     "net_free": (None, P, P),
     "path": (c_int, P, P, c_int, c_char_p, c_int, c_char_p, c_int, c_double, c_double),
     "summary": (None, P, P, P, P, P),

@@ -229,6 +229,9 @@ class Net(_Handle):
         if not native.pump_net_sheaf(self.pump.address, self.address, number, like, packet_bytes):
             raise TimeweaveError("only long paths that go straight to one host can share a sheaf")
 
+    def rest_sheaves(self, rest: bool) -> None:
+        native.pump_net_rest_sheaves(self.pump.address, self.address, rest)
+
     def make_twins(self, numbers: Sequence[int]) -> None:
         """These paths have the same links. They will share their frames, by their delays."""
         packed = struct.pack(f"{len(numbers)}i", *numbers)

@@ -56,14 +56,15 @@ class Rehash:
         self._must_steer: tuple[set[int] | None, bool] = None, False  # with these links avoided
 
     def blind_share(self) -> float:
-        if self._paths.sheaves.are_used:  # their strands are never steered
-            return 1.0
         if (avoided := self._avoided()) != self._must_steer[0]:
             self._must_steer = avoided, needs_routes(self._paths.fabric, avoided)
+        if self._paths.sheaves.are_used and not self._must_steer[1]:
+            return 1.0  # their strands are never steered
         return self._world.blind_share(self._paths.lanes, self._must_steer[1])
 
     def take_view(self, bundled: bool) -> None:
         self._world.hold_routes(not bundled)
+        self._paths.net.rest_sheaves(self._must_steer[1] and not bundled)
         ignored = [self._world.ignores_ports(lane) for lane in self._paths.fans.first_strands]
         self._ignores_ports = bool(ignored) and all(ignored)
         self._paths.take_for_blind(bundled, ports_count=not self._ignores_ports)

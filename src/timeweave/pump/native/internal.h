@@ -190,6 +190,7 @@ struct Net {
     double noise_s;
     Policy policy;
     Sheaf *sheaves;
+    bool sheaves_rest;
     double review_s, release_s; /* when their strands next need a look, and a frame has its turn */
     double rested_s;            /* before which they get no look */
     Node blocked, counted; /* Links */

@@ -247,6 +247,7 @@ API int pump_net_fan(Pump *pump, Net *net, int number, int like, int first_strip
 API void pump_net_blind(Pump *pump, Net *net, int is_blind); /* whether paths use their fans */
 /* A path shares the sheaf of path `like`, which gets one. Returns 0 unless both go straight to one host. */
 API int pump_net_sheaf(Pump *pump, Net *net, int number, int like, int packet_bytes);
+API void pump_net_rest_sheaves(Pump *pump, Net *net, int rest); /* then frames take their paths' own lanes */
 API void pump_net_free(Pump *pump, Net *net);
 /* A path's links are the fabric's, and then one for each relay's buffer. Returns -1 if unsound. */
 API int pump_path(Pump *pump, Net *net, int host, const int32_t *links, int link_count,

@@ -78,6 +78,12 @@ int pump_net_sheaf(Pump *pump, Net *net, int number, int like, int packet_bytes)
     return fit;
 }
 
+void pump_net_rest_sheaves(Pump *pump, Net *net, int rest) {
+    lock(pump);
+    net->sheaves_rest = rest;
+    unlock(pump);
+}
+
 void sheaves_free(Net *net) {
     for (Sheaf *sheaf; (sheaf = net->sheaves); free(sheaf)) net->sheaves = sheaf->older;
 }
@@ -186,7 +192,7 @@ static double note_due(Sheaf *sheaf, const Task *task, double now_s) {
 bool sheaf_takes(Pump *pump, Task *task) {
     Net *net = task->run->net;
     Sheaf *sheaf = net->paths[task->own]->sheaf;
-    if (!sheaf || task->tied || task->run->start.flags & (TINY | LAZY)) return false;
+    if (!sheaf || net->sheaves_rest || task->tied || task->run->start.flags & (TINY | LAZY)) return false;
     double now_s = clock_s(pump);
     if (sheaf->asked_s <= sheaf->heard_s) sheaf->asked_s = now_s;
     task->gap_s = task->stage == WAITING ? (float)note_due(sheaf, task, now_s) : 0;
