@@ -55,6 +55,13 @@ def main() -> None:
 @click.option("--local", is_flag=True, help="Add a PyTorch job inside one host, and hit its ranks.")
 @click.option("--gateways", is_flag=True, help="Hosts without ranks join the racks, copy and sum.")
 @click.option("--ecmp", is_flag=True, help="The switches hash.")
+@click.option("--packing", is_flag=True, help="Larger calls, of floats that pack among noise.")
+@click.option(
+    "--silence-s",
+    type=click.FloatRange(0.25, record.SILENCE_S),
+    default=driver.Settings.silence_s,
+    help="The jobs' limit on silence.",
+)
 @click.option("--controllers", type=click.Choice([3, 5]), default=driver.Settings.controllers)
 @click.option("--launches", is_flag=True, help="Add launches that share a port, or a name.")
 @click.option("--late-s", default=driver.Settings.late_s, help="A rank's delay of its subgroup.")

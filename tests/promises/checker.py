@@ -45,6 +45,8 @@ def summary(histories: Sequence[History]) -> str:
     messages = sum(each.digest is not None and not each.unknown for each in received)
     kept = sum(len(join.unreceived) for h in histories for join in h.all(record.Joined))
     copying = {f.version for h in histories for f in h.all(record.Fetched) if f.gateways}
+    returned = (c for history in histories for c in history.calls if c.outcome == "returned")
+    packed = Counter(call.called.kind for call in returned if call.ended.saved_bytes)
     reports: dict[str, float] = {}
     for history in histories:
         for waited_s, kind, _ in liveness.report_times(history):
@@ -70,6 +72,7 @@ def summary(histories: Sequence[History]) -> str:
             f"{sum(step.fallback for step in steps)} steps ran a fallback",
             f"{sum(not copying.isdisjoint(step.versions) for step in steps)} steps had gateways "
             f"copy or sum, and ranks served {sum(record.LOCAL in s.versions for s in steps)}",
+            f"calls that packing made smaller: {listed(packed) or 'none'}",
             f"under run: {done} steps applied {len(applied)} times in all, of "
             f"{count(record.Began)} computes; {count(record.Finished)} ranks finished and "
             f"{count(record.TooLate)} came too late; {count(record.Intruded)} tries to intrude",

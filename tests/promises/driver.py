@@ -61,6 +61,8 @@ class Settings:
     local: bool = False
     gateways: bool = False
     ecmp: bool = False
+    packing: bool = False
+    silence_s: float = record.SILENCE_S
     controllers: int = 3
     launches: bool = False  # twins at the start, and a job that is launched again under its name
     late_s: float = 3.0  # before that job's first rank makes its subgroup, at the first launch
@@ -279,13 +281,14 @@ class Driver:
         job.members, job.refused_at = list(range(job.ranks)), {}
         job.calls.clear()
         reforms, rival = job.program in REFORMING, self._jobs[0]
-        self._write(record.Launched(job.group, job.ranks, [host.name for host in job.hosts]))
+        hosts, silence_s = [host.name for host in job.hosts], self._settings.silence_s
+        self._write(record.Launched(job.group, job.ranks, hosts, silence_s))
         arguments = [str(self._folder), job.group, str(self._settings.seed), job.program]
         supervisor = SUPERVISOR if self._settings.processes and job.program == "run" else ()
         job.launch = self._bed.launch(
             [*supervisor, sys.executable, "-m", "tests.promises.programs", *arguments],
             job=job.part_of or job.name,
-            hosts=[host.name for host in job.hosts],
+            hosts=hosts,
             rejoin=job.program in ("run", "intruder"),
             ranks_per_host=1 if job is self._intruder else None,
             env={
@@ -294,6 +297,8 @@ class Driver:
                 "MESSAGES": "1" * (self._settings.messages and reforms),
                 "EXPERTS": "1" * (self._settings.experts and reforms),
                 "SUBGROUPS": "1" * self._settings.subgroups,
+                "PACKING": "1" * self._settings.packing,
+                **({"TIMEWEAVE_SILENCE_S": str(silence_s)} if silence_s < record.SILENCE_S else {}),
                 "STEPS": str(self._steps),
                 "OPENBLAS_NUM_THREADS": "1",
                 "HOSTS": job.host_of_each_rank,

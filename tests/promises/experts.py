@@ -11,9 +11,10 @@ import numpy as np
 import timeweave
 from tests.promises import record
 from tests.promises.rank import Rank, _accepts_a_call, _fingerprint, _hash
+from tests.promises.workload import PACKS
 from timeweave.model.experts import Experts
 
-EXPERTS = Experts(48, 6, 16, 2048, skew=0.6)
+EXPERTS = Experts(48, 6, 64 if PACKS else 16, 2048, skew=0.6)
 WIDTH = EXPERTS.token_bytes // 2
 ROUTINGS = 6  # they come again, so that sums of the same terms can be compared
 
@@ -87,7 +88,8 @@ class ExpertRank(Rank):
         try:
             outcome, details = "returned", digest(call())
             details |= {
-                key: getattr(handles[0].receipt, key) for key in ("versions", "fallback", "step")
+                key: getattr(handles[0].receipt, key)
+                for key in ("versions", "fallback", "step", "saved_bytes")
             }
         except timeweave.CollectiveError as error:
             raised, outcome, details = error, "failed", {"got": [], "all_bits_set": True}

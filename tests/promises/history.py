@@ -141,6 +141,8 @@ class History:
         for undone in self.all(record.Undone):
             outages[undone.number].end = undone.at
         self.outages = list(outages.values())
+        limits_s = (launched.silence_s for launched in self.all(record.Launched))
+        self.silence_s = max(limits_s, default=record.SILENCE_S)
         self.generations: dict[tuple[str, int], Generation] = {}
         self.under_run = {event.group for event in self.all(record.Began)}
         self.calls: list[Call] = []

@@ -11,7 +11,9 @@ from tests.promises.history import Generation, History, Outage
 
 REPORT_LIMIT_S = 30.0
 GO_ON_LIMIT_S = 10.0
-SHORT_PAUSE_S = 15.0
+SHORT_PAUSE_SHARE = 0.75  # of the limit on silence
+ROOT_SILENCE_SHARE = 1.15
+SILENCE_STRETCH_S = 4.75  # for a listener that is held up, and a rank that was just admitted
 PAUSES = ("pause-host", "pause-rank", "pause-agent", "pause-process")
 HANG_LIMIT_S = 60.0  # 30 s for the other ranks to arrive, and 30 s to run
 
@@ -42,7 +44,7 @@ def culprits(
         host
         for outage in recent
         if outage.kind not in harmless_if_short
-        or min(outage.end, until) - outage.start >= SHORT_PAUSE_S
+        or min(outage.end, until) - outage.start >= SHORT_PAUSE_SHARE * history.silence_s
         for host in outage.victims_in(generation)
     }
     if sum(not step.closing for step in generation.steps.values()) <= 4:
@@ -106,8 +108,12 @@ def report_times(history: History) -> Iterator[tuple[float, str, str]]:
 
 
 def reported_in_time(history: History) -> Iterator[str]:
+    limits_s = {}
+    if history.silence_s < record.SILENCE_S:
+        short_s = ROOT_SILENCE_SHARE * history.silence_s + SILENCE_STRETCH_S
+        limits_s = dict.fromkeys(("pause-host", "partition"), short_s)
     for waited_s, kind, who in report_times(history):
-        if waited_s > REPORT_LIMIT_S:
+        if waited_s > limits_s.get(kind, REPORT_LIMIT_S):
             yield f"{who}: still waiting {waited_s:.1f} s after a {kind}"
 
 

@@ -62,6 +62,19 @@ def fill_floats(buffer: np.ndarray, rank: int, random: np.random.Generator) -> N
     buffer[1::2] = np.random.default_rng(rank).standard_normal(len(buffer[1::2]))
 
 
+def mostly_floats(size: int, random: np.random.Generator) -> bytes:
+    """Stretches of bfloat16, float16, float32, zeros and noise, with stray bytes that make NaNs."""
+    data = bytearray()
+    while len(data) < size:
+        values = random.standard_normal(4 * random.integers(1, 2 + min(size // 8, 20_000)), "f4")
+        high, low = values.view(np.uint16)[1::2], values.view(np.uint16)[::2]
+        kinds = high, high, values.astype(np.float16), values, np.zeros_like(high), low
+        stretch = kinds[random.integers(len(kinds))].copy().view(np.uint8)
+        stretch[random.integers(len(stretch), size=len(stretch) // 1000)] = 255
+        data += stretch.tobytes()
+    return bytes(data[:size])
+
+
 @dataclass
 class Flight:
     """A call, from before it starts until the next batch."""
@@ -224,7 +237,9 @@ class Rank:
             buffer = np.empty(elements, dtype)
         else:
             buffer = np.empty(2 * elements, dtype)[::2]
-        buffer[:] = np.frombuffer(self._random.bytes(size), dtype)
+        packs = workload.PACKS and size >= workload.BLOCK_BYTES
+        contents = mostly_floats(size, self._random) if packs else self._random.bytes(size)
+        buffer[:] = np.frombuffer(contents, dtype)
         return buffer
 
     def _fly(self, group: timeweave.Group, orders: list[Order]) -> None:
@@ -331,6 +346,7 @@ class Rank:
         else:
             outcome = "returned"
             details = {name: getattr(receipt, name) for name in ("versions", "fallback", "step")}
+            details["saved_bytes"] = 0 if self._torch else receipt.saved_bytes
         self.note(
             record.Ended,
             outcome,

@@ -10,6 +10,7 @@ from typing import Any, Literal
 import msgspec
 
 REQUEST_LIMIT_S = 20.0  # how long the publisher waits for the controllers
+SILENCE_S = 20.0  # after which a host is lost, by default
 LOCAL = "local"  # the version of a call that ranks on one host served for each other
 Kind = Literal[
     "all-to-all", "varying", "all-gather", "reduce-scatter", "all-reduce", "broadcast", "barrier"
@@ -83,6 +84,7 @@ class Ended(RankEvent):
     error: str = ""
     retry_accepted: bool = False  # a call after the error, before any reform, did not raise
     rounded: int | None = None  # a hash of the float sums whose terms are the same in every call
+    saved_bytes: int = 0  # by packing, on its host
 
 
 class Sent(RankEvent):
@@ -179,6 +181,7 @@ class Launched(Event):
     group: str
     ranks: int
     hosts: list[str] = []
+    silence_s: float = SILENCE_S
 
 
 class Ending(Event):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import itertools
+import os
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import get_args
@@ -11,7 +12,8 @@ import numpy as np
 
 from tests.promises import record
 
-BLOCK_BYTES = 8 * 2039
+PACKS = bool(os.environ.get("PACKING"))
+BLOCK_BYTES = 8 * (8209 if PACKS else 2039)  # short calls are never packed
 BRIEF_BLOCK_BYTES = 8 * 61  # its frames are small enough to share packets, and its steps to overlap
 HEAVY_BYTES = 2_400_007  # enough to be copied on several threads
 KINDS = get_args(record.Kind)
