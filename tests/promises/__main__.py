@@ -55,6 +55,7 @@ def main() -> None:
 @click.option("--local", is_flag=True, help="Add a PyTorch job inside one host, and hit its ranks.")
 @click.option("--gateways", is_flag=True, help="Hosts without ranks join the racks, copy and sum.")
 @click.option("--ecmp", is_flag=True, help="The switches hash.")
+@click.option("--spare", is_flag=True, help="Jobs under `run` are sharded, and have a spare.")
 @click.option("--packing", is_flag=True, help="Larger calls, of floats that pack among noise.")
 @click.option(
     "--silence-s",

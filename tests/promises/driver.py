@@ -62,6 +62,7 @@ class Settings:
     gateways: bool = False
     ecmp: bool = False
     packing: bool = False
+    spare: bool = False
     silence_s: float = record.SILENCE_S
     controllers: int = 3
     launches: bool = False  # twins at the start, and a job that is launched again under its name
@@ -85,7 +86,7 @@ def _behind_gateways(racks: int, servers: int) -> Topology:
 
 
 def wiring(settings: Settings) -> Topology:
-    """As square as it can be. Up to 32 hosts, every third has two ranks."""
+    """As square as it can be. Up to 32 hosts, every third has two ranks, if none is a spare."""
     side = max(n for n in range(1, math.isqrt(settings.hosts) + 1) if settings.hosts % n == 0)
     whole = torus(side) if settings.torus else leaf_spine(settings.hosts // side, side, 2)
     if settings.gateways:
@@ -96,7 +97,7 @@ def wiring(settings: Settings) -> Topology:
     def ranks(number: int) -> int:
         if settings.local and number == LOCAL_HOST:
             return LOCAL_RANKS
-        return 2 if settings.hosts <= 32 and number % 3 == 1 else 1
+        return 2 if settings.hosts <= 32 and number % 3 == 1 and not settings.spare else 1
 
     hosts = (
         msgspec.structs.replace(
@@ -115,6 +116,7 @@ class Job:
     hosts: list[Host]
     program: str = "run"
     part_of: str = ""  # the job that the controllers know, if it has several groups
+    spares: int = 0  # of its ranks
     launches: int = 0
     launch: api.Launch | None = None
     broken: bool = False
@@ -145,7 +147,7 @@ class Job:
             generation
             for generation, index in self.commits
             if self.starts[generation, index] > since
-            and (not whole or self.sizes[generation] == self.ranks)
+            and (not whole or self.sizes[generation] == self.ranks - self.spares)
         )
         return max(steps.values(), default=0)
 
@@ -161,7 +163,10 @@ class Driver:
         self._bed, self._folder, self._settings = bed, folder, settings
         self._write, self._reader = record.Writer(folder, "driver"), record.Reader(folder)
         hosts = [host for host in bed.topology.hosts if host.ranks]
-        self._jobs = [Job(f"job{n}", hosts[n :: settings.jobs]) for n in range(settings.jobs)]
+        self._jobs = [
+            Job(f"job{n}", hosts[n :: settings.jobs], spares=int(settings.spare))
+            for n in range(settings.jobs)
+        ]
         jobs = {job.name: job.hosts for job in self._jobs}
         self._publisher = Publisher(bed.folder, folder, jobs, settings.seed, settings.burst)
         self._jobs += [Job(f"{name}.shrink", own, "shrink", name) for name, own in jobs.items()]
@@ -249,6 +254,7 @@ class Driver:
     def _draw(self) -> Episodes:
         given = self._settings
         decks = (
+            (given.spare, episodes.SPARE_DECK),
             (given.directed, episodes.DIRECTED_DECK),
             (given.edges, episodes.EDGES_DECK),
             (given.processes, episodes.PROCESSES_DECK),
@@ -282,7 +288,9 @@ class Driver:
         job.calls.clear()
         reforms, rival = job.program in REFORMING, self._jobs[0]
         hosts, silence_s = [host.name for host in job.hosts], self._settings.silence_s
-        self._write(record.Launched(job.group, job.ranks, hosts, silence_s))
+        self._write(
+            record.Launched(job.group, job.ranks - job.spares, hosts, silence_s, job.spares)
+        )
         arguments = [str(self._folder), job.group, str(self._settings.seed), job.program]
         supervisor = SUPERVISOR if self._settings.processes and job.program == "run" else ()
         job.launch = self._bed.launch(
@@ -290,6 +298,7 @@ class Driver:
             job=job.part_of or job.name,
             hosts=hosts,
             rejoin=job.program in ("run", "intruder"),
+            spares=job.spares,
             ranks_per_host=1 if job is self._intruder else None,
             env={
                 "PYTHONPATH": f"{ROOT}:{ROOT / 'src'}:{os.environ.get('PYTHONPATH', ROOT)}",
@@ -297,6 +306,7 @@ class Driver:
                 "MESSAGES": "1" * (self._settings.messages and reforms),
                 "EXPERTS": "1" * (self._settings.experts and reforms),
                 "SUBGROUPS": "1" * self._settings.subgroups,
+                "SHARDED": "1" * job.spares,
                 "PACKING": "1" * self._settings.packing,
                 **({"TIMEWEAVE_SILENCE_S": str(silence_s)} if silence_s < record.SILENCE_S else {}),
                 "STEPS": str(self._steps),

@@ -38,12 +38,22 @@ def _new_state(seed: int) -> timeweave.State:
     random = np.random.default_rng(seed)
     parts = {name: random.integers(1 << 64, size=n, dtype=np.uint64) for name, n in PARTS.items()}
     parts["counts"][:] = seed
-    return timeweave.State(replicated=parts)
+    if not os.environ.get("SHARDED"):
+        return timeweave.State(replicated=parts)
+    shard = parts["weights"] * _factor(int(os.environ["TIMEWEAVE_RANKS"]))
+    return timeweave.State(replicated=parts, sharded={"shard": shard})
+
+
+def _factor(rank: int) -> np.uint64:
+    """A rank's shard has its own updates, which keep it at this many times the weights."""
+    return np.uint64(2 * rank + 3)
 
 
 def _seen(state: timeweave.State) -> record.Seen:
     digest = xxhash.xxh3_64_intdigest(b"".join(state[name].tobytes() for name in PARTS))
-    return record.Seen(state.step, int(state["counts"][0]), digest)
+    ranks = range(int(os.environ["TIMEWEAVE_SIZE"]) if os.environ.get("SHARDED") else 0)
+    owners = (rank for rank in ranks if (state["shard"] == state["weights"] * _factor(rank)).all())
+    return record.Seen(state.step, int(state["counts"][0]), digest, next(owners, None))
 
 
 class Trainer:
@@ -111,6 +121,10 @@ class Trainer:
     def _apply(self, state: timeweave.State, update: Update) -> None:
         before = _seen(state)
         state["weights"][:] = 31 * state["weights"] + np.uint64(update.value)
+        if os.environ.get("SHARDED"):
+            state["shard"][:] = 31 * state["shard"] + np.multiply(
+                np.uint64(update.value), _factor(state.rank)
+            )
         state["moments"][:] += state["weights"][::2]
         state["counts"][:] = before.updates + 1, update.due
         self._rank.note(

@@ -134,6 +134,20 @@ GATEWAYS_DECK = (
     "reboot-gateway restart",
 )
 
+# For a sharded job with one spare, which can lose only one host at a time.
+SPARE_DECK = (
+    "kill",
+    "freeze links",
+    "reboot",
+    "kill controller",
+    "pause",
+    "blip links",
+    "kill restart",
+    "unplug",
+    "reboot controller",
+    "kill links links",
+)
+
 # An agent is lost and its ranks live on, or the reverse.
 PROCESSES_DECK = (
     "kill-process",

@@ -143,6 +143,7 @@ class History:
         self.outages = list(outages.values())
         limits_s = (launched.silence_s for launched in self.all(record.Launched))
         self.silence_s = max(limits_s, default=record.SILENCE_S)
+        self.sharded = {e.group: e.ranks for e in self.all(record.Launched) if e.spares}
         self.generations: dict[tuple[str, int], Generation] = {}
         self.under_run = {event.group for event in self.all(record.Began)}
         self.calls: list[Call] = []

@@ -117,9 +117,18 @@ def reported_in_time(history: History) -> Iterator[str]:
             yield f"{who}: still waiting {waited_s:.1f} s after a {kind}"
 
 
+def _is_spare(history: History, who: record.RankEvent, at: float) -> bool:
+    joins = [e for e in history.all(record.Joined) if e.group == who.group and e.at < at]
+    first = history.generations.get((who.group, 0))
+    return who.group in history.sharded and who.rank not in (joins or [first])[-1].members
+
+
 def no_hang(history: History) -> Iterator[str]:
     for began, end in history.waits:
-        if end - history.woken_at(began, began.at, end) > HANG_LIMIT_S:
+        is_long = end - history.woken_at(began, began.at, end) > HANG_LIMIT_S
+        if is_long and not (
+            isinstance(began, record.Joining) and _is_spare(history, began, end - HANG_LIMIT_S)
+        ):
             yield f"{began.group}, rank {began.rank}: blocked for {end - began.at:.0f} s"
 
 

@@ -143,10 +143,13 @@ class Rank:
 
     def note_joined(self, group: timeweave.Group, **settled: object) -> None:
         in_place, self._calls, self._message_raised = self._raised_in_place(), 0, False
+        members = list(group.members)
+        if os.environ.get("SHARDED"):  # a spare takes a lost rank's id, but keeps its own here
+            members = [os.environ["HOSTS"].split().index(host) for host in group.hosts]
         self.note(
             record.Joined,
             group.generation,
-            list(group.members),
+            members,
             list(group.hosts),
             buffers_changed=self._hashes() != self._before,
             in_place=in_place and in_place.got(),

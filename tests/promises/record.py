@@ -129,6 +129,7 @@ class Seen(msgspec.Struct, frozen=True):
     step: int
     updates: int  # the state's own count of those that were applied to it
     digest: int
+    shard_of: int | None = None  # the rank whose shard it has at this step, if it has any rank's
 
 
 class Began(RankEvent):
@@ -182,6 +183,7 @@ class Launched(Event):
     ranks: int
     hosts: list[str] = []
     silence_s: float = SILENCE_S
+    spares: int = 0  # ranks beside those; such a job's state is sharded too
 
 
 class Ending(Event):

@@ -354,7 +354,8 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
     short call runs on that without a label. A call with counts may have outgrown its own, and has
     once it is long and far larger: its ranks' larger buffers hold at most twice what they send.
     Inside one host, every call is short. After a loss, a launch may also borrow an all-to-all that
-    was planned for more ranks, and must then say so.
+    was planned for more ranks, and must then say so. Sums of float16 travel wider, so to the planner
+    they are of another size.
     """
     ranks = _planned_ranks(history)
     labelled = {v: it for each in history.all(record.Labelled) for v, it in each.fallbacks.items()}
@@ -363,19 +364,19 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
     longest_short = max(short.values(), default=0) or inf
     for generation in history.generations.values():
         crosses_links = any(len(set(join.hosts)) > 1 for join in generation.joins)
-        sizes: dict[str, set[tuple[str, int]]] = defaultdict(set)
+        sizes: dict[str, set[tuple[str, int, bool]]] = defaultdict(set)
         # The first call of `run`, of digests, is not recorded, and may have had to borrow.
         first_at = min((step.start for step in generation.steps.values()), default=0.0)
         if generation.group in history.under_run and _may_wait_in_vain(
             history, generation, first_at
         ):
             for version in filter(short.get, short):
-                sizes[version].add(("all-gather", 0))
+                sizes[version].add(("all-gather", 0, False))
         borrowed: set[tuple[str, ...]] = set()
         for _, step in sorted(generation.steps.items()):
             for call in (call for call in step.calls.values() if call.outcome == "returned"):
                 versions, says = call.ended.versions, call.ended.fallback
-                own = call.called.kind, call.called.size
+                own = call.called.kind, call.called.size, call.called.floats.endswith("float16")
                 labels = [labelled.get(version) for version in versions]
                 others = set().union(*sizes.values()) - {own}
                 is_short = any(0 < own[1] <= short.get(version, 0) for version in versions)
@@ -384,7 +385,7 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
                 lent = any(sizes[version] - {own} for version in versions) or (
                     (call.ended.at - step.start >= wait_s or versions in borrowed)
                     and any(
-                        short.get(v) or any(_fits(n, planned.get(v), 4) for _, n in others)
+                        short.get(v) or any(_fits(n, planned.get(v), 4) for _, n, _ in others)
                         for v in versions
                     )
                 )

@@ -24,14 +24,59 @@ def _states(history: History) -> Iterator[tuple[record.RankEvent, record.Seen]]:
             yield event, event.state
 
 
+def _taken_back(history: History) -> set[tuple[str, int, int]]:
+    """The group, generation and step of each update that a sharded job may have gone back on.
+
+    That is a generation's last, and only if the next one begins with that step.
+    """
+    last = {(e.group, e.generation): e.state.step for e in history.all(record.Applied)}
+    first = {(e.group, e.generation): e.state.step for e in reversed(history.all(record.Began))}
+    return {
+        (*key, step)
+        for key, step in last.items()
+        if key[0] in history.sharded and (later := history.following(history.generations[key]))
+        if first.get((later.group, later.number)) == step
+    }
+
+
+def _standing(history: History) -> list[record.Applied]:
+    void = _taken_back(history)
+    return [
+        e for e in history.all(record.Applied) if (e.group, e.generation, e.state.step) not in void
+    ]
+
+
+def spares_take_places(history: History) -> Iterator[str]:
+    """A sharded job keeps its size and its order, and each rank computes with its own shard."""
+    for generation in history.generations.values():
+        if generation.group not in history.sharded:
+            continue
+        members, later = generation.members, history.following(generation)
+        if len(members) != history.sharded[generation.group]:
+            yield f"{generation}: has the members {members}"
+        elif later and later.number == generation.number + 1:
+            places = zip(members, later.members, strict=False)
+            if any(old != new and new in members for old, new in places):
+                yield f"{later}: turned {members} into {later.members}"
+    for event in history.all(record.Began):
+        place = history.generations[event.group, event.generation].members.index(event.rank)
+        if event.group in history.sharded and event.state.shard_of != place:
+            yield f"{_who(event)}: computed as rank {place} with {event.state}"
+
+
 def one_state_a_step(history: History) -> Iterator[str]:
     """Every rank that shows its state at a step shows the same, which the step before has made."""
-    digests = defaultdict(set)
+    digests, void = defaultdict(set), _taken_back(history)
+
+    def note(event: record.RankEvent, step: int, digest: int) -> None:
+        update = event.group, getattr(event, "generation", -1), step - 1
+        digests[event.group, step, update in void and update].add(digest)
+
     for event, state in _states(history):
-        digests[event.group, state.step].add(state.digest)
+        note(event, state.step, state.digest)
     for event in history.all(record.Applied):
-        digests[event.group, event.state.step + 1].add(event.after)
-    for (group, step), seen in digests.items():
+        note(event, event.state.step + 1, event.after)
+    for (group, step, _), seen in digests.items():
         if len(seen) > 1:
             yield f"{group} had {len(seen)} states at step {step}"
 
@@ -42,7 +87,7 @@ def applied_once(history: History) -> Iterator[str]:
         if state.updates != state.step:
             yield f"{_who(event)}: had {state.updates} updates at step {state.step}"
     last: dict[tuple, int] = {}
-    for event in history.all(record.Applied):
+    for event in _standing(history):
         process, step = (event.group, event.rank, event.pid), event.state.step
         if step <= last.get(process, -1):
             yield f"{_who(event)}: applied step {step} after step {last[process]}"
@@ -66,7 +111,7 @@ def only_whole_steps_count(history: History) -> Iterator[str]:
 def one_group_goes_on(history: History) -> Iterator[str]:
     """Each step counts in one generation, and a later generation never goes back to it."""
     counted = defaultdict(set)
-    for event in history.all(record.Applied):
+    for event in _standing(history):
         counted[event.group].add((event.generation, event.state.step))
     for group, steps in counted.items():
         for (older, done), (newer, step) in pairwise(sorted(steps)):
@@ -171,6 +216,7 @@ def commits_end_in_time(history: History) -> Iterator[str]:
 CHECKS = (
     one_state_a_step,
     applied_once,
+    spares_take_places,
     only_whole_steps_count,
     one_group_goes_on,
     one_state_at_the_end,

@@ -209,6 +209,31 @@ NEWER = together(
 )
 
 
+def on_old_plan(name, members, ranks, fallback):
+    """That all-to-all runs on a version of its own, which was planned for so many ranks."""
+    return together(
+        add(record.Fetched("w", "verified", 8, ranks=ranks, at=9)),
+        change("labels", fallbacks={"v": False, "w": False}),
+        *(change(f"{name} end {r}", versions=("w",), fallback=fallback) for r in members),
+    )
+
+
+def borrows_for(floats):
+    """The second of two sums of one size, on one version, is labelled."""
+    return together(
+        BORROWED,
+        *(change(f"swap call {r}", kind="reduce-scatter") for r in ALL),
+        *(change(f"sum call {r}", floats=floats) for r in ALL),
+    )
+
+
+def frozen_with_limit(silence_s):
+    return together(
+        change("kill", fault={"kind": "pause-host"}),
+        *(change(name, silence_s=silence_s) for name in ("launch", "launch again")),
+    )
+
+
 def messages(*got, all_bits_set=False, unknown=False, unsent=()):
     """Rank 0 sends 5 and then 6 to rank 1."""
     ranks = [{"group": "g", "rank": r, "host": f"h{r}", "pid": False} for r in SURVIVORS]
@@ -346,6 +371,12 @@ DOCTORED = [
     ("reported_in_time", together(RANK_KILLED, delay(7, 31))),
     ("schedules_verified", together(*(change(f"whole end {r}", versions=("local",)) for r in ALL))),
     ("reported_in_time", delay(7, 31)),
+    ("reported_in_time", together(frozen_with_limit(2), delay(7, 8))),
+    ("harmless_faults_complete", frozen_with_limit(18)),
+    ("fallbacks_labelled", on_old_plan("pair", SURVIVORS, 3, fallback=False)),
+    ("fallbacks_labelled", on_old_plan("pair", SURVIVORS, 2, fallback=True)),
+    ("fallbacks_labelled", on_old_plan("whole", ALL, 4, fallback=True)),
+    ("fallbacks_labelled", borrows_for("9 float32")),
     ("no_hang", delay(3, 61)),
     ("no_hang", delay(9, 61)),
     ("survivors_go_on", delay(9, 7)),
@@ -368,6 +399,8 @@ DOCTORED = [
         together(NEWER, delay(5, 5)),
         on_direct(short_bytes=8, took_s=1.1),
         outgrown(99),
+        on_old_plan("pair", SURVIVORS, 3, fallback=True),
+        frozen_with_limit(2),
         unlabelled(128, short_bytes=8),
         unlabelled(129, short_bytes=65),
         relaunched(29, 30),

@@ -72,7 +72,28 @@ def stall(after, by_s):
 
 PAUSED = change("kill", fault={"kind": "pause-host", "host": "h2"})
 
+
+def with_a_spare(events):
+    """h2 is a spare that is never needed. Step 1 is applied, taken back and repeated."""
+    for name, event in list(events.items()):
+        if name.endswith(" 2"):
+            del events[name]
+        elif isinstance(event, record.Joined):
+            event.members, event.hosts = SURVIVORS, ["h0", "h1"]
+        elif isinstance(event, record.Began):
+            event.state = replace(event.state, shard_of=event.rank)
+    events["kill"].victims = ["h1"]
+    events["launch"] = record.Launched("g", 2, spares=1, at=0)
+    events["taken back"] = record.Applied(0, 21, seen(1), 999, **who(0, 3.12))
+
+
 DOCTORED = [
+    ("spares_take_places", together(with_a_spare, state_of("again began 1", shard_of=0))),
+    ("spares_take_places", together(with_a_spare, change("launch", ranks=3))),
+    ("spares_take_places", together(with_a_spare, change("join 1 0", members=[1, 0]))),
+    ("one_state_a_step", together(with_a_spare, change("launch", spares=0))),
+    ("one_state_a_step", together(with_a_spare, state_of("again began 0", digest=999))),
+    ("applied_once", together(with_a_spare, change("launch", spares=0))),
     ("one_state_a_step", state_of("whole began 2", digest=1)),
     ("one_state_a_step", change("first applied 1", after=1)),
     ("one_state_a_step", state_of("finished 1", digest=1)),
@@ -111,7 +132,7 @@ def broken(events):
     return {check.__name__ for check in states.CHECKS if any(check(history))}
 
 
-@pytest.mark.parametrize("variant", [together(), stall(4, 37)])
+@pytest.mark.parametrize("variant", [together(), stall(4, 37), with_a_spare])
 def test_a_right_record_passes(variant):
     variant(events := right_record())
     assert broken(events) == set()
