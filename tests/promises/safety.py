@@ -23,6 +23,7 @@ BORROW_AFTER_S = 5.0
 SHORT_WAIT_S = 1.0  # the same, for a short call that then runs on the direct schedule
 OUTGROWN = 4  # times its schedule's size, past which a call with counts may run on it as a fallback
 ELECTION_S = 10.0  # after such a fault, by when the agents have found a leader again
+REPLAN_S = 15.0  # an election and a wait for a schedule; the manual gives no figure
 SIZE_SLACK = 16  # between a call and its plan: rounding, similar sizes, and wider partial sums
 
 
@@ -354,8 +355,8 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
     short call runs on that without a label. A call with counts may have outgrown its own, and has
     once it is long and far larger: its ranks' larger buffers hold at most twice what they send.
     Inside one host, every call is short. After a loss, a launch may also borrow an all-to-all that
-    was planned for more ranks, and must then say so. Sums of float16 travel wider, so to the planner
-    they are of another size.
+    was planned for more ranks, and must then say so. Sums of float16 travel wider, so
+    to the planner they are of another size.
     """
     ranks = _planned_ranks(history)
     labelled = {v: it for each in history.all(record.Labelled) for v, it in each.fallbacks.items()}
@@ -411,6 +412,22 @@ def fallbacks_labelled(history: History) -> Iterator[str]:
                     sizes[version].add(own)
 
 
+def old_plans_replaced(history: History) -> Iterator[str]:
+    """Survivors that can reach the controllers soon leave a schedule from before their loss."""
+    ranks = _planned_ranks(history)
+    for generation, step in _steps(history):
+        versions = step.returns[0].versions if step.returns else ()
+        if any(ranks.get(version, 0) > len(generation.members) for version in versions):
+            hidden_until = (
+                outage.end
+                for outage in history.outages
+                if outage.start < step.start
+                if outage.on_controller or set(outage.hides_controllers_from) & {*generation.hosts}
+            )
+            if step.start > max([generation.joins[-1].at, *hidden_until]) + REPLAN_S:
+                yield f"{generation}: still ran on {versions} at {step.start}"
+
+
 def requests_survive(history: History) -> Iterator[str]:
     """A job ends with a schedule for its last accepted request, or for one that got no answer."""
     accepted, unanswered = {}, defaultdict(set)
@@ -443,5 +460,6 @@ CHECKS = (
     schedules_survive,
     schedules_verified,
     fallbacks_labelled,
+    old_plans_replaced,
     requests_survive,
 )

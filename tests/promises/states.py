@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
+from msgspec.structs import replace
+
 from tests.promises import liveness, record
 from tests.promises.history import History
 
@@ -129,7 +131,7 @@ def one_state_at_the_end(history: History) -> Iterator[str]:
         }
         if missing := due - {each.rank for each in finished}:
             yield f"{ending.group}: `run` never returned on the ranks {sorted(missing)}"
-        if len(states := {each.state for each in finished}) > 1:
+        if len(states := {replace(each.state, shard_of=None) for each in finished}) > 1:
             yield f"{ending.group} ended with the states {states}"
         for each in finished:
             if each.state.step != ending.steps:
