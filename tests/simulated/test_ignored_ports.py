@@ -1,7 +1,7 @@
 """Switches that hash addresses alone, where no new connection changes a route."""
 
 from collections import Counter
-from itertools import chain, permutations
+from itertools import permutations
 from statistics import median
 
 import pytest
@@ -34,13 +34,14 @@ def healthy_share(seed):
     return median(shares[STRUCK - 3 : STRUCK])
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_steps_are_sooner_than_a_blind_senders_under_most_hashes(seed):
+    assert healthy_share(seed) < 1
+
+
 @pytest.mark.xfail(strict=True, raises=Violation, reason="some hashes' healthy steps are no sooner")
 def test_steps_are_sooner_than_any_blind_sender_could_be():
-    """Only the last line is expected to fail."""
-    shares = [healthy_share(seed) for seed in (1, 2, 3, 4, 6)]
-    assert sum(share < 1 for share in shares) >= 4, shares
-    others = map(healthy_share, range(7, 30))
-    require(all(share < 1 for share in chain(shares, others)), "healthy steps were no sooner")
+    require(all(healthy_share(seed) < 1 for seed in range(6, 30)), "healthy steps were no sooner")
 
 
 @pytest.mark.parametrize("seed", range(1, 11))
