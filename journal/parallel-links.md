@@ -31,7 +31,7 @@ Each figure is a single simulated run unless it says otherwise. Rows that say "t
 
 The first rule for jams also fired on the last of several full links to drain, and on cables between hosts, where a way round two cuts then took 6 s for 0.1 s. So a jam's queue must be growing, and such a cable has no parallels.
 
-With the first two rows and the last, a run of 27 steps with the same three faults and real bytes gave 1.13 and 1.25.
+With the first two rows and the last, a run of 27 steps with the same three faults and real bytes gave 1.13 and 1.25. On the last source, which also has fans, it gave 1.13 and 1.50. That was its first step; the worst later one took 1.38.
 
 ## A switch that returns inside a bundle
 

@@ -3,6 +3,7 @@
 import contextlib
 from math import inf
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -582,6 +583,7 @@ def launches_have_no_id(monkeypatch):
     def membership(*fields, real=generations.Membership, **_):
         return real(*fields[:5])
 
+    msgspec.msgpack.Decoder(generations.Record)  # reads its annotations while they name the class
     monkeypatch.setattr(generations, "Membership", membership)
 
 
