@@ -143,13 +143,10 @@ class Rank:
 
     def note_joined(self, group: timeweave.Group, **settled: object) -> None:
         in_place, self._calls, self._message_raised = self._raised_in_place(), 0, False
-        members = list(group.members)
-        if os.environ.get("SHARDED"):  # a spare takes a lost rank's id, but keeps its own here
-            members = [os.environ["HOSTS"].split().index(host) for host in group.hosts]
         self.note(
             record.Joined,
             group.generation,
-            members,
+            _ids(group),
             list(group.hosts),
             buffers_changed=self._hashes() != self._before,
             in_place=in_place and in_place.got(),
@@ -268,7 +265,7 @@ class Rank:
         sends = []
         for tag, size in messages:
             data = np.frombuffer(self._random.bytes(size), np.uint8)
-            self.note(record.Sent, group.generation, group.members[to], tag, _hash(data))
+            self.note(record.Sent, group.generation, _ids(group)[to], tag, _hash(data))
             sends.append(group.isend(data, to, tag))
             sends[-1].add_done_callback(self._note_send)
         for tag, size in messages[-1:] + messages[:-1]:
@@ -279,7 +276,7 @@ class Rank:
             finally:
                 unknown = isinstance(receive.error, timeweave.OutcomeUnknown)
                 digest = None if receive.error and not unknown else _hash(out)
-                which = group.generation, group.members[source], tag
+                which = group.generation, _ids(group)[source], tag
                 self.note(record.Received, *which, digest, bool((out == 255).all()), unknown)
         for send in sends:
             send.wait()
@@ -359,6 +356,13 @@ class Rank:
             rounded=_hash(flight.out[1::2]) if flight.out.dtype.kind == "f" else None,
             **details,
         )
+
+
+def _ids(group: timeweave.Group) -> list[int]:
+    """A spare takes a lost rank's id, but in the record it keeps its own."""
+    if os.environ.get("SHARDED"):
+        return [os.environ["HOSTS"].split().index(host) for host in group.hosts]
+    return list(group.members)
 
 
 def _accepts_a_call(group: timeweave.Group) -> bool:
