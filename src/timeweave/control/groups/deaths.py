@@ -35,7 +35,8 @@ def _table() -> TTLCache:
 class Deaths:
     def __init__(self) -> None:
         self._heard: dict[int, tuple[float, object]] = {}  # when, on which open connection
-        self._closed: TTLCache[int, tuple[float, str]] = _table()  # when, and its host
+        # When each crashed, its host, and those that it had just replaced.
+        self._closed: TTLCache[int, tuple[float, str, frozenset[int]]] = _table()
         self._stopped: TTLCache[str, frozenset[int]] = _table()  # each host's, in order
         self._away: TTLCache[str, float] = _table()  # until when each host's restart may last
         self._exits: TTLCache[str, dict[int, tuple[int, str]]]  # by launch: generation and host
@@ -77,7 +78,7 @@ class Deaths:
         if now_s < heard_s + PROMPT_S:
             self._ended_s[incarnation] = now_s
             if not in_order:
-                self._closed[incarnation] = now_s, host
+                self._closed[incarnation] = now_s, host, self._stopped.get(host, frozenset())
 
     def has_ended(self, incarnation: int, for_s: float = GRACE_S) -> bool:
         return time.monotonic() > self._ended_s.get(incarnation, inf) + for_s
@@ -132,9 +133,9 @@ class Deaths:
         due_s = time.monotonic() - GRACE_S
         return tuple(
             each
-            for incarnation, (closed_s, host) in list(self._closed.items())
+            for incarnation, (closed_s, host, replaced) in list(self._closed.items())
             if closed_s < due_s and silent_s(host) > GRACE_S
-            for each in (incarnation, *self._stopped.get(host, ()))
+            for each in (incarnation, *replaced)
         )
 
     def replaced_agents(self, hosts: Collection[str]) -> tuple[int, ...]:
@@ -142,7 +143,7 @@ class Deaths:
         due_s = time.monotonic() - GRACE_S
         return tuple(
             incarnation
-            for incarnation, (closed_s, host) in list(self._closed.items())
+            for incarnation, (closed_s, host, _) in list(self._closed.items())
             if host in hosts and (latest := self._latest.get(host))
             if latest[0] != incarnation and max(closed_s, latest[1]) < due_s
         )
