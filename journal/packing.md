@@ -90,6 +90,8 @@ counts bytes on the wire. Each figure is the median over the payload's bound, on
 
 - **The brake's margin.** On 16 simulated hosts at real speed, data turned to noise in mid-step with three seeds. With a margin of 3%, each run had a timeout of TCP, and the step took up to 1.107 of its
   packed bound. With 1% none had, and it took up to 1.063. Judging by four frames in place of eight gave 1.123. On 256 hosts, with the margin of 3%, a step of noise after steps of tensors took 1.042, against 1.030.
+  But the margin was not the cause, and timeouts came back with other changes. The first advice after the turn still rested on other hosts' old loads, and it released the brake. Now the second
+  does: six runs dropped no packet, where five had dropped 380 to 1,500. The step of the turn takes 1.06 to 1.09, where it took 1.02 to 1.13.
 - **A wrong guess: that a link which carries under half of the busiest's bytes cannot limit a step.** That holds for an all-to-all, whose rates are steady. An all-gather's own shards fill the uplinks early.
   With those frames plain it gained 1.33 on 8 real hosts, and with all packed 1.46.
 - **Faults.** On 64 simulated hosts, an old uplink fell to a quarter, healed, was cut and healed, at the same share of each step. Each cell is one run's step over its own bound, plain and then packed.
@@ -102,6 +104,16 @@ counts bytes on the wire. Each figure is the median over the payload's bound, on
   A healthy step on slow links loses the same time either way, so that is a larger share of the shorter step.
 - **Where latency sets the time, packing gains less:** 1.10 to 1.12 on `small-torus` and its all-gather at real speed, whose plain steps take over twice their bound.
 - **Tests that time a slowed step must send noise.** The simulated jobs' floats packed, so a step that was meant to be slowed to 35 s no longer was.
+
+## On 32 idle cores with AVX2
+
+| Run | Result |
+|---|---|
+| The codec on `bench`'s bfloat16, core-seconds a GB | 0.31 for activations, and 0.38 for gradients |
+| `one_agent member`, three runs of 15 steps | 1.45 to 1.65 core-seconds a GB, against 1.43 to 1.64 for 0.4.0 |
+| The same with `--payload activations` | It does not keep up: 1.17, 1.19 and 1.91 of the faster pace, or 0.82, 0.83 and 1.33 of the payload's bound, at 2.1 to 2.3 core-seconds a GB. The machine's host was busy in the last. The scripted peers never slow down |
+| `real_bytes larchmont`, slowed 1,500 times, FP8 | Median 0.91 of 8 steps, and 1.07 of the packed bound. The first two took 1.32 and 1.44 |
+| `real_bytes reduce-64-bfloat16`, noise and then gradients | 1.02 and 0.97. The plain step already kept 23 cores busy |
 
 ## Frames of 128 KiB
 

@@ -81,9 +81,9 @@ class Sending:
         # No advice may hold a step for longer than its slowest pace would take.
         self._held += max(-shift, 0)
         self.run.pace(self._speed, self._limit, shift if shift > 0 or self._held < 1 else 0)
-        if self._expected is not self.flow.packing.ratios:
-            self._expected = self.flow.packing.ratios
+        if self._scarce:  # a round late, since this advice may rest on other hosts' old loads
             self.run.expect(self._expected.sent)
+            self._expected = self.flow.packing.ratios
 
     def doing(self) -> Doing | None:
         """None while it only waits for other hosts."""
