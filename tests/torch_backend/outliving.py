@@ -4,6 +4,7 @@ import hashlib
 import os
 import random
 import sys
+import time
 from datetime import timedelta
 from itertools import count
 from unittest.mock import patch
@@ -123,6 +124,8 @@ def a_rank_dies(way):
 
 def mistakes():
     with Job() as job, pytest.raises(timeweave.InputError, match="inside `with step:`"):
+        while LAUNCHED_AS and not dist.group.WORLD._runner.group.failure:
+            time.sleep(0.01)  # until the other rank's mistake has broken the group
         dist.barrier()
     with Job() as job, pytest.raises(timeweave.InputError, match="or have state_dict"):
         next(job.steps(sharded={"odd": object()}))

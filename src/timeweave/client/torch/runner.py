@@ -142,6 +142,7 @@ class Runner:
         def begin() -> list[Part]:
             # The group would poison the outputs, and it does not know what packed calls read.
             if reason := self.group.failure:
+                self.group._family.check_call()  # this rank's own mistake comes first
                 raise CollectiveError(f"{reason} (the group is broken)")
             self._check_values(checked)
             calls = self._awaited if awaited else self.calls
