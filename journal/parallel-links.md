@@ -58,3 +58,16 @@ None of these few lines was committed.
 - Healthy `small-pods` takes 1.27 with no route known, and the step in which a switch dies takes 1.4 to 1.6. A slow uplink inside a bundle costs its first step 1.75.
 - In 2 courses of 5, a slow uplink is reported to the controllers more than once.
 - Behind a token bucket, quick frames can still clear a host's only port wrongly.
+
+## With real bytes
+
+Whole workloads on 151efea0, twice, beside one run of e277e9d. Four testbeds ran at once on 8 cores each. Each cell is the median and the worst step after the first.
+
+| Workload | 151efea0 | e277e9d |
+|---|---|---|
+| `small-pods` | 1.25, 2.87; 1.28, 2.90 | 1.40, 2.71 |
+| `small-rails` | 1.11, 1.47; 1.11, 1.57 | Not run |
+| `small-sites` | 1.62, 3.98; 1.54, 2.97 | 1.69, 3.89 |
+
+So the simulator is far too kind to `small-pods`. There the step in which a leaf dies takes 2.7 to 2.9, where e277e9d takes 1.8. The one in which an uplink slows takes 2.1 against 1.5,
+and healthy steps take 1.22 to 1.28 against 1.18 to 1.24. None of this has been diagnosed.
