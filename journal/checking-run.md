@@ -109,3 +109,15 @@ These ran on dcd2936, each on five cores of its own, with `--hosts 8 --faults 40
 - The second launch also ended for good once both of its hosts were killed at once, early in the first record. It is now started again, and the check fails if it has stopped trying.
 - A record whose driver had given up before its first fault had no violations. It now has one.
 - The port of the waiting launch first put it under `run`, which has other names than `connect()`, and then on a plain `connect()`, which is never admitted anyway. A reviewing model caught the second.
+
+## With packing, spares and a short limit on silence
+
+A model that wrote none of those recorded 341 faults in nine launches on 8 hosts. No answer was wrong, but four things went badly:
+
+- A slow orderly restart soon after a crash on the same host was taken for a death. 844b86ff mends that.
+- A root that was cut off briefly blamed healthy hosts, and one of them was left out.
+- With a limit of 2 s, a freeze during another agent's restart was reported after 22 s.
+- Going on took 22 to 26 s when an agent, a rank elsewhere and the leader died together. A leader remembers deaths only for its term, and a rank reports its agent's crash once, so the
+  new leader takes that agent for paused. Having the ranks repeat the notice cured six simulated cases, but has not run on a testbed, and is not merged.
+
+Another model then recorded 161 faults and 4,504 steps in five launches of 151efea0, with seeds 9101 to 9105, and found no violation. None of those five had `--processes`, which had shown the last fault.

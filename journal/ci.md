@@ -48,6 +48,9 @@ Only the whole was timed. These shares are worked out from the table above.
 | The parts of `.ci/run` on 2 cores, spread over three pairs of cores | About 78 minutes in sum | Passed |
 | `.ci/run` in a fresh clone of cb5db03, on 32 cores with light other work | 655 s | 8 of about 6,400 tests failed. Two expected an old message, and six were simulations on one seed whose outcome changes with the size of a datagram |
 | The same of dcd2936, on 32 idle cores | 621 s | One file had a stale import. All else passed |
+| The same of 47becce | 607 s | Passed |
+| The same of 38f54638, with light other work | 630 s | Six tests failed, all through new features |
+| The same of ac24aaef, while the machine's host withheld processor time | 18 minutes | A race in `Job` hung one test for 400 s. Another measured a shaped link 6% slow, where it allows 5%; its limit stays |
 
 On 2 cores the sum is 144 s to set up, 90 s without PyTorch and for the demo, 490 s on the newest PyTorch, 40 s for mypy, 630 s for the other tests, and 3,270 s for the cluster tests
 with the simulations beside them. Each pair of cores ran half of those last two. That leaves little room below 90 minutes, so slow cluster tests cost most there.
