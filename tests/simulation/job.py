@@ -137,6 +137,7 @@ class Job:
         can_reform=True,
         workload: Workload | None = None,
         packs=False,
+        priority=0,
     ) -> None:
         """The ranks of the host at position `without` make the group only at `join`.
 
@@ -149,7 +150,7 @@ class Job:
         self.workload = workload = workload or network.controller.current.schedule.workload
         self.size, self.can_reform = sum(workload.ranks), can_reform
         self.steps: dict[int, StepData] = {}
-        self._packs = packs
+        self._packs, self.priority = packs, priority
         self._rng = np.random.default_rng(network.random.getrandbits(32))
         firsts = np.cumsum((0, *workload.ranks)).tolist()
         self.hosts = [network.hosts[index] for index in workload.hosts]
@@ -273,7 +274,7 @@ class Client:
         self._alive_s = self._asked_s = job.network.now
         job.running.add(self)
         self.group = host.node.attach(
-            self, job.membership, ranks, job.arrival_timeout_s, job.can_reform
+            self, job.membership, ranks, job.arrival_timeout_s, job.can_reform, None, job.priority
         )
         self._call_soon()
 

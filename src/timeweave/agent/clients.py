@@ -470,9 +470,8 @@ class Connection:
                 own = set(attach.ranks).intersection(self._request.ranks)
                 self._node.services.processes.replace(launch_of(membership), own, attach.generation)
             timeout_s, self.ended, self.departed = attach.arrival_timeout_s, False, False
-            self._member = self._node.attach(
-                self, membership, attach.ranks, timeout_s, attach.can_reform, attach.clocks
-            )
+            options = attach.can_reform, attach.clocks, attach.priority
+            self._member = self._node.attach(self, membership, attach.ranks, timeout_s, *options)
             self.joining, self.membership, self.ranks = False, membership, attach.ranks
             if attach.clocks.away_s:
                 self.resumed_s = time.monotonic()

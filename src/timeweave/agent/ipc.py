@@ -12,7 +12,7 @@ from typing import Annotated
 import msgspec
 
 from timeweave.model.cause import Cause
-from timeweave.model.membership import Departure, Membership
+from timeweave.model.membership import Departure, Membership, Priority
 from timeweave.model.routing import TokenKind
 from timeweave.model.workload import Collective
 from timeweave.protocol.agree.clocks import Clocks
@@ -81,6 +81,7 @@ class Attach(msgspec.Struct, tag=True):
     arrival_timeout_s: Timeout = 30.0
     can_reform: bool = True  # if not, no reform need hear of a commit
     generation: Size = 0  # as its program counts, which sees no resumption
+    priority: Priority = 0
     clocks: Clocks = Clocks()
 
 

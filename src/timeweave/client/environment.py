@@ -31,6 +31,7 @@ class Identity:
     rank_bytes_per_s: float  # 0 for no limit
     can_reform: bool = True
     launch_id: str = ""  # empty if the controllers are to draw one
+    priority: int = 0
 
 
 def _read(parse: Callable[[str], T], *names: str) -> T:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import hashlib
 import itertools
+import operator
 import os
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -41,10 +42,17 @@ from timeweave.client.pending import Receipt
 from timeweave.client.reformed import Reformed, Removed
 from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError
-from timeweave.model.membership import LEAST_SILENCE_S, SILENCE_S, Departure, Member, Membership
+from timeweave.model.membership import (
+    LEAST_PRIORITY,
+    LEAST_SILENCE_S,
+    MOST_PRIORITY,
+    SILENCE_S,
+    Departure,
+    Member,
+    Membership,
+)
 from timeweave.remote.credentials import group_prefix
 from timeweave.remote.rendezvous import (
-    BACKGROUND,
     Answer,
     Join,
     family_of,
@@ -113,6 +121,15 @@ def _read_silence(seconds: float | None) -> float:
     )
 
 
+def _read_priority(given: int) -> int:
+    with suppress(TypeError):
+        if LEAST_PRIORITY <= (priority := int(operator.index(given))) <= MOST_PRIORITY:
+            return priority
+    raise InputError(
+        f"priority is {given!r}, not a whole number from {LEAST_PRIORITY} to {MOST_PRIORITY}"
+    )
+
+
 def connect(
     arrival_timeout_s: float = 30.0,
     *,
@@ -125,6 +142,7 @@ def connect(
     size: int | None = None,
     launch_id: str | None = None,
     can_reform: bool = True,
+    priority: int = 0,
     _join: Callable[[Identity, Join], Group] | None = None,
 ) -> Group:
     """Block until every rank of the launch has connected. Keywords default to the environment.
@@ -133,10 +151,11 @@ def connect(
     the others. A rank that has restarted can join its launch again only through `timeweave.run`.
     A host or rank that is silent for `silence_s` is lost: TIMEWEAVE_SILENCE_S, or else 20.
     A program that never calls `reform()` may say so, which shortens short calls.
+    Where a job's groups share a link, the calls of the one with the higher `priority` go first.
     """
     patience_s, silence_s = _read_timeout(arrival_timeout_s), _read_silence(silence_s)
     identity = identify(state_dir, host, job, launch, ranks, size, launch_id)
-    identity = replace(identity, can_reform=can_reform)
+    identity = replace(identity, can_reform=can_reform, priority=_read_priority(priority))
     # Groups that are open at the same time need different names, and the same on every rank.
     taken = {
         group._request.group
@@ -244,6 +263,10 @@ class Group:
     @property
     def can_reform(self) -> bool:
         return self._identity.can_reform
+
+    @property
+    def priority(self) -> int:
+        return self._identity.priority
 
     @property
     def failure(self) -> str | None:
@@ -367,15 +390,21 @@ class Group:
 
     @tries_from_entry
     def subgroup(
-        self, ranks: Iterable[int], name: str = "", arrival_timeout_s: float | None = None
+        self,
+        ranks: Iterable[int],
+        name: str = "",
+        arrival_timeout_s: float | None = None,
+        *,
+        priority: int | None = None,
     ) -> Group | None:
         """A group of some of these ranks, in ascending order; None if this process holds none.
 
         It waits for nobody, and only its members need call. It fails and reforms on its own.
+        Its `priority` is as in `connect`, and by default this group's.
         """
         try:
             # Under a profiler, `tries_from_entry` works only for a function with a closure.
-            return (lambda: self._subgroup(ranks, name, arrival_timeout_s))()
+            return (lambda: self._subgroup(ranks, name, arrival_timeout_s, priority))()
         except (CollectiveError, InputError, TypeError):
             raise
         except BaseException as interruption:
@@ -383,17 +412,17 @@ class Group:
             raise
 
     def _subgroup(
-        self, ranks: Iterable[int], name: str, arrival_timeout_s: float | None
+        self, ranks: Iterable[int], name: str, arrival_timeout_s: float | None, priority: int | None
     ) -> Group | None:
         self._channel.check_process()
         if not self._family.is_setting_up:
             self._family.check_call()
         timeout_s = self.arrival_timeout_s if arrival_timeout_s is None else arrival_timeout_s
+        priority = self.priority if priority is None else _read_priority(priority)
         chosen = {self.members[read_rank("a subgroup's rank", rank, self.size)] for rank in ranks}
         if chosen.isdisjoint(self._identity.ranks):
             return None
         digest = hashlib.sha256(msgspec.json.encode([name, sorted(chosen)])).hexdigest()[:12]
-        digest += BACKGROUND * (name == BACKGROUND)
         self._subgroup_counts[digest] += 1
         self._descendants.note_subgroup()
         stem = subgroup_stem(self._channel.seat.first, self.generation)
@@ -405,6 +434,7 @@ class Group:
                 group,
                 chosen,
                 timeout_s,
+                priority,
                 lambda: None if had_failed else channel.failure_of_messages,
             )
         except (CollectiveError, InputError) as error:
@@ -419,12 +449,19 @@ class Group:
 
     def _open_route(self, name: str, source: int, target: int, timeout_s: float) -> Group:
         ends = {self.members[source], self.members[target]}
-        route = self._open_subgroup(name, ends, timeout_s, self._pairs.coming_failure)
+        route = self._open_subgroup(
+            name, ends, timeout_s, self.priority, self._pairs.coming_failure
+        )
         route._pairs.disuse()
         return route
 
     def _open_subgroup(
-        self, group: str, chosen: set[int], timeout_s: float, failure: Callable[[], str | None]
+        self,
+        group: str,
+        chosen: set[int],
+        timeout_s: float,
+        priority: int,
+        failure: Callable[[], str | None],
     ) -> Group:
         own = tuple(rank for rank in self._identity.ranks if rank in chosen)
         key, offspring = self._channel.reserve_subgroup(group), self._channel.seat.offspring
@@ -442,7 +479,7 @@ class Group:
             first_members=tuple(member.ranks for member in members),
             first_hosts=tuple(member.host for member in members),
         )
-        identity = replace(self._identity, ranks=own)
+        identity = replace(self._identity, ranks=own, priority=priority)
         agent = self._channel.reach_agent(failure)
         its = self._channel.seat.first
         answer = Answer(Membership(identity.job, group, 0, members, -1, its.launch, its.silence_s))

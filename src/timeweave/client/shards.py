@@ -25,7 +25,8 @@ from timeweave.client.pending import Pending, Receipt
 from timeweave.client.recovery import Keeper, gather, odd_ones, start_transfer
 from timeweave.client.state import NOT_HELD, Number, Section, State
 from timeweave.errors import OutcomeUnknown, StateError
-from timeweave.remote.rendezvous import BACKGROUND, name_ranks
+from timeweave.model.membership import LEAST_PRIORITY
+from timeweave.remote.rendezvous import name_ranks
 
 Place = tuple[int, str]  # a rack and a host
 
@@ -98,7 +99,8 @@ class Shards(Keeper):
             shelf.go_back_to(self._number)
         self._background = None
         if any(shelf.lags for shelf in self._shelves):
-            self._background = self._group.subgroup(range(self._group.size), BACKGROUND)
+            everybody = range(self._group.size)
+            self._background = self._group.subgroup(everybody, "+copies", priority=LEAST_PRIORITY)
         else:
             self.forget()
 

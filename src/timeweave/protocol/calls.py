@@ -120,6 +120,7 @@ class Roster:
         self.firsts = [0, *accumulate(len(member.ranks) for member in membership.members)]
         self.size, self.packed_firsts = self.firsts[-1], array("q", self.firsts).tobytes()
         self.me = self.hosts.index(host)
+        self.priority = 0  # as this host's ranks gave it. It bears only on paces, so none is agreed
 
     def ranks(self, position: int) -> range:
         return range(self.firsts[position], self.firsts[position + 1])

@@ -79,6 +79,7 @@ class Node:
         timeout_s: float,
         can_reform: bool = True,
         clocks: Clocks | None = None,
+        priority: int = 0,
     ) -> Group:
         """Join a client to a generation. It then calls and leaves through the Group.
 
@@ -89,6 +90,7 @@ class Node:
             raise InputError(f"ranks {ranks} are not ranks of host {self.site.host}")
         group = self._group_of(membership)
         group.attach(client, ranks, timeout_s, can_reform)
+        group.context.roster.priority = priority
         if clocks and not group.verdict:
             group.context.carried.add(self.site.world.now(), clocks)
         self.services.processes.attach(client, launch_of(membership), ranks)

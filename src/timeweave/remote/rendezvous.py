@@ -22,7 +22,6 @@ PAUSE_S = 20.0  # between two signs of life, if a pause of 15 s falls there
 MAX_FAILURE_LENGTH = 500
 QUOTING = ", which said: "  # in an answer, before a rank's own error
 ROUTES = ".messages"
-BACKGROUND = "+background"  # in the name of a subgroup that leaves the links to all other calls
 MAX_UNASKED_HOSTS = 16  # of a subgroup whose members every request lists
 MAX_UNUSED = 4096  # subgroups with no step, that a request or a resumption lists
 

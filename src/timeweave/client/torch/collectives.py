@@ -193,10 +193,14 @@ class Collectives:
 
 
 def subgroup_apart(
-    group: Group, places: Sequence[int], name: str, timeout_s: float | None = None
+    group: Group,
+    places: Sequence[int],
+    name: str,
+    timeout_s: float | None = None,
+    priority: int | None = None,
 ) -> Group | None:
     """One that `group` neither waits for nor closes, when it is closed itself."""
-    subgroup = group.subgroup(places, name, timeout_s)
+    subgroup = group.subgroup(places, name, timeout_s, priority=priority)
     if subgroup:
         with contextlib.suppress(ValueError):  # another thread was opening a route
             group._subgroups.remove(subgroup)

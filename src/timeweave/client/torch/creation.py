@@ -9,7 +9,7 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from timeweave.client.arguments import RefusedCall
-from timeweave.client.torch import NAME, Options
+from timeweave.client.torch import NAME, Options, priority_in
 from timeweave.client.torch.compiling import register_kernels
 from timeweave.client.torch.devices import MixedProcessGroup
 from timeweave.client.torch.launching import launch
@@ -33,19 +33,21 @@ def create(options: Any, caller: Mapping[str, Any]) -> dist.ProcessGroup:
     world, ranks = dist.group.WORLD, options.global_ranks_in_group
     given = caller["backend_options"]
     silence_s = given.silence_s if isinstance(given, Options) else None
+    priority = priority_in(given)
+    settings = options.timeout, silence_s, priority or 0
     if isinstance(given, Runner):  # of a `Job`
         runner, store = given, options.store
     elif getattr(options, "enable_reconfigure", False) and not others:
-        runner, _ = launch(dist.HashStore(), 0, [0], options.timeout, silence_s)
+        runner, _ = launch(dist.HashStore(), 0, [0], *settings)
         runner.group.abort("it was made with enable_reconfigure, and has not been reconfigured")
         return TimeweaveProcessGroup(runner, options.store, options.group_rank, options.group_size)
     elif ranks and isinstance(world, TimeweaveProcessGroup):
-        part = world._runner.part(ranks, options.group_id, options.timeout)
+        part = world._runner.part(ranks, options.group_id, options.timeout, priority)
         assert part, "PyTorch asks only the members"
         runner, store = part, dist.PrefixStore(options.group_id, world.get_group_store())
     else:  # with no global ranks, it may reach beyond this process's world
         ranks = ranks or list(range(options.group_size))
-        runner, store = launch(options.store, options.group_rank, ranks, options.timeout, silence_s)
+        runner, store = launch(options.store, options.group_rank, ranks, *settings)
     if not others:
         return TimeweaveProcessGroup(runner, store)
     return MixedProcessGroup(runner, store, _group_of(others, options, store, caller))

@@ -25,10 +25,11 @@ def launch(
     global_ranks: list[int],
     timeout: timedelta,
     silence_s: float | None = None,
+    priority: int = 0,
 ) -> tuple[Runner, dist.Store]:
     """Blocks until all have come."""
     name = agree_on_launch(store, rank, global_ranks, timeout)
-    runner = _connect(name, CONNECT_S, rank, global_ranks, timeout, silence_s)
+    runner = _connect(name, CONNECT_S, rank, global_ranks, timeout, silence_s, priority)
     return runner, dist.PrefixStore(name, store)
 
 
@@ -37,7 +38,8 @@ def relaunch(
 ) -> Runner:
     """With no store, which may have been lost with a rank. Only these ranks know `shared`."""
     name = hashlib.sha256(repr(shared).encode()).hexdigest()[:16]
-    return _connect(name, within.total_seconds(), rank, global_ranks, old.timeout, old.silence_s)
+    settings = old.timeout, old.silence_s, old.group.priority
+    return _connect(name, within.total_seconds(), rank, global_ranks, *settings)
 
 
 def _connect(
@@ -47,12 +49,19 @@ def _connect(
     global_ranks: list[int],
     timeout: timedelta,
     silence_s: float | None,
+    priority: int,
 ) -> Runner:
     """The launch's ids are the process group's ranks."""
     size = len(global_ranks)
     try:
         group = connect(
-            within_s, silence_s=silence_s, launch=name, ranks=[rank], size=size, can_reform=False
+            within_s,
+            silence_s=silence_s,
+            launch=name,
+            ranks=[rank],
+            size=size,
+            can_reform=False,
+            priority=priority,
         )
     except InputError as error:
         raise RefusedCall(str(error)) from None

@@ -20,7 +20,7 @@ from torch import Tensor
 from torch._C._distributed_c10d import Backend
 
 from timeweave.client.group import Group
-from timeweave.client.torch import NAME, dispatcher, sparse, terms
+from timeweave.client.torch import NAME, dispatcher, priority_in, sparse, terms
 from timeweave.client.torch.collectives import Collectives, Part, Row
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.durations import Duration, as_timedelta
@@ -324,7 +324,8 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     ) -> dist.ProcessGroup | None:
         """A group of these of its ranks, in this order; None on the others. It waits for nobody."""
         name = group_name or f"{self.group_name}:split:{list(ranks)}"
-        runner = self._runner.part(ranks, name, as_timedelta(timeout or self._runner.timeout))
+        timeout = as_timedelta(timeout or self._runner.timeout)
+        runner = self._runner.part(ranks, name, timeout, priority_in(opts))
         if runner is None:
             return None
         runner.log.name, runner.log.description = name, group_desc or f"{self.group_desc}:split"

@@ -60,7 +60,7 @@ class Runner:
         self.close()
         numbers = {rank: number for number, rank in enumerate(self.global_ranks)}
         places = [place for place, rank in enumerate(launch.members) if rank in numbers]
-        group = subgroup_apart(launch, places, self.kin[self])
+        group = subgroup_apart(launch, places, self.kin[self], priority=self.group.priority)
         assert group
         self._use(group, [numbers[rank] for rank in group.members], self.timeout)
 
@@ -88,7 +88,9 @@ class Runner:
     def silence_s(self) -> float:
         return self.group._request.silence_s
 
-    def part(self, ranks: Sequence[int], name: str, timeout: timedelta) -> Runner | None:
+    def part(
+        self, ranks: Sequence[int], name: str, timeout: timedelta, priority: int | None = None
+    ) -> Runner | None:
         """For a subgroup of these ranks, in this order; None if this is not among them.
 
         It outlives this one: PyTorch destroys each process group by itself.
@@ -96,7 +98,7 @@ class Runner:
         places = [self.calls.place(rank) for rank in ranks]
         if not 0 < len(places) == len(set(places)):
             raise InputError(f"a group's ranks must be given once each, not as {list(ranks)}")
-        group = subgroup_apart(self.group, places, name)
+        group = subgroup_apart(self.group, places, name, priority=priority)
         if group is None:
             return None
         numbers = {self.group.members[place]: number for number, place in enumerate(places)}

@@ -12,7 +12,6 @@ from timeweave.protocol import tuning
 from timeweave.protocol.advice import Pace, Steering
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.send.packing import Packing
-from timeweave.remote.rendezvous import BACKGROUND
 
 MOST_HASTE, REMEMBERED_STEPS = 64, 8
 
@@ -30,7 +29,7 @@ class Party:
 
     @property
     def is_background(self) -> bool:
-        return BACKGROUND in self.roster.membership.group
+        return self.roster.priority < 0
 
     @property
     def coordinators(self) -> list[str]:
