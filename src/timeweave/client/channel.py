@@ -521,6 +521,9 @@ class Channel:
             self.agent.hang_up()
             self._read_last_facts()
         is_orphan = not (verdict or wishes.reason)
+        if is_orphan and not self.agent.last_words:
+            for each in self, *self._ancestors():  # which may reform before they have noticed
+                each.seat.note_crash(self.agent.incarnation)
         self._end(verdict, agent_let_go)
         if verdict and has_agent:  # else nobody should wait for this rank
             while not self._bell.until(lambda: wishes.closed, SIGN_DELAY_S):

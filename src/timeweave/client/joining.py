@@ -57,6 +57,7 @@ class Joiner:
         self.cut_off: tuple[str, ...] = ()  # those that now cannot
         self.dead_agents: tuple[int, ...] = ()
         self.answer = Answer()  # the latest
+        self.crash_notice: Join | None = None  # of its agent, repeated in case the leader is new
         self.noted: tuple[int, ...] | None = ()  # the last `unused` that the controllers have
         self._identity, self._sign_ticket = identity, secrets.token_hex(6)
         self._asker: Asker = Asker(identity, sibling._asker if sibling else None)
@@ -194,6 +195,9 @@ class Joiner:
             return self._ask_for_time(request)
         if request.resuming or 0 <= time.monotonic() - self._silent_s < PAUSED_S:
             return self._ask_for_time(replace(request, stranded=True))
+        notice, is_gone = self.crash_notice, not self.has_agent and self._silent_s == math.inf
+        if notice and is_gone and notice.generation == request.generation:
+            self.ask_once(notice, GREETING_S)
         return None
 
     def _ask_for_time(self, request: Join) -> Answer | None:
@@ -300,6 +304,10 @@ class Seat:
     def outlive(self, incarnation: int) -> None:
         """Its agent has crashed. A reform should give the next one time to start."""
         self.new_joiner().ask_once(self.request(orphaned=True, incarnation=incarnation), GREETING_S)
+
+    def note_crash(self, incarnation: int) -> None:
+        notice = self.request(orphaned=True, stranded=True, incarnation=incarnation)
+        self._joiner.crash_notice = notice
 
     def somebody_waits(self) -> bool:
         """Whether a reform would now admit a process. It may block for some seconds."""

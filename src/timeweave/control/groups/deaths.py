@@ -83,8 +83,13 @@ class Deaths:
     def has_ended(self, incarnation: int, for_s: float = GRACE_S) -> bool:
         return time.monotonic() > self._ended_s.get(incarnation, inf) + for_s
 
-    def note_orphan(self, incarnation: int) -> None:
+    def note_orphan(self, join: Join) -> None:
+        """One that is stranded has found no agent, which shows a crash from before this term."""
+        now_s, incarnation = time.monotonic(), join.incarnation
         self._outlived[incarnation] = None
+        if join.stranded and join.host not in self._latest:
+            self._latest[join.host], self._ended_s[incarnation] = (incarnation, now_s), now_s
+            self._closed[incarnation] = now_s, join.host, frozenset()
 
     def is_host_dead(self, host: str, incarnation: int, is_missed: bool = False) -> bool:
         """Its agent has crashed, and has had no successor in the time that one takes to speak.

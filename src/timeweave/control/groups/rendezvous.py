@@ -305,7 +305,7 @@ class Rendezvous:
         if join.inquiry:
             answer = Answer(restarting=self._is_restarting(join))
         elif join.orphaned:
-            self.deaths.note_orphan(join.incarnation)
+            self.deaths.note_orphan(join)
             answer = Answer()
         elif join.peeks:
             await self._offers.until(lambda: self._replacements(join), hold_s)
