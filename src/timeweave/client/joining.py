@@ -278,7 +278,8 @@ class Seat:
 
     def attachment(self) -> ipc.Attach:
         own, seen = self.identity, max(self.first.generation - self.resumptions, 0)
-        return ipc.Attach(self.membership, own.ranks, self.arrival_timeout_s, own.can_reform, seen)
+        options = self.arrival_timeout_s, own.can_reform, seen, own.priority
+        return ipc.Attach(self.membership, own.ranks, *options)
 
     def request(self, failure: str | None = None, **fields: object) -> Join:
         """For the generation after this one."""
