@@ -13,7 +13,7 @@ from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
-from timeweave import CollectiveError, InputError
+from timeweave import CollectiveError, InputError, StateError
 from timeweave.client.torch.elastic import Job
 
 LAUNCHED_AS = int(os.environ["RANK"])
@@ -56,6 +56,42 @@ class AccumulatesUnderDdp(Accumulates):
     def compute(self, number):
         self.model.require_backward_grad_sync = number % 3 == 2
         super().compute(number)
+
+
+class Gated(nn.ModuleList):
+    def forward(self, rows, chosen):
+        return self[chosen](rows)
+
+
+class SkipsALayerInThePassThatReduces(Habit):
+    """DDP must still reduce what the first pass gave that layer, and leave the third alone."""
+
+    def wrap(self, model):
+        gated = Gated(nn.Linear(4, 4) for _ in range(3))
+        return nn.parallel.DistributedDataParallel(
+            gated, init_sync=False, find_unused_parameters=True
+        )
+
+    def compute(self, number):
+        self.model.require_backward_grad_sync = number == STEPS - 1
+        self.model(torch.randn(3, 4), min(number, 1)).sum().backward()
+
+    def apply(self, number):
+        if number == STEPS - 1:
+            super().apply(number)
+
+
+class ClearsGradientsOnlyAsAStepBegins(Habit):
+    """A restored gradient that was reduced already does not make its layer a used one."""
+
+    wrap = SkipsALayerInThePassThatReduces.wrap
+
+    def compute(self, number):
+        self.optimizer.zero_grad()
+        self.model(torch.randn(3, 4), number % 3).sum().backward()
+
+    def apply(self, number):
+        self.optimizer.step()
 
 
 class HasFinerMomentsThanWeights(Habit):
@@ -178,6 +214,20 @@ def all_break():
         with pytest.raises(InputError, match="only once"):
             next(job.steps())
     os.write(1, f"{LAUNCHED_AS} {total.item()}\n".encode())
+
+
+def replicas_part(when):
+    shared = torch.zeros(1)
+    try:
+        with Job() as job:
+            for step in job.steps(replicated={"shared": shared}):
+                with step:
+                    pass
+                shared += when == "before" and LAUNCHED_AS == 3
+                break
+            shared += LAUNCHED_AS
+    except StateError as error:
+        os.write(1, f"{LAUNCHED_AS} {error}\n".encode())
 
 
 def one_leaves(how):

@@ -57,7 +57,7 @@ def habits(bed, *words, spares=1) -> set[str]:
 @pytest.fixture(scope="module")
 def with_no_job(bed):
     found = habits(bed, "train", "none", spares=0)
-    assert len(found) == 10 * 4
+    assert len(found) == 12 * 4
     return found
 
 
@@ -80,6 +80,12 @@ def test_they_also_outlive_a_drain(bed, with_no_job, tmp_path):
 
 def test_a_break_allows_calls_and_releases_the_spares(bed):
     assert habits(bed, "all_break") == {f"{rank} 4.0" for rank in range(4)}
+
+
+def test_replicas_are_compared_as_they_were_at_the_break(bed):
+    assert not habits(bed, "replicas_part", "after", spares=0)
+    errors = habits(bed, "replicas_part", "before", spares=0)
+    assert len(errors) == 4 and all("'shared'" in it and "rank 3" in it for it in errors)
 
 
 @pytest.mark.parametrize("how", ["breaks", "raises"])

@@ -31,6 +31,7 @@ from timeweave.client.environment import Identity, count_spares
 from timeweave.client.group import Group, connect
 from timeweave.client.joining import Joiner
 from timeweave.client.lookout import Lookout
+from timeweave.client.parting import compare_replicas
 from timeweave.client.recovery import Keeper, Replicas, Restore, share_flag
 from timeweave.client.reformed import Reformed
 from timeweave.client.shards import Shards
@@ -270,8 +271,8 @@ class Loop:
                 )
             self._next_generation(None)
 
-    def end_early(self) -> None:
-        """For a caller that has stopped making steps. Raises unless all did so at this step."""
+    def end_early(self, digests: list[int] | None) -> None:
+        """For a caller that has stopped making steps. Raises unless all did so, with one state."""
         if self._has_ended:
             return
         self.close()
@@ -280,6 +281,7 @@ class Loop:
         calls.label = f"the end of a loop that was left at step {self.state.step}"
         try:
             calls.barrier().wait()
+            compare_replicas(self.group, self.state, digests)
         except CollectiveError as error:
             raise CollectiveError(
                 f"this rank left the loop at step {self.state.step}, and not all did: {error}"

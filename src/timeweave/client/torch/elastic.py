@@ -13,11 +13,14 @@ from types import TracebackType
 from typing import Any
 
 import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
 
 from timeweave.client.loop import Loop, joined, read_steps
+from timeweave.client.parting import digest_replicas
 from timeweave.client.state import Sharding, State
 from timeweave.client.torch import NAME
 from timeweave.client.torch.collectives import subgroup_apart
+from timeweave.client.torch.ddp import UsedParameters
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.saving import state_of
 from timeweave.client.torch.training import clear_gradients, forget_pass, layers_of
@@ -46,6 +49,7 @@ class Job:
         self._options = on_failure, 0, rejoin_timeout_s
         self._generation = -1  # whose subgroups the process groups use
         self._loop: Loop | None = None
+        self._digests: list[int] | None = None  # as the loop was left: ranks may then part ways
         keywords = {"arrival_timeout_s": timeout.total_seconds()} | keywords
         with ExitStack() as stack:
             group = stack.enter_context(
@@ -88,17 +92,21 @@ class Job:
             assert restore
             self._renew(objects)
             clear_gradients(objects)
-            for layer, mode in modes:  # as on a spare
+            for layer, mode in modes.items():  # as on a spare
                 layer.training = mode
+            for used in uses:
+                used.set([])
             with self._calling():
                 return restore()
 
         if self._loop:
             raise InputError("a Job makes its steps only once: put all epochs in one loop")
-        state, family = state_of(replicated, sharded, shard_of), self._group._family
+        named = {**(replicated or {}), **(sharded or {})}
+        objects = [named[name] for name in sorted(named, key=str)]
+        modes = {layer: layer.training for layer in layers_of(objects)}
+        uses = [UsedParameters(it) for it in modes if isinstance(it, DistributedDataParallel)]
+        state, family = state_of(replicated, sharded, shard_of, uses), self._group._family
         family.is_applying = family.is_setting_up = False
-        objects = [*(replicated or {}).values(), *(sharded or {}).values()]
-        modes = [(layer, layer.training) for layer in layers_of(objects)]
         self._loop = loop = Loop(
             self._group, state, read_steps(steps), load if restore else None, *self._options
         )
@@ -108,11 +116,14 @@ class Job:
                 self._renew(objects)
                 step = Step(state.step, generation != self._generation, self._try(loop, objects))
                 generation = self._generation
+                for used in uses if step.is_restored else ():
+                    used.remind()
                 try:
                     yield step
                 except GeneratorExit:  # a `break`, or an exception that may be this rank's alone
                     family.is_applying = self._generation != self._group.generation
                     family.refusal = UNRECOVERED
+                    self._digests = digest_replicas(self._group, state)
                     raise
                 if not step.outcome:
                     raise InputError(
@@ -134,7 +145,7 @@ class Job:
 
     def _end(self, kind: type | None, *_: object) -> None:
         if self._loop and kind is None:
-            self._loop.end_early()
+            self._loop.end_early(self._digests)
 
     @contextmanager
     def _try(self, loop: Loop, objects: list[Any]) -> Iterator[list[bool]]:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import io
 import pickle
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import pairwise
 from typing import Any, NamedTuple
@@ -19,6 +19,7 @@ from xxhash import xxh3_64_intdigest
 
 from timeweave.client.state import Section, Sharding, ShardOf, State, divide, one_each
 from timeweave.client.torch import training
+from timeweave.client.torch.ddp import UsedParameters
 from timeweave.errors import InputError
 
 WORD_BYTES = 8
@@ -39,13 +40,17 @@ GLOBAL_GENERATORS = {
 
 
 def state_of(
-    replicated: Mapping[str, Any] | None, sharded: Mapping[str, Any] | None, shard_of: Sharding
+    replicated: Mapping[str, Any] | None,
+    sharded: Mapping[str, Any] | None,
+    shard_of: Sharding,
+    uses: Sequence[UsedParameters] = (),
 ) -> State:
     """Whatever a pass may change is each rank's own: buffers, modes, generators, gradients."""
     ways, objects = divide(replicated, sharded, shard_of), {**(replicated or {}), **(sharded or {})}
     entries = {way: [(it, _entry(it, objects[it])) for it in names] for way, names in ways.items()}
     own = entries.setdefault(one_each, [])
     own += GLOBAL_GENERATORS.items()
+    own += (("used parameters", Entry(each.get, each.set)) for each in uses)
     for name, module in sorted(objects.items()):
         if isinstance(module, nn.Module):
             layers = training.Layers(module)
