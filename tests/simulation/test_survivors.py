@@ -13,15 +13,17 @@ from tests.simulation.experts import TokenJob, with_experts
 from tests.simulation.job import Controller, Job, Version
 from tests.simulation.network import Network
 from tests.simulation.test_promises import finish, star
+from timeweave.errors import InvalidSchedule
 from timeweave.model.membership import Member, Membership
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
 from timeweave.protocol.advice import Steering
+from timeweave.protocol.agree import shelf
 from timeweave.protocol.agree.predecessors import Schedules
 from timeweave.protocol.agree.shelf import KEEP_S
 from timeweave.protocol.agree.versions import DIRECT_KEY, Versions
 from timeweave.protocol.calls import Roster
-from timeweave.protocol.exchange.trimmed import trim
+from timeweave.protocol.exchange.trimmed import trim, trimmed_name
 from timeweave.remote.messages import Assignment
 
 BLOCK = 1 << 16  # elements, which is too long for the direct schedule
@@ -143,6 +145,49 @@ def test_a_trimmed_slice_has_just_the_verified_edges_between_survivors(seed):
         for side in "sends", "receives":
             kept = [edge for edge in edges(whole, side) if edge[0] in roster.hosts]
             assert edges(trim(whole, roster, "trimmed"), side) == kept
+
+
+def _changed_rows(change):
+    def damage(part) -> None:
+        part.sends.rows = change(part.sends.rows.copy())
+
+    return damage
+
+
+def _with_first(column: str, value):
+    def change(rows):
+        rows[column][0] = value(rows[column])
+        return rows
+
+    return _changed_rows(change)
+
+
+DAMAGES = {
+    "each byte exactly once": _changed_rows(lambda rows: rows[1:]),
+    "does not carry each byte": _with_first("length", lambda lengths: lengths[0] - 1),
+    "repeated": _changed_rows(lambda rows: rows[[0, *range(len(rows))]]),
+    "lost host": _with_first("peer", lambda _: -1),
+    "wrong hosts": _with_first("peer", lambda peers: peers[peers != peers[0]][0]),
+    "path that was not verified": _with_first("path", lambda paths: paths[paths != paths[0]][0]),
+    "other times": _with_first("sent_s", lambda times: times[0] / 2),
+    "not labelled": lambda part: setattr(part.summary, "fallback", False),
+    "other limits": lambda part: setattr(part, "buffer_bytes", part.buffer_bytes + 1),
+}
+
+
+@pytest.mark.parametrize("problem", DAMAGES)
+def test_survivors_never_run_a_part_that_fails_its_check(monkeypatch, problem):
+    def damaged(*arguments):
+        DAMAGES[problem](part := trim(*arguments))
+        return part
+
+    old = has_stepped(on_a_star())
+    roster = Roster(changed(old.membership, members=old.membership.members[:-1]), "h0")
+    site, name = old.hosts[0].node.site, trimmed_name("old", roster)
+    monkeypatch.setattr(shelf, "trim", damaged)
+    with pytest.raises(InvalidSchedule, match=problem):
+        old.hosts[0].node.services.shelf.adapt(roster, name)
+    assert name not in site.slices
 
 
 def test_a_short_kind_that_begins_while_the_new_direct_schedule_is_fetched_moves_to_it():

@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection
 
 from timeweave.protocol.agree.predecessors import Predecessors
 from timeweave.protocol.calls import Roster
+from timeweave.protocol.exchange.derived import verify_derived
 from timeweave.protocol.exchange.direct import adapt, origin
 from timeweave.protocol.exchange.trimmed import is_trimmed, trim
 from timeweave.protocol.liveness.timers import Clock, Timer
@@ -63,10 +64,13 @@ class Shelf:
             user()
 
     def adapt(self, roster: Roster, name: str) -> None:
-        """Make sure of a slice, if it is a use of a schedule that is here."""
+        """Make sure of a slice, if it is a use of a schedule that is here. It is verified first."""
         slices = self._site.slices
         if name not in slices:
-            slices[name] = (trim if is_trimmed(name) else adapt)(slices[origin(name)], roster, name)
+            whole = slices[origin(name)]
+            part = (trim if is_trimmed(name) else adapt)(whole, roster, name)
+            verify_derived(part, whole, same_timetable=is_trimmed(name))
+            slices[name] = part
 
     def tidy_soon(self) -> None:
         self._sweep.ensure(KEEP_S)

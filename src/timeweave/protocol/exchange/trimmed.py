@@ -2,6 +2,7 @@
 
 No chunk of an all-to-all depends on another. So the edges between the hosts that are left still
 carry each pair's whole stream, on verified paths, and load no link more than was verified.
+`derived` checks that before any step runs on it.
 """
 
 from __future__ import annotations
