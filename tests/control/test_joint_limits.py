@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace as changed
 
 from tests.control.test_groups import used_links
-from tests.control.test_joint_jobs import SIZE, few_are_many  # noqa: F401
+from tests.control.test_joint_jobs import SIZE, SUMS, few_are_many, start  # noqa: F401
+from timeweave.control.planning.rooms import Rooms
 from timeweave.control.state.records import Basis, pack_by_link
 from timeweave.control.workers import tasks, worker
 from timeweave.control.workers.facts import facts_of
@@ -15,6 +16,7 @@ from timeweave.errors import InvalidSchedule
 from timeweave.model.experts import Experts
 from timeweave.model.schedule_file import encode_schedule
 from timeweave.remote.admin import Drain, GroupRequest
+from timeweave.remote.messages import PlanKey
 from timeweave.verify import verify
 
 EXPERTS = Experts(64, 8, 256, 4096)
@@ -74,10 +76,41 @@ def test_sums_that_run_faster_than_their_flow_still_fit_the_relay_buffers(servic
     assert bool(room) <= max(verify(it).relay_peak_bytes for it in sums) <= room
 
 
-@pytest.mark.parametrize(("factor", "share", "what"), [(1, 0.25, "relay buffer"), (0.25, 1, "of")])
-def test_a_draft_that_claims_more_than_its_job_has_is_refused(service, factor, share, what):
+@pytest.mark.parametrize(
+    ("factor", "share", "room", "what"),
+    [(1, 0.25, 1 << 30, "relay buffer"), (1, 1, 1 << 20, "relay buffer"), (0.25, 1, 1 << 30, "of")],
+)
+def test_a_draft_that_claims_more_than_its_job_has_is_refused(service, factor, share, room, what):
     submit(service, CALLS["reduce-scatter"])
     draft, links = encode_schedule(schedules(service)[0]), np.ones(len(service.topology.rate))
     basis = Basis("", pack_by_link(factor * links), pack_by_link(share * links))
     with pytest.raises(InvalidSchedule, match=f"takes more {what}"):
-        worker.vet(tasks.Vet([draft], basis, [False]))
+        worker.vet(tasks.Vet([draft], basis, [(room,) * 4], [False]))
+
+
+def test_groups_that_come_one_by_one_never_have_more_than_a_buffer_together(service, monkeypatch):
+    room, give, totals = 8 << 20, Rooms.give, []
+    given: dict[object, dict[str, int]] = {}
+
+    def watched(self, demand, taken):
+        given[demand] = dict(zip(demand.hosts, taken or (), strict=False))
+        totals.append(max(sum(it.get(host, 0) for it in given.values()) for host in demand.hosts))
+        return give(self, demand, taken)
+
+    monkeypatch.setattr(Rooms, "give", watched)
+    service.call("PUT", "/v1/topology", cramped(service.topology, room).to_json())
+    start(service, PlanKey("all-gather", SIZE), [service.hosts[at::4] for at in range(4)])
+    pairs = [service.hosts[at : at + 2] for at in range(0, 16, 2)]
+    for other, key in (2, SUMS), (4, PlanKey("all-to-all", SIZE, True, EXPERTS)), (6, SUMS):
+        start(service, key, [pairs[0] + pairs[other]])
+        claims = [it.workload.topology.relay_buffer for it in schedules(service)]
+        assert sum(claims).max() <= room
+    assert {it[0] for it in claims if it.any()} == {room // 3}
+    assert max(totals) == room  # which the first had, while it was alone
+
+
+def test_a_dispatch_has_no_gateway_whose_part_of_the_buffer_is_too_small(service):
+    room = EXPERTS.least_buffer_bytes * 3 // 2
+    service.call("PUT", "/v1/topology", cramped(service.topology, room).to_json())
+    submit(service, CALLS["dispatch"])
+    assert {(it.method, *it.workload.gateways) for it in schedules(service)} == {("joint paths",)}

@@ -25,7 +25,8 @@ from timeweave.control.planning.fitting import demand_for
 from timeweave.control.planning.needs import Need
 from timeweave.control.planning.queue import SETTLE_S, Queue
 from timeweave.control.planning.reach import Reaches
-from timeweave.control.planning.sharing import Division, Tenant, union
+from timeweave.control.planning.rooms import Offer, Rooms, holds_sums
+from timeweave.control.planning.sharing import Division, Tenant, buffer_shares, union
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.records import Basis, Demand, Group, Job, Plan, pack_by_link
@@ -47,6 +48,7 @@ class ActiveJob:
     groups: set[str] = field(default_factory=set)
     needs: dict[Demand, Need] = field(default_factory=dict)
     joint: bool = False  # its groups are planned as one flow
+    rooms: Rooms = field(default_factory=Rooms)
 
 
 @dataclass
@@ -161,8 +163,17 @@ class Assignments:
 
     def conditions(self, need: Need) -> Conditions:
         if need.joint:
-            return self._conditions(need.demand, self.division.job_shares(need.job), True)
+            shares = self.division.job_shares(need.job)
+            return self._conditions(need.demand, shares, True, self.rooms_for(need))
         return self._conditions(need.demand, *self.division.shares(need.job, need.demand.place))
+
+    def rooms_for(self, need: Need) -> Offer | None:
+        if not holds_sums(need.demand):
+            return None
+        topology = self._cluster.topology
+        buffers = buffer_shares(topology, self.division.job_shares(need.job))
+        own = buffers[[topology.index[host] for host in need.demand.hosts]]
+        return self.active[need.job].rooms.offer(need.demand, own.tolist())
 
     def joint_bases(self, needs: list[Need]) -> dict[Need, Basis]:
         """One flow passes through no outsider, so all of its calls can have the same factors."""
@@ -216,10 +227,14 @@ class Assignments:
             history=history[-MAX_HISTORY:],
         )
 
-    def _conditions(self, demand: Demand, shares: np.ndarray, has_siblings: bool) -> Conditions:
+    def _conditions(
+        self, demand: Demand, shares: np.ndarray, has_siblings: bool, rooms: Offer | None = None
+    ) -> Conditions:
         cluster, reach = self._cluster, self.reaches.of(demand)
         factors = cluster.factors_for(demand, reach.hope)
-        return Conditions(cluster.file, cluster.topology, reach, factors, shares, has_siblings)
+        return Conditions(
+            cluster.file, cluster.topology, reach, factors, shares, has_siblings, rooms
+        )
 
     def _follow_cluster(self) -> None:
         cluster = self._cluster
@@ -314,6 +329,7 @@ class Assignments:
         for need in [n for d, n in job.needs.items() if not n.groups and d not in job.submitted]:
             del job.needs[need.demand], self.needs[name, need.demand]
             _discard(self._needs_of, need.demand, need)
+            self._book_rooms(need, None)
             self._due.pop(need, None)
             self._to_review.pop(need, None)
             need.priority = None
@@ -346,7 +362,12 @@ class Assignments:
         need.observe(now, requested=bool(record and record.asks_for(demand)))
         plans = sorted(self._plans_of.get(demand, {}).values(), key=lambda plan: plan.published_at)
         plans = [it for it in plans if it.version not in catalog.blobs.lost and not it.named_on]
+        if now.rooms:
+            held = need.plan and need.plan.key
+            plans = [it for it in plans if it.key == held or now.rooms.admits(it.facts)]
         need.choose(now, plans, record.pin if record and not need.requested else None)
+        taken = need.plan.facts.taken_rooms if need.plan else ()
+        self._book_rooms(need, taken if taken or now.rooms else None)
         self._queue.file(need)
         if record and need.requested and need.answered:
             self._answer(name, record)
@@ -361,6 +382,10 @@ class Assignments:
             need.told = told
             for group in need.groups:
                 self._reissue(group)
+
+    def _book_rooms(self, need: Need, taken: tuple[int, ...] | None) -> None:
+        job = self.active[need.job]
+        self._due.update((job.needs[it], None) for it in job.rooms.give(need.demand, taken))
 
     def _answer(self, name: str, record: Job) -> None:
         """A request with groups is answered once each of them has a schedule."""

@@ -18,6 +18,7 @@ from functools import cached_property
 import numpy as np
 
 from timeweave.control.planning.reach import Reach
+from timeweave.control.planning.rooms import Offer
 from timeweave.control.planning.sharing import buffer_shares
 from timeweave.control.state.records import Basis, Facts, Plan, pack_by_link
 from timeweave.model.topology import Topology
@@ -79,6 +80,7 @@ class Conditions:
     factors: np.ndarray
     shares: np.ndarray
     has_siblings: bool = False
+    rooms: Offer | None = None  # if it is planned jointly, and may hold sums
 
     def basis(self) -> Basis:
         packed = pack_by_link(self.factors), pack_by_link(self.shares)
@@ -144,6 +146,8 @@ class Conditions:
         return Standing.CURRENT if suits else Standing.OTHER_SHARE
 
     def has_buffers_for(self, facts: Facts) -> bool:
+        if self.rooms and not self.rooms.suits(facts):
+            return False
         hosts, planned = facts.buffers
         return not len(hosts) or bool((planned <= self._buffers[hosts]).all())
 
@@ -155,6 +159,6 @@ class Conditions:
         relays = facts.relays if facts.packed_relays else facts.buffers.at
         return next((host for host in self.reach.spared if index[host] in relays), "")
 
-    @cached_property
+    @property
     def _buffers(self) -> np.ndarray:
         return buffer_shares(self.topology, self.shares)

@@ -174,7 +174,9 @@ class Planning:
         starts = {
             need: need.plan if need.has_joint_plan else need.forerunner for need in solve.batch
         }
-        return Batch(self._cluster, self.assignments.joint_bases(list(solve.batch)), starts, job)
+        offers = {need: self.assignments.rooms_for(need) for need in solve.batch}
+        rooms = {need: offer.safe if offer else () for need, offer in offers.items()}
+        return Batch(self._cluster, self.assignments.joint_bases(list(starts)), starts, rooms, job)
 
     async def _solve_together(self, solve: Solving, batch: Batch) -> None:
         """What one flow cannot serve, or fails twice to, is solved alone."""
@@ -190,7 +192,8 @@ class Planning:
 
         async def vet(some: list[tuple[Need, bytes]], rough: bool) -> None:
             needs, files = [need for need, _ in some], [file for _, file in some]
-            task = tasks.Vet(files, batch.bases[needs[0]], [bool(it.groups) for it in needs])
+            rooms, cut = [batch.rooms[it] for it in needs], [bool(it.groups) for it in needs]
+            task = tasks.Vet(files, batch.bases[needs[0]], rooms, cut)
             async with lanes:
                 found = await self._pool.run(task, list[tasks.Verified], limit_s)
             await _all(map(partial(adopt, rough), needs, found))

@@ -172,6 +172,17 @@ def buffer_shares(topology: Topology, shares: np.ndarray) -> np.ndarray:
 
     The part is rounded down to a power of two, so that few arrivals make it shrink.
     """
+    global _latest_buffers
+    known = _latest_buffers
+    if not known or known[0] is not topology or known[1] is not shares:
+        known = _latest_buffers = topology, shares, _buffer_shares(topology, shares)
+    return known[2]
+
+
+_latest_buffers: tuple[Topology, np.ndarray, np.ndarray] | None = None  # a joint job has one share
+
+
+def _buffer_shares(topology: Topology, shares: np.ndarray) -> np.ndarray:
     hosts, nodes = len(topology.hosts), len(topology.names)
     own, whole = (np.bincount(topology.head, topology.rate * part, nodes) for part in (shares, 1))
     part = np.divide(own, whole, out=np.ones(nodes), where=own > 0)[:hosts]

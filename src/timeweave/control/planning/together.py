@@ -34,11 +34,12 @@ class Batch:
         cluster: ClusterState,
         bases: Mapping[Need, Basis],
         starts: Mapping[Need, Plan | None],
+        rooms: Mapping[Need, tuple[int, ...]],
         job: Sequence[Need],
     ) -> None:
         # In an order of their own, so that the same job gets the same versions.
         self.needs = sorted(bases, key=lambda it: (repr(kind_of(it.demand)), it.demand.hosts))
-        self.bases, self._starts = bases, starts
+        self.bases, self._starts, self.rooms = bases, starts, rooms
         self._text, self._slowdown = cluster.text, cluster.settings.slowdown
         wiring, first = cluster.topology.wiring, next(iter(bases))
         replaced = {plan.demand for plan in starts.values() if plan}  # earlier generations' too
@@ -58,7 +59,7 @@ class Batch:
             demand = need.demand
             matrix = await catalog.blobs.get(demand.matrix) if demand.matrix else b""
             previous = await file_of(catalog, self._starts[need], self.bases[need])
-            return tasks.Call(demand, matrix, kinds[kind_of(demand)], previous)
+            return tasks.Call(demand, matrix, kinds[kind_of(demand)], previous, self.rooms[need])
 
         spared = {host for basis in self.bases.values() for host in basis.no_relay}
         return tasks.Together(

@@ -141,6 +141,14 @@ class Facts(msgspec.Struct, frozen=True, dict=True):
     # Only if it is part of a joint flow: what it sends on each link, and the most of that.
     packed_bytes: bytes = b""
     most_link_bytes: float = 0.0
+    rooms: tuple[
+        int, ...
+    ] = ()  # likewise: the relay buffer that it could take on each of its hosts
+
+    @property
+    def taken_rooms(self) -> tuple[int, ...]:
+        """None of them, if it holds nothing in transit."""
+        return self.rooms if self.rooms and len(self.buffers.at) else ()
 
     @property
     def joint(self) -> bool:

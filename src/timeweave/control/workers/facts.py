@@ -33,12 +33,16 @@ def facts_of(schedule: Schedule, verdict: Verdict, buffers: np.ndarray) -> Facts
     )
 
 
-def joint_facts_of(schedule: Schedule, verdict: Verdict, buffers: np.ndarray) -> Facts:
+def joint_facts_of(
+    schedule: Schedule, verdict: Verdict, buffers: np.ndarray, rooms: tuple[int, ...]
+) -> Facts:
     """Its certificate holds only for its share, which a replan may move. So all its links count."""
     facts, link_bytes = facts_of(schedule, verdict, buffers), schedule.link_bytes
     return msgspec.structs.replace(
         facts,
         packed_worth=facts.packed_load,
+        packed_buffers=pack_sparse(buffers * (schedule.workload.topology.relay_buffer > 0)),
+        rooms=rooms,
         packed_bytes=pack_roughly(link_bytes),
         most_link_bytes=float(link_bytes.max()),
     )

@@ -40,6 +40,7 @@ class Call(msgspec.Struct):
     matrix: bytes
     kind: int  # the calls of one kind are in flight together
     previous: bytes
+    rooms: tuple[int, ...]  # of relay buffer, on each of its hosts; empty if it needs none
 
 
 class Together(msgspec.Struct, tag=True):
@@ -59,6 +60,7 @@ class Vet(msgspec.Struct, tag=True):
 
     schedules: list[bytes]
     basis: Basis
+    rooms: list[tuple[int, ...]]  # for each, as its Call had them
     cut: list[bool]  # for each: a group waits for it, so slice it too
 
 

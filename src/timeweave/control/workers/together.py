@@ -55,7 +55,9 @@ def _call(call: tasks.Call, shared: Workload) -> GroupCall:
         no_relay=shared.no_relay,
         message_cost_s=max(own.message_cost_s, shared.message_cost_s),
     )
-    return GroupCall(workload, call.kind, decode_schedule(call.previous) if call.previous else None)
+    rooms = np.array(call.rooms or [0] * len(own.hosts), np.int64)
+    previous = decode_schedule(call.previous) if call.previous else None
+    return GroupCall(workload, call.kind, rooms, previous)
 
 
 def _in_cluster(schedule: Schedule, asked: Workload) -> Schedule:

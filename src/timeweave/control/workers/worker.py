@@ -65,20 +65,22 @@ def solve(task: tasks.Solve) -> tasks.Verified:
 def vet(task: tasks.Vet) -> list[tasks.Verified]:
     """Each file is verified as it will be stored."""
     found, buffers, part = [], None, task.basis.factors * task.basis.shares
-    for data, cut in zip(task.schedules, task.cut, strict=True):
+    for data, rooms, cut in zip(task.schedules, task.rooms, task.cut, strict=True):
         schedule = decode_schedule(data)
         share = schedule.workload.topology
         assert isinstance(share, Share)
         buffers = buffer_shares(share.whole, task.basis.shares) if buffers is None else buffers
-        _check_share(schedule, share.whole.rate * part, buffers)
-        facts = joint_facts_of(schedule, verify(schedule), buffers)
+        own = np.zeros_like(buffers)
+        own[list(schedule.workload.hosts)] = rooms or 0
+        _check_share(schedule, share.whole.rate * part, np.minimum(own, buffers))
+        facts = joint_facts_of(schedule, verify(schedule), buffers, rooms)
         slices = _slices(schedule, tasks.Cut(data, version_of(data))) if cut else {}
         found.append(tasks.Verified(data, facts, slices))
     return found
 
 
 def _check_share(schedule: Schedule, rate: np.ndarray, buffers: np.ndarray) -> None:
-    """The verifier takes a file's share on trust, so that must be within what its job has."""
+    """The verifier takes a file's share on trust, so that must be within what it was offered."""
     share = schedule.workload.topology
     if len(over := np.flatnonzero(share.relay_buffer > buffers)):
         raise InvalidSchedule(f"it takes more relay buffer on {share.names[over[0]]} than there is")

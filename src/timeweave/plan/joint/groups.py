@@ -17,7 +17,7 @@ from timeweave.model.share import Amounts, Share
 from timeweave.model.workload import Workload
 from timeweave.plan.joint import tuning
 from timeweave.plan.joint.cuts import divisions, tightest_cut
-from timeweave.plan.joint.planner import Running, route_jointly
+from timeweave.plan.joint.planner import Running, held_by, route_jointly
 from timeweave.plan.joint.rules import with_rules
 from timeweave.plan.joint.timing import Sends
 from timeweave.plan.joint.ways import NeedsRelay
@@ -27,6 +27,7 @@ from timeweave.plan.options import Options
 class GroupCall(NamedTuple):
     workload: Workload
     kind: int  # the calls of one kind are in flight together
+    rooms: np.ndarray  # the relay buffer that it may fill on each of its hosts
     previous: Schedule | None = None
 
 
@@ -56,41 +57,45 @@ def _plan(
 ) -> tuple[list[Schedule], float]:
     shared = calls[0].workload
     parts, nothing = divisions(shared), np.zeros(len(shared.rate))
-    running = Running(sum(kept.values(), nothing), [call.previous for call in calls])
-    workloads = with_rules([call.workload for call in calls], parts, running.load)
+    previous, rooms = [call.previous for call in calls], [call.rooms for call in calls]
+    running = Running(sum(kept.values(), nothing), previous, rooms)
+    workloads = with_rules(list(map(_without_cramped_relays, calls)), parts, running.load)
     routed = route_jointly(workloads, running, options)
     loads = {kind: kept.get(kind, nothing).copy() for kind in {call.kind for call in calls}}
-    seats = {kind: np.zeros(len(shared.topology.hosts), np.int64) for kind in loads}
-    spare = {kind: shared.topology.relay_buffer.copy() for kind in loads}
-    for call, sends, slowest in zip(calls, routed.calls, routed.schedules, strict=True):
+    for call, sends in zip(calls, routed.calls, strict=True):
         loads[call.kind][sends.load.at] += sends.load.values
-        seats[call.kind][list(call.workload.hosts)] += 1
-        spare[call.kind] -= _room_of(slowest)
-    whole_s, schedules = float(routed.busy_s.max()), []
-    for call, sends, slowest in zip(calls, routed.calls, routed.schedules, strict=True):
-        room = _room_of(slowest) + spare[call.kind] // seats[call.kind].clip(min=1)
-        schedules.append(_on_its_share(sends, loads[call.kind], room, whole_s, parts))
+    whole_s = float(routed.busy_s.max())
+    schedules = [
+        _on_its_share(sends, loads[call.kind], call.rooms, whole_s, parts)
+        for call, sends in zip(calls, routed.calls, strict=True)
+    ]
     return schedules, whole_s / routed.aim_s
 
 
-def _room_of(schedule: Schedule) -> np.ndarray:
-    return schedule.workload.topology.relay_buffer
+def _without_cramped_relays(call: GroupCall) -> Workload:
+    workload = call.workload
+    least = workload.experts.least_buffer_bytes if workload.experts else 0
+    least = max(least, workload.collective == "reduce-scatter")
+    cramped = np.array(workload.hosts)[call.rooms < least].tolist()
+    return replace(workload, no_relay=tuple(sorted({*workload.no_relay, *cramped})))
 
 
 def _on_its_share(
     sends: Sends, load: np.ndarray, room: np.ndarray, whole_s: float, parts: Sequence[np.ndarray]
 ) -> Schedule:
-    """`load` is its kind's bytes on each link, and `room` its own part of each relay buffer.
+    """`load` is its kind's bytes on each link, and `room` its own part of its hosts' buffers.
 
     The faster it runs, the more pieces wait at its envoys. They are known to fit in `whole_s`.
     """
-    topology, (links, own) = sends.workload.topology, sends.load
+    call, (links, own) = sends.workload, sends.load
+    topology, hosts = call.topology, np.array(call.hosts)
     rates = Amounts(links, topology.rate[links] * own / load[links])
     schedule = sends.schedule(time_s := float((own / rates.values).max()))
-    while time_s < whole_s and (_room_of(schedule) > room).any():
+    while time_s < whole_s and (held_by(schedule) > room).any():
         schedule = sends.schedule(time_s := min(tuning.ROOM_SLOWING * time_s, whole_s))
-    hosts = np.sort(sends.workload.hosts)
-    rooms = Amounts(hosts, room[hosts])
+    holds = held_by(schedule).any() or len(set(call.domains)) < len(hosts)
+    taken = np.argsort(hosts)[: len(hosts) * holds]
+    rooms = Amounts(hosts[taken], room[taken])
     workload = replace(schedule.workload, topology=Share.of(topology, rates, rooms))
     certificate = tightest_cut([workload], parts).certificate(workload)
     return replace(schedule, workload=replace(workload), certificate=certificate)

@@ -30,6 +30,8 @@ class Running(NamedTuple):
 
     load: np.ndarray  # bytes on each link, of the calls that keep their schedules
     previous: Sequence[Schedule | None] = ()  # of the calls to plan, which keep most of the routes
+    # What each of those may hold on each of its hosts. Without this, they share whole buffers.
+    rooms: Sequence[np.ndarray] = ()
 
 
 class Routed(NamedTuple):
@@ -72,21 +74,40 @@ def plan_directly(workload: Workload, options: Options) -> Schedule:
 def route_jointly(workloads: Sequence[Workload], running: Running, options: Options) -> Routed:
     slots = sum(len(it.hosts) ** 2 * (2 if is_wide(it) else tuning.SLOTS) for it in workloads)
     require(slots <= tuning.MOST_SLOTS, "the groups are too wide to give every pair its routes")
-    *deeper, direct = _forests(workloads, running.load, options)
-    for aim_s, forest in deeper:
-        routed = _route_forest(forest, aim_s, running, options)
-        room = sum(each.workload.topology.relay_buffer for each in routed.schedules)
-        if np.all(room <= workloads[0].topology.relay_buffer):
-            return routed
-    return _route_forest(direct[1], direct[0], running, options)
+    cuts = divisions(workloads[0])
+    (aim_s, forest), *shallower = _forests(workloads, cuts, running.load, options)
+    routed = _route_forest(forest, aim_s, running, options)
+    for others_s, others in shallower:  # the last has only direct trees, which hold nothing
+        if not any(overfull := _overfull(routed.schedules, running.rooms, workloads[0])):
+            break
+        is_last = others is shallower[-1][1]
+        choices = zip(forest, others, overfull, strict=True)
+        forest = [other if over else own for own, other, over in choices]
+        routed = _route_forest(forest, _tightest_s(forest, cuts, running.load), running, options)
+        if is_last and any(_overfull(routed.schedules, running.rooms, workloads[0])):
+            routed = _route_forest(others, others_s, running, options)
+    return routed
+
+
+def held_by(schedule: Schedule) -> np.ndarray:
+    """The room that a schedule on its share needs on each of its own hosts."""
+    return schedule.workload.topology.relay_buffer[list(schedule.workload.hosts)]
+
+
+def _overfull(
+    schedules: list[Schedule], rooms: Sequence[np.ndarray], shared: Workload
+) -> list[bool]:
+    if rooms:
+        return [any(held_by(it) > own) for it, own in zip(schedules, rooms, strict=True)]
+    over = sum(it.workload.topology.relay_buffer for it in schedules) > shared.topology.relay_buffer
+    return [bool(held_by(it)[over[list(it.workload.hosts)]].any()) for it in schedules]
 
 
 def _forests(
-    workloads: Sequence[Workload], load: np.ndarray, options: Options
+    workloads: Sequence[Workload], cuts: list[np.ndarray], load: np.ndarray, options: Options
 ) -> list[tuple[float, list[Trees]]]:
     """Trees for all calls, with the time of their tightest cut: the best first, the direct last."""
     shared, topology = workloads[0], workloads[0].topology
-    cuts = divisions(shared)
     port_rate = np.bincount(topology.tail, shared.rate, len(topology.names)).clip(min=1e-9)
     gain = tuning.AGENTS_DEEPER_GAIN if options.streamed else tuning.DEEPER_GAIN
     found: list[tuple[float, list[Trees]]] = []
@@ -95,8 +116,7 @@ def _forests(
         return is_better([trees_of(each, shape, port_rate, options) for each in workloads])
 
     def is_better(forest: list[Trees]) -> bool:
-        pairs = _joined(forest)
-        time_s = float(max(cut_times_s(shared, pairs, part, load).max() for part in cuts))
+        time_s = _tightest_s(forest, cuts, load)
         fits = options.epochs is None or all(each.stages <= options.epochs for each in forest)
         if better := not found or (fits and time_s * gain < found[0][0]):
             found.insert(0, (time_s, forest))
@@ -111,6 +131,11 @@ def _forests(
         for forest in _relieved(*found[0], cuts, load, max(gain, tuning.WORTH_RELIEF), options):
             is_better(forest)
     return found
+
+
+def _tightest_s(forest: list[Trees], cuts: list[np.ndarray], load: np.ndarray) -> float:
+    shared, pairs = forest[0].workload, _joined(forest)
+    return float(max(cut_times_s(shared, pairs, part, load).max() for part in cuts))
 
 
 def _relieved(
