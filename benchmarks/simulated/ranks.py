@@ -38,11 +38,11 @@ class Client:
 
     def get_ready(self) -> None:
         self.waiting = True
-        self.host.run(self._group.when_ready, lambda _: setattr(self, "waiting", False))
+        self.host.run(lambda: self._group.when_ready(lambda _: setattr(self, "waiting", False)))
 
     def call_at(self, time_s: float, steps: list[Calls]) -> None:
         self.waiting, (calls, *self._later) = not self.failure, steps
-        self.host.network.at(time_s, partial(self.host.run, self._group.call, self, calls))
+        self.host.network.at(time_s, partial(self.host.run, lambda: self._group.call(self, calls)))
 
     def held(self, step: int, version: str, fallback: bool) -> bool:
         self.version, self.fallback, self.whole_s = version, fallback, self.host.network.now
