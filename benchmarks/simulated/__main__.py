@@ -29,6 +29,7 @@ from timeweave.model.units import parse_size
 from timeweave.model.workload_file import load_calls, load_run
 
 POSITIVE, NOT_NEGATIVE = click.FloatRange(0, 1e6, min_open=True), click.FloatRange(0, 1e6)
+TRAIN_PACKETS, TRAINS_FROM_HOSTS = 10, 512
 HEADING = "step  ratio  whole       ms  drop%  rtos resent  dials version wall_s  links"
 
 
@@ -76,6 +77,12 @@ def line(step: Step, links: bool) -> str:
 )
 @click.option("--rto-ms", default=200.0, type=POSITIVE, help="TCP's least timeout.")
 @click.option(
+    "--train-packets",
+    type=click.IntRange(1, 64),
+    help=f"That travel together, which is quicker. By default 1, or {TRAIN_PACKETS} in a cluster "
+    f"of over {TRAINS_FROM_HOSTS} hosts at real speed.",
+)
+@click.option(
     "--processor-factor",
     type=NOT_NEGATIVE,
     help="Agents' Python takes so many times its time here; 0 only counts it. Else it is free.",
@@ -117,6 +124,7 @@ def scene_of(folder: Path, steps, size, faults, churns, skewed, **options) -> Sc
     played = [fault for fault in run.faults if fault.kind in LINK_FAULTS]
     played += (parse_fault(text).resolved(topology) for text in faults)
     played += churn(topology, steps, seed) if churns else ()
+    is_large = len(topology.hosts) > TRAINS_FROM_HOSTS and options["slowdown"] == 1
     return Scene(
         calls,
         steps,
@@ -129,6 +137,7 @@ def scene_of(folder: Path, steps, size, faults, churns, skewed, **options) -> Sc
         call_spread_s=options.pop("call_spread_ms") / 1e3,
         gap_s=options.pop("gap_ms") / 1e3,
         least_rto_s=options.pop("rto_ms") / 1e3,
+        train_packets=options.pop("train_packets") or (TRAIN_PACKETS if is_large else 1),
         packed_share=share_of(options.pop("payload")),
         **options,
     )

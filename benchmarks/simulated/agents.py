@@ -52,13 +52,19 @@ class Agents:
         self._ids = {call.name: call.ranks for call in calls}
         self._groups: dict[str, Group] = {}
         self._waiting: list[Client] = []
-        if scene.connects and isinstance(scene.calls, Workload) and not scene.tokens:
-            self._connect(scene.calls)
+        if scene.connects and not scene.tokens:
+            self._connect({call.name: call.workload for call in calls} or {"world": scene.calls})
 
-    def _connect(self, workload: Workload) -> None:
-        group = Group("world", workload, self.hosts, range(sum(workload.ranks)))
-        self._groups["world"], self._waiting = group, group.clients.copy()
-        for client in group.clients:
+    def _group(self, name: str, workload: Workload) -> Group:
+        if name not in self._groups:
+            ids = self._ids.get(name, range(sum(workload.ranks)))
+            self._groups[name] = Group(name, workload, self.hosts, ids)
+        return self._groups[name]
+
+    def _connect(self, workloads: Mapping[str, Workload]) -> None:
+        for name, workload in workloads.items():
+            self._waiting += self._group(name, workload).clients
+        for client in self._waiting:
             client.get_ready()
         self._network.run(inf, self.is_over)
 
@@ -73,10 +79,7 @@ class Agents:
                 workload, steps = call.workload, call.plain_steps() if self._plain else call.steps()
             else:
                 workload, steps = call, iter([calls_of(call)])
-            if name not in self._groups:
-                ids = self._ids.get(name, range(sum(workload.ranks)))
-                self._groups[name] = Group(name, workload, self.hosts, ids)
-            self._groups[name].call(steps, called_s)
+            self._group(name, workload).call(steps, called_s)
         self._waiting = self._clients()
 
     def is_over(self) -> bool:

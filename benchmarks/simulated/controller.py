@@ -120,12 +120,14 @@ class Controller:
         self._fetching: set[tuple[int, str]] = set()
 
     async def open(self, scene: Scene, hosts: list[Host]) -> None:
-        """As `bench` does, it submits a workload unless its counts change."""
+        """As `bench` does, it submits one workload unless its counts change. A job that waits in
+        `connect()` submits all of its groups.
+        """
         await self.leader.load(Seed(scene.topology, scene.slowdown))
         self._loop.start(self._hear_heartbeats(hosts))
         self._loop.start(self.leader.planning.run())
         calls = scene.calls
-        if isinstance(calls, Workload) and not scene.changes:
+        if not scene.changes if isinstance(calls, Workload) else scene.connects:
             await self.leader.jobs.submit(JOB, request_for(calls), self.leader.changes.begin())
 
     def lacks_a_plan(self) -> bool:

@@ -32,7 +32,7 @@ MOST_LINKS = 2**16 - 1
 class State(ctypes.Structure):
     _fields_ = (
         *((name, ctypes.c_double) for name in ("now_s", "jitter_s", "least_rto_s")),
-        *((name, ctypes.c_int64) for name in COUNTERS),
+        *((name, ctypes.c_int64) for name in (*COUNTERS, "train_packets")),
     )
 
 
@@ -50,6 +50,7 @@ class Network:
         state = native.sim_reset(hosts, links, self.random.getrandbits(64), ctypes.byref(wires))
         self.state = State.from_address(state)
         self.state.jitter_s, self.state.least_rto_s = scene.jitter_s, scene.least_rto_s
+        self.state.train_packets = scene.train_packets
         memory = (ctypes.c_char * (links * WIRE.itemsize)).from_address(wires.value)
         self.wires = np.frombuffer(memory, WIRE)
         # As on the testbed, a one-way link has a way back for TCP's acknowledgements.

@@ -36,6 +36,7 @@ class Scene:
     rate_factor: float | np.ndarray = 1.0  # true rates over the file's: of all links, or of each
     latency_factor: float | np.ndarray = 1.0
     least_rto_s: float = 0.2  # TCP's least timeout
+    train_packets: int = 1  # of one write, that travel together, as with a network card's offloads
     sender: str = "timeweave"  # or a blind one; with experts, also "plain" all-to-alls
     group_hosts: int = 0  # with experts: so many hosts in a row are a group; 0 for all
     combine: bool = False  # with experts: in place of the dispatch

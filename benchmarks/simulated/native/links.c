@@ -39,14 +39,20 @@ API void sim_datagram(uint32_t way, int size, uint32_t name) {
 
 inline __attribute__((always_inline)) void cross(const Item *item, double now_s) {
     Wire *wire = &wires[(uint16_t)item->links - 1];
-    double bytes = item->size + PACKET_OVERHEAD, wait_s = fmax(wire->free_s - now_s, 0);
-    int fits = wire->rate > 0 && wait_s * wire->rate + bytes <= wire->room_bytes;
-    if (fits) wire->free_s = now_s + wait_s + bytes / wire->rate; /* even if it is then lost */
-    if (!fits || (wire->loss > 0 && chance() < wire->loss)) {
-        wire->drops++;
+    uint32_t count = item->kind == SEGMENT && item->size ? packets_in(item) : 1, kept = count;
+    double bytes = item->size + count * PACKET_OVERHEAD, wait_s = fmax(wire->free_s - now_s, 0);
+    if (!(wire->rate > 0 && wait_s * wire->rate + bytes <= wire->room_bytes)) {
+        double room_bytes = wire->rate > 0 ? fmax(wire->room_bytes - wait_s * wire->rate, 0) : 0;
+        kept = LESSER((uint32_t)(room_bytes / (MSS + PACKET_OVERHEAD)), count - 1);
+        bytes = kept * (MSS + PACKET_OVERHEAD);
+    }
+    if (kept) wire->free_s = now_s + wait_s + bytes / wire->rate; /* even if they are then lost */
+    for (uint32_t i = wire->loss > 0 ? kept : 0; i--;) kept -= chance() < wire->loss;
+    if (kept < count) {
+        wire->drops += count - kept;
         if (item->kind == DATAGRAM) all.lost_datagrams++;
         if (item->kind == SEGMENT) tcp_dropped(item->subject);
-        return;
+        if (!kept) return;
     }
     wire->bytes += bytes, wire->longest_s = fmax(wire->longest_s, wait_s);
     double at_s = wire->free_s + wire->latency_s;
@@ -60,4 +66,5 @@ inline __attribute__((always_inline)) void cross(const Item *item, double now_s)
     }
     Item *next = schedule(at_s, item);
     next->links = links, next->fours = fours;
+    if (kept < count) next->size = kept * MSS;
 }

@@ -11,6 +11,7 @@ typedef struct {
     double now_s, jitter_s, least_rto_s;
     int64_t events, packets, retransmissions, tail_probes, timeouts, lost_syns, lost_datagrams;
     int64_t connections;
+    int64_t train_packets; /* the most that travel as one item */
     uint64_t random;
 } State;
 
@@ -18,15 +19,17 @@ extern State all;
 
 enum { SEGMENT, SYN, SYN_ACK, DATAGRAM, RETRANSMIT, DELAYED_ACK, SYN_AGAIN, WAKE, BELL, PIECE };
 
-/* A packet on its way, or a timer. */
+/* A packet on its way, or a train of them of which all but the last are full; or a timer. */
 typedef struct {
     uint64_t links; /* the next four at most, each plus one, from the low bits up */
     float offset_s; /* within its tick */
     uint32_t subject; /* a pipe, a datagram or a host */
     uint32_t seq, serial, ack;
-    uint16_t size;
-    uint8_t kind, fours; /* how many times `links` has been filled, if it must be again; else 0 */
+    uint32_t size : 20, kind : 4;
+    uint8_t fours; /* how many times `links` has been filled, if it must be again; else 0 */
 } Item;
+
+static inline uint32_t packets_in(const Item *item) { return (item->size + MSS - 1u) / MSS; }
 
 /* What `sim_run` returns for Python to handle: a subject, times 4, plus one of these. */
 enum { NO_NEWS, DATAGRAM_CAME, BELL_RANG, CONNECTED };

@@ -108,7 +108,7 @@ void tcp_prefetch(const Item **items, int count) {
         const Pipe *pipe = &pipes[item->subject], *back = &pipes[item->subject ^ 1];
         __builtin_prefetch(packet(pipe, item->seq)), __builtin_prefetch(pipe->first);
         __builtin_prefetch(packet(back, back->una)), __builtin_prefetch(packet(back, back->una + 4));
-        count += item->size && pipe->first_last == item->seq;
+        count += pipe->first_last - item->seq < packets_in(item);
     }
     for (int i = 0; i < count; i++) { /* each ends a frame */
         const Message *message = pipes[items[i]->subject].first;
@@ -123,11 +123,12 @@ double tcp_in_order(uint32_t pipe, double at_s) {
     return pipes[pipe].landed_s = fmax(at_s, pipes[pipe].landed_s);
 }
 
-static void emit(Pipe *pipe, int kind, uint32_t seq, const Packet *data) {
+/* So many bytes, of the packets from `seq` on. */
+static void emit(Pipe *pipe, int kind, uint32_t seq, uint32_t size) {
     Pipe *back = back_of(pipe);
     Item item = {pipe->links, .subject = number_of(pipe), .seq = seq, .ack = back->heard,
                  .kind = (uint8_t)kind, .fours = pipe->fours};
-    if (data) item.serial = data->sent, item.size = data->size;
+    if (size) item.serial = packet(pipe, seq)->sent, item.size = size;
     back->owed = 0;
     cross(&item, all.now_s);
 }
@@ -179,6 +180,7 @@ static void transmit(Pipe *pipe, int extra) {
     if (!pipe->established || !pipe->open) return;
     bool idle = pipe->una == pipe->next, fresh = false;
     if (idle) pipe->moved_s = all.now_s, shrink_if_idle(pipe);
+    uint32_t first = 0, size = 0; /* of the train that has yet to leave */
     for (uint32_t seq = pipe->gone ? pipe->una : pipe->next; seq != pipe->end; seq++) {
         Packet *one = packet(pipe, seq);
         if (one->state != GONE && one->state != UNSENT) continue;
@@ -187,8 +189,11 @@ static void transmit(Pipe *pipe, int extra) {
         else pipe->next = seq + 1, fresh = true, all.packets++;
         one->state = OUT, one->sent = ++pipe->serial, pipe->flying++, pipe->sent_s = all.now_s;
         if (!pipe->timed) pipe->timed = one->sent, pipe->timed_s = all.now_s;
-        emit(pipe, SEGMENT, seq, one);
+        if (size && size != (seq - first) * MSS) emit(pipe, SEGMENT, first, size), size = 0;
+        first = size ? first : seq, size += one->size;
+        if (seq + 1 - first >= all.train_packets) emit(pipe, SEGMENT, first, size), size = 0;
     }
+    if (size) emit(pipe, SEGMENT, first, size);
     if (fresh || pipe->flying >= (int)pipe->cwnd) note_use(pipe, pipe->flying >= (int)pipe->cwnd);
     if (idle || (fresh && may_probe(pipe))) set_timer(pipe);
 }
@@ -295,8 +300,11 @@ static void on_segment(Pipe *pipe, const Item *item) {
     Pipe *back = back_of(pipe);
     bool holes = item->size && (pipe->heard != item->serial - 1 || pipe->received != item->seq);
     if (item->size) {
-        if (item->seq >= pipe->received && !packet(pipe, item->seq)->got) packet(pipe, item->seq)->got = item->serial;
-        pipe->heard = item->serial, pipe->owed += item->size;
+        for (uint32_t seq = item->seq, end = seq + packets_in(item); seq != end; seq++) {
+            pipe->heard = item->serial + (seq - item->seq);
+            if (seq >= pipe->received && !packet(pipe, seq)->got) packet(pipe, seq)->got = pipe->heard;
+        }
+        pipe->owed += item->size;
         while (pipe->received != pipe->next && packet(pipe, pipe->received)->got) pipe->received++;
     }
     if (back->una != back->next) on_ack(back, item->ack);
@@ -307,7 +315,7 @@ static void on_segment(Pipe *pipe, const Item *item) {
     }
     if (whole) host_serve(back->socket.host);
     if (!pipe->owed) return;
-    if (holes || pipe->owed > MSS || pipe->received < QUICK_ACKS) emit(back, SEGMENT, 0, NULL);
+    if (holes || pipe->owed > MSS || pipe->received < QUICK_ACKS) emit(back, SEGMENT, 0, 0);
     else if (!pipe->delaying) pipe->delaying = true, wake(pipe, DELAYED_ACK, all.now_s + DELAYED_ACK_S);
 }
 
@@ -318,7 +326,7 @@ static void send_syn(Pipe *pipe) {
     all.lost_syns += pipe->backoff > 0;
     wake(pipe, SYN_AGAIN, all.now_s + (1 << pipe->backoff++));
     pipe->sent_s = all.now_s;
-    emit(pipe, SYN, 0, NULL);
+    emit(pipe, SYN, 0, 0);
 }
 
 /* Returns the dialler's pipe. It is news once connected, unless a pump has it by then. */
@@ -350,9 +358,9 @@ int64_t tcp_handle(const Item *item) {
     switch (item->kind) {
     case SEGMENT: on_segment(pipe, item); break;
     case RETRANSMIT: if (item->seq == pipe->timer) on_timer(pipe); break;
-    case DELAYED_ACK: pipe->delaying = false; if (pipe->owed) emit(back, SEGMENT, 0, NULL); break;
+    case DELAYED_ACK: pipe->delaying = false; if (pipe->owed) emit(back, SEGMENT, 0, 0); break;
     case SYN_AGAIN: if (!pipe->established) send_syn(pipe); break;
-    case SYN: back->established = true, emit(back, SYN_ACK, 0, NULL); break;
+    case SYN: back->established = true, emit(back, SYN_ACK, 0, 0); break;
     case SYN_ACK:
         if (back->established) break;
         back->established = true, back->backoff = 0;
