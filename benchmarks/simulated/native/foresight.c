@@ -96,7 +96,7 @@ static void find_path(Visit *visit) {
 static void fetch_links(Visit *visit) {
     const Net *net = visit->run->net;
     const Path *path = visit->path;
-    for (int i = 0; i < path->link_count; i++) FETCH(net->links[path->links[i]]);
+    for (int i = 0; i < path->link_count; i++) __builtin_prefetch(&net->links[path->links[i]]);
     if (visit->head) return FETCH(net->floors[path->host]);
     uint8_t name[NAME_BYTES] = {0};
     memcpy(name, path->lanes, LANE_BYTES);
@@ -121,6 +121,8 @@ void fetch_foreseen(void) {
     EACH_VISIT(visit)
         if (visit->path_number >= 0) fetch(visit->path = visit->run->net->paths[visit->path_number], sizeof(Path) + 96);
     EACH_VISIT(visit) if (visit->path) fetch_links(visit);
+    EACH_VISIT(visit)
+        for (int i = 0; visit->path && i < visit->path->link_count; i++) FETCH(*visit->run->net->links[visit->path->links[i]]);
     for (int i = 0; i < CHAINED_NAMES; i++)
         EACH_VISIT(visit)
             if (visit->path && !visit->head) fetch(visit->next = ((const Node *)visit->next)->next, sizeof(Connection) + 48);

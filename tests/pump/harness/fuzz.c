@@ -185,7 +185,7 @@ static void replay(Pump *pump, Net *net, Program *program, uint64_t step) {
     }
     pump_stop(pump, run, NULL, one_in(2));
     for (int i = 0; i < BUFFERS; i++) free((void *)(intptr_t)buffers[2 * i]);
-    for (int i = 0; i < LINKS; i++) CHECK(!net->links[i].flight_bytes && list_empty(&net->links[i].waiting));
+    for (int i = 0; i < LINKS; i++) CHECK(!net->links[i] || (!net->links[i]->flight_bytes && list_empty(&net->links[i]->waiting)));
 }
 
 static void play(int rounds) {

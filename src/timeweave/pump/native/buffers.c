@@ -50,6 +50,8 @@ static void trim(Pump *pump, size_t turn, int64_t most_bytes) {
     }
 }
 
+void buffers_free(Pump *pump) { trim(pump, 0, 0); }
+
 /* For a payload. NULL if there is no memory. */
 Buffer *buffer_try(Pump *pump, size_t length) {
     size_t size_class = class_of(length), bytes = sizeof(Buffer) + ((size_t)1 << size_class);

@@ -173,7 +173,7 @@ bool fan_holds(Pump *pump, Task *task) {
     if (needs_scouts(task) && now_s > fan->scouted_s + FRESH_TRIPS * net->fans.long_trip_s) scout(pump, task, now_s);
     if (is_ready(task, now_s)) return false;
     /* A step's first frames will meet no queue, and the links are idle until they leave. */
-    bool is_first = now_s > net->links[task_path(task)->links[0]].crossed_s + patience_s(pump, task);
+    bool is_first = now_s > net->links[task_path(task)->links[0]]->crossed_s + patience_s(pump, task);
     if (is_first && weights_peek(task, now_s) >= 0) return false;
     task->stage = BLOCKED, task->queued_s = net->fans.held_s = now_s;
     list_put(&net->fans.held, &task->line);

@@ -138,6 +138,7 @@ typedef struct Path {
 typedef struct {
     int64_t flight_bytes;
     double crossed_s;
+    int32_t number;
     bool is_port;     /* it leads to a host */
     uint32_t offset;  /* for a relay's buffer: the least of its clock at an arrival, less this one's */
     double offset_s;  /* when that was last checked; 0 if never */
@@ -182,7 +183,8 @@ struct Net {
     Node node;
     uint16_t serial;
     int link_count, host_count, path_count;
-    Link *links; /* and then, for each host, a place to wait for any of its paths */
+    Link **links;   /* and then, for each host, a place to wait for any of its paths; NULL until one has it */
+    uint8_t *ports; /* whether each link leads to a host */
     Path **paths;
     Floor *floors;
     Floor unexplained[HOP_CLASSES]; /* the least delay beyond a path's own, by its links */
@@ -372,6 +374,7 @@ Buffer *buffer_take(Pump *pump, size_t length);
 bool buffers_may_grow(Pump *pump, size_t length);
 Buffer *buffer_borrow(Pump *pump, Buffer *lender);
 void buffer_give(Pump *pump, Buffer *buffer);
+void buffers_free(Pump *pump); /* the spare ones */
 void buffer_keep_near(Pump *pump, bool keeps); /* for this thread, from now on */
 
 /* programs.c */

@@ -16,10 +16,9 @@ Net *pump_net(Pump *pump, int links, int hosts, const Policy *policy) {
     Net *net = zeroed(sizeof(Net));
     net->policy = *policy;
     net->open_s = INFINITY, net->lost_s = -INFINITY;
-    net->links = zeroed((size_t)((net->link_count = links) + hosts) * sizeof(Link));
+    net->links = zeroed((size_t)((net->link_count = links) + hosts) * sizeof(Link *));
+    net->ports = zeroed((size_t)(links + hosts));
     net->floors = zeroed((size_t)(net->host_count = hosts) * sizeof(Floor));
-    for (Link *link = net->links; link < net->links + links + hosts; link++)
-        list_init(&link->waiting), list_init(&link->blocked), list_init(&link->counted), link->pace = 1;
     for (int i = 0; i < hosts; i++) net->floors[i] = UNKNOWN;
     for (int i = 0; i < HOP_CLASSES; i++) net->unexplained[i] = UNKNOWN;
     list_init(&net->node);
@@ -42,15 +41,29 @@ void pump_net_free(Pump *pump, Net *net) {
     fans_free(net);
     free(net->paths);
     sheaves_free(net);
+    for (int i = 0; i < net->link_count + net->host_count; i++) free(net->links[i]);
     free(net->links);
+    free(net->ports);
     free(net->floors);
     free(net);
 }
 
 void pump_net_ports(Pump *pump, Net *net, const uint8_t *ports, int count) {
     lock(pump);
-    for (int i = 0; i < LESSER(count, net->link_count); i++) net->links[i].is_port = ports[i];
+    for (int i = 0; i < LESSER(count, net->link_count); i++) {
+        net->ports[i] = ports[i];
+        if (net->links[i]) net->links[i]->is_port = ports[i];
+    }
     unlock(pump);
+}
+
+/* A host's paths cross few of a large fabric's links, so a record is made when the first does. */
+static Link *made_link(Net *net, int number) {
+    if (net->links[number]) return net->links[number];
+    Link *link = net->links[number] = zeroed(sizeof(Link));
+    *link = (Link){.number = number, .is_port = net->ports[number], .pace = 1};
+    list_init(&link->waiting), list_init(&link->blocked), list_init(&link->counted);
+    return link;
 }
 
 int pump_path(Pump *pump, Net *net, int host, const int32_t *links, int link_count,
@@ -72,8 +85,11 @@ int pump_path(Pump *pump, Net *net, int host, const int32_t *links, int link_cou
     if (!(number & (number - 1)))
         net->paths = resize(net->paths, (2 * (size_t)number + 1) * sizeof(Path *));
     net->paths[number] = path;
-    for (int i = 0; i < link_count; i++)
-        if (!net->links[links[i]].crossed_s) net->links[links[i]].trip_s = fmax(net->links[links[i]].trip_s, 2 * latency_s);
+    made_link(net, net->link_count + host);
+    for (int i = 0; i < link_count; i++) {
+        Link *link = made_link(net, links[i]);
+        if (!link->crossed_s) link->trip_s = fmax(link->trip_s, 2 * latency_s);
+    }
     unlock(pump);
     return number;
 }
@@ -94,7 +110,7 @@ static void average(double *mean, double sample, int count) {
 /* Each link's queue is at most the delay of any frame across it, and what it can have grown since. */
 static void bound_queues(Net *net, const Path *path, double delay_s, double now_s) {
     for (int i = 0; i < path->link_count; i++) {
-        Link *link = &net->links[path->links[i]];
+        Link *link = net->links[path->links[i]];
         double grown_s = net->policy.queue_growth * (now_s - link->bounded_s);
         link->queue_s = fmin(fmax(delay_s, 0), link->queue_s + grown_s);
         link->noise_s = fmin(net->noise_s, sqrt(net->noise_s * fmax(grown_s, 0)));
@@ -132,7 +148,7 @@ static void note_noise(Net *net, const Path *path, double delay_s) {
 }
 
 static Link *counting(Net *net, int number) {
-    Link *link = &net->links[number];
+    Link *link = net->links[number];
     if (list_empty(&link->counted)) {
         list_put(&net->counted, &link->counted);
         link->sent_bytes = link->sendings = link->frames = link->bytes = link->entries = link->exits = 0;
@@ -199,12 +215,12 @@ static void note_legs(Net *net, const uint8_t *frame, const Task *task, int legs
     const Path *path = net->paths[answer.path];
     double before_s = 0;
     for (int leg = 0, first = 0, end = 0, links = fabric_links(path); leg < legs && end < links; leg++, first = end) {
-        while (!net->links[path->links[end++]].is_port && end < links) continue;
+        while (!net->links[path->links[end++]]->is_port && end < links) continue;
         double soonest_s = answer.sent_s + own_time_s(path, &answer) * (leg + 1) / path->lane_count;
         double late_s = delay_s;
         if (end < links && leg < answer.hops) {
             const uint8_t *lane = frame + sizeof answer + leg * LANE_BYTES;
-            late_s = relay_delay_s(&net->links[path->links[links + leg]], &answer, lane, soonest_s, now_s);
+            late_s = relay_delay_s(net->links[path->links[links + leg]], &answer, lane, soonest_s, now_s);
         }
         if (tie_pays(task, path, first)) {
             if (!task || !path->sheaf || sheaf_delay_tells(task, late_s))
@@ -214,7 +230,7 @@ static void note_legs(Net *net, const uint8_t *frame, const Task *task, int legs
                 count(net, path->links[i], answer.answered_length, answer.sent_s, soonest_s + late_s);
             }
         }
-        for (int i = first; i < end; i++) net->links[path->links[i]].crossed_s = now_s;
+        for (int i = first; i < end; i++) net->links[path->links[i]]->crossed_s = now_s;
         before_s = late_s;
     }
 }
@@ -227,7 +243,7 @@ static void measure(Net *net, const uint8_t *frame, const Task *task, double arr
     Header header = header_of(frame), *answer = &header;
     Path *path = net->paths[answer->path];
     Floor *floor = &net->floors[path->host];
-    for (int i = 0; i < path->link_count; i++) net->links[path->links[i]].crossed_s = now_s;
+    for (int i = 0; i < path->link_count; i++) net->links[path->links[i]]->crossed_s = now_s;
     path->heard_s = now_s;
     path->retry_s = 0;
     if (answer->waited) { /* its delay is the other terms' */
@@ -264,7 +280,7 @@ static void measure(Net *net, const uint8_t *frame, const Task *task, double arr
     double quickest_s = own_s + path->latency_s + 2 * unexplained->there_s;
     double most_s = quickest_s + net->policy.window_noises * net->noise_s + net->policy.elsewhere_bytes / path->bytes_per_s;
     for (int i = 0; i < path->link_count; i++) {
-        Link *link = &net->links[path->links[i]];
+        Link *link = net->links[path->links[i]];
         average(&link->trip_s, fmax(fmin(trip_s - link->queue_s, i ? most_s : INFINITY), 0), LINK_TRIPS);
     }
 }
@@ -299,7 +315,7 @@ void pump_summary(Pump *pump, Net *net, Count *counts, Sample *samples, Summary 
         const Link *link = OWNER(node, Link, counted);
         double since_s = net->summed_s - now_s, bytes = fmax(link->bytes, 1);
         counts[summary->counts++] = (Count){
-            .link = (int32_t)(link - net->links),
+            .link = link->number,
             .sent_bytes = (float)link->sent_bytes,
             .sent_s = (float)(since_s + link->sendings / fmax(link->sent_bytes, 1)),
             .frames = (float)link->frames,
@@ -317,7 +333,7 @@ void pump_summary(Pump *pump, Net *net, Count *counts, Sample *samples, Summary 
 
 double pump_crossed_s(Pump *pump, Net *net, int link) {
     lock(pump);
-    double crossed_s = link >= 0 && link < net->link_count ? net->links[link].crossed_s : 0;
+    double crossed_s = link >= 0 && link < net->link_count && net->links[link] ? net->links[link]->crossed_s : 0;
     unlock(pump);
     return crossed_s;
 }

@@ -21,7 +21,7 @@ static bool is_open(const Task *task, int number, bool on_time, double now_s) {
     const Route *route = &run->start.route;
     Net *net = run->net;
     const Policy *policy = &net->policy;
-    const Link *link = &net->links[number];
+    const Link *link = net->links[number];
     if (run->start.flags & TINY) return true;
     bool lossy = route->spares && net_is_lossy(net, now_s);
     bool takes_turns = link->pace < policy->trusted_pace || (lossy && !on_time);
@@ -122,7 +122,7 @@ void path_take_turn(const Task *task, const Path *path, double now_s) {
     Net *net = task->run->net;
     for (int i = 0; route->spares && i < path->link_count; i++) {
         if (!tie_pays(task, path, i)) continue;
-        Link *link = &net->links[path->links[i]];
+        Link *link = net->links[path->links[i]];
         double bytes_per_s = route->shares[path->links[i]] * link->pace;
         double turn_s = bytes_per_s > 0 ? fmin(task->wire_bytes / bytes_per_s, route->most_turn_s) : 0;
         link->turn_s = fmin(fmax(link->turn_s, now_s), now_s + net->policy.grain_s + turn_s) + turn_s;
@@ -144,7 +144,7 @@ void path_adapt(const Task *task, double now_s) {
         net->lost_s = now_s;
     double most = list_empty(&net->blocked) ? 1 : policy->most_pace;
     for (int i = 0; i < path->link_count; i++) {
-        Link *link = &net->links[path->links[i]];
+        Link *link = net->links[path->links[i]];
         double excess = excess_of(net, path, link->queue_s, link->noise_s);
         if (excess > 0 && net_is_lossy(net, now_s)) {
             if (task->queued_s < link->slowed_s) continue;

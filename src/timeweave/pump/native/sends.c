@@ -4,6 +4,7 @@
 #include <errno.h>
 
 enum { BATCH_BYTES = 64 << 10, BATCH_FRAMES = 128 }; /* small frames that leave in one write */
+enum { MOST_MOVED = 4 }; /* from one link's line to others', when it opens */
 static const double COPIES_S = 0.1; /* a connection that has been stuck for longer takes no more copies */
 
 static const Path *path_of(const Task *task) { return task->run->net->paths[task->path]; }
@@ -17,7 +18,7 @@ static void charge(Task *task, int sign) {
     for (int i = 0; i < path->link_count && !task->sheaf; i++) {
         bool is_buffer = i > path->link_count - path->lane_count;
         if (tie_pays(task, path, i))
-            task->run->net->links[path->links[i]].flight_bytes += sign * (is_buffer ? row_of(task)->length : bytes > least ? bytes : least);
+            task->run->net->links[path->links[i]]->flight_bytes += sign * (is_buffer ? row_of(task)->length : bytes > least ? bytes : least);
     }
 }
 
@@ -88,7 +89,7 @@ void send_offer(Pump *pump, Task *task) {
     task->wire_bytes = code_expected_bytes(task);
     if (tie_follows(task) || sheaf_takes(pump, task) || fan_holds(pump, task)) return;
     int closed, number = path_choose(task, clock_s(pump), &closed);
-    if (number < 0) block(task, &task->run->net->links[closed]);
+    if (number < 0) block(task, task->run->net->links[closed]);
     else send_launch(pump, task, number, NULL);
 }
 
@@ -102,10 +103,19 @@ static bool must_pause(Pump *pump, Net *net, double since_s) {
     return true;
 }
 
+/* A send that finds another of its links closed only moves there. If a whole line did so at every
+ * answer, a host that is behind would do little else, so the rest are left to `rescue`.
+ */
 static void wake(Pump *pump, Net *net, int link, double now_s) {
-    Node *waiting = &net->links[link].waiting;
-    while (!list_empty(waiting) && link_is_open(OWNER(waiting->next, Task, line), link, now_s)) {
-        send_offer(pump, OWNER(waiting->next, Task, line));
+    Node *waiting = &net->links[link]->waiting;
+    for (int moved = 0; !list_empty(waiting) && link_is_open(OWNER(waiting->next, Task, line), link, now_s);) {
+        Task *task = OWNER(waiting->next, Task, line);
+        if (moved >= MOST_MOVED && task->run->start.route.spares) {
+            net->open_s = fmin(net->open_s, now_s + net->policy.grain_s);
+            return;
+        }
+        send_offer(pump, task);
+        moved += task->stage == BLOCKED;
         if (must_pause(pump, net, now_s)) return;
     }
 }
@@ -120,7 +130,7 @@ static void rescue(Pump *pump, Net *net, double now_s) {
         if (list_empty(&net->blocked)) return;
         Link *link = OWNER(node = net->blocked.next, Link, blocked);
         list_put(&net->blocked, node);
-        wake(pump, net, (int)(link - net->links), now_s);
+        wake(pump, net, link->number, now_s);
         while (!list_empty(&link->waiting)) {
             Task *task = OWNER(link->waiting.next, Task, line);
             int closed, number = task->run->start.route.spares ? path_choose(task, now_s, &closed) : -1;
@@ -404,7 +414,7 @@ static Task *answered_task(Pump *pump, const Header *answer) {
 static void note_reached(const Task *task, uint32_t last_leg, double now_s) {
     const Path *path = path_of(task);
     for (int i = 0, leg = 0; leg < path->lane_count && (uint32_t)leg <= last_leg && i < path->link_count; i++) {
-        Link *link = &task->run->net->links[path->links[i]];
+        Link *link = task->run->net->links[path->links[i]];
         link->crossed_s = now_s;
         leg += link->is_port;
     }

@@ -345,8 +345,7 @@ void pump_free(Pump *pump) {
     for (int i = 0; i < BUCKETS; i++)
         EACH(node, &pump->groups[i]) pump_group_close(pump, OWNER(node, Group, node)->id);
     EACH(node, &pump->nets) pump_net_free(pump, OWNER(node, Net, node));
-    for (int i = 0; i < SIZE_CLASSES; i++)
-        EACH(node, &pump->spare[i]) free(OWNER(node, Buffer, node));
+    buffers_free(pump);
     int fds[] = {pump->epoll, pump->timer, pump->kick, pump->bell, pump->doorbell};
     for (size_t i = 0; i < sizeof fds / sizeof *fds; i++)
         if (fds[i] >= 0) close(fds[i]);
