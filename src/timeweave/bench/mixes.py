@@ -15,6 +15,8 @@ from timeweave.model.documents import require
 from timeweave.model.mix import Call, Mix
 from timeweave.model.workload import Workload
 
+# So large a job's prices take minutes a step. Its tightest cut is a bound too, and no kinder.
+CUTS_FROM_HOSTS = 512
 WIDEST_ELEMENT_BYTES = 4
 
 
@@ -89,11 +91,15 @@ class JointBounds(Bounds):
         self._mix = replace(mix, calls=tuple(map(as_sent, mix.calls)))
 
     def _solve(self, hosts: tuple[str, ...], rate: np.ndarray, step: int) -> float:
+        from timeweave.plan.joint.cuts import divisions, tightest_cut
         from timeweave.plan.mix.prices import mix_bound_s
 
         like = on_rates(replace(self._mix.calls[0].workload, topology=self.workload.topology), rate)
         mix = self._mix.at(step).changed(topology=like.topology, avoid_links=like.avoid_links)
-        return mix_bound_s(mix if len(hosts) == len(mix.hosts) else _among(mix, hosts))
+        mix = mix if len(hosts) == len(mix.hosts) else _among(mix, hosts)
+        if len(hosts) >= CUTS_FROM_HOSTS and mix.workloads:
+            return tightest_cut(mix.workloads, divisions(mix.workloads[0])).time_s
+        return mix_bound_s(mix)
 
 
 def _among(mix: Mix, hosts: tuple[str, ...]) -> Mix:
