@@ -22,7 +22,10 @@ COUNTERS = (
     *("events", "packets", "retransmissions", "tail_probes", "timeouts", "lost_syns"),
     *("lost_datagrams", "connections"),
 )
-WIRE_FIELDS = ("rate", "latency_s", "room_bytes", "free_s", "bytes", "drops", "longest_s", "loss")
+WIRE_FIELDS = (
+    *("rate", "latency_s", "room_bytes", "free_s", "bytes", "drops", "longest_s", "loss"),
+    "head",
+)
 WIRE = np.dtype([(name, "f8") for name in WIRE_FIELDS])
 NO_NEWS, DATAGRAM_CAME, BELL_RANG, CONNECTED = range(4)
 LANE = struct.Struct(">II2xBx")  # as an agent's, with a route's end links for addresses
@@ -57,6 +60,7 @@ class Network:
         rate = topology.wire_rate
         self.wires["rate"] = np.where(rate, rate, rate[np.arange(links) ^ 1]) * scene.rate_factor
         self.wires["latency_s"] = topology.latency_ps / 1e12 * scene.latency_factor
+        self.wires["head"] = topology.head
         at_host = topology.tail < hosts
         self.wires["room_bytes"] = np.where(at_host, HOST_QUEUE_BYTES, scene.queue_bytes)
         self.fabric = Fabric(topology, self.lane_of, MTU, sharers=hosts)

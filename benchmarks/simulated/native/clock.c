@@ -24,6 +24,7 @@ static Slot slots[TICKS];
 static uint8_t filled[TICKS]; /* of each slot's last chunk */
 static uint64_t occupied[TICKS / 64];
 static int taken; /* of the present slot's first chunk */
+static int fetched; /* so many more of the present slot's items have had their memory fetched */
 static Chunk *spare;
 static Later *heap;
 static size_t heap_count, heap_room;
@@ -42,6 +43,17 @@ double chance(void) {
 }
 
 double late_s(void) { return -all.jitter_s * logf((float)chance()); }
+
+bool moderates_interrupts(void) { return all.train_packets > 1 && all.jitter_s > 0; }
+
+/* A card with offloads interrupts at a steady rate. Its host then handles many frames with its memory
+ * in the cache, and is as late on average.
+ */
+double noticed_s(uint32_t host, double at_s) {
+    if (!moderates_interrupts()) return at_s + late_s();
+    double period_s = 2 * all.jitter_s, phase = (uint16_t)(host * 40503u) / 65536.0;
+    return ((double)(int64_t)(at_s / period_s + phase + 1) - phase) * period_s;
+}
 
 static bool sooner(const Later *a, const Later *b) {
     return a->tick < b->tick || (a->tick == b->tick && a->order < b->order);
@@ -102,22 +114,25 @@ static void turn_to(int64_t at) {
 }
 
 /* Memory is what limits the speed. So a tick's packets first ask for theirs together, in rounds,
- * as each round's addresses come from the last's.
+ * as each round's addresses come from the last's. A large cluster's do so some at a time.
  */
 static void prefetch(size_t i) {
-    enum { MOST = 256 };
+    enum { MOST = 96 };
     const Item *landing[MOST];
-    int count = 0;
-    for (const Chunk *chunk = slots[i].first; chunk && count <= MOST - CHUNK_ITEMS; chunk = chunk->next) {
-        const Item *item = chunk->items, *end = item + (chunk->next ? CHUNK_ITEMS : filled[i]);
-        for (; item < end; item++) {
+    int count = fetched = 0;
+    const Chunk *chunk = slots[i].first;
+    for (; chunk && fetched <= MOST - CHUNK_ITEMS; chunk = chunk->next) {
+        const Item *item = chunk->items + (fetched ? 0 : taken), *end = chunk->items + (chunk->next ? CHUNK_ITEMS : filled[i]);
+        for (; item < end; item++, fetched++) {
+            if (item->links) link_prefetch(item);
             landing[count] = item, count += !(item->links >> 16 | item->kind | item->fours);
             if (item->kind == WAKE) foresee(item->subject, NULL);
         }
     }
     tcp_prefetch(landing, count);
     fetch_foreseen();
-    for (const Chunk *chunk = slots[(i + 1) % TICKS].first; chunk; chunk = chunk->next) fetch(chunk, sizeof *chunk);
+    if (!chunk) chunk = slots[(i + 1) % TICKS].first, fetched += MOST; /* the few that this tick adds are in the cache */
+    for (int items = 0; chunk && items < MOST; chunk = chunk->next, items += CHUNK_ITEMS) fetch(chunk, sizeof *chunk);
 }
 
 static inline Item take(size_t i) {
@@ -145,10 +160,12 @@ static int64_t handle(const Item *item) {
 API int64_t sim_run(double until_s) {
     int64_t last = (int64_t)(fmin(until_s, 1e9) / TICK_S);
     for (int64_t at; (at = next_tick()) <= last;) {
-        if (at > tick) turn_to(at), prefetch((size_t)at % TICKS);
+        if (at > tick) turn_to(at), fetched = 0;
         double tick_s = (double)at * TICK_S;
         for (size_t i = (size_t)at % TICKS; slots[i].first;) {
+            if (!fetched) prefetch(i);
             Item item = take(i);
+            fetched--;
             double at_s = tick_s + item.offset_s;
             all.events++;
             if (item.links) {

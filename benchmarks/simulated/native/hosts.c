@@ -155,7 +155,7 @@ void host_serve(uint32_t index) {
     /* A wake-up that is set stands, unless its lateness cannot explain how much sooner this is. */
     double at_s = fmax((due_s - host->epoch_s) / host->drift, all.now_s + 1e-7);
     if (at_s < host->wake_s - 10 * all.jitter_s - 1e-6)
-        schedule(host->wake_s = at_s + late_s(), &(Item){.kind = WAKE, .subject = index, .seq = ++host->timer});
+        schedule(host->wake_s = noticed_s(index, at_s), &(Item){.kind = WAKE, .subject = index, .seq = ++host->timer});
 }
 
 void host_wake(const Item *item) {

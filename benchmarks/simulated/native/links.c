@@ -37,6 +37,11 @@ API void sim_datagram(uint32_t way, int size, uint32_t name) {
     cross(&item, all.now_s);
 }
 
+void link_prefetch(const Item *item) {
+    const Wire *wire = &wires[(uint16_t)item->links - 1];
+    __builtin_prefetch(wire), __builtin_prefetch(&wire->head);
+}
+
 inline __attribute__((always_inline)) void cross(const Item *item, double now_s) {
     Wire *wire = &wires[(uint16_t)item->links - 1];
     uint32_t count = item->kind == SEGMENT && item->size ? packets_in(item) : 1, kept = count;
@@ -61,8 +66,8 @@ inline __attribute__((always_inline)) void cross(const Item *item, double now_s)
     if (!links && fours) {
         links = way_links(item->kind == DATAGRAM ? item->seq : tcp_way(item->subject), fours, &fours);
     } else if (!links) { /* the receiving kernel is late, but keeps a connection's order */
-        at_s += late_s();
-        if (item->kind == SEGMENT) at_s = tcp_in_order(item->subject, at_s);
+        at_s = noticed_s((uint32_t)wire->head, at_s);
+        if (item->kind == SEGMENT && !moderates_interrupts()) at_s = tcp_in_order(item->subject, at_s);
     }
     Item *next = schedule(at_s, item);
     next->links = links, next->fours = fours;

@@ -40,14 +40,17 @@ void clock_reset(void);
 Item *schedule(double at_s, const Item *item); /* returns the copy that it keeps */
 double chance(void); /* evenly between 0 and 1 */
 double late_s(void);
+double noticed_s(uint32_t host, double at_s); /* when it sees a packet that came then, or wakes for a timer */
+bool moderates_interrupts(void);
 
 /* links.c. A way is a list of links. */
 typedef struct {
-    double rate, latency_s, room_bytes, free_s, bytes, drops, longest_s, loss;
+    double rate, latency_s, room_bytes, free_s, bytes, drops, longest_s, loss, head;
 } Wire;
 
 Wire *links_reset(int count);
 uint64_t way_links(uint32_t way, int fours, uint8_t *next_fours);
+void link_prefetch(const Item *item);
 void cross(const Item *item, double now_s);
 
 /* tcp.c. A pipe is one direction of a connection, and `pipe ^ 1` is the other. */
