@@ -347,6 +347,7 @@ def test_an_interrupted_call_gives_its_own_result_to_the_reform_if_it_counts(bed
 
 
 def test_the_reform_gives_no_result_of_a_call_that_does_not_count():
-    tokens = SimpleNamespace(unreturned={7: ["held, but not committed"], 8: []})
+    tokens = Ledger(5)
+    tokens.unreturned = {7: ["held, but not committed"], 8: []}
     assert Ledger.result_up_to(tokens, 6) is None
     assert Ledger.result_up_to(tokens, 7) == "held, but not committed"

@@ -88,6 +88,29 @@ def test_ranks_may_differ_in_which_calls_block(bed, per_host):
         check_sums(given, outcomes, [each[3] for each in outcomes])
 
 
+def test_only_a_dispatch_that_outgrows_the_last_ones_takes_a_third_step(bed):
+    """Each rank starts them all before the next rank starts any, so later calls move up."""
+    batches = [draw(n, [size] * 3, np.int16, size=3) for n, size in enumerate([2, 2, 300, 300, 9])]
+    with Job(bed, [1, 1, 1]).groups() as groups:
+        calls = [[(start(g, given), g.start.barrier()) for given in batches] for g in groups]
+        for own in calls:
+            assert [each.wait()[3].receipt.step for each, _ in own] == [1, 4, 8, 11, 14]
+            assert [barrier.wait().step for _, barrier in own] == [2, 5, 9, 12, 15]
+        for given, *pairs in zip(batches, *calls, strict=True):
+            check_dispatch(given, [each.wait() for each, _ in pairs])
+
+
+def test_a_dispatch_that_waits_for_its_turn_is_not_taken_for_an_earlier_one(bed):
+    with Job(bed, [1, 1, 1]).groups() as groups:
+        for experts in 6, 6, 6, 9:
+            usual(groups[0])
+            lasts = [groups[0].start.dispatch(X, IDS, num_experts=experts)]
+            lasts += [(usual(group), usual(group))[1] for group in groups[1:]]
+            assert all(last.join(30) for last in lasts)
+            mismatches = [bool(re.search("not match.*9 experts", str(it.error))) for it in lasts]
+            assert mismatches == [experts == 9] * 3
+
+
 def test_a_later_call_does_not_overwrite_tokens_that_have_yet_to_leave(bed):
     def work(group):
         x = group.empty(X.shape, X.dtype)
@@ -174,7 +197,7 @@ def test_calls_in_flight_outlast_an_agents_restart(bed):
 
 @pytest.mark.parametrize("kind", ["dispatch", "combine"])
 def test_wherever_ctrl_c_lands_both_ranks_have_one_verdict_and_its_result(bed, kind):
-    ids = np.array([[0], [1]])
+    ids, together = np.array([[0], [1]]), threading.Barrier(2, timeout=60)
 
     def work(group, point):
         xs = [values(rank, point, 6, np.float64).reshape(2, 3) for rank in range(2)]
@@ -183,6 +206,9 @@ def test_wherever_ctrl_c_lands_both_ranks_have_one_verdict_and_its_result(bed, k
         if kind == "combine":
             arguments, wanted = (wanted, handle), xs[group.rank]
         result, interrupted = None, False
+        for _ in range(point % 3):  # each skips a place, so numbers are no longer steps
+            group.start.dispatch(xs[group.rank] + 2, ids, None, 2).wait()
+        together.wait()
         try:
             with interrupting(point if group.rank else 10**9):
                 result = getattr(group.start, kind)(*arguments).wait()

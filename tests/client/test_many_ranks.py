@@ -15,7 +15,7 @@ def compile_call(ranks):
     counts = [np.eye(1, ranks, dtype=np.int64)[0]] * ranks
     outs, datas = ([np.zeros(1) for _ in range(ranks)] for _ in range(2))
     programs = Programs(ranks, tuple(range(ranks)))
-    return programs.apply(Compiler.all_to_all, outs, datas, (counts, counts), (), "")
+    return programs.apply(Compiler.all_to_all, outs, datas, (counts, counts))
 
 
 def test_its_call_with_counts_fits_in_one_message_to_the_agent():

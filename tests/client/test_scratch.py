@@ -20,7 +20,7 @@ def test_the_small_programs_of_all_groups_share_a_few_files():
     for length in range(1000, 1300):
         for programs in groups * 2:
             out, data = np.ones((2, length), np.float32)
-            operation = programs.apply(Compiler.all_reduce, [out], [data], ("sum", False), ())
+            operation = programs.apply(Compiler.all_reduce, [out], [data], ("sum", False))
             files |= {block.file.number for block in operation.program.scratch}
             programs.give_back(operation)
     assert len(files) <= 8

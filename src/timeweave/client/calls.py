@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from functools import wraps
 from math import inf
 from typing import Any, NoReturn, TypeVar, cast
@@ -12,7 +12,6 @@ import numpy as np
 from timeweave.client.arguments import (
     Arrays,
     RefusedCall,
-    is_int_list,
     per_rank,
     read_rank,
     views_of,
@@ -113,8 +112,7 @@ class Calls:
             if channel.hazards.calls:
                 channel.hazards.wait(outs, datas)
                 channel.wait_for_room()
-            key = tuple(map(_describe, options))
-            operation = channel.programs.apply(kind, outs, datas, options, key, self.label)
+            operation = channel.programs.apply(kind, outs, datas, options, self.label)
             pending = channel.submit(operation, self._awaited)
             if channel.ledger.met.errors:
                 channel.ledger.met.note_start()
@@ -146,17 +144,3 @@ class Calls:
 def _plain(op: Any) -> Any:
     """A subclass of str, such as an enumeration's, may print as something other than its value."""
     return str.__str__(op) if type(op) is not str and isinstance(op, str) else op
-
-
-def _describe(option: Any) -> Hashable:
-    """Equal only for options that compile alike."""
-    if option is None or type(option) in (str, bool, int):
-        return option
-    if is_int_list(option):
-        return tuple(option)
-    try:
-        array = np.asarray(option)
-    except ValueError:
-        return object()
-    is_exact = array.dtype.kind in "biu"  # numpy may cut a text short
-    return (array.dtype, array.shape, array.tobytes()) if is_exact else object()

@@ -33,7 +33,7 @@ from timeweave.client.ledger import Ledger, OpenCall
 from timeweave.client.memory import expect_calls
 from timeweave.client.nesting import is_nested
 from timeweave.client.operations import Operation, Programs
-from timeweave.client.pending import Pending
+from timeweave.client.pending import Pending, Receipt
 from timeweave.client.resuming import Resumption
 from timeweave.client.turns import Turns
 from timeweave.errors import CollectiveError, TimeweaveError
@@ -245,6 +245,19 @@ class Channel:
             for call in [each for each in self.ledger.unsent if each.pending is pending]:
                 call.operation = operation
                 self._release(call)
+
+    def skip(self, pending: Pending, receipt: Receipt) -> None:
+        """End the first open call with no step, if it has only kept its place."""
+        with self._lock:
+            if self.failure:
+                return
+            place = self.ledger.unsent[0]
+            assert place.pending is pending
+            self.hazards.calls.pop(place, None)
+            pending.outcome = receipt  # first, since Ctrl-C must leave no call without one
+            self.ledger.skip(place)
+        self._bell.ring()
+        pending.run_callbacks(on_own_thread=threading.get_ident() == self._thread.ident)
 
     def _release(self, call: OpenCall) -> None:
         """With the lock held."""

@@ -630,7 +630,7 @@ class Group:
         results = [ledger.result_up_to(-1 if settled_step is None else settled_step)]
         for each in ledger.met.in_question():
             if isinstance(each.book, Ledger) and each.verdict:
-                results.append(each.book.result_up_to(each.number))
+                results.append(each.book.result_up_to(each.book.step_of(each.number)))
         return next((each for each in results if each is not None), None)
 
     def _forget_failures(self) -> None:

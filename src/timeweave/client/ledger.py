@@ -9,6 +9,9 @@ A call ends in one of three ways:
 A call that an exception interrupts ends in one of these ways too, if it has been added. So whether
 it counts is a matter of its step, and never of where the exception landed.
 
+A call gets a *number* as it starts. That is its last step, plus the places that dispatches in
+flight have kept before it and have not needed.
+
 Ctrl-C may interrupt any method that takes a message, so each can be given the same one again.
 """
 
@@ -72,7 +75,8 @@ class OpenCall:
 class Ledger:
     def __init__(self, committed_step: int) -> None:
         self.returned = self.committed = self.held = self.numbered = committed_step
-        self.whole_step = committed_step  # the last step of the latest call that can count
+        self.whole_step = committed_step  # the number of the latest call that can count
+        self._skipped = 0  # places
         self.met = ErrorsMet()
         self.unreachable: tuple[str, ...] = ()
         self.cause = Cause()  # of its generation's end
@@ -81,7 +85,7 @@ class Ledger:
         self.unknown: list[OpenCall] = []  # those that raised OutcomeUnknown
         self.resumed_in: Membership | None = None  # its generation, if that is not its first
         self._labelled: deque[int] = deque(maxlen=2)  # the latest steps that were fallbacks
-        self.unreturned: dict[int, list[Any]] = {}  # tokens' results by step, until a call returns
+        self.unreturned: dict[int, list[Any]] = {}  # tokens' results, until their calls return
         self._certain = False
         self._last_possible: float = inf  # no later step counts
         self._settled = False
@@ -100,13 +104,25 @@ class Ledger:
         return self._last_possible < inf
 
     def add(self, operation: Operation, pending: Pending) -> OpenCall:
-        call = OpenCall(operation, pending, self.numbered + 1)
-        self.numbered = call.last_step
+        call = OpenCall(operation, pending, self.numbered - self._skipped + 1)
+        self.numbered = call.last_step + self._skipped
         if not operation.program.preliminary:
-            self.whole_step = pending.step = call.last_step
+            self.whole_step = pending.step = self.numbered
         self.open.append(call)
         self.unsent.append(call)
         return call
+
+    def skip(self, place: OpenCall) -> None:
+        """Later calls move up. None of them has been sent, and every earlier one has returned."""
+        for call in list(self.unsent)[1:]:
+            call.first_step, call.last_step = call.first_step - 1, call.last_step - 1
+        self._skipped += 1
+        self.open.remove(place)
+        self.unsent.remove(place)
+
+    def step_of(self, number: float) -> float:
+        """It may be too low for a call that has returned, and too high for one that is unsent."""
+        return number - self._skipped
 
     def step_since(self, whole_step_before: int) -> float:
         """Of a call that began when `whole_step` was this. Infinite if it has not started."""
@@ -115,19 +131,20 @@ class Ledger:
     def note_raised(self, step: float, is_start: bool = False) -> None:
         self.met.note(Way.CALL_RAISED, self, step, is_start and step == inf)
 
-    def verdict(self, step: float) -> bool | None:
-        """Whether the call that ends with this step counts, or None while that is not known."""
-        if step == inf or step > self._last_possible:
+    def verdict(self, number: float) -> bool | None:
+        """Whether that call counts, or None while that is not known."""
+        if (step := self.step_of(number)) == inf or step > self._last_possible:
             return False
         return True if self._settled or step <= self.returned else None
 
     def result_up_to(self, settled_step: float) -> Any:
         """Of the dispatch or combine that raised, if it counts."""
-        counting = (made for step, made in self.unreturned.items() if step <= settled_step)
+        results = self.unreturned.items()
+        counting = (made for number, made in results if self.step_of(number) <= settled_step)
         return next((made[-1] for made in counting if made), None)
 
-    def has_returned(self, step: float) -> bool:
-        return step <= self.returned
+    def has_returned(self, number: float) -> bool:
+        return self.step_of(number) <= self.returned
 
     def note_held(self, message: ipc.Held) -> OpenCall:
         """Only the fact, which must be kept whatever becomes of the work that follows."""
@@ -197,10 +214,10 @@ class Ledger:
     def has_doubts(self) -> bool:
         return bool(self.unknown) and not self._settled
 
-    def lacks_result(self, step: float) -> bool:
+    def lacks_result(self, number: float) -> bool:
         """Whether that call counts, but a parent's reform has spared its buffer."""
-        left = (call for call in self.unknown if not call.delivered)
-        return bool(self.verdict(step)) and any(call.last_step == step for call in left)
+        left = [call.last_step for call in self.unknown if not call.delivered]
+        return bool(self.verdict(number)) and self.step_of(number) in left
 
     def settle(self, settled_step: int, by_parent: bool = False) -> None:
         """Complete the calls that count. A parent may reform long after a buffer is used again."""

@@ -106,6 +106,20 @@ def _part(arrays: list[np.ndarray], staged: Staged) -> np.ndarray:
     return array if staged.part is ... else array.reshape(-1)[staged.part]
 
 
+def _describe(option: Any) -> Hashable:
+    """Equal only for options that compile alike."""
+    if option is None or type(option) in (str, bool, int):
+        return option
+    if arguments.is_int_list(option):
+        return tuple(option)
+    try:
+        array = np.asarray(option)
+    except ValueError:
+        return object()
+    is_exact = array.dtype.kind in "biu"  # numpy may cut a text short
+    return (array.dtype, array.shape, array.tobytes()) if is_exact else object()
+
+
 class Programs:
     """One group's compiled calls. A program, with its scratch memory, serves one call at a time.
 
@@ -127,14 +141,13 @@ class Programs:
         outs: list[np.ndarray],
         datas: list[np.ndarray],
         options: tuple[Any, ...],
-        options_key: Hashable,
         label: str = "",
     ) -> Operation:
-        """`options_key` stands for all that `kind` can tell of `options`. Raises InputError."""
+        """Raises InputError."""
         if len(outs) > 1:
             arguments.check_apart(outs)
         given = Arguments(outs, datas, [], [], arguments.overlap(outs, datas))
-        described: list[Hashable] = [kind, options_key, label, given.overwrites_input]
+        described: list[Hashable] = [kind, label, given.overwrites_input, *map(_describe, options)]
         for arrays, places in (outs, given.out_places), (datas, given.data_places):
             for array in arrays:
                 places.append(place := locate(array))

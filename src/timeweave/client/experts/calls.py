@@ -79,11 +79,11 @@ class Outcome:
 
 
 class Next(NamedTuple):
-    request: Request
+    request: Request | None
     is_last: bool
 
 
-Steps = Generator[Request, Receipt, Request]
+Steps = Generator[Request | None, Receipt, Request]
 
 
 def advance(steps: Steps, receipt: Any = None) -> Next:
@@ -93,7 +93,8 @@ def advance(steps: Steps, receipt: Any = None) -> Next:
         return Next(end.value, True)
 
 
-def start_step(calls: Calls, request: Request) -> Pending:
+def start_step(calls: Calls, request: Request | None) -> Pending:
+    assert request
     return calls._start(request.kind, request.outs, request.datas, *request.options)
 
 
@@ -119,6 +120,7 @@ class TokenCalls:
     def __init__(self, calls: Calls, hosts: tuple[str, ...], ranks: tuple[int, ...]) -> None:
         self._calls, self._size, self._ranks = calls, len(hosts), ranks
         self._router, self._leases = Router(hosts, ranks), Leases()
+        self.routing: Pending | None = None  # it ends once the latest dispatch in flight is routed
 
     def call(self, method: Callable[..., Steps], *arguments: Any) -> Any:
         return guarded(
@@ -130,8 +132,10 @@ class TokenCalls:
         steps = method(self, outcome, *arguments)
         try:
             step = advance(steps)
+            if self.routing and not step.is_last:
+                self.routing.let_end()
             while not step.is_last:
-                step = advance(steps, start_step(self._calls, step.request).wait())
+                step = advance(steps, step.request and start_step(self._calls, step.request).wait())
         except OutcomeUnknown as unknown:  # it does not matter, since no row has moved
             raise CollectiveError(str(unknown).rpartition("; ")[0]) from None
         finally:  # else an error would keep it, and its buffers, until a garbage collection
@@ -191,9 +195,7 @@ class TokenCalls:
             routed += ", by expert" if by_expert else ""
             # The rows' own ids will replace these, in the type that the caller uses.
             blank = np.empty((0, top_k), ids[0].dtype if ids[0].dtype.kind == "i" else int)
-            found = yield from self._router.route(
-                sides["ids"], table, routed, layer.flags, outcome.in_flight
-            )
+            found = yield from self._router.route(sides["ids"], table, routed, layer.flags)
             outcome.receipts = found.receipts
             handle = Handle(
                 receipt=found.receipts[0],

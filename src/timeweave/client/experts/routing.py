@@ -3,9 +3,6 @@
 An all-gather tells every rank how many tokens each has for each host. Its blocks also have room
 for a few tokens' targets, as much as the last calls needed, and if all fit then that is all.
 Otherwise an all-to-all takes each token's record to the first rank of each host that wants it.
-
-A dispatch that returns at once must know its number of steps beforehand, since later calls are
-numbered behind it. If any rank's does, all take the all-to-all.
 """
 
 from __future__ import annotations
@@ -83,17 +80,20 @@ class Router:
         self._needs_bytes = deque([LEAST_ROOM_BYTES], maxlen=REMEMBERED_CALLS)
 
     def route(
-        self, ids: list[np.ndarray], table: Placement, label: str, flags: int, in_flight: bool
-    ) -> Generator[Request, Receipt, Routed]:
-        """Yields each step, and is sent its receipt."""
-        own = [np.ascontiguousarray(table.ranks[each]) for each in ids]
+        self, ids: list[np.ndarray], table: Placement, label: str, flags: int
+    ) -> Generator[Request | None, Receipt, Routed]:
+        """Yields None, and must then be left until the dispatch before it has had its all-gather.
+
+        Then it yields the all-gather, and the all-to-all or None. It is sent each one's receipt.
+        """
+        own = [table.ranks.take(each) for each in ids]
+        yield None
         top_k, room_bytes = ids[0].shape[1], max(self._needs_bytes)
-        blocks = [self._block(targets, room_bytes, flags, in_flight) for targets in own]
+        blocks = [self._block(targets, room_bytes, flags) for targets in own]
         gathers = [np.empty((self._size, len(block)), np.int32) for block in blocks]
         receipt = yield Request(Compiler.gather_routing, gathers, blocks, (label,))
         hosts = self._hosts.count
-        wants, in_flight = gathers[0][:, :hosts], bool(gathers[0][:, hosts].any())
-        gathered = gathers[0].view(TARGET)[:, 2 * hosts + 2 :]
+        wants, gathered = gathers[0][:, :hosts], gathers[0].view(TARGET)[:, 2 * hosts :]
         at_home = np.arange(self._size), self._hosts.of_rank[:-1]
         tokens = wants[at_home]
         if flags := int(np.bitwise_or.reduce(tokens.view(np.uint32))) >> FLAGS_SHIFT:
@@ -103,11 +103,11 @@ class Router:
         most = max(counts)
         need_bytes = room_for(most, top_k)
         is_small = need_bytes * self._size <= GATHERED_BYTES
-        if not in_flight:  # else some rank may have sized its next block already
-            self._needs_bytes.append(need_bytes if is_small else LEAST_ROOM_BYTES)
+        self._needs_bytes.append(need_bytes if is_small else LEAST_ROOM_BYTES)
 
         routing = None
-        if need_bytes <= room_bytes and not in_flight:
+        if need_bytes <= room_bytes:
+            yield None
             padded = gathered[:, : most * top_k].reshape(self._size, most, top_k)
             even = min(counts) == most
             targets = padded.copy() if even else padded[np.arange(most) < tokens[:, None]]
@@ -137,17 +137,15 @@ class Router:
         row_counts = sources.sum(axis=1).tolist()
         return Routed(routing, row_counts, [receipt, later], flags, own, lambda: sources)
 
-    def _block(
-        self, targets: np.ndarray, room_bytes: int, flags: int, in_flight: bool
-    ) -> np.ndarray:
-        """Its tokens for each host, where its own gets all; `in_flight`; any targets that fit."""
+    def _block(self, targets: np.ndarray, room_bytes: int, flags: int) -> np.ndarray:
+        """Its tokens for each host, where its own gets all, and then any targets that fit."""
         require(len(targets) <= MAX_TOKENS, f"the limit is {MAX_TOKENS:,} tokens in all")
         hosts = self._hosts.count
-        block = np.zeros(hosts + 1 + room_bytes // 4, np.int32)
-        block[:hosts], block[hosts] = self._hosts.wants(targets), in_flight
+        block = np.zeros(hosts + room_bytes // 4, np.int32)
+        block[:hosts] = self._hosts.wants(targets)
         block.view(np.uint32)[self._me] = len(targets) | flags << FLAGS_SHIFT
         if targets.nbytes <= room_bytes:
-            block[hosts + 1 :].view(TARGET)[: targets.size] = targets.reshape(-1)
+            block[hosts:].view(TARGET)[: targets.size] = targets.reshape(-1)
         return block
 
     def _records(self, targets: np.ndarray, first_number: int, lengths: np.ndarray) -> np.ndarray:

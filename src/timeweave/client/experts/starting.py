@@ -2,8 +2,9 @@
 
 A dispatch's later steps depend on its routing, which is not known yet. So it starts its first step,
 and keeps a place in the group's order for each of the other two. As a step ends, the group's thread
-fills the next place. Every step thus has its number from the start, and fails, resumes and is
-settled like any other.
+fills the next place, or skips it. Every step thus has its number from the start, and fails, resumes
+and is settled like any other. The size of the first depends on the dispatch before, so that step
+too only keeps a place if that dispatch has yet to be routed.
 """
 
 from __future__ import annotations
@@ -157,11 +158,15 @@ class Starts(Calls):
     def _begin(self, steps: Steps, outcome: Outcome) -> PendingTokens:
         try:
             request, is_last = advance(steps)
-            first = start_step(self, request)
             if is_last:
-                return PendingTokens(first, outcome)
+                return PendingTokens(start_step(self, request), outcome)
             nothing = [np.empty(0, each.dtype) for each in outcome.inputs]
-            second = self._start(Compiler.keep_place, nothing, nothing, True)
+            if (earlier := self.tokens.routing) and not earlier.outcome:
+                first = self._start(Compiler.keep_place, nothing, nothing, True)
+                earlier.add_done_callback(partial(_fill, steps, first))
+            else:
+                first = start_step(self, advance(steps).request)
+            second = self.tokens.routing = self._start(Compiler.keep_place, nothing, nothing, True)
             last = self._start(Compiler.keep_place, nothing, outcome.inputs, False)
             second.add_done_callback(partial(_fill, steps, last))
         except BaseException:
@@ -178,8 +183,10 @@ def _fill(steps: Steps, place: Pending, ended: Pending) -> None:
         return
     channel = place._channel
     try:
-        kind, outs, datas, options = advance(steps, ended.outcome).request
-        channel.fill(place, channel.programs.apply(kind, outs, datas, options, None))
+        if request := advance(steps, ended.outcome).request:
+            channel.fill(place, channel.programs.apply(*request))
+        else:
+            channel.skip(place, ended.outcome)
     except BaseException as error:
         cause = str(error) if isinstance(error, InputError) else repr(error)
         channel.abort(f"could not call dispatch: {cause}")
