@@ -68,7 +68,8 @@ def test_random_mixes_come_near_their_bound(kind):
         hosts, ranks = (tuple(np.array(v)[seats].tolist()) for v in (whole.hosts, whole.ranks))
         size = sum(ranks) << int(rng.integers(22, 26))
         calls.append(replace(whole, collective=collective, hosts=hosts, ranks=ranks, size=size))
-    assert plan_mix(mix_of(*calls))[1].ratio < 1.15
+    plan, verdict = plan_mix(mix_of(*calls))
+    assert verdict.ratio < 1.01 and {it.method for it in plan.schedules} == {"joint paths"}
 
 
 def test_the_commands(folder, tmp_path):

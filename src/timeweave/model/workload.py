@@ -77,7 +77,12 @@ class Workload:
 
     @cached_property
     def rate(self) -> np.ndarray:
-        """Bytes a second that the job may use on each link; 0 where it is absent or avoided."""
+        """Bytes a second that the job may use on each link; 0 where it is absent or avoided.
+
+        Do not change it: the hundreds of workloads of one job may share it.
+        """
+        if not self.avoid_links:
+            return self.topology.rate
         rate = self.topology.rate.copy()
         rate[list(self.avoid_links)] = 0
         return rate

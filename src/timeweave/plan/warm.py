@@ -19,6 +19,7 @@ from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Collective, Workload
 from timeweave.plan import api, gather
 from timeweave.plan.joint import plan_directly, plan_jointly
+from timeweave.plan.joint.whole import plan_whole
 from timeweave.plan.options import Options
 from timeweave.plan.place.search import place
 from timeweave.plan.small.planner import SmallPlanner
@@ -80,6 +81,13 @@ def _warm_joint() -> None:
     plan_jointly([replace(workload, topology=uneven, collective="all-gather")], Options())
 
 
+def _warm_refining() -> None:
+    *_, ring = _samples("reduce-scatter")
+    plan_whole([replace(ring, hosts=(0, 2), ranks=(1, 1)), ring], Options())
+    uneven = replace(ring.topology, links=(*ring.topology.links, Link("h0", "h2", 1, 1)))
+    plan_whole([replace(ring, topology=uneven, hosts=(0, 1, 2), ranks=(2, 1, 1))], Options())
+
+
 def _warm_small() -> None:
     workload = next(_samples("all-gather"))
     SmallPlanner(workload, api.NO_OPTIONS, np.zeros(0), 1e-4).attempt(1, "free")
@@ -120,7 +128,7 @@ def warm_here() -> None:
 
 
 def main() -> None:
-    parts = (*PARTS, _warm_placement)  # a controller never places, so it need not load that
+    parts = (*PARTS, _warm_placement, _warm_refining)  # a controller needs neither of these two
     with ProcessPoolExecutor(len(parts), multiprocessing.get_context("spawn")) as pool:
         futures = [pool.submit(part) for part in parts]
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -32,7 +33,7 @@ def transfer_bound(workload: Workload, certificate: np.ndarray) -> float:
 
 
 def flight_bound(workload: Workload) -> float:
-    return cheapest_paths(workload, workload.topology.latency_ps / PS_PER_S)[1]
+    return cheapest_paths(workload, Graph.of_latencies(workload))[1]
 
 
 def _bound_from_prices(workload: Workload, price: np.ndarray) -> float:
@@ -63,24 +64,42 @@ def _bound_from_cut(workload: Workload, inside: np.ndarray) -> float:
     return float(workload.traffic[members_inside].sum() / crossing)
 
 
+class Graph(NamedTuple):
+    """A workload's usable links, by the node that they leave."""
+
+    first: np.ndarray
+    head: np.ndarray
+    length: np.ndarray
+    forwards: np.ndarray  # by node
+
+    @classmethod
+    def of(cls, workload: Workload, length: np.ndarray) -> Graph:
+        topology = workload.topology
+        usable = np.flatnonzero(workload.rate > 0)
+        usable = usable[np.argsort(topology.tail[usable], kind="stable")]
+        first = np.bincount(topology.tail[usable] + 1, minlength=len(topology.names) + 1).cumsum()
+        forwards = np.ones(len(topology.names), bool)
+        forwards[list(workload.no_relay)] = False
+        return cls(first, topology.head[usable], length[usable], forwards)
+
+    @classmethod
+    def of_latencies(cls, workload: Workload) -> Graph:
+        graph = cls.of(workload, workload.topology.latency_ps)
+        return graph._replace(length=graph.length / PS_PER_S)
+
+
 def distances(
-    workload: Workload, length: np.ndarray, hosts: np.ndarray
+    workload: Workload, length: np.ndarray | Graph, hosts: np.ndarray
 ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
     """Some of `hosts` at a time, with `distance[any host, source]` over the allowed paths."""
-    topology = workload.topology
-    usable = np.flatnonzero(workload.rate)
-    usable = usable[np.argsort(topology.tail[usable], kind="stable")]
-    first = np.searchsorted(topology.tail[usable], np.arange(len(topology.names) + 1))
-    head, length = topology.head[usable], length[usable]
-    forwards = np.ones(len(topology.names), bool)
-    forwards[list(workload.no_relay)] = False
+    graph = length if isinstance(length, Graph) else Graph.of(workload, length)
     for sources in np.split(hosts, range(SOURCES_AT_ONCE, len(hosts), SOURCES_AT_ONCE)):
-        distance = np.full((len(forwards), len(sources)), np.inf)
-        _relax(first, head, length, forwards, sources, distance)
-        yield sources, distance[: len(topology.hosts)]
+        distance = np.full((len(graph.forwards), len(sources)), np.inf)
+        _relax(*graph, sources, distance)
+        yield sources, distance[: len(workload.topology.hosts)]
 
 
-def cheapest_paths(workload: Workload, length: np.ndarray) -> tuple[float, float]:
+def cheapest_paths(workload: Workload, length: np.ndarray | Graph) -> tuple[float, float]:
     """Over the pairs that talk: the sum of bytes x distance, and the largest distance."""
     total = longest = 0.0
     members, traffic = np.flatnonzero(workload.in_job), workload.traffic

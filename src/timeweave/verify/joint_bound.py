@@ -7,46 +7,60 @@ from every shard to all of their hosts.
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from functools import cache, partial
 
 import numpy as np
 
 from timeweave.kernel import kernel
 from timeweave.model.workload import Workload
-from timeweave.verify.bound import cheapest_paths, checked_prices, flight_bound
+from timeweave.verify.bound import Graph, cheapest_paths, checked_prices
 
 
 def joint_bound(workloads: Sequence[Workload], price: np.ndarray) -> float:
     """Seconds. The workloads share a topology and its usable links, and all move something."""
     if not workloads:
         return 0.0
-    return max(float(bound_shares_s(workloads, price).sum()), *map(flight_bound, workloads))
+    flights = Graph.of_latencies(workloads[0])
+    flight_s = max(cheapest_paths(each, flights)[1] for each in workloads)
+    return max(float(bound_shares_s(workloads, price).sum()), flight_s)
 
 
 def bound_shares_s(workloads: Sequence[Workload], price: np.ndarray) -> np.ndarray:
     """For each call, how long the priced links need to earn what it must pay."""
-    price = checked_prices(workloads[0], price)
-    costs = [
-        cheapest_paths(each, price)[0] if each.collective == "all-to-all" else _trees(each, price)
-        for each in workloads
-    ]
-    return np.array(costs) / float((price * workloads[0].rate).sum())
+    return np.array(list(each_share_s(workloads, price)))
 
 
-def _trees(workload: Workload, price: np.ndarray) -> float:
-    """A reduce-scatter's trees are an all-gather's on the reversed links."""
-    topology, usable = workload.topology, np.flatnonzero(workload.rate)
+def each_share_s(workloads: Sequence[Workload], price: np.ndarray) -> Iterator[float]:
+    shared = workloads[0]
+    price = checked_prices(shared, price)
+    graph, earned = Graph.of(shared, price), float((price * shared.rate).sum())
+    entries = cache(partial(_entries, shared, price))
+    for each in workloads:
+        if each.collective == "all-to-all":
+            yield cheapest_paths(each, graph)[0] / earned
+        else:
+            (first, tail, prices), shard = entries(each.collective), np.zeros(len(graph.forwards))
+            shard[list(each.hosts)] = each.traffic
+            yield max(_pack_cuts(first, tail, it.copy(), shard) for it in prices) / earned
+
+
+def _entries(
+    shared: Workload, price: np.ndarray, collective: str
+) -> tuple[np.ndarray, np.ndarray, list[np.ndarray]]:
+    """The usable links by the node that they enter, with prices that are equal for any tree.
+
+    A reduce-scatter's trees are an all-gather's on the reversed links.
+    """
+    topology, usable = shared.topology, np.flatnonzero(shared.rate)
     tail, head = topology.tail, topology.head
-    if workload.collective == "reduce-scatter":
+    if collective == "reduce-scatter":
         tail, head = head, tail
     usable = usable[np.argsort(head[usable], kind="stable")]
     first = np.searchsorted(head[usable], np.arange(len(topology.names) + 1))
-    shard = np.zeros(len(topology.names))
-    shard[list(workload.hosts)] = workload.traffic
     tail, head, price = tail[usable], head[usable], price[usable]
-    late = _paid_late(tail, head, price, len(topology.hosts), len(shard))
-    prices = [price] if np.array_equal(late, price) else [price, late]
-    return max(_pack_cuts(first, tail, each, shard) for each in prices)
+    late = _paid_late(tail, head, price, len(topology.hosts), len(topology.names))
+    return first, tail, [price] if np.array_equal(late, price) else [price, late]
 
 
 @kernel

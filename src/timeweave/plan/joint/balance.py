@@ -13,12 +13,15 @@ import numpy as np
 
 from timeweave.kernel import inner, kernel
 from timeweave.model.graph import NO_LINK
+from timeweave.model.schedule import Schedule
+from timeweave.model.workload import Workload
+from timeweave.plan.build import route_ends
 from timeweave.plan.joint import tuning
 from timeweave.plan.joint.tuning import NEW_ROUTE_GAIN
 from timeweave.plan.joint.ways import Ways
 from timeweave.plan.options import Options
 
-UP, DOWN, PATH = range(3)  # the columns of a route
+UP, DOWN, PATH = range(3)  # the columns of a route; NO_LINK fills up those after its last
 STEEPEST = 100.0  # of a price's exponent, so that it stays finite
 
 
@@ -49,7 +52,7 @@ class Start(NamedTuple):
     heritages: Iterable[Heritage] = ()
 
 
-class _Prices(NamedTuple):
+class Prices(NamedTuple):
     fill: np.ndarray
     per_byte: np.ndarray  # what a byte adds to the fill
     price: np.ndarray  # of a byte
@@ -61,6 +64,25 @@ class _Prices(NamedTuple):
     evens_ports: bool = False
 
 
+def prices_of(fill: np.ndarray, per_byte: np.ndarray, sharpness: float, hot: float) -> Prices:
+    top = max(float(fill.max()), 1.0)
+    price = per_byte * np.exp(sharpness * (fill / top - 1))
+    return Prices(fill, per_byte, price, sharpness / top, top, hot)
+
+
+def heritage_of(
+    before: Schedule, workload: Workload, source: np.ndarray, target: np.ndarray, first_pair: int
+) -> Heritage:
+    """For a call whose pairs have these ends, and are numbered from `first_pair`."""
+    routes, seat = (before.route_offsets, before.route_links), workload.position + 1
+    count = len(workload.hosts) + 1
+    number = np.full(count**2, -1)
+    number[seat[source] * count + seat[target]] = first_pair + np.arange(len(source))
+    source, target = route_ends(workload.topology, *routes)
+    ends, size = seat[source] * count + seat[target], before.route_bytes
+    return Heritage(number[ends], size / np.bincount(ends, size).clip(min=1)[ends], *routes)
+
+
 def balance(
     ways: Ways, pairs: Pairs, rate: np.ndarray, aim_s: float, start: Start, options: Options
 ) -> Flow:
@@ -70,26 +92,24 @@ def balance(
     per_byte = np.append(1 / np.where(rate > 0, rate * aim_s, np.inf), 0)
     flow = Flow(routes, np.zeros(shape, np.int32), np.append(start.load, 0) * per_byte)
 
-    def prices(sharpness: float, hot: float = tuning.HOT) -> _Prices:
-        top = max(float(flow.fill.max()), 1.0)
-        price = per_byte * np.exp(sharpness * (flow.fill / top - 1))
-        return _Prices(flow.fill, per_byte, price, sharpness / top, top, hot)
+    def prices(sharpness: float, hot: float = tuning.HOT) -> Prices:
+        return prices_of(flow.fill, per_byte, sharpness, hot)
 
     for heritage in start.heritages:
-        _inherit(heritage, pairs, flow, per_byte)
+        inherit(heritage, pairs, flow, per_byte)
     rng, new = np.random.default_rng(0), flow.grains[:, 0] == 0
     wide, warm = len(new) > tuning.MANY_PAIRS, not new.all()
     if wide:
         needy = _shuffled(np.flatnonzero(flow.grains[:, 0] < pairs.grains), rng)
-        _lay(ways, pairs, flow, prices(tuning.WIDE_SHARPNESS)._replace(evens_ports=True), needy)
+        lay(ways, pairs, flow, prices(tuning.WIDE_SHARPNESS)._replace(evens_ports=True), needy)
     else:
         # A skew scales only the varying bytes, so those are made even on their own before the rest.
         # Agents may run any call alone, so for them the rest is made even too, where it has room.
         for chosen, evened in (pairs.varying, True), (~pairs.varying, options.streamed):
-            _lay(ways, pairs, flow, prices(tuning.FIRST_SHARPNESS), np.flatnonzero(chosen))
+            lay(ways, pairs, flow, prices(tuning.FIRST_SHARPNESS), np.flatnonzero(chosen))
             laid = np.flatnonzero(chosen & new)
             for turn, sharpness in enumerate(tuning.SPREADING * (evened and not options.expired())):
-                _level(ways, pairs, flow, prices(sharpness, hot=0.0), rng.permutation(laid), turn)
+                level(ways, pairs, flow, prices(sharpness, hot=0.0), rng.permutation(laid), turn)
 
     close, stalled = tuning.NEAR if wide or warm else tuning.CLOSE, 0
     if flow.fill.max() <= close:
@@ -105,9 +125,9 @@ def balance(
         options.progress("joint paths", turn / tuning.MOST_PASSES)
         sharpness = min(first_sharpness * tuning.SHARPENING**turn, tuning.MOST_SHARPNESS)
         hot = max(close, 1 + (least - 1) / 4) if wide else 1.0 if warm else tuning.HOT
-        chosen = _on_hot_links(flow, hot)
+        chosen = on_hot_links(flow, hot)
         order = _shuffled(chosen, rng) if wide else rng.permutation(chosen)
-        _level(ways, pairs, flow, prices(sharpness, hot), order, turn)
+        level(ways, pairs, flow, prices(sharpness, hot), order, turn)
         gained = least - flow.fill.max()
         stalled = 0 if gained > 1e-4 or sharpness < tuning.MOST_SHARPNESS else stalled + 1
         if gained > 0:
@@ -125,7 +145,7 @@ def _shuffled(chosen: np.ndarray, rng: np.random.Generator) -> np.ndarray:
 
 
 @kernel
-def _on_hot_links(flow: Flow, hot: float) -> np.ndarray:
+def on_hot_links(flow: Flow, hot: float) -> np.ndarray:
     pairs, slots, width = flow.routes.shape
     is_hot = np.zeros(pairs, np.bool_)
     for pair in range(pairs):
@@ -136,7 +156,7 @@ def _on_hot_links(flow: Flow, hot: float) -> np.ndarray:
 
 
 @kernel
-def _inherit(heritage: Heritage, pairs: Pairs, flow: Flow, per_byte: np.ndarray) -> None:
+def inherit(heritage: Heritage, pairs: Pairs, flow: Flow, per_byte: np.ndarray) -> None:
     """Each route that still works keeps its part of its pair's grains. One slot stays free."""
     for number, pair in enumerate(heritage.pair):
         first, stop = heritage.offsets[number], heritage.offsets[number + 1]
@@ -159,13 +179,13 @@ def _inherit(heritage: Heritage, pairs: Pairs, flow: Flow, per_byte: np.ndarray)
 
 
 @kernel
-def _lay(ways: Ways, pairs: Pairs, flow: Flow, prices: _Prices, order: np.ndarray) -> None:
+def lay(ways: Ways, pairs: Pairs, flow: Flow, prices: Prices, order: np.ndarray) -> None:
     for pair in order:
         _lay_pair(ways, pairs, pair, flow, prices)
 
 
 @inner
-def _lay_pair(ways: Ways, pairs: Pairs, pair: int, flow: Flow, prices: _Prices) -> None:
+def _lay_pair(ways: Ways, pairs: Pairs, pair: int, flow: Flow, prices: Prices) -> None:
     """The grains that have no route yet. Each new route is on ports that the others left."""
     routes, grains = flow.routes[pair], flow.grains[pair]
     held, left = 0, pairs.grains[pair]
@@ -176,16 +196,16 @@ def _lay_pair(ways: Ways, pairs: Pairs, pair: int, flow: Flow, prices: _Prices) 
         for taken in routes[: slot if pairs.varying[pair] and not held else 0]:
             prices.price[taken[UP]] *= 1e3
             prices.price[taken[DOWN]] *= 1e3
-        _cheapest(ways, pair, prices, slot + pair, routes[slot])
+        cheapest(ways, pair, prices, slot + pair, routes[slot])
         grains[slot] = (left + slot - held) // slots
-        _add(routes[slot], grains[slot] * pairs.grain_bytes[pair], prices)
+        add(routes[slot], grains[slot] * pairs.grain_bytes[pair], prices)
     for slot in range(slots - 1):
-        _add(routes[slot], 0.0, prices)
+        add(routes[slot], 0.0, prices)
 
 
 @kernel
-def _level(
-    ways: Ways, pairs: Pairs, flow: Flow, prices: _Prices, order: np.ndarray, turn: int
+def level(
+    ways: Ways, pairs: Pairs, flow: Flow, prices: Prices, order: np.ndarray, turn: int
 ) -> None:
     offer = np.empty(flow.routes.shape[2], np.int32)
     for pair in order:
@@ -198,7 +218,7 @@ def _visit(
     pairs: Pairs,
     pair: int,
     flow: Flow,
-    prices: _Prices,
+    prices: Prices,
     turn: int,
     offer: np.ndarray,
 ) -> None:
@@ -210,33 +230,48 @@ def _visit(
             continue
         for link in routes[slot]:
             fullest = max(fullest, prices.fill[link])
-        cost = _cost(routes[slot], prices.price)
+        cost = cost_of(routes[slot], prices.price)
         if cost < least:
             best, least = slot, cost
     if fullest < prices.hot:
         return
-    offered = _cheapest(ways, pair, prices, pair + turn, offer) if free >= 0 else np.inf
+    offered = cheapest(ways, pair, prices, pair + turn, offer) if free >= 0 else np.inf
     if offered < NEW_ROUTE_GAIN * least:
         best = free
         for column in range(len(offer)):
             routes[best, column] = offer[column]
-    for slot in range(len(grains)):
-        if slot == best or not grains[slot]:
-            continue
-        dear, falls = _apart(routes[slot], routes[best], prices)
-        cheap, rises = _apart(routes[best], routes[slot], prices)
-        if dear > cheap > 0:  # Newton's step on the logarithms of the two prices
-            size = np.log(dear / cheap) / (prices.sharpness * (falls / dear + rises / cheap))
-            moved = int(min(size / grain_bytes + 0.5, grains[slot]))
-            if moved:
-                grains[slot] -= moved
-                grains[best] += moved
-                _add(routes[slot], -moved * grain_bytes, prices)
-                _add(routes[best], moved * grain_bytes, prices)
+    pour(routes, grains, best, grain_bytes, prices)
 
 
 @inner
-def _cheapest(ways: Ways, pair: int, prices: _Prices, salt: int, route: np.ndarray) -> float:
+def pour(
+    routes: np.ndarray, grains: np.ndarray, best: int, grain_bytes: float, prices: Prices
+) -> None:
+    """Move grains from each of a pair's dearer routes to one."""
+    for slot in range(len(grains)):
+        if slot == best or not grains[slot]:
+            continue
+        size = step_bytes(routes[slot], routes[best], prices)
+        moved = int(min(size / grain_bytes + 0.5, grains[slot]))
+        if moved:
+            grains[slot] -= moved
+            grains[best] += moved
+            add(routes[slot], -moved * grain_bytes, prices)
+            add(routes[best], moved * grain_bytes, prices)
+
+
+@inner
+def step_bytes(old: np.ndarray, new: np.ndarray, prices: Prices) -> float:
+    """What to move until two routes' prices meet, by Newton's step on their logarithms."""
+    dear, falls = _apart(old, new, prices)
+    cheap, rises = _apart(new, old, prices)
+    if not dear > cheap > 0:
+        return np.inf if dear > cheap else 0.0
+    return np.log(dear / cheap) / (prices.sharpness * (falls / dear + rises / cheap))
+
+
+@inner
+def cheapest(ways: Ways, pair: int, prices: Prices, salt: int, route: np.ndarray) -> float:
     """Write the cheapest of a sample of the pair's routes, and return its price."""
     ports, least, best_path, salt = ways.ports, np.inf, -1, ways.sampled * salt
     source, target, price = ports.source[pair], ports.target[pair], prices.price
@@ -257,25 +292,28 @@ def _cheapest(ways: Ways, pair: int, prices: _Prices, salt: int, route: np.ndarr
             salt += 7
             at = salt % max(count, 1)
             for _ in range(min(ways.sampled, count)):
-                cost = (ends + _cost(ways.paths[first + at], price)) * factor
+                cost = (ends + cost_of(ways.paths[first + at], price)) * factor
                 if cost < least:
                     least, route[UP], route[DOWN], best_path = cost, up, down, first + at
                 at = at + 1 if at + 1 < count else 0
-    for hop in range(ways.paths.shape[1]):
-        route[PATH + hop] = ways.paths[best_path, hop] if best_path >= 0 else NO_LINK
+    hops = ways.paths.shape[1] * (best_path >= 0)
+    for hop in range(len(route) - PATH):
+        route[PATH + hop] = ways.paths[best_path, hop] if hop < hops else NO_LINK
     return least
 
 
 @inner
-def _cost(links: np.ndarray, price: np.ndarray) -> float:
+def cost_of(links: np.ndarray, price: np.ndarray) -> float:
     total = 0.0
     for link in links:
+        if link == NO_LINK:
+            break
         total += price[link]
     return total
 
 
 @inner
-def _add(route: np.ndarray, size: float, prices: _Prices) -> None:
+def add(route: np.ndarray, size: float, prices: Prices) -> None:
     for link in route:
         if link != NO_LINK:
             prices.fill[link] += size * prices.per_byte[link]
@@ -284,12 +322,16 @@ def _add(route: np.ndarray, size: float, prices: _Prices) -> None:
 
 
 @inner
-def _apart(route: np.ndarray, other: np.ndarray, prices: _Prices) -> tuple[float, float]:
+def _apart(route: np.ndarray, other: np.ndarray, prices: Prices) -> tuple[float, float]:
     """The price of the links that only `route` takes, and its growth a byte over the sharpness."""
     total = slope = 0.0
     for link in route:
+        if link == NO_LINK:
+            break
         shared = False
         for theirs in other:
+            if theirs == NO_LINK:
+                break
             shared |= theirs == link
         if not shared:
             total += prices.price[link]

@@ -14,9 +14,9 @@ from timeweave.model.limits import MAX_TIME_PS
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
-from timeweave.plan.build import busiest_ports, route_ends
+from timeweave.plan.build import busiest_ports
 from timeweave.plan.joint import tuning
-from timeweave.plan.joint.balance import Heritage, Pairs, Start, balance
+from timeweave.plan.joint.balance import Heritage, Pairs, Start, balance, heritage_of
 from timeweave.plan.joint.cuts import divisions, tightest_cut
 from timeweave.plan.joint.relief import Ledger, relieve
 from timeweave.plan.joint.timing import Sends
@@ -50,10 +50,10 @@ def plan_jointly(
     if they are too wide, or if two hosts of one have no route without a relay.
     """
     routed = route_jointly(workloads, Running(np.zeros(len(workloads[0].rate))), options)
-    return list(map(_certified, routed.schedules)), routed.busy_s / routed.busy_s.max()
+    return list(map(certified, routed.schedules)), routed.busy_s / routed.busy_s.max()
 
 
-def _certified(schedule: Schedule) -> Schedule:
+def certified(schedule: Schedule) -> Schedule:
     """On a share that it fills, any host's ports prove the bound."""
     workload = replace(schedule.workload)  # a copy, so that no array of every link is kept
     if workload.collective == "all-to-all":
@@ -250,16 +250,8 @@ def _with_affordable_grains(trees: Trees, time_s: float, thin_rate: float) -> Tr
 def _heritages(forest: list[Trees], previous: Sequence[Schedule | None]) -> Iterator[Heritage]:
     firsts = np.cumsum([0, *(len(trees.pair_source) for trees in forest)])
     for trees, first, before in zip(forest, firsts, previous, strict=False):
-        workload, count = trees.workload, len(trees.workload.hosts) + 1
-        if before is None or before.workload.topology.wiring != workload.topology.wiring:
-            continue
-        routes, seat = (before.route_offsets, before.route_links), workload.position + 1
-        number = np.full(count**2, -1)
-        own = seat[trees.pair_source] * count + seat[trees.pair_target]
-        number[own] = first + np.arange(len(own))
-        source, target = route_ends(workload.topology, *routes)
-        ends, size = seat[source] * count + seat[target], before.route_bytes
-        yield Heritage(number[ends], size / np.bincount(ends, size).clip(min=1)[ends], *routes)
+        if before and before.workload.topology.wiring == trees.workload.topology.wiring:
+            yield heritage_of(before, trees.workload, trees.pair_source, trees.pair_target, first)
 
 
 def _route_forest(forest: list[Trees], aim_s: float, running: Running, options: Options) -> Routed:
@@ -276,8 +268,12 @@ def _route_forest(forest: list[Trees], aim_s: float, running: Running, options: 
     calls, load = [Sends(*part, options) for part in parts], running.load.copy()
     for call in calls:
         load[call.load.at] += call.load.values
+    busy_s = busy_times_s(shared, load)
+    return Routed(calls, [call.schedule(float(busy_s.max())) for call in calls], busy_s, aim_s)
+
+
+def busy_times_s(shared: Workload, load: np.ndarray) -> np.ndarray:
     busy_s = load / np.where(shared.rate > 0, shared.rate, np.inf)
-    time_s = float(busy_s.max())
-    too_long = f"it would take {time_s:.3g} s, too long for a schedule"
-    require(time_s < MAX_TIME_PS / PS_PER_S / 8, too_long)
-    return Routed(calls, [call.schedule(time_s) for call in calls], busy_s, aim_s)
+    too_long = f"it would take {busy_s.max():.3g} s, too long for a schedule"
+    require(busy_s.max() < MAX_TIME_PS / PS_PER_S / 8, too_long)
+    return busy_s

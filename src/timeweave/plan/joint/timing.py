@@ -39,7 +39,7 @@ class Sends:
         self.piece = -(-self.size // trees.repeats)
         route_bytes = np.bincount(self.route, self.piece[self.chunk])
         rows, load = routes.reshape(grains.size, -1), np.zeros(len(trees.workload.topology.tail))
-        self.offsets, self.links = _listed(rows, slots, route_bytes, load)
+        self.offsets, self.links = listed(rows, slots, route_bytes, load)
         self.period_bytes = used, size = Amounts.of(load)
         self.load = Amounts(used, size * trees.periods)
         self.sender = trees.pair_source[trees.hop_pair[self.hop]]
@@ -123,7 +123,7 @@ class Sends:
 
 
 @kernel
-def _listed(
+def listed(
     rows: np.ndarray, chosen: np.ndarray, size: np.ndarray, load: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     """The offsets and links of some of a flow's routes. It adds each one's `size` to `load`."""

@@ -48,3 +48,32 @@ MOST_STAGES = 3  # of a tree whose hops are moved to relieve a cut
 RELIEF_AIMS = 0.03, 0.15, 0.5
 WORTH_RELIEF = 1.01  # of that lowest time; a second stage costs about as much
 ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try: 16 tries span a flow
+
+# Refining: prices choose the trees and the relays too. journal/priced-trees.md has the trials.
+REFINED = 1.008, 1.003  # of the bound: from where it starts, and where it stops
+FEW_PAIRS, SMALL_REFINED = 5_000, (1.002, 1.001)  # the same, where it takes under a second
+ROUNDS, REFINING_PASSES = 2, 100  # with relays; and of one round
+MOST_WORK = 1_000_000_000  # in all, of about 20 ns each
+# Prices are sharpened after a pass that gains less than this over the sharpness. At their sharpest,
+# a round ends once five passes have gained so little.
+SLOW_SHARPENING, STILL_FALLING, STALLED = 1.2, 0.05, 3e-4
+HOT_EXPONENT = 4.0  # a link is left alone if its price is this many powers of e below the fullest's
+STRANDS = 16  # of a shard
+# Where every pair has a route, a tree's hops may take this part of the time, within these limits.
+LATENCY_PART, GRAFTED_HOPS = 0.008, (3, 6)
+GUESTS = 4, 8  # of a call: half as many as its own hosts, within these limits
+GRAFT_GAIN, GRAFT_TRIES = 0.9, 2  # of a hop's price, that another must cost; and others tried
+DETOUR_GAIN, RELAY_TOLL = 1.0, 0.02  # the same for a path, with this part added for each relay
+DETOUR_ROUTES = 3  # a path has up to the links of so many routes, unless its pair needs more
+MOST_RELAYING_LEAVES = 1100  # the paths between each two are listed
+MOST_PATH_CELLS = 300_000_000  # for links, over all pairs' slots: 1.2 GB
+SAMPLED_TRUNKS, SAMPLED_HOSTS, SEARCHED_NODES = 8, 2, 64  # from a switch; and in one search
+SEARCH_WORK = 500_000  # of one pass, in links and paths that it looks at
+IDLE_SEARCHES = 0.2  # of the pairs that need relays and carry nothing, in one pass
+REPEATS_A_HOP, MOST_FLAT_SENDS = 1000, 1 << 25  # the second keeps a group's flat export possible
+
+PRICE_MEMORY = 0.15  # the latest pass's part in the mean of the prices
+FULL, NEARLY_FULL = 0.99, 0.9  # of the fullest link's time: for one link, and a tier's mean
+# A certificate is tried with a price of 1 on the links that cost over these parts of the usual
+# price, and then with so many steps up to that price.
+PRICED_FROM, PRICE_STEPS = (0.3, 0.03), (2, 8, 64)

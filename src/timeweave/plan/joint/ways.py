@@ -48,7 +48,17 @@ class Ways(NamedTuple):
 
 def ways_between(workload: Workload, source: np.ndarray, target: np.ndarray) -> Ways:
     """Over the workload's usable links. Raises NeedsRelay, or InputError if they are too many."""
-    ports, switches = _ports(workload, source, target)
+    ways = offered_ways(workload, source, target)
+    if (needy := lacking(ways)).any():
+        ends = np.array([source[needy], target[needy]])
+        names = " to ".join(workload.topology.names[end] for end in ends[:, 0])
+        raise NeedsRelay(f"no route leads from {names} without a relay", ends)
+    return ways
+
+
+def offered_ways(workload: Workload, source: np.ndarray, target: np.ndarray) -> Ways:
+    """Some pairs may have none."""
+    ports, switches = _ports(workload, source, target, np.append(source, target))
     count = int(np.diff(ports.first_out)[source] @ np.diff(ports.first_in)[target])
     fits = count <= tuning.MOST_WAYS and len(switches) <= tuning.MOST_LEAVES
     require(fits, "the groups are too wide to try the ports of every pair")
@@ -60,20 +70,26 @@ def ways_between(workload: Workload, source: np.ndarray, target: np.ndarray) -> 
     sampled = tuning.SAMPLED_PATHS
     if len(source) > tuning.MANY_PAIRS:
         sampled = int(np.clip(tuning.SAMPLED_ROUTES * len(source) // max(count, 1), 1, sampled))
-    ways = Ways(ports, trunk, first_path, paths, sampled)
-    if (lacking := _lacking(ways)).any():
-        ends = np.array([source[lacking], target[lacking]])
-        names = " to ".join(workload.topology.names[end] for end in ends[:, 0])
-        raise NeedsRelay(f"no route leads from {names} without a relay", ends)
-    return ways
+    return Ways(ports, trunk, first_path, paths, sampled)
 
 
-def _ports(workload: Workload, source: np.ndarray, target: np.ndarray) -> tuple[Ports, np.ndarray]:
-    """With the switches that these hosts are plugged into."""
+def ways_among_all(workload: Workload, source: np.ndarray, target: np.ndarray) -> Ways:
+    """With the ports of every host, and the trunks between all of their switches."""
+    ports, switches = _ports(workload, source, target, np.arange(len(workload.topology.hosts)))
+    require(len(switches) <= tuning.MOST_RELAYING_LEAVES, "too many switches to search for relays")
+    trunk = np.arange(len(switches) ** 2, dtype=np.int32).reshape(len(switches), len(switches))
+    ends = np.tile(switches, len(switches)), np.repeat(switches, len(switches))
+    return Ways(ports, trunk, *_usable_paths(workload, *ends), tuning.SAMPLED_PATHS)
+
+
+def _ports(
+    workload: Workload, source: np.ndarray, target: np.ndarray, talkers: np.ndarray
+) -> tuple[Ports, np.ndarray]:
+    """With the switches that the talkers are plugged into."""
     topology, usable = workload.topology, np.flatnonzero(workload.rate).astype(np.int32)
     tail, head, hosts = topology.tail, topology.head, len(topology.hosts)
     talks = np.zeros(len(topology.names), bool)
-    talks[source] = talks[target] = True
+    talks[talkers] = True
     outs, ins = usable[talks[tail[usable]]], usable[talks[head[usable]] & (tail[usable] >= hosts)]
     first_out, out_order = group_by(tail[outs], hosts)
     first_in, in_order = group_by(head[ins], hosts)
@@ -107,7 +123,7 @@ def _mark_trunks(ports: Ports, trunk: np.ndarray) -> None:
 
 
 @kernel
-def _lacking(ways: Ways) -> np.ndarray:
+def lacking(ways: Ways) -> np.ndarray:
     ports = ways.ports
     lacking = np.ones(len(ports.source), np.bool_)
     for pair in range(len(lacking)):

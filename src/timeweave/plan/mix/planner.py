@@ -12,17 +12,16 @@ from timeweave.model.limits import MAX_SENDS
 from timeweave.model.mix import Mix, MixSchedule
 from timeweave.plan import api
 from timeweave.plan.build import empty_schedule, finish_s
-from timeweave.plan.joint import plan_jointly
+from timeweave.plan.joint.whole import plan_whole
 from timeweave.plan.memory import require_memory
-from timeweave.plan.mix.prices import price_by_fill
 from timeweave.plan.mix.shares import plan_on_shares
 from timeweave.plan.options import Options
+from timeweave.plan.periodic import may_repeat
 from timeweave.verify.mix import MixVerdict, verify_mix
 
-GOOD_ENOUGH = 1.008  # a ratio at which joint paths get no rival
-# Planning each call on its share takes about a second for every 10,000 calls x links. So it is
-# tried in a job of up to so many of those, if the ratio of joint paths is above this.
-RIVALLED = (100_000, GOOD_ENOUGH), (400_000, 1.02)
+# Planning each call on its share takes about a second for every 10,000 calls x links. So where no
+# period may repeat, it is tried in a job of up to so many of those, if the ratio is above this.
+RIVALLED = (100_000, 1.008), (400_000, 1.02)
 CLOSING_S_PER_CALL_LINK = 2e-7  # about what must follow the search; it matters only to a deadline
 
 
@@ -32,14 +31,14 @@ def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, 
     links = len(mix.calls) * len(mix.rate)
     options, joint = options.leaving(CLOSING_S_PER_CALL_LINK * links), None
     if mix.workloads and not options.exact:
-        with suppress(InputError):  # the other method has relays, and says why if it fails too
+        with suppress(InputError):  # the other method says why, if it fails too
             joint = _on_joint_paths(mix, options)
     if joint is None:
         plan = plan_on_shares(mix, options)
         return plan, verify_mix(plan)
     verdict = verify_mix(joint)
     has_rival = any(links <= most and verdict.ratio > ratio for most, ratio in RIVALLED)
-    if not has_rival or options.expired():
+    if not has_rival or may_repeat(mix.workloads[0], options) or options.expired():
         return joint, verdict
     try:
         rival = plan_on_shares(mix, options, may_give_up=True)
@@ -55,13 +54,12 @@ def _finish_s(plan: MixSchedule) -> float:
 
 
 def _on_joint_paths(mix: Mix, options: Options) -> MixSchedule:
-    found, fill = plan_jointly(mix.workloads, options)
+    found, price = plan_whole(mix.workloads, options)
     moving = iter(found)
     schedules = tuple(
         empty_schedule(call.workload) if call.workload.moves_nothing else next(moving)
         for call in mix.calls
     )
-    price = price_by_fill(mix.workloads, fill, max(map(finish_s, found)) / GOOD_ENOUGH, options)
     return MixSchedule(mix, schedules, price)
 
 

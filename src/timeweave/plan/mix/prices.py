@@ -27,7 +27,6 @@ CHAINS, CHAIN_WORK = 256, 2**24  # of one call: at most so many, and chains x ho
 ROUNDS = 3
 TIGHT = 1.002  # chains that take no longer than this over the bound are not worth improving
 THRESHOLDS = (0.5, 0.1)  # prices are also tried as 0 or 1, which removes the solver's noise
-FULL, NEARLY_FULL = 0.99, 0.9  # of the fullest link's time: for one link, and a tier's mean
 
 
 class Priced(NamedTuple):
@@ -74,31 +73,6 @@ def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:
             break
         length = length / length.max() + price / price.max()
     return Priced(best_price, best_pairs)
-
-
-def price_by_fill(
-    workloads: Sequence[Workload], fill: np.ndarray, enough_s: float, options: Options
-) -> np.ndarray:
-    """The tightest cut or, if that proves less than `enough_s`, the links that a flow fills.
-
-    Those may be all that leave the racks or the pods, since one's trees can take over another's.
-    """
-    shared, topology = workloads[0], workloads[0].topology
-    cut = tightest_cut(workloads, parts := divisions(shared))
-    best, best_s = cut.price(shared), cut.time_s
-    hosts = np.concatenate([each.hosts for each in workloads])
-    leaving = (
-        np.isin(part, part[hosts])[topology.tail] & (part[topology.tail] != part[topology.head])
-        for part in parts
-    )
-    rates = (links * shared.rate for links in leaving)
-    whole = [rate > 0 for rate in rates if rate @ fill > NEARLY_FULL * rate.sum()]
-    for links in (*whole, fill > FULL):
-        if best_s >= enough_s or options.expired():
-            break
-        if (time_s := float(bound_shares_s(workloads, links * 1.0).sum())) > best_s:
-            best, best_s = links * 1.0, time_s
-    return best
 
 
 def _largest_gathers_cut(workloads: Sequence[Workload]) -> Iterator[np.ndarray]:

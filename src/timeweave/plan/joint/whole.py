@@ -1,0 +1,78 @@
+"""All the calls of a job at once, with a certificate for their joint bound."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from timeweave.errors import InputError
+from timeweave.model.documents import require
+from timeweave.model.limits import MAX_REPEATS
+from timeweave.model.schedule import Schedule
+from timeweave.model.workload import Workload
+from timeweave.plan.build import finish_s
+from timeweave.plan.joint.cuts import divisions
+from timeweave.plan.joint.pipelines import Pipeline
+from timeweave.plan.joint.planner import Running, busy_times_s, certified, route_jointly
+from timeweave.plan.joint.proofs import Proof
+from timeweave.plan.joint.refining import Refinery, ratios_for
+from timeweave.plan.joint.trees import Shape, trees_of
+from timeweave.plan.joint.ways import NeedsRelay
+from timeweave.plan.options import Options
+from timeweave.plan.periodic import may_repeat
+
+
+class JointPlan(NamedTuple):
+    schedules: list[Schedule]  # each on its `Share`, and not yet verified
+    price: np.ndarray
+
+
+def plan_whole(workloads: Sequence[Workload], options: Options) -> JointPlan:
+    """The workloads share a topology and its usable links, and all move something.
+
+    Raises InputError if they are too wide, or need relays that no period can be fitted to.
+    """
+    shared = workloads[0]
+    proof, repeats = Proof(workloads, divisions(shared), options), may_repeat(shared, options)
+    best: list[Schedule] = []
+    try:
+        routed = route_jointly(workloads, Running(np.zeros(len(shared.rate))), options)
+    except NeedsRelay:
+        if not repeats:
+            raise
+        nodes = np.ones(len(shared.topology.names))
+        forest = [trees_of(each, Shape((), nodes < 0), nodes, options) for each in workloads]
+    else:
+        best, forest = routed.schedules, [call.trees for call in routed.calls]
+        enough_s = routed.busy_s.max() / ratios_for(workloads)[0]
+        proof.try_fills(routed.busy_s / routed.busy_s.max(), enough_s)
+        if not repeats or proof.bound_s >= enough_s or options.expired():
+            return JointPlan(list(map(certified, best)), proof.price)
+    try:
+        for calls in Refinery(forest, best, proof, options).rounds():
+            found = filter(None, (best, _timed(calls, shared)))
+            best = min(found, key=lambda schedules: max(map(finish_s, schedules)))
+    except InputError:
+        if not best:
+            raise
+    return JointPlan(list(map(certified, best)), proof.price)
+
+
+def _timed(calls: list[Pipeline], shared: Workload) -> list[Schedule]:
+    """They end together. Those that overfill a relay get smaller pieces."""
+    repeats = [call.best_repeats() for call in calls]
+    while True:
+        load = sum(map(Pipeline.load, calls, repeats), np.zeros(len(shared.rate)))
+        time_s = float(busy_times_s(shared, load).max())
+        schedules = [call.schedule(own, time_s) for call, own in zip(calls, repeats, strict=True)]
+        held = sum(each.workload.topology.relay_buffer for each in schedules)
+        over = np.append(held > shared.topology.relay_buffer, False)
+        if not over.any():
+            return schedules
+        for number, call in enumerate(calls):
+            if over[call.holder].any():
+                repeats[number] *= 2
+                fits = repeats[number] <= min(call.strands.stream_bytes.max() // 16, MAX_REPEATS)
+                require(fits, "the relay buffers are too small for a period")
