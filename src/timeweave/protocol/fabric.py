@@ -145,16 +145,30 @@ class Fabric:
         tree = self._tree(source, penalties, salt % TREE_VARIANTS, no_relay)
         if tree[target] == NO_LINK:
             return direct
-        stops, node = [target], target
-        while node != source:
-            node = self.table.tail[tree[node]]
-            if node < self.table.host_count:
-                stops.append(node)
-        legs = (self._route(a, b, prices, random) or () for a, b in pairwise(reversed(stops)))
+        branch = self._branch(tree, source, target)
+        nodes = source, *map(self.table.head.__getitem__, branch)
+        stops = [node for node in nodes if node < self.table.host_count]
+        if direct is not None and len(stops) == 2:
+            return direct
+        legs = (self._route(a, b, prices, random) or () for a, b in pairwise(stops))
         relayed = tuple(link for leg in legs for link in leg)
         if direct is not None and penalty(direct, penalties) <= penalty(relayed, penalties):
             return direct
         return relayed
+
+    def least_penalty(self, source: int, target: int, penalties: Penalties) -> float:
+        """No path has less. One search serves all targets, so it costs far less than `find`."""
+        tree = self._tree(source, penalties, 0, ())
+        if tree[target] == NO_LINK:
+            return inf
+        return penalty(self._branch(tree, source, target), penalties)
+
+    def _branch(self, tree: np.ndarray, source: int, target: int) -> Path:
+        """It may pass switches in an order that no route offers."""
+        links = [int(tree[target])]
+        while (node := self.table.tail[links[-1]]) != source:
+            links.append(int(tree[node]))
+        return tuple(reversed(links))
 
     def detour(
         self, source: int, target: int, random: Random, no_relay: Collection[int] = ()

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from math import ceil
 from typing import Any, cast
@@ -83,6 +83,12 @@ class Loop:
     def heed(self, steering: Steering) -> None:
         if steering.wiring in self._fabrics:
             self.sender(steering.wiring).heed(steering)
+
+    def note_lost(self, hosts: Collection[str]) -> None:
+        """A group has failed for the loss of these. Its survivors should not shun healthy links."""
+        for sender in self._senders.values() if hosts else ():
+            index = sender.paths.fabric.topology.index
+            sender.paths.suspects.pardon({index[host] for host in hosts if host in index})
 
     def adopt(self, orders: GroupOrders) -> None:
         """A root passes on what the controllers believe, which its coordinator may not hear."""

@@ -42,6 +42,7 @@ class Strikes:
     last_s: float = -inf
     count: int = 0
     shared: frozenset[int] = frozenset()  # the nodes that all of their paths passed
+    targets: set[int] = field(default_factory=set)  # the hosts that they were for
 
 
 @dataclass(slots=True)
@@ -86,6 +87,7 @@ class Suspects:
         for link in [link for link in path if self._crossed_s(link) < since_s] or path:
             strikes = self._struck.setdefault(link, Strikes(now, shared=nodes))
             strikes.shared &= nodes
+            strikes.targets.add(self._fabric.table.head[path[-1]])
             strikes.count, strikes.last_s = strikes.count + 1, now
 
     def explain(self, dead_switches: Collection[int]) -> None:
@@ -93,6 +95,12 @@ class Suspects:
         for link, strikes in list(self._struck.items()) if dead_switches else ():
             if not strikes.shared.isdisjoint(dead_switches):
                 del self._struck[link]
+
+    def pardon(self, lost_hosts: Collection[int]) -> None:
+        """Frames to these were lost on every path, which says nothing of its links."""
+        self._struck = {
+            link: its for link, its in self._struck.items() if not its.targets.issubset(lost_hosts)
+        }
 
     def strikes(self, link: int) -> int:
         return self._struck[link].count if link in self._struck else 0

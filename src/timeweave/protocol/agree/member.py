@@ -42,7 +42,7 @@ from timeweave.protocol.agree.messages import (
     Verdict,
     Vote,
 )
-from timeweave.protocol.agree.reasons import MISMATCH, spelled_out
+from timeweave.protocol.agree.reasons import MISMATCH, lost_hosts, spelled_out
 from timeweave.protocol.agree.shortcut import Shortcut
 from timeweave.protocol.agree.uplink import Uplink
 from timeweave.protocol.agree.versions import outgrows, schedules_in
@@ -524,6 +524,7 @@ class Member:
         self._call = self.step = self.ahead = None
         self.lookout.stop()
         self._exchange.close()
+        site.steer.note_lost(lost_hosts(verdict))
         self.callers.fail(self.for_clients(verdict), certain or not self._vote)
         self._context.shelf.want(self._on_slice, ())
         if self.table.active and not self._context.family:

@@ -17,6 +17,11 @@ def verdict_of(trouble: Trouble) -> Verdict:
     return Verdict(trouble.reason, trouble.blamed, cause=trouble.cause)
 
 
+def lost_hosts(verdict: Verdict) -> set[str]:
+    is_loss = verdict.cause.kind in ("silent", "dead")
+    return {*verdict.cause.hosts, *verdict.blamed} if is_loss else set()
+
+
 def spelled_out(verdict: Verdict, roster: Roster, slow_links: Callable[[], list[str]]) -> Cause:
     """For the clients: each host's ranks, each rank's host, and the links that may be why."""
     cause, members = verdict.cause, roster.membership.members

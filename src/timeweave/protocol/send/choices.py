@@ -63,7 +63,9 @@ class Choices:
         self._numbers = np.zeros(0, np.int32)
         self._numbered: set[int] = set()  # the choices that have one
         self._table: Table | None = None
-        self._narrow = list(self._of_peer)[::-1]  # peers that have only their planned paths
+        self._narrow = list(self._of_peer)[::-1]  # peers that may have only their planned paths
+        self._widened: set[int] = set()
+        self._widens_all = False
         self._unrounded: list[int] = []  # peers for which relays have yet to be sought
         self._unspared: list[int] = []  # peers whose spares are out of date
         self._rounded: frozenset[int] = frozenset()  # the slow links for which relays were sought
@@ -101,7 +103,7 @@ class Choices:
 
     @property
     def unfinished(self) -> bool:
-        return bool(self._unrounded or self._unspared or (self._narrow and self._table))
+        return bool(self._unrounded or self._unspared or (self._narrow and self._widens_all))
 
     @cached_property
     def outsiders(self) -> frozenset[int]:
@@ -169,6 +171,7 @@ class Choices:
             find = partial(self.find, peer, peer)
             self._add(peer, self.fabric.quicker(path, tuning.SILENT_S, find))
             self._narrow.insert(0, peer)
+            self._widens_all = True  # its path was found without regard to slow links
         return next(iter(self._of_peer[peer].values()))
 
     def allows(self, path: Path) -> bool:
@@ -195,18 +198,23 @@ class Choices:
             path = self.fabric.find(*ends, add_prices(penalties, thin), salt, no_relay)
         return path
 
-    def table(self, slow: Mapping[int, float]) -> Table:
-        """With some of the shortest routes, and relays where all of a peer's paths are slow."""
-        for peer in self._in_turn(self._narrow):
-            count = max(SPARES, LEAST_CHOICES // len(self._of_peer))
-            for route in self.paths.diverse_routes(self.nodes[peer], count, self.forbidden):
-                self._add(peer, route)
+    def table(self, slow: Mapping[int, float], for_all: bool = True) -> Table:
+        """With some of the shortest routes, and relays where all of a peer's paths are slow.
+
+        Unless it is `for_all`, a peer whose planned paths are healthy may get no others.
+        """
+        self._widens_all |= for_all or self.part.summary.relayed
+        for peer in self._in_turn(self._narrow if self._widens_all else []):
+            self._widen(peer)
         short = frozenset(self.short(slow))
         if short - self._rounded:
             self._unrounded = self._all_peers(self._unrounded)
         self._rounded = short
         for peer in self._in_turn(self._unrounded):
-            self._go_round(peer, dict.fromkeys(short, 1.0))
+            if not all(map(short.isdisjoint, self._of_peer[peer])):
+                self._widen(peer)
+            if not any(map(short.isdisjoint, self._of_peer[peer])):
+                self._go_round(peer, dict.fromkeys(short, 1.0))
         self._table = self._table or self._tabulate()
         return self._table
 
@@ -239,12 +247,21 @@ class Choices:
             self._peers.append(peer)
             self._table = None
 
+    def _widen(self, peer: int) -> None:
+        if peer not in self._widened:
+            self._widened.add(peer)
+            count = max(SPARES, LEAST_CHOICES // len(self._of_peer))
+            for route in self.paths.diverse_routes(self.nodes[peer], count, self.forbidden):
+                self._add(peer, route)
+
     def _go_round(self, peer: int, penalties: Penalties) -> None:
         table, known = self.fabric.table, self._of_peer[peer]
         self.fabric.effort.spend(tuning.PRICED_LINK_US * (len(penalties) + 8 * len(known)))
         least = min(penalty(path, penalties) for path in known)
         ends = table.links_out[self.paths.me], table.links_in[self.nodes[peer]]
-        if least > sum(all(link in penalties for link in ports) for ports in ends):
+        at_ends = sum(all(link in penalties for link in ports) for ports in ends)
+        hosts = self.paths.me, self.nodes[peer]
+        if least > at_ends and least > self.fabric.least_penalty(*hosts, penalties):
             for salt in range(RELAYED_CHOICES):
                 path = self.find(peer, peer + salt, penalties)
                 if path and penalty(path, penalties) < least:

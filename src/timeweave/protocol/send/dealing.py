@@ -230,7 +230,7 @@ class Dealer:
         """Each frame's path, and the bytes that this adds to each link if any has moved."""
         if not len(self._planned) or (self._weights is None and not self.choices.short(slow)):
             return self._numbers, None
-        table = self.choices.table(slow)
+        table = self.choices.table(slow, for_all=self._weights is not None)
         weight = self._weights_for(table, slow) * self._shunning(table, slow)
         weight = self._normalized(table, weight)
         gain = (table.prior * np.maximum(weight - 1, 0))[table.by_peer]

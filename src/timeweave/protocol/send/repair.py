@@ -25,6 +25,7 @@ from timeweave.protocol.scouts import Scouts
 from timeweave.protocol.send.bypasses import SILENCE_S
 from timeweave.protocol.send.choices import Choices
 from timeweave.protocol.send.hails import Hails
+from timeweave.protocol.send.mute_peers import MutePeers
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.slices import Path
@@ -89,6 +90,7 @@ class Repair:
         self._owing: set[int] = set()
         self._overdue_s = 0.0
         self._hails = Hails(paths, scouts)
+        self._mute = MutePeers(paths.fabric, self._crossed_s)
         self._damaged_s = -inf  # when a frame or an answer last was
         self._salt = paths.me
         # The paths that a step's latest look had no time for.
@@ -119,6 +121,7 @@ class Repair:
         late = frames[(lost > 0) | (frames["age_s"] > tuning.STALL_S) | bool(dead)]
         if unseen is not None:
             late = late[np.isin(late["path"], unseen)]
+        late = self._mute.in_turn(late, sending.dealer, now)
         for number, some in self._in_turn(sending, late):
             if missed := [frame for frame in some if frame.lost]:
                 self._after_loss(sending, number, missed, slow, now)
@@ -296,6 +299,7 @@ class Repair:
         """Blame the links that nothing has crossed `since_s`. Returns the path to try next."""
         after_s = since_s + self._paths.round_trips_s[number]
         self._suspects.strike(self._paths.paths[number], after_s, now)
+        self._mute.note_try(self._fabric.table.head[self._paths.paths[number][-1]], now)
         bypasses = self._paths.bypasses
         if frame.unheard_s > SILENCE_S:
             bypasses.give_up(number, sending.dealer.choices, now)

@@ -1,0 +1,62 @@
+"""Hosts that have stopped cost the others few searches, and leave no healthy link in doubt."""
+
+from __future__ import annotations
+
+from collections import Counter
+from functools import cache, partial
+
+import pytest
+
+from benchmarks.clusters import leaf_spine, whole_cluster
+from tests.simulation.job import Controller, Job, Version
+from tests.simulation.network import Network
+from timeweave.model.membership import Member, Membership
+from timeweave.plan.api import plan
+from timeweave.protocol.send.repair import Repair
+
+RACK, BLOCK, SILENCE_S = 8, 16, 2
+TOPOLOGY = leaf_spine(racks=2, servers=RACK, ranks=1)
+
+
+@cache
+def version() -> Version:
+    return Version(plan(whole_cluster(TOPOLOGY, "all-to-all", 8 * BLOCK * RACK))[0], "planned")
+
+
+def just_before_a_step() -> Job:
+    network = Network(TOPOLOGY, 1, Controller(version()))
+    hosts = [network.hosts[index] for index in range(2 * RACK)]
+    members = tuple(Member(host.name, host.incarnation, (host.index,)) for host in hosts)
+    membership = Membership("job", "world", 0, members, silence_s=SILENCE_S)
+    job = Job(network, 2, lambda _: BLOCK, membership=membership)
+    for client in job.clients:
+        client._call_soon = partial(client.host.after, 0.5, client._call)
+    network.run(5, lambda: all(client.number for client in job.clients))
+    return job
+
+
+def test_a_frozen_rack_costs_each_survivor_few_searches(monkeypatch):
+    job, searches, search = just_before_a_step(), Counter(), Repair._way_round
+
+    def counted(repair, *arguments, **options):
+        searches[repair] += 1
+        return search(repair, *arguments, **options)
+
+    monkeypatch.setattr(Repair, "_way_round", counted)
+    for host in job.hosts[RACK:]:
+        host.pause()
+    job.network.run(job.network.now + 1.5 * SILENCE_S)
+    assert all(client.failure for client in job.clients[:RACK])
+    assert 2 * RACK <= max(searches.values()) < 5 * RACK
+
+
+@pytest.mark.parametrize("lost", [1, RACK])
+def test_survivors_hold_nothing_against_the_links_that_led_to_the_lost(lost):
+    job = just_before_a_step()
+    for host in job.hosts[-lost:]:
+        host.pause()
+    senders = [host.node.site.steer.sender(TOPOLOGY.wiring) for host in job.hosts[:-lost]]
+    job.network.run(job.network.now + SILENCE_S / 2)
+    assert all(sender.paths.suspects.struck for sender in senders)
+    job.network.run(job.network.now + SILENCE_S)
+    assert not any(sender.paths.suspects.struck for sender in senders)
