@@ -90,7 +90,8 @@ class Node:
             raise InputError(f"ranks {ranks} are not ranks of host {self.site.host}")
         group = self._group_of(membership)
         group.attach(client, ranks, timeout_s, can_reform)
-        group.context.roster.priority = priority
+        if not group.verdict:
+            group.context.roster.priority = priority
         if clocks and not group.verdict:
             group.context.carried.add(self.site.world.now(), clocks)
         self.services.processes.attach(client, launch_of(membership), ranks)
