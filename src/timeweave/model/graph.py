@@ -28,6 +28,7 @@ for _name, _result, _arguments in (
     ("class_of", c_int, [c_int, c_int, c_void_p, c_int]),
     ("routes", c_int64, [c_int, c_int, c_void_p, c_void_p]),
     ("cheapest", c_bool, [c_int, c_void_p, c_double, c_void_p, c_void_p, c_void_p]),
+    ("lightest_tree", c_int, [c_int, c_uint64, c_void_p]),
     ("spread", None, [c_int64, c_void_p, c_void_p, c_int64, c_void_p]),
     ("meet", None, [c_int64, c_void_p, c_void_p, c_int64, c_void_p, c_void_p]),
 ):
@@ -111,6 +112,11 @@ class Graph:
         rows = np.full((most + 1, width.value), NO_LINK, np.int32)
         count = _native.graph_routes(self._own, source, target, rows.ctypes.data, byref(width))
         return rows[:count]
+
+    def lightest_tree(self, last: int, seed: int) -> np.ndarray:
+        """The link of each other switch towards `last`, the nearest first, under drawn weights."""
+        links = np.empty(self._nodes - self._hosts, np.int32)
+        return links[: _native.graph_lightest_tree(self._own, last, seed, links.ctypes.data)]
 
     def cheapest(
         self,

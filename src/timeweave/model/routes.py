@@ -8,7 +8,6 @@ schedules depend on this table, so it uses integer arithmetic only and must not 
 
 from __future__ import annotations
 
-import heapq
 from collections.abc import Iterator
 from functools import cached_property
 from math import inf
@@ -143,19 +142,8 @@ class RouteTable:
 
     def _lightest_tree(self, last: int, salt: int) -> Tree:
         """Shortest paths under scrambled weights that differ enough to force detours."""
-        tree: Tree = {}
-        queue = [(0, last, -1)]
-        seed = scramble(last, salt) | 1
-        while queue:
-            distance, switch, via = heapq.heappop(queue)
-            if switch not in tree:
-                tree[switch] = via
-                for link in self.links_in[switch]:
-                    if self.tail[link] >= self.host_count and self.tail[link] not in tree:
-                        weight = 1 << (seed * (link + 1) ** 2 % 2**64 >> 32) % 10
-                        heapq.heappush(queue, (distance + weight, self.tail[link], link))
-        del tree[last]
-        return tree
+        links = self._numbers[self.graph.lightest_tree(last, scramble(last, salt) | 1)].tolist()
+        return {self.tail[link]: link for link in links}
 
 
 _shared: dict[str, RouteTable] = {}

@@ -190,6 +190,28 @@ API int64_t graph_routes(const Graph *g, int source, int target, int32_t *rows, 
     return count;
 }
 
+/* Ties go to the lower switch, and then to the lower link. Only small fabrics have detours, so the
+ * nearest switch is found by looking at all. Returns how many links it has listed. */
+API int graph_lightest_tree(const Graph *g, int last, uint64_t seed, int32_t *links) {
+    enum { SETTLED = -1 };
+    int32_t *distance = g->scratch, *via = distance + g->nodes, count = 0;
+    for (int64_t node = g->hosts; node < g->nodes; node++) distance[node] = INT32_MAX;
+    for (int32_t nearest = last, least = 0; least < INT32_MAX;) {
+        if (nearest != last) links[count++] = via[nearest];
+        distance[nearest] = SETTLED;
+        EACH(link, g->trunks_in, nearest) {
+            uint64_t number = (uint64_t)*link + 1;
+            int32_t tail = g->tail[*link], far = least + (1 << (seed * number * number >> 32) % 10);
+            if (far < distance[tail] || (far == distance[tail] && *link < via[tail]))
+                distance[tail] = far, via[tail] = *link;
+        }
+        least = INT32_MAX;
+        for (int32_t node = (int32_t)g->hosts; node < g->nodes; node++)
+            if (distance[node] != SETTLED && distance[node] < least) least = distance[nearest = node];
+    }
+    return count;
+}
+
 typedef struct {
     double cost;
     int32_t node, via;
