@@ -13,6 +13,7 @@
 #include <unistd.h>
 
 enum { MAX_PARTS = 64 };
+static const double PROBED_TRIPS = 1.3; /* less than 2, since the next frame's trip is only a guess */
 
 static Node *bucket_of(Pump *pump, const uint8_t *name) {
     return &pump->names[pump->hash(name, NAME_BYTES, 0) % BUCKETS];
@@ -119,12 +120,25 @@ void connection_review(Pump *pump, Connection *connection) {
         list_put(&pump->writable, &connection->writable);
 }
 
+static bool read_info(const Connection *connection, struct tcp_info *info) {
+    socklen_t size = sizeof *info;
+    return connection->fd >= 0 && !getsockopt(connection->fd, IPPROTO_TCP, TCP_INFO, info, &size);
+}
+
+/* Whether TCP may well repeat the last packet of a frame that takes this long, or as long as the one
+ * before did. It does so after twice its own mean of round trips, which follows a queue only slowly.
+ */
+bool connection_would_probe(const Connection *connection, double trip_s) {
+    struct tcp_info info = {0};
+    if (!read_info(connection, &info)) return false;
+    return !connection->trip_s || fmax(trip_s, connection->trip_s) > PROBED_TRIPS * info.tcpi_rtt / 1e6;
+}
+
 /* Whether TCP has had to repeat a packet since this was last asked. It also notes the window. */
 bool connection_has_lost(Connection *connection) {
     /* TCP also repeats a tail whose receiver is only late, which then reports the duplicate. */
     struct tcp_info info = {0};
-    socklen_t size = sizeof info;
-    if (connection->fd >= 0 && !getsockopt(connection->fd, IPPROTO_TCP, TCP_INFO, &info, &size)) {
+    if (read_info(connection, &info)) {
         connection->repeats = info.tcpi_total_retrans - info.tcpi_dsack_dups;
         int64_t offered_bytes = info.tcpi_snd_wnd ? info.tcpi_snd_wnd : UINT32_MAX; /* 0 before Linux 5.4 */
         connection->window_bytes = LESSER((int64_t)info.tcpi_snd_cwnd * info.tcpi_snd_mss, offered_bytes);
@@ -297,6 +311,10 @@ void connection_write(Pump *pump, Connection *connection) {
         connection->can_write = false;
         if (connection->fd >= 0) flush(pump, connection);
         else announce(pump, connection, OUTPUT, 0);
+    }
+    if (connection->owes_tail && !connection->dead && list_empty(&connection->out)) {
+        connection->owes_tail = false;
+        if (list_empty(&connection->sends)) connection_prod(pump, connection);
     }
     connection->writing = false;
     connection_review(pump, connection);

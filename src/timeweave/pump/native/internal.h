@@ -102,6 +102,8 @@ typedef struct {
     double answered_s; /* when the latest of this host's frames to be acknowledged was sent */
     uint32_t repeats, known_repeats; /* packets that TCP has sent again. In memory, its maker counts */
     int64_t window_bytes; /* what TCP would let it have in flight, when last asked; likewise */
+    double trip_s;        /* of the latest frame to be acknowledged; 0 before any */
+    bool owes_tail;       /* a prod is to follow what it has to write */
     /* As a strand of a sheaf: */
     int64_t flight_bytes;
     double asked_s, lost_s; /* since when it has owed answers; and when it was last found to lose */
@@ -471,6 +473,7 @@ Connection *connection_to(Pump *pump, const uint8_t *lane);
 Connection *connection_of(Pump *pump, uint64_t handle);
 uint8_t *connection_append(Pump *pump, Connection *connection, size_t length);
 void connection_review(Pump *pump, Connection *connection);
+bool connection_would_probe(const Connection *connection, double trip_s);
 bool connection_has_lost(Connection *connection);
 bool connection_has_delivered(const Connection *connection);
 void connection_prod(Pump *pump, Connection *connection);

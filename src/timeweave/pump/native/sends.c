@@ -6,6 +6,8 @@
 enum { BATCH_BYTES = 64 << 10, BATCH_FRAMES = 128 }; /* small frames that leave in one write */
 enum { MOST_MOVED = 4 }; /* from one link's line to others', when it opens */
 static const double COPIES_S = 0.1; /* a connection that has been stuck for longer takes no more copies */
+static const double DEEP_QUEUE_S = 0.015; /* a full queue that is shorter seldom outlasts TCP's patience */
+enum { TAILED_BYTES = 4 << 10 };          /* a shorter frame costs little more to repeat than to prod */
 
 static const Path *path_of(const Task *task) { return task->run->net->paths[task->path]; }
 
@@ -363,6 +365,19 @@ static size_t gather(Connection *connection, Batch *batch) {
     return starts[batch->count = count] + payload;
 }
 
+/* A slow link's queue makes TCP repeat the tails of frames that are not lost, which lengthens that
+ * queue. If a prod follows a frame in a packet of its own, TCP repeats only the prod.
+ */
+static bool needs_tail(const Connection *connection, const Task *task) {
+    const Net *net = task->run->net;
+    const Path *path = path_of(task);
+    bool is_deep = net->policy.full_queue_bytes > DEEP_QUEUE_S * path->bytes_per_s;
+    if (!is_deep || task->sheaf || task->wire_bytes < TAILED_BYTES) return false;
+    double queue_s = 0;
+    for (int i = 0; i < path->link_count; i++) queue_s = fmax(queue_s, net->links[path->links[i]]->queue_s);
+    return connection_would_probe(connection, 2 * (path->latency_s + queue_s));
+}
+
 /* Frames a connection's first sends. What is left to write is a copy, and never a rank's memory. */
 void send_build(Pump *pump, Connection *connection) {
     Batch batch;
@@ -392,6 +407,7 @@ void send_build(Pump *pump, Connection *connection) {
     for (size_t i = 0; i < count; i++) {
         Task *task = tasks[i];
         take_off(pump, task, &batch.headers[i], batch.kinds[i]);
+        if (i == count - 1) connection->owes_tail = needs_tail(connection, task);
         if (task->answered) acknowledge(pump, task);
         else if (connection->dead) send_miss(pump, task, CUT);
         run_leave(pump, task->run);
@@ -436,6 +452,7 @@ void send_answered(Pump *pump, const uint8_t *frame, double arrived_s) {
         if (answer->path == (uint32_t)task->path && !answer->tiny && !answer->waited && !task->sheaf)
             path_adapt(task, clock_s(pump));
         if (answer->scarce && !answer->waited) note_lag(task->run, answer, arrived_s, clock_s(pump));
+        if (task->connection && !answer->waited) task->connection->trip_s = arrived_s - answer->sent_s;
         task->acknowledged_s = arrived_s;
         task->answered = true;
         if (task->stage != BUSY) acknowledge(pump, task);
