@@ -159,6 +159,8 @@ class Controller:
 
         if group in self._following:
             self._following[group].cancel()
+        elif not report.wants_orders:
+            return
         self._following[group] = self._loop.start(follow())
 
     def report_links(self, report: LinkReport) -> None:

@@ -192,7 +192,7 @@ class Errands:
         launch = self._launch_of(report.membership)
         report = msgspec.structs.replace(report, serial=self._serial, launch=launch)
         name = report.name
-        if report.keys or report.in_use:
+        if report.wants_orders:
             self._followed.setdefault(name, _Followed(group, report)).report = report
             self._keep_running("poll", self._poll)
         elif self._followed.pop(name, None) is None:

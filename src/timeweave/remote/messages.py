@@ -98,6 +98,12 @@ class GroupReport(msgspec.Struct):
     wait_s: float = 10.0
     serial: int = 0  # grows with each new report of this agent, which may overtake its last
     launch: str = ""  # of a subgroup in no named job: the `shape_of` its launch's whole group
+    is_preparing: bool = False  # it asks what its job has submitted, even if it has no needs yet
+
+    @property
+    def wants_orders(self) -> bool:
+        """False for a group that has ended, and for a large one that has made no call."""
+        return bool(self.keys or self.in_use or self.is_preparing)
 
     @property
     def name(self) -> str:

@@ -56,7 +56,7 @@ class Groups:
         if table.get(name) != group:
             self._check(group)
         self.require_latest(report)
-        if not group.keys and not group.in_use:
+        if not report.wants_orders:
             self._forget(name)
         elif name in table or self._quota.take(group.membership.group):
             if name not in table:

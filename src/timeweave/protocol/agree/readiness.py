@@ -83,3 +83,9 @@ class Readiness:
             if not count % LANES_A_TURN:
                 yield True
         yield True  # for the last handshakes
+        # Dealing needs these as soon as a link slows.
+        peers = np.unique(part.sends.rows["peer"]).tolist()
+        while peers and take_turn():
+            while peers and not choices.fabric.effort.used_up:
+                sender.paths.diverse_routes(choices.nodes[peers.pop()], 1)
+            yield True

@@ -90,11 +90,18 @@ class Root:
         spares = int(context.witnesses * limits.SPARE_WITNESSES)
         self._confirmers = self._everyone[: context.witnesses + spares]
         self._reported: tuple[list[PlanKey], list[str]] | None = None
+        self._is_preparing = False
 
     def start(self) -> None:
         self._follow()
         if self.versions.table.revision:
             self._tell(self._everyone)
+
+    def ask_for_submitted(self) -> None:
+        """A large group would otherwise tell the controllers nothing until its first call."""
+        if self.phase is RUNNING and self._reported == ([], []) and not self._is_preparing:
+            self._is_preparing, self._reported = True, None
+            self._follow()
 
     # From the members
 
@@ -286,7 +293,8 @@ class Root:
         roster, versions = self._roster, self.versions
         if (needs := (list(versions.wanted.values()), versions.in_use)) != self._reported:
             self._reported = needs
-            self._context.site.world.follow(roster.id, GroupReport(roster.membership, *needs))
+            report = GroupReport(roster.membership, *needs, is_preparing=self._is_preparing)
+            self._context.site.world.follow(roster.id, report)
 
     # The commit
 

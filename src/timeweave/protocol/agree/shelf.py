@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Collection
 
+from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.predecessors import Predecessors
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.exchange.derived import verify_derived
@@ -11,11 +12,17 @@ from timeweave.protocol.exchange.direct import adapt, origin
 from timeweave.protocol.exchange.trimmed import is_trimmed, trim
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.site import Site
-from timeweave.protocol.slices import Slice
+from timeweave.protocol.slices import Slice, Summary
 
 KEEP_S = 5.0  # a group's next generation often wants the same ones
 
 User = Callable[[], None]  # called when a slice that it wants has come
+
+
+def _is_wide_and_short(summary: Summary) -> bool:
+    """Connecting would cost more than the call, which a job may have made only as it started."""
+    is_wide = len(summary.hosts) > limits.CHEAP_PLAN_HOSTS
+    return is_wide and summary.most_link_bytes <= limits.SHORT_BYTES
 
 
 class Shelf:
@@ -57,7 +64,8 @@ class Shelf:
         users = list(self._users.get(version, ()))
         self._site.slices[version] = part
         # A direct schedule may never be used, so its connections wait until it is.
-        if not users or any(version in self._wanted[user] for user in users):
+        is_direct = users and not any(version in self._wanted[user] for user in users)
+        if not is_direct and not _is_wide_and_short(part.summary):
             self._site.steer.open_lanes(part)
         self._sweep.ensure(KEEP_S)
         for user in users:

@@ -21,6 +21,8 @@ from timeweave.protocol.suspects import Suspects
 from timeweave.pump.pump import Lane, Net, Pump
 from timeweave.pump.tables import LANE_BYTES, SPARES
 
+KNOWN_ROUTES_US = 10.0  # of a callback's work, to take up a host's routes that were listed before
+
 
 class Paths:
     """The pump's links are the fabric's, and then one for each host's relay buffer."""
@@ -45,6 +47,7 @@ class Paths:
         self.round_trips_s: list[float] = []
         self._numbers: dict[tuple[Path, int, bool], int] = {}
         self._diverse: dict[int, np.ndarray] = {}  # the order of the shortest routes to a host
+        self._first_diverse: dict[int, list[Path]] = {}  # which every new version asks for
 
     def take_for_blind(self, bundled: bool, ports_count: bool = True) -> None:
         """As the coordinator does. Frames then leave by their paths' fans, if that can help."""
@@ -95,9 +98,15 @@ class Paths:
 
         The order outlasts versions, and so do the connections along the first few.
         """
+        first = self._first_diverse.get(node, [])[:count]
+        if len(first) == count and not any(link in avoided for path in first for link in path):
+            self.fabric.effort.spend(KNOWN_ROUTES_US)
+            return first
         routes = self.fabric.best_routes(self.me, node)
         if node not in self._diverse:
-            self._diverse[node] = self._diverse_order(routes, Random(self.me * 65599 + node))
+            order = self._diverse_order(routes, Random(self.me * 65599 + node))
+            self._diverse[node], route_of = order, self.fabric.table.route_of
+            self._first_diverse[node] = list(map(route_of, routes[order[:SPARES]]))
         routes = routes[self._diverse[node]]
         if (prices := self.fabric.prices(dict.fromkeys(avoided, 1))) is not None:
             routes = routes[~prices[routes].any(axis=1)]
