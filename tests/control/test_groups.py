@@ -34,8 +34,7 @@ def uplink(service):
 
 
 @pytest.mark.parametrize("collective", ["all-to-all", "all-gather", "reduce-scatter"])
-def test_a_group_is_planned_on_first_use_and_served_its_slices(service, collective, monkeypatch):
-    monkeypatch.setattr(tasks, "PART_BYTES", 1)
+def test_a_group_is_planned_on_first_use_and_served_its_slices(service, collective):
     hosts = service.hosts[9:2:-1]
     version = service.root("default", hosts, PlanKey(collective, 100_003)).next_version()
     schedule = service.schedule(version)

@@ -11,8 +11,10 @@ whichever of three layouts compresses best.
 from __future__ import annotations
 
 import struct
+import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import lru_cache
 from typing import Any, TypeVar
 
 import msgspec
@@ -43,6 +45,16 @@ PLANES = 0  # all the lowest bytes, then all the next: for values that spread ov
 DIFFERENCES = 1  # the same, of each value less the one before: for sorted ones
 WHOLE = 2  # value after value: for a few that recur, such as the times of epochs
 LAYOUTS = (PLANES, DIFFERENCES, WHOLE)
+
+
+class _ThreadsOwn(threading.local):
+    """Making a compressor takes longer than most blocks of a narrow group's schedule do."""
+
+    def __init__(self) -> None:
+        self.compressor = zstandard.ZstdCompressor(level=1)
+
+
+_own = _ThreadsOwn()
 
 
 class _Header(msgspec.Struct):
@@ -149,7 +161,7 @@ def _in_parallel(
 
 
 def compress(data: bytes) -> bytes:
-    return zstandard.ZstdCompressor(level=1).compress(data)
+    return _own.compressor.compress(data)
 
 
 def decompress(frame: memoryview, limit_bytes: int) -> bytes:
@@ -163,15 +175,20 @@ def decompress(frame: memoryview, limit_bytes: int) -> bytes:
 def _pack_block(block: np.ndarray) -> bytes:
     values = block.astype(np.int64, casting="safe", copy=False)
     sample = values[:_SAMPLE_VALUES]
-    trials = [_squeeze(sample, layout) for layout in LAYOUTS]
-    best = min(LAYOUTS, key=lambda layout: len(trials[layout]))
-    return trials[best] if len(values) == len(sample) else _squeeze(values, best)
+    best, packed = _best_layout(sample.tobytes())
+    return packed if len(values) == len(sample) else _squeeze(values, best)
+
+
+@lru_cache(maxsize=64)  # the groups of one job have many columns alike
+def _best_layout(sample: bytes) -> tuple[int, bytes]:
+    trials = ((layout, _squeeze(np.frombuffer(sample, np.int64), layout)) for layout in LAYOUTS)
+    return min(trials, key=lambda trial: len(trial[1]))
 
 
 def _squeeze(values: np.ndarray, layout: int) -> bytes:
     """Arithmetic wraps around in both directions, so any int64 survives."""
     if layout == DIFFERENCES:
-        values = np.diff(values, prepend=0)
+        values = np.concatenate((values[:1], values[1:] - values[:-1]))
     base = int(values.min())
     width = ((int(values.max()) - base).bit_length() + 7) // 8
     digits = (values - base).astype("<i8", copy=False).view(np.uint8).reshape(-1, 8)

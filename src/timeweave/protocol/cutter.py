@@ -21,6 +21,8 @@ TINY_FRAME_BYTES = 64  # the least that a small relay buffer can force
 TREE_FRAME_S = 0.03  # the longest that a tree's frame may take, to halve their number
 EVEN_CREDIT = 0.15  # beside 1 by need, since counts and routes may change
 MAX_SUM_ROOM_BYTES = 256 << 20
+FEW_LINKS = 8192  # with more, sorting the idle ones would be much of a narrow group's time
+CACHED_ROWS = 4096  # that are filled together, while the processor's cache holds them
 MAX_PASS_EDGES = 1 << 16  # of one host, over all the passes of a step
 
 
@@ -42,7 +44,9 @@ def _phases(edges: AllEdges, busy_s: np.ndarray, start_ps: np.ndarray) -> np.nda
     Any run of a golden-ratio sequence is evenly spread. Edges are sorted by their two busiest
     links, so the first sees one such run and the second a few.
     """
-    order, rank = np.argsort(busy_s), np.empty(len(busy_s), np.min_scalar_type(len(busy_s)))
+    ranked = np.flatnonzero((busy_s > 0) | (len(busy_s) <= FEW_LINKS))
+    order = ranked[np.argsort(busy_s[ranked])]
+    rank = np.empty(len(busy_s), np.min_scalar_type(len(order)))
     rank[order] = np.arange(len(order))
     rank = rank[edges.links]  # narrow keys sort by radix
     busiest = np.maximum.reduceat(rank, edges.link_start)
@@ -238,38 +242,58 @@ class SliceCutter:
             credit.setdefault(host, {})[other] = share
         return credit, frame
 
-    def _table(self, chosen: np.ndarray, peers: np.ndarray) -> PackedEdges:
+    @cached_property
+    def _rows(self) -> np.ndarray:
+        """Of all edges, but for what differs between their two ends."""
         schedule, edges = self._schedule, self._edges
-        chunk, first, legs = edges.chunk[chosen], edges.send_start[chosen], edges.legs[chosen]
+        chunk, traffic = edges.chunk, schedule.workload.traffic
         origin, target = schedule.chunk_origin[chunk], schedule.chunk_target[chunk]
-        owner, traffic = np.maximum(origin, target), schedule.workload.traffic
+        owner = np.maximum(origin, target)
         ends = (origin, target) if traffic.ndim == 2 else (owner,)
-        rows = np.empty(len(chosen), EDGE)
-        rows["peer"], rows["stream"] = self._position[peers[chosen]], self._position[owner]
-        rows["gated"], rows["phase"] = self._gated[chosen], self._phase[chosen]
-        rows["chunk"], rows["offset"] = chunk, schedule.chunk_offset[chunk]
-        rows["length"] = schedule.chunk_bytes[chunk]
-        rows["stream_bytes"] = traffic[tuple(self._position[host] for host in ends)]
-        rows["start_s"] = schedule.send_start_ps[self._timed[chosen]] / PS_PER_S
-        rows["sent_s"] = self._end_ps[self._timed[chosen]] / PS_PER_S
-        rows["end_s"] = self._end_ps[edges.sends[first + legs - 1]] / PS_PER_S
-        if self._steady:
-            rows["start_s"], rows["sent_s"] = 0, self._summary.sent_s
+        columns = {
+            "stream": self._position[owner],
+            "gated": self._gated,
+            "phase": self._phase,
+            "chunk": chunk,
+            "offset": schedule.chunk_offset[chunk],
+            "length": schedule.chunk_bytes[chunk],
+            "stream_bytes": traffic[tuple(self._position[host] for host in ends)],
+            "end_s": self._end_ps[edges.sends[edges.send_start + edges.legs - 1]] / PS_PER_S,
+            "sent_s": np.broadcast_to(self._summary.sent_s, len(chunk)),
+        }
+        if not self._steady:
+            columns["start_s"] = schedule.send_start_ps[self._timed] / PS_PER_S
+            columns["sent_s"] = self._end_ps[self._timed] / PS_PER_S
+        rows = np.zeros(len(chunk), EDGE)
+        for first in range(0, len(rows), CACHED_ROWS):
+            for name, column in columns.items():
+                rows[name][first : first + CACHED_ROWS] = column[first : first + CACHED_ROWS]
+        return rows
 
-        hops = edges.hops[chosen]
-        padded = np.full((len(chosen), hops.max(initial=1)), -1, np.int32)
-        on_path = np.arange(padded.shape[1]) < hops[:, None]
-        places = ranges(edges.link_start[chosen], hops)
-        padded[on_path], paid = edges.links[places], on_path.copy()
-        if edges.is_tied:
-            paid[on_path] = edges.paid[places]
+    @cached_property
+    def _paths(self) -> np.ndarray:
+        """Each edge's links and then -1. One that it does not pay for is -2 less its number."""
+        edges = self._edges
+        paths = np.full((len(edges.hops), edges.hops.max(initial=1)), -1, np.int32)
+        links = (
+            np.where(edges.paid, edges.links, -2 - edges.links) if edges.is_tied else edges.links
+        )
+        paths[np.arange(paths.shape[1]) < edges.hops[:, None]] = links
+        return paths
+
+    def _table(self, chosen: np.ndarray, peers: np.ndarray) -> PackedEdges:
+        edges, rows, paths = self._edges, self._rows.take(chosen), self._paths.take(chosen, axis=0)
+        rows["peer"] = self._position[peers[chosen]]
         if len(chosen) < WIDE_HOSTS or np.bincount(rows["peer"]).max() > 1:
-            whole = np.where(paid, padded, -2 - padded).view(f"V{4 * padded.shape[1]}").ravel()
+            whole = paths.view(f"V{4 * paths.shape[1]}").ravel()
             _, distinct, rows["path"] = np.unique(whole, return_index=True, return_inverse=True)
+            paths = paths[distinct]
         else:  # each has its own peer, and so its own path
-            distinct = rows["path"] = np.arange(len(chosen))
-        links = padded[distinct][on_path[distinct]]
-        table = rows, hops[distinct].astype(np.int32), links
+            rows["path"] = np.arange(len(chosen))
+        links, hops = paths[on_path := paths != -1], on_path.sum(axis=1, dtype=np.int32)
+        if not edges.is_tied:
+            return PackedEdges(rows.tobytes(), hops.tobytes(), links.tobytes())
+        first, legs, paid = edges.send_start[chosen], edges.legs[chosen], links >= 0
         spans = edges.spans[ranges(first, legs)] if len(edges.spans) else edges.spans
-        ties = (edges.knots[chosen], paid[distinct][on_path[distinct]], spans) * edges.is_tied
-        return PackedEdges(*(column.tobytes() for column in (*table, *ties)))
+        table = rows, hops, np.where(paid, links, -2 - links), edges.knots[chosen], paid, spans
+        return PackedEdges(*(column.tobytes() for column in table))

@@ -100,7 +100,7 @@ class Assignments:
         self._to_review: dict[Need, None] = {}
         self._unplaced: dict[str, None] = {}  # groups
         self._epoch, self._wiring, self._reviewed_s = -1, "", 0.0
-        self._crowds = np.zeros(0, int)
+        self._crowds, self._working = np.zeros(0, int), np.zeros(0)
         self._largest: set[str] = set()  # jobs, at the last review
 
     def update(self) -> None:
@@ -246,8 +246,15 @@ class Assignments:
             self.coordinators = Coordinators(self._catalog, cluster)
             self._groups.changed.update(dict.fromkeys(self._groups.live))
             self._due.update(dict.fromkeys(self.needs.values()))
-        running_first = sorted(self.needs.values(), key=lambda need: not need.groups)
-        self._to_review.update(dict.fromkeys(running_first))
+        before, self._working = self._working, cluster.working.copy()
+        changed = np.resize(before, len(self._working)) != self._working
+
+        def may_wait(need: Need) -> tuple[bool, bool]:
+            facts = need.plan.facts if need.plan else None
+            is_hit = not facts or facts.wiring != self._wiring or changed[facts.used].any()
+            return not need.groups, not is_hit
+
+        self._to_review.update(dict.fromkeys(sorted(self.needs.values(), key=may_wait)))
         self.coordinators.review()
         for name in self.served:
             self._reissue(name)

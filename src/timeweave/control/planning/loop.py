@@ -35,6 +35,8 @@ BUDGET_PART = 0.5  # of the time limit, after which the planner is asked to fini
 MIN_FALLBACK_LIMIT_S = 60.0
 LOOK_EVERY_S = 0.25  # for agents and groups that have fallen silent
 REVIEW_FOR_S = 0.005  # at a time, between requests
+DISPATCH_PART, LEAST_REST_S = 0.05, 0.001  # of the time, for looking through a long queue
+LARGE_TOPOLOGY_BYTES = 256 << 10
 URGENT_BUDGET_S = 4.0  # for a flow that somebody waits for; less than the patience for a fallback
 VETTED_AT_ONCE = 16  # schedules in one task, so that the first are stored while others are verified
 VETTING_LANES = 4  # each such worker keeps its own copy of the route table
@@ -66,7 +68,8 @@ class Planning:
         self._tasks: dict[Solving, asyncio.Task[None]] = {}
         self._poked = asyncio.Event()
         self._looked_s = 0.0
-        self._prepared = cluster.text  # the topology that the idle workers have read
+        # The topology that the idle workers have read. A small one is not worth it at a start.
+        self._prepared = cluster.text if len(cluster.text) < LARGE_TOPOLOGY_BYTES else b""
 
     def poke(self) -> None:
         """Say that something has changed. Changes that come together cost one update."""
@@ -84,6 +87,7 @@ class Planning:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as solves:
             solves.create_task(self.pins.run())
+            next_look_s = 0.0
             while True:
                 self._poked.clear()
                 began_s = time.monotonic()
@@ -91,9 +95,14 @@ class Planning:
                     self._notice_silence()
                 if self.assignments.review(REVIEW_FOR_S):
                     self.poke()
-                self._dispatch(solves)
+                if (looking_s := time.monotonic()) >= next_look_s:
+                    self._dispatch(solves)
+                    took_s = time.monotonic() - looking_s
+                    next_look_s = looking_s + min(took_s / DISPATCH_PART, TICK_S)
+                else:
+                    self.poke()
                 # However often it is poked, this loop leaves half of the time to requests.
-                await asyncio.sleep(min(time.monotonic() - began_s, TICK_S))
+                await asyncio.sleep(min(max(time.monotonic() - began_s, LEAST_REST_S), TICK_S))
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(TICK_S):
                         await self._poked.wait()
@@ -249,7 +258,7 @@ class Planning:
             BUDGET_PART * limit_s,
             await self._previous(solve, basis),
             idle=solve.priority is Priority.SECOND_LOOK,
-            cut=solve.priority is Priority.BLOCKED,
+            cut=solve.priority <= Priority.REPAIR,
             thrifty=thrifty,
         )
         return await self._pool.run(task, tasks.Verified, limit_s)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import time
 from collections.abc import Sequence
 
@@ -55,6 +56,7 @@ class Orders:
         deadline_s = time.monotonic() + min(MAX_WAIT_S, poll.wait_s)
         with self._groups.attending(poll.seen):
             while True:
+                await asyncio.sleep(0)  # so that requests which came together share one refresh
                 self._planning.refresh()
                 news = self._news(poll)
                 # Other unheard groups may have a report on its way.
@@ -73,6 +75,7 @@ class Orders:
         ended = Served(Group(report.membership, (), ()), report.membership.job, {})
         with self._groups.attending([name]):
             while True:
+                await asyncio.sleep(0)
                 self._groups.require_latest(report)
                 self._planning.refresh()
                 orders = self._orders(name, self._assignments.served.get(name, ended))

@@ -28,7 +28,7 @@ CALM_S = 2.0  # without urgent work, before a second look
 HASTY_FROM_HOSTS = 128
 # The groups of a job ask one after another. A batch starts once none has for this long, or else
 # when its first has waited so long.
-GATHER_S, MAX_GATHER_S = 0.15, 1.5
+GATHER_S, MAX_GATHER_S = 0.15, 2.5
 MAX_PUBLISHING = 64  # solves that have left their workers, and wait for the disks
 
 URGENT = (Priority.BLOCKED, Priority.REPAIR, Priority.SUBMIT)

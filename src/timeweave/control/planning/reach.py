@@ -112,10 +112,11 @@ def claim(
     tail, head = topology.tail, topology.head
     if len(hosts) == 1:
         return np.zeros_like(usable)
-    own = usable & (member[tail] | member[head]) & (member | switch)[tail] & (member | switch)[head]
-    switched = usable & (switch[tail] | switch[head])
+    inside, lower, upper = member | switch, np.minimum(tail, head), np.maximum(tail, head)
+    near = usable & inside.take(lower) & inside.take(upper)
+    own, switched = near & (lower < len(topology.hosts)), near & (upper >= len(topology.hosts))
     links, complete = _shortest_paths(topology, hosts, switched, transit=switch)
-    trunks = switch[tail] & switch[head] & (topology.rate > 0)
+    trunks = (lower >= len(topology.hosts)) & (topology.rate > 0)
     if not usable[trunks].all() and not (complete and _as_near(topology, hosts, switched, trunks)):
         offered = _Offered(topology, usable, trunks)
         found = (offered.between(hosts, passing) for passing in (member & relays, relays))

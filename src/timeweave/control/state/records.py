@@ -37,14 +37,19 @@ def unpack_by_link(data: bytes) -> np.ndarray:
 
 def pack_sparse(values: np.ndarray) -> bytes:
     """In a time and a room that follow how many are not zero."""
-    at = np.flatnonzero(values != 0)
-    rows = np.array([np.diff(at, prepend=0), values[at]], "<f8")
+    return _packed(at := np.flatnonzero(values != 0), values[at])
+
+
+def _packed(at: np.ndarray, values: np.ndarray) -> bytes:
+    rows = np.array([np.diff(at, prepend=0), values], "<f8")
     return _SPARSE + zstandard.compress(rows.tobytes(), 1)
 
 
 def pack_roughly(values: np.ndarray) -> bytes:
     """Each value's part of the largest, to three digits, which packs into a quarter of the room."""
-    return pack_sparse((values / (values.max(initial=0) or 1)).astype(np.float16))
+    values = values[at := np.flatnonzero(values != 0)]
+    parts = (values / (values.max(initial=0) or 1)).astype(np.float16)
+    return _packed(at[parts != 0], parts[parts != 0])
 
 
 class Sparse(NamedTuple):

@@ -13,7 +13,6 @@ from timeweave.remote.connection import Refused
 
 CACHE_BYTES = 256 << 20
 CUT_LIMIT_S = 300.0
-MAX_PARTS = 4
 
 
 class Slices:
@@ -38,22 +37,15 @@ class Slices:
         """Compressed with Zstandard, in one frame or two."""
         slices = await asyncio.shield(self.prepare(version))
         if host not in slices:  # it has nothing to do, so it rarely asks
-            slices = await self._cut_part(
-                tasks.Cut(await self._blobs.get(version), version, host=host)
-            )
+            slices = await self._run(tasks.Cut(await self._blobs.get(version), version, host=host))
         if host not in slices:
             raise Refused(f"version {version} has no host {host!r}", 404)
         return slices.get(tasks.SHARED, b"") + slices[host]
 
     async def _cut(self, version: str, done: dict[str, bytes] | None) -> dict[str, bytes]:
-        if done:
-            return done
-        schedule = await self._blobs.get(version)
-        parts = min(1 + len(schedule) // tasks.PART_BYTES, MAX_PARTS, self._pool.lanes)
-        cuts = (self._cut_part(tasks.Cut(schedule, version, part, parts)) for part in range(parts))
-        return {host: data for cut in await asyncio.gather(*cuts) for host, data in cut.items()}
+        return done or await self._run(tasks.Cut(await self._blobs.get(version), version))
 
-    async def _cut_part(self, task: tasks.Cut) -> dict[str, bytes]:
+    async def _run(self, task: tasks.Cut) -> dict[str, bytes]:
         try:
             async with self._lanes:
                 return await self._pool.run(task, dict[str, bytes], CUT_LIMIT_S)

@@ -10,7 +10,6 @@ from timeweave.control.state.records import Basis, Demand, Facts
 from timeweave.remote.admin import NamedLink
 
 NUMBER = struct.Struct("<Q")
-PART_BYTES = 2 << 20  # the cutting of a larger schedule is shared out among workers
 SHARED = ""  # among slices, in place of a host: a frame that goes before each of them
 
 
@@ -31,7 +30,7 @@ class Solve(msgspec.Struct, tag=True):
     budget_s: float  # stop improving after this long
     previous: bytes = b""  # the running schedule, whose routes and prices are the start
     idle: bool = False  # yield the processor to steps and to other solves, for the worker's life
-    cut: bool = False  # a group waits for it, so slice it too, if it is small
+    cut: bool = False  # a group waits for it, so slice it too
     thrifty: bool = False  # other groups or jobs share its links
 
 
@@ -93,9 +92,7 @@ class Cut(msgspec.Struct, tag=True):
 
     schedule: bytes
     version: str
-    part: int = 0  # of the hosts that it involves, cut every so many
-    parts: int = 1
-    host: str = ""  # or else this one alone
+    host: str = ""  # this one alone, instead of all that it involves
 
 
 class Prepare(msgspec.Struct, tag=True):

@@ -9,11 +9,12 @@ from __future__ import annotations
 import logging
 import os
 import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
 
 import msgspec
 import numpy as np
-import zstandard
 
 from timeweave.control.planning.sharing import buffer_shares
 from timeweave.control.state.demands import demand_of
@@ -26,13 +27,15 @@ from timeweave.control.workers.rerouting import on_offered_routes
 from timeweave.control.workers.together import solve_together
 from timeweave.errors import InputError, InvalidSchedule
 from timeweave.logs import set_up_logs
+from timeweave.machine import cores
+from timeweave.model.container import compress
 from timeweave.model.documents import require
 from timeweave.model.schedule import Schedule
 from timeweave.model.schedule_file import decode_schedule, encode_schedule, version_of
-from timeweave.model.share import Share
+from timeweave.model.share import Share, share_of
 from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
-from timeweave.model.workload import Workload
+from timeweave.model.workload import WIDE_HOSTS, Workload
 from timeweave.plan import api
 from timeweave.plan.options import Options
 from timeweave.protocol.cutter import DEAD_BYTES_PER_S, SliceCutter, as_agents_run_it
@@ -43,23 +46,36 @@ log = logging.getLogger("timeweave.control.workers.worker")
 
 # A summary lists every link in use. A larger one than this is compressed once for all its slices.
 SHARED_FROM_BYTES = 64 << 10
+PACKED_AHEAD_SENDS = 200_000
+PACKING_THREADS = 3  # that compress many slices as fast as one thread cuts them
 
 
 def solve(task: tasks.Solve) -> tasks.Verified:
     if task.idle:
         os.nice(10)
     deadline, problem = time.monotonic() + task.budget_s, task.problem
-    schedule, verdict = on_enough(problem, lambda workload: _plan(workload, task, deadline))
-    # It is judged by the buffers of its own share, even if it had to be given more.
-    own = buffer_shares(cluster_topology(problem.topology, problem.slowdown), problem.basis.shares)
-    facts = facts_of(schedule, verdict, own)
+    ahead: dict[Schedule, Future[tuple[bytes, dict[str, bytes]]]] = {}
+
+    def pack_ahead(draft: Schedule) -> Schedule:
+        """A large one is encoded and cut while it is verified. It is used only if it passes."""
+        if len(draft.send_chunk) > PACKED_AHEAD_SENDS and not problem.basis.no_relay:
+            ahead[draft] = thread.submit(_packed, draft, task.cut)
+        return draft
+
+    with ThreadPoolExecutor(1) as thread:
+        schedule, verdict = on_enough(problem, lambda it: _plan(it, task, deadline, pack_ahead))
+        # It is judged by the buffers of its own share, even if it had to be given more.
+        topology = cluster_topology(problem.topology, problem.slowdown)
+        facts = facts_of(schedule, verdict, buffer_shares(topology, problem.basis.shares))
     if problem.basis.no_relay:
         schedule = _unbarred(schedule, problem.demand)
+    data, slices = ahead[schedule].result() if schedule in ahead else _packed(schedule, task.cut)
+    return tasks.Verified(data, facts, slices)
+
+
+def _packed(schedule: Schedule, cut: bool) -> tuple[bytes, dict[str, bytes]]:
     data = encode_schedule(schedule)
-    verified = tasks.Verified(data, facts)
-    if task.cut and len(data) < tasks.PART_BYTES:
-        verified.slices = _slices(schedule, tasks.Cut(data, version_of(data)))
-    return verified
+    return data, _slices(schedule, tasks.Cut(data, version_of(data))) if cut else {}
 
 
 def vet(task: tasks.Vet) -> list[tasks.Verified]:
@@ -100,7 +116,9 @@ def _unbarred(schedule: Schedule, demand: Demand) -> Schedule:
     return schedule
 
 
-def _plan(workload: Workload, task: tasks.Solve, deadline: float) -> tuple[Schedule, Verdict]:
+def _plan(
+    workload: Workload, task: tasks.Solve, deadline: float, drafted: Callable[[Schedule], Schedule]
+) -> tuple[Schedule, Verdict]:
     api.count_sends(workload)
     if task.fallback:
         return api.plan_fallback(workload, streamed=True)
@@ -109,7 +127,7 @@ def _plan(workload: Workload, task: tasks.Solve, deadline: float) -> tuple[Sched
     workload = api.ruled(workload, options)
     contest = api.Contest(workload, options)
     if task.hasty and not workload.moves_nothing:
-        contest.enter(lambda: api.plan_on_grid(workload, options))
+        contest.enter(lambda: drafted(api.plan_on_grid(workload, options)))
     return contest.best or api.plan(workload, options)
 
 
@@ -181,12 +199,15 @@ def _verified_on(schedule: Schedule, cluster: Topology) -> Facts:
 
 def _slices(schedule: Schedule, task: tasks.Cut) -> dict[str, bytes]:
     topology, cutter = schedule.workload.topology, SliceCutter(schedule, task.version)
-    hosts = cutter.involved[task.part :: task.parts]
+    hosts = cutter.involved
     if task.host:
         hosts = [index for index, host in enumerate(topology.hosts) if host.name == task.host]
-    compress = zstandard.ZstdCompressor(level=1).compress
     shared = cutter.shared_bytes if cutter.shared_bytes > SHARED_FROM_BYTES and hosts else 0
-    slices = {topology.names[host]: compress(cutter.cut(host)[shared:]) for host in hosts}
+    names, parts = [topology.names[it] for it in hosts], (cutter.cut(it)[shared:] for it in hosts)
+    if not shared and len(hosts) < WIDE_HOSTS:
+        return dict(zip(names, map(compress, parts), strict=True))
+    with ThreadPoolExecutor(min(PACKING_THREADS, cores())) as threads:
+        slices = dict(zip(names, threads.map(compress, parts), strict=True))
     return slices | {tasks.SHARED: compress(cutter.cut(hosts[0])[:shared])} if shared else slices
 
 
@@ -200,6 +221,8 @@ def prepare(task: tasks.Prepare) -> None:
     workload = workload_for(problem)
     schedule, _ = api.plan(workload, Options(deadline=time.monotonic()))
     _slices(schedule, tasks.Cut(b"", ""))
+    on_share = replace(schedule.workload, topology=share_of(schedule, topology))
+    decode_schedule(encode_schedule(replace(schedule, workload=on_share)))
 
 
 def perform(task: tasks.Task) -> object:
