@@ -71,5 +71,5 @@ inline __attribute__((always_inline)) void cross(const Item *item, double now_s)
     }
     Item *next = schedule(at_s, item);
     next->links = links, next->fours = fours;
-    if (kept < count) next->size = kept * MSS;
+    if (kept < count) next->size = kept * MSS & MOST_ITEM_BYTES;
 }

@@ -5,7 +5,7 @@
 
 #include "internal.h"
 
-enum { MSS = 8948, PACKET_OVERHEAD = 66 };
+enum { MSS = 8948, PACKET_OVERHEAD = 66, MOST_ITEM_BYTES = (1 << 20) - 1 };
 
 typedef struct {
     double now_s, jitter_s, least_rto_s;

@@ -127,8 +127,8 @@ double tcp_in_order(uint32_t pipe, double at_s) {
 static void emit(Pipe *pipe, int kind, uint32_t seq, uint32_t size) {
     Pipe *back = back_of(pipe);
     Item item = {pipe->links, .subject = number_of(pipe), .seq = seq, .ack = back->heard,
-                 .kind = (uint8_t)kind, .fours = pipe->fours};
-    if (size) item.serial = packet(pipe, seq)->sent, item.size = size;
+                 .kind = (unsigned)kind % 16, .fours = pipe->fours};
+    if (size) item.serial = packet(pipe, seq)->sent, item.size = size & MOST_ITEM_BYTES;
     back->owed = 0;
     cross(&item, all.now_s);
 }
@@ -136,7 +136,7 @@ static void emit(Pipe *pipe, int kind, uint32_t seq, uint32_t size) {
 /* Timers */
 
 static void wake(Pipe *pipe, int kind, double at_s) {
-    schedule(at_s, &(Item){.kind = (uint8_t)kind, .subject = number_of(pipe), .seq = pipe->timer});
+    schedule(at_s, &(Item){.kind = (unsigned)kind % 16, .subject = number_of(pipe), .seq = pipe->timer});
 }
 
 static void arm(Pipe *pipe) {
