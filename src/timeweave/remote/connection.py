@@ -13,6 +13,7 @@ import contextlib
 import copy
 import http.client
 import os
+import random
 import re
 import select
 import socket
@@ -212,8 +213,12 @@ class Controllers:
         return index, self._switched.pop().sock
 
     def stand_by(self, leader: int, timeout_s: float) -> None:
-        """Keep a connection to each of the others, so that a failover costs no handshake."""
-        for index in set(range(len(self._state.controllers))) - {leader}:
+        """Keep a connection to each of the others, so that a failover costs no handshake.
+
+        Agents take them in different orders, so that all followers shake hands at the same time.
+        """
+        others = [index for index in range(len(self._state.controllers)) if index != leader]
+        for index in random.sample(others, len(others)):
             with contextlib.suppress(TimeweaveError):
                 self.call("GET", "/v1/health", into=bytes, timeout_s=timeout_s, only=index)
 

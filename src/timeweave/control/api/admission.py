@@ -30,7 +30,10 @@ from timeweave.remote.connection import (
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
 
 BACKLOG = 8192  # every agent connects at once after a failover
-HANDSHAKES_A_TURN = 16  # with their first requests about 25 ms, for which all else waits
+HANDSHAKES_A_TURN = (
+    2  # each takes up to 4 ms, by the curve that OpenSSL prefers, and all else waits
+)
+BEHIND_CALLERS = 16  # so many waiting leave no room for a lone rank
 LONG_TURN_S = 0.1  # of the loop. A commit takes some ten turns, and must not miss its time
 MAX_WAIT_S = 0.5  # well within a caller's patience, which the handshake must fit too
 RETURNS_PER_S = 1000  # of callers that were sent away; about what one core gives handshakes to
@@ -92,16 +95,14 @@ class Admission:
         self._turn = self._turn or self._loop.call_soon(self._take_turn)
 
     def _take_turn(self) -> None:
-        """Lone ranks give way to all who are still waiting once this turn is over."""
+        """Lone ranks give way while many others are waiting."""
         waiting, room, overdue_s = self._waiting, HANDSHAKES_A_TURN, time.monotonic() - MAX_WAIT_S
         self._lone_ranks = list(filter(_is_connected, self._lone_ranks))
         while waiting and (room > 0 or waiting[0][0] < overdue_s):
             sock = waiting.popleft()[1]
             if (caller := _caller_of(sock)) is None:
                 sock.close()
-            elif (caller and room <= 0) or (
-                caller == LONE_RANK and not self._take_lone_place(room)
-            ):
+            elif (caller and room <= 0) or (caller == LONE_RANK and not self._take_lone_place()):
                 self._turn_away(sock, caller)
             else:
                 room -= 1
@@ -111,11 +112,15 @@ class Admission:
                     self._lone_ranks.append(task)
         self._turn = self._loop.call_soon(self._take_turn) if waiting else None
 
-    def _take_lone_place(self, room: int) -> bool:
+    def _take_lone_place(self) -> bool:
         now_s = time.monotonic()
         due_s = max(self._lone_due_s, now_s) + 1 / LONE_HANDSHAKES_PER_S
         is_too_soon = (due_s - now_s) * LONE_HANDSHAKES_PER_S > LONE_BURST + 0.5
-        if is_too_soon or len(self._waiting) >= room or len(self._lone_ranks) >= MAX_LONE_RANKS:
+        if (
+            is_too_soon
+            or len(self._waiting) >= BEHIND_CALLERS
+            or len(self._lone_ranks) >= MAX_LONE_RANKS
+        ):
             return False
         self._lone_due_s = due_s
         return True

@@ -54,6 +54,7 @@ class ClusterState:
         self._began_s = time.monotonic()
         self._heard_s: dict[str, float] = {}
         self._contact_s: dict[str, float] = {}  # when each agent's latest silence ended
+        self._all_heard_s = -np.inf  # since when every live agent has been, if that is known
         self._silent: set[str] = set()
         self._lost: set[str] = set()  # silent at once, until they are heard
         self.epoch = 0  # grows with any change to the topology, drains, factors or live agents
@@ -173,6 +174,7 @@ class ClusterState:
         """
         since_s = time.monotonic() - for_s
         self._lost.update(host for host in hosts if self._heard_s.get(host, -np.inf) < since_s)
+        self._all_heard_s = -np.inf
         self.notice_silence()
         topology = self.topology
         live = [topology.index[host.name] for host in topology.hosts if self.is_live(host.name)]
@@ -184,11 +186,11 @@ class ClusterState:
         """Look at the clock."""
         # A new leader presumes that registered agents live, until they have had time to find it.
         horizon_s = time.monotonic() - SILENT_AFTER_S
-        live = {
-            host
-            for host in self._catalog.agents
-            if self._heard_s.get(host, self._began_s) > horizon_s
-        }
+        if horizon_s < self._all_heard_s:
+            return
+        heard_s = {host: self._heard_s.get(host, self._began_s) for host in self._catalog.agents}
+        live = {host for host, at_s in heard_s.items() if at_s > horizon_s}
+        self._all_heard_s = min(map(heard_s.__getitem__, live), default=-np.inf)
         silent = {host.name for host in self.topology.hosts} - (live - self._lost)
         if silent != self._silent:
             self._silent = silent
@@ -278,7 +280,7 @@ class ClusterState:
         self.link_names: list[NamedLink] = named_links(topology)
         self.link_index = {name: link for link, name in enumerate(self.link_names)}
         self.port_rate = np.bincount(topology.head, topology.rate, len(topology.names))
-        self._silent = set()
+        self._silent, self._all_heard_s = set(), -np.inf
         self._read_drains()
         self._lost &= topology.index.keys()
         self._read_factors()
