@@ -214,9 +214,9 @@ def certificate(workload: Workload, options: Options = NO_OPTIONS) -> np.ndarray
         from timeweave.plan.alltoall import bound_prices
 
         return bound_prices(workload, options)
-    from timeweave.plan.gather import bound_cut
+    from timeweave.plan.gather.planner import cut_in_time
 
-    return bound_cut(workload)
+    return cut_in_time(workload, options)
 
 
 def bound_s(workload: Workload) -> float:
@@ -241,7 +241,7 @@ def plan_quickly(workload: Workload, streamed: bool = False) -> Schedule:
     """The fallback schedule, not yet verified."""
     at_once = Options(deadline=-np.inf, streamed=streamed)
     schedule = _if_wide(workload, at_once, or_large=True) or plan_nearby(
-        workload, Options(streamed=streamed), _quickly, certificate, hurried=True
+        workload, at_once, _quickly, certificate, hurried=True
     )
     return replace(schedule, fallback=True)
 

@@ -226,6 +226,7 @@ class Pool:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         # Workers are the parallelism; BLAS threads would spin against them, and forbid a fork.
         environment = os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+        environment["MALLOC_ARENA_MAX"] = "1"  # or each passing thread keeps what it has freed
         with ours:
             with theirs:
                 process = await asyncio.create_subprocess_exec(

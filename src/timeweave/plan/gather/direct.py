@@ -28,12 +28,14 @@ PASSABLE = 1.25  # the same, when it is out of time
 MOST_HURRIED_LINKS = 4096  # beyond them, even a flood's first lanes take over a second
 
 
+def has_many_links(workload: Workload) -> bool:
+    return np.count_nonzero(workload.rate) >= max(MANY_LINKS, MANY_LINKS_A_HOST * len(workload.hosts))
+
+
 def on_joint_paths(
     workload: Workload, options: Options, certificate: np.ndarray
 ) -> Schedule | None:
-    """None if the method does not suit the workload."""
-    if np.count_nonzero(workload.rate) < max(MANY_LINKS, MANY_LINKS_A_HOST * len(workload.hosts)):
-        return None
+    """None if the workload is too wide, or needs a relay."""
     try:
         (schedule,), _ = plan_jointly([workload], options)
     except InputError:

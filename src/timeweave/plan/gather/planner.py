@@ -21,7 +21,7 @@ from timeweave.plan.build import UNLIMITED_BYTES, empty_schedule, finish_s
 from timeweave.plan.frames import least_chunk_bytes
 from timeweave.plan.gather.cuts import FlowGraph, bound_cut
 from timeweave.plan.gather.design import LaneDesigner
-from timeweave.plan.gather.direct import needs_no_rival, on_joint_paths
+from timeweave.plan.gather.direct import MOST_HURRIED_LINKS, has_many_links, needs_no_rival, on_joint_paths
 from timeweave.plan.gather.draft import Chunks, Draft
 from timeweave.plan.gather.fabric import fabric_of
 from timeweave.plan.gather.flood import NEVER
@@ -31,6 +31,7 @@ from timeweave.plan.gather.relays import WORTHWHILE, with_few_outsiders, with_ro
 from timeweave.plan.gather.sizes import USUAL_SENDS, Sizes, finest_bytes
 from timeweave.plan.gather.thrift import narrowed
 from timeweave.plan.gather.timing import Flooder, Work
+from timeweave.plan.joint.cuts import divisions, tightest_cut
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import cost_s, may_repeat, repeat
 from timeweave.plan.periodic.weights import reweighted
@@ -38,6 +39,7 @@ from timeweave.verify.bound import transfer_bound
 
 DENSITIES = (4, 16, 1)  # lanes to meet a cut's need: more make shallower trees, fewer use less room
 POOR = 1.1  # a schedule this far from the bound makes it worth trying other means
+POOR_IN_HASTE, MOST_HASTY_HOSTS = 2.0, 64  # the same for a fallback, which then tries joint paths
 THRIFT = 1.25  # the most that trees may take alone, to leave the spine to other groups
 MOST_HOSTS_FOR_RIVALS = 512
 CHEAP_SENDS = 2**15  # below this, finer chunks are tried even if the last were no better
@@ -53,7 +55,7 @@ def plan_gather(workload: Workload, options: Options) -> Schedule:
     """A schedule for an all-gather or a reduce-scatter, as near the bound as the search gets."""
     if workload.moves_nothing:
         return empty_schedule(workload)
-    certificate = bound_cut(workload)
+    certificate = cut_in_time(workload, options)
     if not options.thrifty or options.expired():
         return _fastest(workload, options, certificate)
     bound_s = transfer_bound(workload, certificate)
@@ -66,7 +68,21 @@ def plan_gather(workload: Workload, options: Options) -> Schedule:
     return thrifty if finish_s(thrifty) <= THRIFT * finish_s(lavish) else lavish
 
 
+def cut_in_time(workload: Workload, options: Options) -> np.ndarray:
+    """The tightest cut. Among very many links, a late plan tries only hosts, racks and pods."""
+    is_late = np.count_nonzero(workload.rate) > MOST_HURRIED_LINKS and options.expired()
+    if is_late and (cut := tightest_cut([workload], divisions(workload))).time_s:
+        return cut.certificate(workload)
+    return bound_cut(workload)
+
+
 def _fastest(workload: Workload, options: Options, certificate: np.ndarray) -> Schedule:
+    if not has_many_links(workload):
+        flooded = _flooded(workload, options, certificate)
+        is_poor = finish_s(flooded) > POOR_IN_HASTE * transfer_bound(workload, certificate)
+        if is_poor and len(workload.hosts) <= MOST_HASTY_HOSTS and options.expired():
+            return min(flooded, on_joint_paths(workload, options, certificate) or flooded, key=cost_s)
+        return flooded
     if not (direct := on_joint_paths(workload, options, certificate)):
         return _flooded(workload, options, certificate)
     if not needs_no_rival(direct, options):
