@@ -254,10 +254,37 @@ def pour(
         size = step_bytes(routes[slot], routes[best], prices)
         moved = int(min(size / grain_bytes + 0.5, grains[slot]))
         if moved:
+            moved = int(min(moved, _room_bytes(routes[slot], routes[best], prices) / grain_bytes))
+        if moved > 0:
             grains[slot] -= moved
             grains[best] += moved
             add(routes[slot], -moved * grain_bytes, prices)
             add(routes[best], moved * grain_bytes, prices)
+
+
+@inner
+def _room_bytes(old: np.ndarray, new: np.ndarray, prices: Prices) -> float:
+    """What may move before a link of the new route is fuller than any of the old one's was.
+
+    A thin link that is idle costs nothing at sharp prices, yet one grain may overfill it.
+    """
+    fullest, room = 0.0, np.inf
+    for link in old:
+        fullest = max(fullest, prices.fill[link])
+    for link in new:
+        if link == NO_LINK:
+            break
+        if not _has(old, link):
+            room = min(room, (fullest + 1e-9 - prices.fill[link]) / prices.per_byte[link])
+    return room
+
+
+@inner
+def _has(route: np.ndarray, link: int) -> bool:
+    for own in route:
+        if own == link or own < 0:
+            return own == link
+    return False
 
 
 @inner
@@ -328,12 +355,7 @@ def _apart(route: np.ndarray, other: np.ndarray, prices: Prices) -> tuple[float,
     for link in route:
         if link == NO_LINK:
             break
-        shared = False
-        for theirs in other:
-            if theirs == NO_LINK:
-                break
-            shared |= theirs == link
-        if not shared:
+        if not _has(other, link):
             total += prices.price[link]
             slope += prices.price[link] * prices.per_byte[link]
     return total, slope
