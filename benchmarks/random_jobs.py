@@ -37,7 +37,7 @@ def fabric(kind: str, hosts: int, draw: Random) -> Topology:
     return fabrics.dragonfly(hosts // servers // racks, racks, servers)
 
 
-def job(topology: Topology, draw: Random) -> fabrics.Json:
+def job(topology: Topology, draw: Random, dispatch: bool) -> fabrics.Json:
     """Two to four kinds of group. Each is packed, strided, or scattered over the job's hosts."""
     hosts, left = [host.name for host in topology.hosts][:: draw.choice([1, 1, 2])], MOST_GROUPS
     kinds = ["all-to-all", "all-to-all", "all-gather", "reduce-scatter"]
@@ -49,13 +49,21 @@ def job(topology: Topology, draw: Random) -> fabrics.Json:
         left -= len(hosts) // width
         entry: fabrics.Json = {
             "collective": collective,
-            "size": draw.choice([32, 128, 512]) * MIB,
+            "size": (size := draw.choice([32, 128, 512]) * MIB),
             "hosts": draw.sample(hosts, len(hosts)) if layout == 3 else hosts,
             "hosts_per_group": width,
             "stride": [1, 2, len(hosts) // width, 1][layout],
         }
         if collective == "all-to-all" and draw.random() < 0.7:
             entry |= {"skew": draw.choice([0.3, 0.6, 1.2]), "token_bytes": 8192}
+        if dispatch and collective == "all-to-all":
+            del entry["size"]
+            entry |= {
+                "collective": "dispatch",
+                "experts": 512,
+                "top_k": 8,
+            }
+            entry |= {"tokens": size // 8192 // 4, "token_bytes": 8192}
         entries.append(entry)
     return {"groups": entries}
 
@@ -65,12 +73,13 @@ def job(topology: Topology, draw: Random) -> fabrics.Json:
 @click.option("--hosts", default=4096, help="A power of two, from 256.")
 @click.option("--first", default=0, help="The first job's seed.")
 @click.option("--count", default=12)
-def main(out: Path, hosts: int, first: int, count: int) -> None:
+@click.option("--dispatch", is_flag=True, help="The all-to-alls are dispatches of tokens.")
+def main(out: Path, hosts: int, first: int, count: int, dispatch: bool) -> None:
     for seed in range(first, first + count):
         kind, draw = FABRICS[seed % len(FABRICS)], Random(seed)
         topology, folder = with_wear(fabric(kind, hosts, draw), seed), out / f"{kind}-{seed}"
         save_topology(topology, folder / "topology.json")
-        (folder / "workload.json").write_text(json.dumps(job(topology, draw)) + "\n")
+        (folder / "workload.json").write_text(json.dumps(job(topology, draw, dispatch)) + "\n")
 
 
 if __name__ == "__main__":

@@ -115,3 +115,29 @@ def test_shares_must_add_up_and_calls_must_match():
             verify_mix(replace(plan, schedules=(forged, *others)))
     with pytest.raises(InvalidSchedule, match="forbidden relay"):
         verify_mix(replace(plan, mix=plan.mix.changed(no_relay=(0,))))
+
+
+def with_dispatches(tmp_path, room=256 << 20):
+    """Each expert group has two hosts in each of two racks, whose uplinks are the limit."""
+    topology = clusters.with_thin_uplinks(clusters.leaf_spine(4, 4, 2, ranks=2))
+    save_topology(clusters.with_small_buffers(topology, room), tmp_path / "job/topology.json")
+    tokens = {"name": "tokens", "collective": "dispatch", "hosts_per_group": 4, "stride": 2}
+    tokens |= {"experts": 64, "top_k": 4, "tokens": 512, "token_bytes": "8KiB"}
+    (tmp_path / "job/workload.json").write_text(json.dumps({"groups": [tokens, GROUPS[2]]}))
+    return tmp_path / "job"
+
+
+def test_dispatches_among_groups_cross_to_each_rack_once(tmp_path):
+    job, file = with_dispatches(tmp_path), tmp_path / "plan"
+    assert json.loads(run("plan", job, "-o", file, "--json"))["ratio"] < 1.01
+    assert json.loads(run("verify", file, "--json"))["ratio"] >= 1
+    assert load_plan(file)[0].schedules[-2].workload.domains == (0, 0, 2, 2)
+    assert "is from tokens" in run("explain", file) and "bound_s" in run("place", job, "--json")
+    assert "a dispatch among groups cannot be timed" in run("bench", job, "--size", "1MiB")
+
+
+def test_a_dispatch_has_no_gateways_without_room_and_its_bound_stays(tmp_path):
+    roomy = plan_mix(load_calls(with_dispatches(tmp_path)))[1]
+    plan, verdict = plan_mix(load_calls(with_dispatches(tmp_path, room=256 << 10)))
+    assert not any(each.workload.gateways for each in plan.schedules)
+    assert verdict.finish_s > 1.3 * roomy.finish_s >= 1.3 * verdict.bound_s

@@ -26,6 +26,11 @@ def _size(workload: Workload) -> int:
     return int(workload.matrix.sum()) // len(workload.matrix)
 
 
+def _refuse_dispatches(mix: Mix) -> None:
+    for call in mix.calls:
+        require(not call.workload.experts, f"{call.kind}: a dispatch among groups cannot be timed")
+
+
 def whole_job(mix: Mix) -> Workload:
     """Stands for the mix where only hosts and volume matter. Its size is a rank's, in all calls."""
     total = sum(_size(call.workload) * len(call.ranks) for call in mix.calls)
@@ -35,6 +40,7 @@ def whole_job(mix: Mix) -> Workload:
 
 def scaled_mix(mix: Mix, size: int) -> Mix:
     """The first call at about this size, and the others in proportion."""
+    _refuse_dispatches(mix)
     factor = size / max(_size(mix.calls[0].workload), 1)
 
     def whole(amount: int, unit: int) -> int:
@@ -54,6 +60,7 @@ def scaled_mix(mix: Mix, size: int) -> Mix:
 
 
 def check_runs(mix: Mix, dtype: str) -> None:
+    _refuse_dispatches(mix)
     for call in mix.calls:
         width = element_type(call.workload, dtype).itemsize
         require(

@@ -6,12 +6,14 @@ import re
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.documents import first_repeat, naming, require
+from timeweave.model.experts import Experts
 from timeweave.model.limits import MAX_CALLS, MAX_MATRIX_RANKS, MAX_MIX_RANKS, MAX_TOTAL_BYTES
 from timeweave.model.matrix_file import load_matrix
 from timeweave.model.matrix_labels import Seating
@@ -23,11 +25,12 @@ from timeweave.model.workload import Collective, Workload
 from timeweave.model.workload_checks import check_workload
 
 MAX_SKEW = 10.0
+DISPATCH_KEYS = "experts, top_k, tokens and token_bytes"
 _RANGE = re.compile(r"\s*(\d{1,9})(?:\s*-\s*(\d{1,9}))?\s*", re.ASCII)
 
 
 class GroupsEntry(msgspec.Struct, forbid_unknown_fields=True):
-    collective: Collective
+    collective: Literal[Collective, "dispatch"]
     name: str | None = None
     ranks: str | list[int] | None = None
     hosts: str | list[str] | None = None
@@ -38,6 +41,22 @@ class GroupsEntry(msgspec.Struct, forbid_unknown_fields=True):
     matrix: str | None = None
     skew: float | None = None
     token_bytes: int | str | None = None
+    experts: int | None = None
+    top_k: int | None = None
+    tokens: int | None = None
+
+
+def experts_of(
+    count: int | None,
+    top_k: int | None,
+    tokens: int | None,
+    token_bytes: int | str | None,
+    skew: float | None,
+) -> Experts:
+    if count is None or top_k is None or tokens is None or token_bytes is None:
+        raise InputError(f"a dispatch needs {DISPATCH_KEYS}")
+    with naming("token_bytes"):
+        return Experts(count, top_k, tokens, parse_size(token_bytes), skew or 0.0)
 
 
 def mix_of(job: Workload, entries: Sequence[GroupsEntry], folder: Path) -> Mix:
@@ -130,21 +149,31 @@ def _workload(
         matrix = matrix[np.ix_(order, order)] if len(matrix) == len(order) else matrix
     with naming("size"):
         size = None if entry.size is None else parse_size(entry.size)
+    experts, routing = None, (entry.experts, entry.top_k, entry.tokens)
+    if entry.collective == "dispatch":
+        require(size is None and matrix is None, "a dispatch takes no size and no matrix")
+        experts = experts_of(*routing, entry.token_bytes, entry.skew)
+        size = experts.size(len(members))
+    else:
+        require(set(routing) == {None}, "only a dispatch takes experts, top_k and tokens")
     seats, ranks = np.unique(job.position[host_of[members]], return_counts=True)
     return check_workload(
         replace(
             job,
-            collective=entry.collective,
+            collective="all-to-all" if entry.collective == "dispatch" else entry.collective,
             hosts=tuple(job.hosts[seat] for seat in seats),
             ranks=tuple(ranks.tolist()),
             size=size,
             matrix=matrix,
-            varying=entry.skew is not None,
+            varying=entry.skew is not None or experts is not None,
+            experts=experts,
         )
     )
 
 
 def _skew(entry: GroupsEntry, workload: Workload, seed: int) -> Skew | None:
+    if workload.experts:
+        return None
     if entry.skew is None:
         require(entry.token_bytes is None, "token_bytes goes with skew")
         return None

@@ -14,7 +14,7 @@ from timeweave.errors import InputError
 from timeweave.model.documents import PathLike, convert, naming, parse_json, read_bytes, require
 from timeweave.model.experts import Experts
 from timeweave.model.faults import Fault
-from timeweave.model.groups_file import GroupsEntry, mix_of
+from timeweave.model.groups_file import DISPATCH_KEYS, GroupsEntry, experts_of, mix_of
 from timeweave.model.matrix_file import load_matrix
 from timeweave.model.matrix_labels import Seating
 from timeweave.model.mix import Mix
@@ -178,16 +178,12 @@ def _hosts_of(file: _WorkloadFile, topology: Topology) -> tuple[tuple[int, ...],
 
 def _experts_of(file: _WorkloadFile) -> Experts | None:
     count, top_k, tokens, token_bytes = file.experts, file.top_k, file.tokens, file.token_bytes
-    keys = "experts, top_k, tokens and token_bytes"
     if file.collective not in ("dispatch", "combine"):
         given = {count, top_k, tokens, token_bytes, file.skew, file.hosts_per_group}
-        require(given == {None}, f"only a dispatch takes hosts_per_group, skew, {keys}")
+        require(given == {None}, f"only a dispatch takes hosts_per_group, skew, {DISPATCH_KEYS}")
         return None
     require(file.size is None and file.matrix is None, "a dispatch takes no size and no matrix")
-    if count is None or top_k is None or tokens is None or token_bytes is None:
-        raise InputError(f"a dispatch needs {keys}")
-    with naming("token_bytes"):
-        return Experts(count, top_k, tokens, parse_size(token_bytes), file.skew or 0.0)
+    return experts_of(count, top_k, tokens, token_bytes, file.skew)
 
 
 def _links_of(cables: tuple[_Cable, ...], topology: Topology) -> tuple[int, ...]:

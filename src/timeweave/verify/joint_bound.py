@@ -2,13 +2,15 @@
 
 The certificate is a price for each link. Links earn at most `price . rate` a second, and each call
 must pay for what it moves: an all-to-all for every byte's cheapest path, and the others for a tree
-from every shard to all of their hosts.
+from every shard to all of their hosts. A dispatch pays, on average, for a tree from each token to
+the hosts of its experts, if those are equally popular.
 """
 
 from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
 from functools import cache, partial
+from math import gcd
 
 import numpy as np
 
@@ -37,12 +39,23 @@ def each_share_s(workloads: Sequence[Workload], price: np.ndarray) -> Iterator[f
     graph, earned = Graph.of(shared, price), float((price * shared.rate).sum())
     entries = cache(partial(_entries, shared, price))
     for each in workloads:
-        if each.collective == "all-to-all":
+        if each.collective == "all-to-all" and not each.experts:
             yield cheapest_paths(each, graph)[0] / earned
         else:
-            (first, tail, prices), shard = entries(each.collective), np.zeros(len(graph.forwards))
-            shard[list(each.hosts)] = each.traffic
-            yield max(_pack_cuts(first, tail, it.copy(), shard) for it in prices) / earned
+            (first, tail, prices), needs = entries(each.collective), _needs(each)
+            yield max(_pack_cuts(first, tail, it.copy(), *needs) for it in prices) / earned
+
+
+def _needs(workload: Workload) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """By node, its own bytes and its ranks. By a count of ranks, the part of all that they want."""
+    shard, ranks = np.zeros((2, len(workload.topology.names)))
+    if not (experts := workload.experts):
+        shard[list(workload.hosts)] = workload.traffic
+        return shard, ranks.astype(np.int64), np.ones(1)
+    ranks[list(workload.hosts)], unit = workload.ranks, gcd(*workload.ranks)
+    total = sum(workload.ranks) // unit
+    wanted = np.array([experts.chance(count / total) for count in range(total + 1)])
+    return ranks * experts.tokens * experts.token_bytes, ranks.astype(np.int64) // unit, wanted
 
 
 def _entries(
@@ -87,7 +100,14 @@ def _paid_late(
 
 
 @kernel
-def _pack_cuts(first: np.ndarray, tail: np.ndarray, left: np.ndarray, shard: np.ndarray) -> float:
+def _pack_cuts(
+    first: np.ndarray,
+    tail: np.ndarray,
+    left: np.ndarray,
+    shard: np.ndarray,
+    ranks: np.ndarray,
+    wanted: np.ndarray,
+) -> float:
     """A lower bound on the sum of shard x the price of its tree, by Wong's dual ascent.
 
     A set of nodes that holds a member must take in every shard that starts outside it. So if some
@@ -121,7 +141,7 @@ def _pack_cuts(first: np.ndarray, tail: np.ndarray, left: np.ndarray, shard: np.
         if amount == np.inf or inside >= total:
             growing[member], size[turn] = False, np.inf
             continue
-        paid += amount * (total - inside)
+        paid += amount * (total - inside) * wanted[ranks[queue[:count]].sum()]
         for node in queue[:count]:
             for link in range(first[node], first[node + 1]):
                 if seen[tail[link]] != search:

@@ -69,8 +69,8 @@ def _check_same_call(planned: Workload, asked: Workload) -> None:
     insist(
         (planned.collective, planned.hosts, planned.ranks)
         == (asked.collective, asked.hosts, asked.ranks)
-        and np.array_equal(planned.traffic, asked.traffic)
-        and planned.experts is None,
+        and planned.experts == asked.experts
+        and (asked.experts is not None or np.array_equal(planned.traffic, asked.traffic)),
         "its schedule is for another call",
     )
     insist(set(planned.no_relay) >= set(asked.no_relay), "its schedule may use a forbidden relay")

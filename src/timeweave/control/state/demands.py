@@ -94,7 +94,9 @@ def request_for(
 
 def _group_request(workload: Workload) -> GroupRequest:
     it, matrix = demand_of(dataclasses.replace(workload, avoid_links=()))
-    return GroupRequest(it.collective, it.hosts, it.ranks, it.size, matrix or None, it.varying)
+    return GroupRequest(
+        it.collective, it.hosts, it.ranks, it.size, matrix or None, it.varying, it.experts
+    )
 
 
 def matrix_size(workload: Workload) -> int:

@@ -29,7 +29,9 @@ MOST_HURRIED_LINKS = 4096  # beyond them, even a flood's first lanes take over a
 
 
 def has_many_links(workload: Workload) -> bool:
-    return np.count_nonzero(workload.rate) >= max(MANY_LINKS, MANY_LINKS_A_HOST * len(workload.hosts))
+    return int(np.count_nonzero(workload.rate)) >= max(
+        MANY_LINKS, MANY_LINKS_A_HOST * len(workload.hosts)
+    )
 
 
 def on_joint_paths(

@@ -21,7 +21,12 @@ from timeweave.plan.build import UNLIMITED_BYTES, empty_schedule, finish_s
 from timeweave.plan.frames import least_chunk_bytes
 from timeweave.plan.gather.cuts import FlowGraph, bound_cut
 from timeweave.plan.gather.design import LaneDesigner
-from timeweave.plan.gather.direct import MOST_HURRIED_LINKS, has_many_links, needs_no_rival, on_joint_paths
+from timeweave.plan.gather.direct import (
+    MOST_HURRIED_LINKS,
+    has_many_links,
+    needs_no_rival,
+    on_joint_paths,
+)
 from timeweave.plan.gather.draft import Chunks, Draft
 from timeweave.plan.gather.fabric import fabric_of
 from timeweave.plan.gather.flood import NEVER
@@ -81,7 +86,9 @@ def _fastest(workload: Workload, options: Options, certificate: np.ndarray) -> S
         flooded = _flooded(workload, options, certificate)
         is_poor = finish_s(flooded) > POOR_IN_HASTE * transfer_bound(workload, certificate)
         if is_poor and len(workload.hosts) <= MOST_HASTY_HOSTS and options.expired():
-            return min(flooded, on_joint_paths(workload, options, certificate) or flooded, key=cost_s)
+            return min(
+                flooded, on_joint_paths(workload, options, certificate) or flooded, key=cost_s
+            )
         return flooded
     if not (direct := on_joint_paths(workload, options, certificate)):
         return _flooded(workload, options, certificate)

@@ -24,6 +24,10 @@ class Proof:
         cut = tightest_cut(workloads, parts)
         self.price, self.bound_s = cut.price(workloads[0]), cut.time_s
         self._tried = {self.price.tobytes()}
+        if any(each.experts for each in workloads):  # other rules could send fewer bytes across
+            both = (it.price(workloads[0]) for it in (cut, cut._replace(side=~cut.side)))
+            found = ((sum(each_share_s(workloads, it)), it) for it in both if it.any())
+            self.bound_s, self.price = max(found, key=lambda pair: pair[0])
 
     def try_fills(self, fill: np.ndarray, enough_s: float) -> None:
         """Price the links that a flow fills.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,7 @@ from timeweave.errors import InputError
 from timeweave.model.documents import require
 from timeweave.model.limits import MAX_REPEATS
 from timeweave.model.schedule import Schedule
+from timeweave.model.share import Amounts, Share
 from timeweave.model.workload import Workload
 from timeweave.plan.build import finish_s
 from timeweave.plan.joint.cuts import divisions
@@ -18,6 +20,7 @@ from timeweave.plan.joint.pipelines import Pipeline
 from timeweave.plan.joint.planner import Running, busy_times_s, certified, route_jointly
 from timeweave.plan.joint.proofs import Proof
 from timeweave.plan.joint.refining import Refinery, ratios_for
+from timeweave.plan.joint.rules import with_rules
 from timeweave.plan.joint.trees import Shape, trees_of
 from timeweave.plan.joint.ways import NeedsRelay
 from timeweave.plan.options import Options
@@ -34,6 +37,36 @@ def plan_whole(workloads: Sequence[Workload], options: Options) -> JointPlan:
 
     Raises InputError if they are too wide, or need relays that no period can be fitted to.
     """
+    found, buffers = _plan(_with_gateways(workloads), options), workloads[0].topology.relay_buffer
+    if (sum(it.workload.topology.relay_buffer for it in found.schedules) > buffers).any():
+        return _plan(workloads, options)  # the sums have left the gateways no room
+    return found
+
+
+def _with_gateways(workloads: Sequence[Workload]) -> list[Workload]:
+    """A host passes tokens on only if it has room for those of all its dispatches."""
+    shared, wanted = workloads[0], np.zeros(len(workloads[0].in_job), np.int64)
+    for each in workloads:
+        wanted[list(each.hosts)] += each.experts.least_buffer_bytes if each.experts else 0
+    barred = ~shared.may_relay | (wanted > shared.topology.relay_buffer)
+    no_relay = tuple(np.flatnonzero(barred).tolist())
+    limited = [replace(each, no_relay=no_relay) if each.experts else each for each in workloads]
+    ruled = with_rules(limited, divisions(shared), np.zeros(len(shared.rate)))
+    return [replace(each, no_relay=shared.no_relay) if each.experts else each for each in ruled]
+
+
+def _finished(schedule: Schedule) -> Schedule:
+    """With its certificate, and with room for its gateways in its share."""
+    workload, share = schedule.workload, schedule.workload.topology
+    assert isinstance(share, Share)
+    if workload.experts:
+        room = share.relay_buffer
+        room[workload.gateways] += workload.experts.least_buffer_bytes
+        workload = replace(workload, topology=Share.of(share.whole, share.rates, Amounts.of(room)))
+    return certified(replace(schedule, workload=workload))
+
+
+def _plan(workloads: Sequence[Workload], options: Options) -> JointPlan:
     shared = workloads[0]
     proof, repeats = Proof(workloads, divisions(shared), options), may_repeat(shared, options)
     best: list[Schedule] = []
@@ -49,7 +82,7 @@ def plan_whole(workloads: Sequence[Workload], options: Options) -> JointPlan:
         enough_s = routed.busy_s.max() / ratios_for(workloads)[0]
         proof.try_fills(routed.busy_s / routed.busy_s.max(), enough_s)
         if not repeats or proof.bound_s >= enough_s or options.expired():
-            return JointPlan(list(map(certified, best)), proof.price)
+            return JointPlan(list(map(_finished, best)), proof.price)
     try:
         for calls in Refinery(forest, best, proof, options).rounds():
             found = filter(None, (best, _timed(calls, shared)))
@@ -57,7 +90,7 @@ def plan_whole(workloads: Sequence[Workload], options: Options) -> JointPlan:
     except InputError:
         if not best:
             raise
-    return JointPlan(list(map(certified, best)), proof.price)
+    return JointPlan(list(map(_finished, best)), proof.price)
 
 
 def _timed(calls: list[Pipeline], shared: Workload) -> list[Schedule]:

@@ -25,7 +25,9 @@ def place_mix(mix: Mix, free: Sequence[int]) -> tuple[tuple[Mix, float], tuple[M
     searched_hosts(mix.calls[0].workload, free)
     first_rank = np.zeros(len(mix.topology.hosts), np.int64)
     first_rank[list(mix.hosts)] = np.cumsum((0, *mix.ranks[:-1]))
-    job = replace(mix.calls[0].workload, collective="all-to-all", varying=False, size=None)
+    job = replace(
+        mix.calls[0].workload, collective="all-to-all", varying=False, size=None, experts=None
+    )
     pairs = price_mix(mix).pairs or [it for it in mix.workloads if it.traffic.ndim == 2]
     direct = [each for each in mix.workloads if each.collective == "all-to-all"]
     found: dict[tuple[int, ...], float] = {}

@@ -22,14 +22,15 @@ from timeweave.verify.mix import MixVerdict, verify_mix
 # Planning each call on its share takes about a second for every 10,000 calls x links. So where no
 # period may repeat, it is tried in a job of up to so many of those, if the ratio is above this.
 RIVALLED = (100_000, 1.008), (400_000, 1.02)
-CLOSING_S_PER_CALL_LINK = 2e-7  # about what must follow the search; it matters only to a deadline
+# About what must follow the search, for each of those and each send. It matters only to a deadline.
+CLOSING_S_PER_CALL_LINK, CLOSING_S_PER_SEND = 1e-7, 5e-6
 
 
 def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, MixVerdict]:
     """The result depends only on the arguments, unless `options.deadline` cuts the search short."""
-    _refuse_too_many_sends(mix, options)
-    links = len(mix.calls) * len(mix.rate)
-    options, joint = options.leaving(CLOSING_S_PER_CALL_LINK * links), None
+    sends, links = _count_sends(mix, options), len(mix.calls) * len(mix.rate)
+    closing_s = CLOSING_S_PER_CALL_LINK * links + CLOSING_S_PER_SEND * sends
+    options, joint = options.leaving(closing_s), None
     if mix.workloads and not options.exact:
         with suppress(InputError):  # the other method says why, if it fails too
             joint = _on_joint_paths(mix, options)
@@ -63,7 +64,8 @@ def _on_joint_paths(mix: Mix, options: Options) -> MixSchedule:
     return MixSchedule(mix, schedules, price)
 
 
-def _refuse_too_many_sends(mix: Mix, options: Options) -> None:
+def _count_sends(mix: Mix, options: Options) -> int:
+    """The fewest that its plan has. Raises InputError if they are too many."""
     sends: Counter[str] = Counter()
     for call in mix.calls:
         with naming(call.name):
@@ -72,3 +74,4 @@ def _refuse_too_many_sends(mix: Mix, options: Options) -> None:
         require(sends.total() <= MAX_SENDS, f"{total}, and the limit is {MAX_SENDS:,}")
     for collective, count in sends.items():
         require_memory(collective, count)
+    return sends.total()

@@ -93,7 +93,13 @@ def merged(pairs: Sequence[Workload]) -> Workload:
 
 
 def _between(like: Workload, hosts: tuple[int, ...], matrix: np.ndarray) -> Workload:
-    one_each = {"ranks": (1,) * len(hosts), "size": None, "varying": False}
+    one_each = {
+        "ranks": (1,) * len(hosts),
+        "size": None,
+        "varying": False,
+        "experts": None,
+        "rule": None,
+    }
     return replace(like, collective="all-to-all", hosts=hosts, matrix=matrix, **one_each)  # type: ignore[arg-type]
 
 
