@@ -252,8 +252,9 @@ static const uint8_t *load(const Pump *pump, const Task *task, int *kind, Header
     const uint8_t *plain = payload_of(task, room ? room : payload);
     bool stays = may_stay && is_copied(task) && plain != room;
     if (room) {
-        header->checksum = pump->hash(plain, header->length, pump->seed);
+        /* The codec goes first, since its work hides the wait for memory. */
         code_write(pump, kind, is_copied(task) ? (size_t)row_of(task)->source : 0, plain, header, payload);
+        header->checksum = pump->hash(plain, (size_t)row_of(task)->length, pump->seed);
     }
     if (!header->packed && !stays && plain != payload) plain = memcpy(payload, plain, header->length);
     if (!room) header->checksum = pump->hash(plain, header->length, pump->seed);
