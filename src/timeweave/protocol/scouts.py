@@ -10,10 +10,10 @@ volley goes by other ports and other addresses.
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import accumulate
+from itertools import accumulate, islice
 from random import Random
 from typing import NamedTuple
 
@@ -58,7 +58,7 @@ class Scouts:
         post: Callable[[Way | None, Message], None],
     ) -> None:
         self._world, self._fabric, self._suspects, self._post = world, fabric, suspects, post
-        self._me, self._random = me, Random(f"{me} {world.now()}")
+        self._me, self._random, self.now = me, Random(f"{me} {world.now()}"), world.now
         self._out: FIFOCache[int, Proof] = FIFOCache(REMEMBERED_SCOUTS)  # by serial
         self._proofs: dict[int, Proof] = {}  # by target: the first to return of the latest
         self._trace: _Trace | None = None
@@ -81,9 +81,16 @@ class Scouts:
 
     def volley(self, target: int, find: Find, hosts: int) -> None:
         """Where switches hash. All of a group's `hosts` may be doing the same."""
+        detour = partial(self._fabric.detour, self._me, target, self._random)
+        self._send_some((detour() if n % 3 else find({}) for n in range(tuning.VOLLEY)), hosts)
+
+    def rehash(self, out: Path, hosts: int) -> None:
+        """A smaller volley, by one path's addresses."""
+        self._send_some([out] * (tuning.VOLLEY // 2), hosts)
+
+    def _send_some(self, paths: Iterable[Path | None], hosts: int) -> None:
         fabric, room = self._fabric, 0.0
-        for number in range(min(max(tuning.VOLLEYED_SCOUTS // max(hosts, 1), 2), tuning.VOLLEY)):
-            out = fabric.detour(self._me, target, self._random) if number % 3 else find({})
+        for out in islice(paths, max(tuning.VOLLEYED_SCOUTS // max(hosts, 1), 2)):
             if out:
                 shared = min(
                     fabric.rate[out[-1]] / max(hosts, 1), fabric.describe(out).rate_bytes_per_s

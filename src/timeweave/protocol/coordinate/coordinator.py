@@ -399,7 +399,7 @@ class Coordinator:
             paces["deal"] = Deal.AS_IT_IS
         hosts, dealing = int(advised.sum()), bool((paces["deal"] == Deal.BY_USE).any())
         advice = self._common_advice(hosts, dealing, now)
-        if hosts > rounds.GATHER_FROM:
+        if hosts > rounds.GATHER_FROM or advice.bundled:
             advice = squeezed(advice, len(self.fabric.rate))
         sampled = self._direct.wanted.sampled = min(rounds.MOST_SAMPLES / (SAMPLES * hosts), 1)
         common = Bulletin(advice.wiring, advice, b"", b"", b"", now - since_s, sampled)

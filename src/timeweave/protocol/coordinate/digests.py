@@ -13,11 +13,12 @@ from msgspec.structs import replace
 from timeweave.errors import TimeweaveError
 from timeweave.protocol.advice import Advice, Parcel, Report, Seconds, pack, unpack
 from timeweave.protocol.coordinate.columns import distinct
-from timeweave.protocol.datagrams import SAFE_BYTES, encode
+from timeweave.protocol.datagrams import encode
 from timeweave.protocol.fabric import Way
 from timeweave.pump.tables import COUNT
 
 MOST_BYTES = 64 << 20  # of anything that comes compressed
+SHORT_BYTES = 300  # longer tables, from and to each host in each round, would take 3% of a trunk
 
 HEARD = np.dtype(
     [
@@ -130,12 +131,12 @@ def sum_counts(rows: np.ndarray) -> np.ndarray:
 
 def shorten(report: Report, leader: np.ndarray) -> None:
     """Sum its long tables by bundle. A wide group's would take dozens of datagrams."""
-    if len(report.frames.counts) > SAFE_BYTES:
+    if len(report.frames.counts) > SHORT_BYTES:
         rows = np.frombuffer(bytearray(report.frames.counts), COUNT)
         rows["link"] = leader[rows["link"]]
         report.frames.counts = sum_counts(rows).tobytes()
     for doing in report.doing:
-        if len(doing.moved) > SAFE_BYTES:
+        if len(doing.moved) > SHORT_BYTES:
             links, values = unpack(doing.moved)
             moved = np.bincount(leader[links], values)
             # Even with no other row, the first shows that it has left its plan.
@@ -145,7 +146,7 @@ def shorten(report: Report, leader: np.ndarray) -> None:
 
 def squeezed(advice: Advice, link_count: int) -> Advice:
     """All links of a bundle have the same values, so tables of all links compress well."""
-    if len(advice.use) + len(advice.watched) + 12 * len(advice.slow) < SAFE_BYTES:
+    if len(advice.use) + len(advice.watched) + 12 * len(advice.slow) < SHORT_BYTES:
         return advice
     slow, watched, use = tables = np.zeros((3, link_count), np.float16)
     slow[:], (links, values) = -1, unpack(advice.use)

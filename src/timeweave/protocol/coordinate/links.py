@@ -19,6 +19,8 @@ from timeweave.protocol.coordinate.evidence import Evidence
 from timeweave.protocol.coordinate.floors import Floors
 from timeweave.protocol.coordinate.parallels import Parallels
 from timeweave.protocol.coordinate.probes import Outlook, Probes
+from timeweave.protocol.coordinate.queues import Queues
+from timeweave.protocol.coordinate.silences import Silences
 from timeweave.protocol.coordinate.slump import Slump
 from timeweave.protocol.coordinate.switches import Switches
 from timeweave.protocol.coordinate.throughput import Throughput
@@ -58,8 +60,10 @@ class Links:
         self._sent_bytes = self.frame_bytes.copy()  # the same, however short
         self._surge_bytes = np.zeros(count)  # that hosts have sent into it beyond its whole rate
         self.drain = np.zeros(count)  # the share of its allowance that is held back for its queue
-        self.blame = Blame(count, bundled=bool(slack.max() > 1))
-        self.probes, self._throughput = Probes((slack > 1) & switches.is_trunk), Throughput(count)
+        self._is_bundle = (slack > 1) & switches.is_trunk
+        self._queues, self._silences = Queues(count), Silences(self._is_bundle)
+        self.blame = Blame(self._is_bundle, bundled=bool(slack.max() > 1))
+        self.probes, self._throughput = Probes(self._is_bundle), Throughput(count)
         self._busy_rounds = np.zeros(count, np.int64)  # in a row, in which frames waited at it
         self._silent_s = np.zeros(count)  # for how long it has had blame, and no frame has crossed
         self._mending_s = np.zeros(count)  # in which connections across it may still be backed off
@@ -214,9 +218,12 @@ class Links:
         own_s = self._sent_bytes * np.maximum(1 / self.rate - 1 / (self.usual * self.nominal), 0)
         waited_s = samples.delay_s - samples.along(np.add, own_s) - seen.noise_s
         waits = replace(samples, delay_s=waited_s)
-        waiting = blame.learn(waits, patience_s, use, self._slow & (own_s > 0), seen.took_s)
+        parts_s = self._queues.divide(waits, patience_s, use) if self._is_bundle.any() else None
+        known = self._slow & (own_s > 0) & ~self._is_bundle
+        waiting = blame.learn(waits, patience_s, use, known, seen.took_s, parts_s)
         # Some of a bundle's frames pass its queue.
         standing_s = np.where(self._slack > 1, blame.usual_s, blame.least_s)
+        standing_s = np.where(self._is_bundle, self._queues.wait_s, standing_s)
         standing = (blame.level > 0) & (standing_s > tuning.STANDING * patience_s)
         waiting = np.where(deep, standing, waiting)
         # With no pace, a trunk that has only frames from a slow link merely passes on their delay.
@@ -334,6 +341,7 @@ class Links:
         # At a shallow link, most of the queue waits in the hosts.
         queue_s += ~deep * waiting_bytes / max(self.rate[blame.busy].sum(), 1)
         kept_s = tuning.KEPT_QUEUES * np.maximum(tuning.BUSY_FRAMES * self.frame_s, frame_s)
+        kept_s /= 1 + self._is_bundle  # its wait has no part of the queues before and after it
         excess_s = np.maximum(queue_s - kept_s - blame.unused_s, 0)
         # News of a deep queue is as old as the queue is long, and a quicker drain would ring.
         # But frames should leave a slow link at once, so there that holds only for `pace_drain`.
@@ -375,7 +383,8 @@ class Links:
 
     def _learn_rates(self, links: np.ndarray, seen: Evidence) -> np.ndarray:
         """Returns whether each has refused its probe."""
-        sent_s, byte_s, error, took_s, offered, doubt = self._throughput.windows(links)
+        windows = self._throughput.windows(links, self._is_bundle[links])
+        sent_s, byte_s, error, took_s, offered, doubt = windows
         rate, frame, blame = self.rate[links], self.frame_bytes[links], self.blame
         straggling = self._has_stragglers(seen)[links]
         busy = np.arange(len(byte_s))[:, None] < self._busy_rounds[links]
@@ -408,8 +417,7 @@ class Links:
         falls = delivered[worst] < short[links]
 
         found = np.maximum(1 / byte_s[worst], by_queue)
-        is_bundle = (self._slack > 1) & self.switches.is_trunk
-        found = np.maximum(found, tuning.BUNDLE_FALL * rate * is_bundle[links])
+        found = np.maximum(found, tuning.BUNDLE_FALL * rate * self._is_bundle[links])
         falls &= ~straggling | (2 * found > rate)
         exact = (
             busy
@@ -463,6 +471,9 @@ class Links:
         patience_s += blame.least_s * self._deep  # frames that crawl arrive in bunches
         patience_s += seen.unheard * tuning.SILENT_S  # that host may only have stalled
         died = blame.busy & (self._silent_s > patience_s) & ~self.dead
+        if self._is_bundle.any():
+            may_be, is_sure = self._silences.learn(frames, self.frame_bytes, seen)
+            died = died & may_be | is_sure & blame.busy & ~self.dead
         # A cable's other direction carries the acknowledgements, so it is of no use alone. But a
         # port that has begun to crawl is as silent as a dead one, and may be a host's only way.
         self.dead |= died | opposite(died & ~self.crawled) & silent & (
@@ -513,9 +524,13 @@ class Links:
     def _press_bundles(self, use: np.ndarray, patience_s: np.ndarray) -> None:
         """A slow bundle gains as late lanes leave its slow link, so it is raised until some are."""
         slow = (self._slack > 1) & (self.rate < self.nominal) & (self.blame.level == 0)
-        links = np.flatnonzero(slow & (use > tuning.TIGHT * (1 - tuning.SLOW_SPARE)))
-        room = (1 - self.blame.usual_s[links] / patience_s[links]).clip(0, 1)
-        rate = self.rate[links] * (1 + tuning.BUNDLE_RISE * room)
+        is_full = use > tuning.TIGHT * (1 - tuning.SLOW_SPARE)
+        # Senders that held frames back may have made it fall, and then nothing need ever fill it.
+        press = np.where(is_full, 1, self._is_bundle * use**2 / 2)
+        links = np.flatnonzero(slow & (press > 0))
+        wait_s = np.where(self._is_bundle, self._queues.wait_s, self.blame.usual_s)
+        room = (1 - wait_s[links] / patience_s[links]).clip(0, 1)
+        rate = self.rate[links] * (1 + tuning.BUNDLE_RISE * room * press[links])
         self._set_rates(links, np.minimum(rate, self.nominal[links]))
 
     def _learn_slowness(

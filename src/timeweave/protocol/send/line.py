@@ -14,6 +14,9 @@ from timeweave.protocol.slices import Path
 from timeweave.protocol.suspects import Search, Suspects, add_prices
 
 UNANSWERED = 3  # reports, after which a path is given up
+PATIENCE_WAITS, WAIT_MEMORY = 2, 0.95  # the longest that answers have lately taken; with each one
+MOST_PATIENCE_S = 0.4  # leaves time for several ways before a coordinator is given up
+REHASHES = 2  # strikes at which only other source ports are tried, as that needs no search
 GIVE_UP_S, RETRY_S = tuning.SILENT_S, 10.0  # for a coordinator
 
 
@@ -27,6 +30,9 @@ class Line:
         self._links: Path = ()
         self._unanswered = self._salt = 0
         self._asked_s = inf  # since when it has had no answer
+        self._reported_s = inf
+        self._tried_s, self._tries = inf, 0  # the present way, since it was last answered
+        self._strikes, self._wait_s = 0, 0.0
         self._out: Path = ()
         self._scouted_s = inf  # since when a scout's way would be news
         self._silent_s: dict[int, float] = {}  # when each coordinator was given up
@@ -40,13 +46,18 @@ class Line:
         if answers:
             if self._unanswered > 1:
                 self._suspects.end(Search(coordinator, False))
-            self._unanswered, self._scouted_s = 0, inf
+            self._wait_s = max(self._scouts.now() - self._tried_s, WAIT_MEMORY * self._wait_s)
+            self._unanswered = self._tries = self._strikes = 0
+            self._scouted_s = self._tried_s = inf
         return True
 
     def prepare(
         self, names: Sequence[str], hosts: int, slow: Mapping[int, float], now: float
     ) -> None:
         """Choose the coordinator and the way for the next report, one of so many `hosts`'."""
+        if hashes := not self._fabric.knows_routes:  # time in which it sought no way
+            self._asked_s += max(now - self._reported_s - MOST_PATIENCE_S, 0)
+        self._reported_s = now
         if now > self._asked_s + GIVE_UP_S and self._unanswered > UNANSWERED:
             self._silent_s[self.coordinator], self._asked_s = now, inf
         index = self._fabric.topology.index
@@ -54,8 +65,10 @@ class Line:
         best = min(nodes, key=lambda node: max(self._silent_s.get(node, -inf), now - RETRY_S))
         self._unanswered, self._asked_s = self._unanswered + 1, min(self._asked_s, now)
         self.strays = best != nodes[0] and not self._fabric.knows_routes
-        struck = self._unanswered > 1 and not self._unanswered % 2
+        struck = self._is_overdue(now) if hashes else not self._unanswered % 2
+        self._tried_s, self._tries = min(self._tried_s, now), self._tries + 1
         if struck:
+            self._strikes, self._tried_s, self._tries = self._strikes + 1, now, 1
             search = Search(self.coordinator, False)
             links = self._suspects.implicated(self._links, search.target)
             self._suspects.lose(search, self._out, links, now)
@@ -64,12 +77,21 @@ class Line:
         self._slow = slow
         if proof := self._scouts.proof(best, self._scouted_s):
             self.coordinator, self._scouted_s = best, inf
+            self._tried_s, self._tries = now, 1
             self._take(proof.out, proof.back, proof.salt)
         elif best != self.coordinator or struck or crosses:
             self._choose(best)
-            if self._unanswered > 1 and best != self._me and not self._fabric.knows_routes:
+            if self._strikes and best != self._me and not self._fabric.knows_routes:
                 self._scouted_s = now
-                self._scouts.volley(best, partial(self._find, best), hosts)
+                if self._strikes <= REHASHES and self._out:
+                    self._scouts.rehash(self._out, hosts)
+                else:
+                    self._scouts.volley(best, partial(self._find, best), hosts)
+
+    def _is_overdue(self, now: float) -> bool:
+        """A coordinator that is only late would be made later by all of its hosts' scouts."""
+        patience_s = min(PATIENCE_WAITS * self._wait_s, MOST_PATIENCE_S)
+        return self._tries > bool(self._strikes) and now >= self._tried_s + patience_s
 
     def _find(self, coordinator: int, penalties: Penalties) -> Path | None:
         self._salt += 1

@@ -20,7 +20,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from timeweave.protocol import tuning
-from timeweave.protocol.fabric import Penalties, penalty
+from timeweave.protocol.fabric import Penalties, both_ways, penalty
 from timeweave.protocol.scouts import Scouts
 from timeweave.protocol.send.bypasses import SILENCE_S
 from timeweave.protocol.send.choices import Choices
@@ -107,6 +107,8 @@ class Repair:
         """Resend what needs it. Returns the frames that are still in flight, and overdue."""
         usual_s = self.usual_s or sending.dealer.choices.round_trip_s
         overdue_s = 1.5 * usual_s + 2 * tuning.JITTER_S
+        if self._paths.bundled and slow:  # no path leads round a slow bundle; fans do what they can
+            slow = {k: left for k, left in slow.items() if not (left and self._is_trunk(k))}
         # Once the timetable has ended, other links are free for what waits on a slow one.
         ended = bool(slow) and sending.run.progress().position_s > 1
         dead = {link for link, left in slow.items() if ended or not left}
@@ -123,6 +125,8 @@ class Repair:
             late = late[np.isin(late["path"], unseen)]
         late = self._mute.in_turn(late, sending.dealer, now)
         for number, some in self._in_turn(sending, late):
+            if self._leaves_dead_ports(sending, number, some, slow):
+                continue
             if missed := [frame for frame in some if frame.lost]:
                 self._after_loss(sending, number, missed, slow, now)
             if flying := [frame for frame in some if not frame.lost and frame.age_s]:
@@ -134,6 +138,30 @@ class Repair:
         self._hails.look(sending, frames, slow, partial(self._penalties, slow, now), within, now)
         frames["age_s"] -= np.array(self._paths.round_trips_s)[frames["path"]]
         return frames[(lost == 0) & (frames["age_s"] > 0)]
+
+    def _is_trunk(self, link: int) -> bool:
+        table = self._fabric.table
+        return min(table.tail[link], table.head[link]) >= table.host_count
+
+    def _leaves_dead_ports(
+        self, sending: Sending, number: int, frames: list[Frame], slow: Slow
+    ) -> bool:
+        """While routes are not known, strikes name the wrong links. So other ports come first."""
+        paths = self._paths
+        if not paths.bundled or 0 not in map(slow.get, paths.paths[number]):
+            return False
+        if max(frame.attempts for frame in frames) > CONVINCING:
+            return False
+        choices, self._salt = sending.dealer.choices, self._salt + 1
+        dead = {link: 1.0 for link, left in slow.items() if not left}
+        other = choices.find(
+            int(sending.dealer.peers[frames[0].row]), self._salt, both_ways([dead])
+        )
+        if not other or penalty(other, dead) or self._fabric.describe(other).relays:
+            return False
+        rows = np.array([frame.row for frame in frames])
+        sending.run.resend(rows, np.full(len(rows), paths.bypasses.instead(paths.number(other))))
+        return True
 
     def _unanswered(self, sending: Sending, age_s: float, dead: set[int]) -> np.ndarray:
         """Those on dead links count sooner: a link that crawls makes the usual trip long."""

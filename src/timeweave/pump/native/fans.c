@@ -5,8 +5,9 @@
  * out its frames.
  *
  * A *ping* is a bare header that the far end returns. It waits in the queues that a frame would. Where
- * links are deep, a pair's frames are too few to keep its delays fresh, so pings go ahead of them. They
- * do so everywhere after some strand has died. A frame waits for its strand's answer, outside the windows.
+ * links are deep, a pair's frames are too few to compare its strands, so pings go ahead of a step's
+ * first. They go everywhere after some strand has died. A frame waits for its strand's answer, outside
+ * the windows. A frame that is late *races* pings on the other strands, and goes again if one is far quicker.
  */
 #include "fans.h"
 
@@ -19,18 +20,28 @@
 #define PATIENCE_FRAMES 12
 #define PATIENCE_LAZY 5     /* times the wait of lazy answers, and likewise before any has come */
 #define HELD_PATIENCES 3    /* then a frame leaves all the same, so that its loss is noticed and repaired */
-#define WIDEN_TRIPS 1.5     /* usual ones, between a silent fan's tries */
-#define REDRAW_PATIENCES 5  /* after so long the fault is hardly the hash's, and tries become rare */
+#define WIDEN_TRIPS 2       /* recent ones, between a silent fan's tries */
+#define HOPELESS_TRIPS 4    /* recent ones, after which a silent fan's strand gets another hash */
+#define BACK_OFF 0.4        /* of a fan's silence, until its next try: the fault is ever less likely the hash's */
+#define LATE_TRIPS 2        /* recent ones, after which a frame races pings on the other strands */
+#define RACE_TRIPS 2        /* of such a ping, and frames: a frame that is later still goes again */
+#define RACE_FRAMES 6
+#define SWEEP_TRIPS 6       /* long ones, ahead of a frame: time to find strands dead, and to dial others */
+#define RECENT_TRIPS 6      /* in a running mean, which must follow queues as they drain */
 #define LONG_UP 1.09        /* so one trip in ten is longer than a long one */
 #define LONG_DOWN 0.99
 #define DEAD_S 1.0          /* beyond its patience, after which TCP has backed off */
-#define RETRY_GAP_S 0.25    /* between a host's tries of dead strands, while those fail */
+#define RETRY_GAP_S 0.1     /* between a host's tries of dead strands, while those fail */
 #define DOUBT_GAP_S 1.0     /* between two sweeps of pings over all fans */
+#define DOUBT_S 1.5         /* after one, for which pings go ahead of every frame */
+#define JAM_FRAMES 12       /* and so they do on a fan that has met so long a queue */
 #define MOST_QUEUES 4       /* full ones: a longer delay is TCP's repair */
 
 enum { WORKING_STRANDS = 4 };    /* more are only for when those are dead */
+enum { WARY_STRANDS = 3 };       /* of a new fan, once strands have died */
 enum { WIDER_BYTES = 160 << 10, FIRST_WIDER_BYTES = 112 << 10 }; /* of queue, for each further strand */
-enum { EARNED_RETRIES = 4, MOST_RETRIES = 64 }; /* for each that succeeds: a link is back */
+enum { EARNED_RETRIES = 16, MOST_RETRIES = 64 }; /* for each that succeeds: a link is back */
+enum { RACED_ATTEMPTS = 3 }; /* where pings pass and frames do not, only another path can help */
 
 /* Strands */
 
@@ -76,41 +87,95 @@ static void redial(Pump *pump, const Net *net, int number, int place, int cause,
 
 /* Times */
 
+static bool is_in_doubt(const Net *net, double at_s) { return at_s < net->fans.doubt_s + DOUBT_S; }
+static bool is_ending(const Run *run) { return run->due_count == run->program->send_count; }
+
 static double quiet_trip_s(const Task *task) {
     return 2 * (task_path(task)->latency_s + fan_frame_s(task)) + QUIET_NOISES * task->run->net->noise_s;
 }
 
 static double usual_trip_s(const Task *task) { return fmax(task->run->net->usual_trip_s, quiet_trip_s(task)); }
 
-static double patience_s(const Pump *pump, const Task *task) {
+static double recent_trip_s(const Task *task) { return fmax(task->run->net->fans.recent_trip_s, quiet_trip_s(task)); }
+
+/* By which hosts may hold up an answer. */
+static double slack_s(const Pump *pump, const Task *task) {
     const Net *net = task->run->net;
     bool is_lazy = task->run->start.flags & (TINY | LAZY) || !net->fans.long_trip_s;
-    return PATIENCE_TRIPS * fmax(net->fans.long_trip_s, usual_trip_s(task)) + PATIENCE_FRAMES * fan_frame_s(task) +
-           net->policy.late_s + is_lazy * PATIENCE_LAZY * pump->limits.lazy_s;
+    return net->policy.late_s + is_lazy * PATIENCE_LAZY * pump->limits.lazy_s;
+}
+
+static double patience_s(const Pump *pump, const Task *task) {
+    double trip_s = fmax(task->run->net->fans.long_trip_s, usual_trip_s(task));
+    return PATIENCE_TRIPS * trip_s + PATIENCE_FRAMES * fan_frame_s(task) + slack_s(pump, task);
+}
+
+static bool may_race(const Task *task) {
+    return task->attempts <= RACED_ATTEMPTS && task_path(task)->lane_count == 1 && !task->run->start.route.spares;
+}
+
+/* From when a frame's rivals are asked. Once all frames are due, the step waits for nothing else. */
+static double late_s(const Pump *pump, const Task *task) {
+    double trip_s = is_ending(task->run) ? fmax(quiet_trip_s(task), 0.7 * recent_trip_s(task)) : recent_trip_s(task);
+    return fmin(may_race(task) ? LATE_TRIPS * trip_s + slack_s(pump, task) : INFINITY, patience_s(pump, task));
+}
+
+/* And from when it has lost to its fan's latest answer. */
+static double beaten_s(const Pump *pump, const Task *task) {
+    double trip_s = RACE_TRIPS * task_path(task)->fan->trip_s + RACE_FRAMES * fan_frame_s(task);
+    return fmin(may_race(task) ? trip_s + slack_s(pump, task) : INFINITY, patience_s(pump, task));
 }
 
 /* Asking */
 
-/* Pings the strands that have weight, and one of the others in turn. */
+static void await_answer(const Task *task, double now_s) {
+    Fan *fan = task_path(task)->fan;
+    if (!fan->silent_s) /* its first answer follows a handshake */
+        fan->silent_s = now_s, fan->widen_s = now_s + WIDEN_TRIPS * recent_trip_s(task) * (fan->heard_s ? 1 : 1.5);
+}
+
+/* Pings the strands that have weight, and so many of the others in turn. False if all owe answers. */
+static bool ask(Pump *pump, const Task *task, int rivals, double now_s) {
+    Fan *fan = task_path(task)->fan;
+    bool has_asked = false;
+    await_answer(task, now_s);
+    for (int turn = 1, first = fan->rival; turn <= fan->count; turn++) {
+        int place = (first + turn) % fan->count;
+        bool is_idle = fan->strands[place].weight < 0.8 / STRANDS;
+        if (fan->strands[place].asked_s || (is_idle && rivals-- <= 0)) continue;
+        if (is_idle) fan->rival = (uint8_t)place;
+        ping(pump, task->run->net, task->path, place, now_s), has_asked = true;
+    }
+    return has_asked;
+}
+
+static void sweep(Pump *pump, const Task *task, double now_s) {
+    Fan *fan = task_path(task)->fan;
+    bool was_answering = !fan->silent_s;
+    if (!fan->heard_s && task->run->net->fans.doubt_s) fan->count = (uint8_t)fmax(fan->count, WARY_STRANDS);
+    fan->swept_s = now_s;
+    if (!ask(pump, task, WARY_STRANDS - 1, now_s) && was_answering) fan->widen_s = now_s;
+}
+
 static void scout(Pump *pump, const Task *task, double now_s) {
     Fan *fan = task_path(task)->fan;
     weights_prepare(task, now_s);
-    fan->scouted_s = now_s;
-    if (!fan->silent_s) /* its first answer follows a handshake */
-        fan->silent_s = now_s, fan->widen_s = now_s + WIDEN_TRIPS * usual_trip_s(task) * (fan->heard_s ? 1 : 2);
-    for (int turn = 1, first = fan->rival, rivals = 0; turn <= fan->count; turn++) {
-        int place = (first + turn) % fan->count;
-        bool is_idle = fan->strands[place].weight < 0.8 / STRANDS;
-        if (fan->strands[place].asked_s || (is_idle && rivals++)) continue;
-        if (is_idle) fan->rival = (uint8_t)place;
-        ping(pump, task->run->net, task->path, place, now_s);
-    }
+    fan->scouted_run = task->run->serial, fan->scouted_s = now_s;
+    ask(pump, task, 1, now_s);
 }
 
 static bool needs_scouts(const Task *task) {
-    const Run *run = task->run;
     const Fan *fan = task_path(task)->fan;
-    return fan && (fan->scouted_s < run->net->fans.doubt_s || !run->start.route.spares);
+    if (!fan || task->run->start.route.spares) return false;
+    if (!fan->heard_s || is_in_doubt(task->run->net, fan->scouted_s)) return true;
+    for (const Strand *strand = fan->strands; strand < fan->strands + fan->count; strand++)
+        if (strand->delay_s > JAM_FRAMES * fan_frame_s(task) && !strand->asked_s) return true;
+    return fan->count > 1 && fan->scouted_run != task->run->serial;
+}
+
+static bool needs_sweep(const Task *task) {
+    const Fan *fan = task_path(task)->fan;
+    return fan && fan->swept_s < task->run->net->fans.doubt_s;
 }
 
 /* Then its host is late, and no other strand would be answered sooner. */
@@ -125,29 +190,33 @@ static bool has_delivered(Pump *pump, const Fan *fan) {
 /* A silent fan asks its other strands, then new ones, and at last draws its strands afresh. */
 static void widen(Pump *pump, const Task *task, double now_s) {
     Fan *fan = task_path(task)->fan;
-    double silent_s = now_s - fan->silent_s, wait_s = patience_s(pump, task);
-    bool is_late = silent_s >= wait_s, had_others = false, is_host_late = has_delivered(pump, fan);
-    fan->widen_s = now_s + fmax(WIDEN_TRIPS * usual_trip_s(task), silent_s - REDRAW_PATIENCES * wait_s);
+    Net *net = task->run->net;
+    int number = task->path; /* a break frees windows, so the task may leave for a spare path with no fan */
+    double silent_s = now_s - fan->silent_s, wait_s = HOPELESS_TRIPS * recent_trip_s(task) + slack_s(pump, task);
+    bool is_late = silent_s >= wait_s;
+    bool is_host_late = has_delivered(pump, fan);
+    int others = 0;
+    fan->widen_s = now_s + fmax(WIDEN_TRIPS * recent_trip_s(task), BACK_OFF * silent_s);
     for (int place = 0; place < fan->count; place++) {
         double asked_s = fan->strands[place].asked_s;
         bool is_hopeless = is_late && !is_host_late && fan->count == STRANDS && asked_s && now_s > asked_s + wait_s;
-        had_others |= !asked_s;
-        if (is_hopeless && place != fan->latest) redial(pump, task->run->net, task->path, place, ECANCELED, now_s);
-        else ping(pump, task->run->net, task->path, place, now_s);
+        others += !asked_s;
+        if (is_hopeless && place != fan->latest) redial(pump, net, number, place, ECANCELED, now_s);
+        else ping(pump, net, number, place, now_s);
     }
-    int more = is_host_late ? 0 : is_late ? fan->count : !had_others && fan->count < WORKING_STRANDS;
-    while (more-- && fan->count < STRANDS) ping(pump, task->run->net, task->path, fan->count++, now_s);
+    int more = is_host_late ? 0 : is_late ? STRANDS : WARY_STRANDS - !is_in_doubt(net, now_s) - others;
+    while (more-- > 0 && fan->count < STRANDS) ping(pump, net, number, fan->count++, now_s);
 }
 
 /* Only its dead strands can show a fan that their link is back. */
 static void retry(Pump *pump, const Task *task, double now_s) {
-    int number = task->path; /* a break frees windows, so the task may leave for a spare path with no fan */
+    int number = task->path;
     Fans *fans = &task->run->net->fans;
     Fan *fan = task_path(task)->fan;
     for (int place = 0; place < fan->count && (fans->retries || now_s > fans->retry_s); place++) {
         Strand *strand = &fan->strands[place];
         if (!strand->asked_s || fan->heard_s < strand->asked_s) continue;
-        if (now_s < strand->asked_s + DEAD_S + HELD_PATIENCES * patience_s(pump, task)) continue;
+        if (now_s < strand->asked_s + DEAD_S + patience_s(pump, task)) continue;
         if (fans->retries) fans->retries--;
         else fans->retry_s = now_s + RETRY_GAP_S;
         redial(pump, task->run->net, number, place, ECONNABORTED, now_s);
@@ -167,39 +236,55 @@ static bool is_scouted(const Run *run) { return run->net->fans.are_used && !(run
 
 bool fan_holds(Pump *pump, Task *task) {
     Net *net = task->run->net;
-    if (!is_scouted(task->run) || task->stage != WAITING || task->tied || !task_path(task)->fan) return false;
     Fan *fan = task_path(task)->fan;
+    if (!is_scouted(task->run) || task->attempts || task->gave_up || task->tied || !fan) return false;
     double now_s = clock_s(pump);
+    if (needs_sweep(task)) sweep(pump, task, now_s);
+    if (fan->heard_s && task->stage != WAITING && weights_peek(task, now_s) >= 0) return false;
     if (needs_scouts(task) && now_s > fan->scouted_s + FRESH_TRIPS * net->fans.long_trip_s) scout(pump, task, now_s);
     if (is_ready(task, now_s)) return false;
     /* A step's first frames will meet no queue, and the links are idle until they leave. */
     bool is_first = now_s > net->links[task_path(task)->links[0]]->crossed_s + patience_s(pump, task);
     if (is_first && weights_peek(task, now_s) >= 0) return false;
-    task->stage = BLOCKED, task->queued_s = net->fans.held_s = now_s;
+    await_answer(task, now_s);
+    task->is_held = true, task->stage = BLOCKED, task->queued_s = net->fans.held_s = now_s;
     list_put(&net->fans.held, &task->line);
     return true;
 }
 
 Connection *fan_take(Pump *pump, Task *task, double now_s) {
     Fan *fan = task_path(task)->fan;
+    if (task->attempts > 1 && needs_sweep(task)) sweep(pump, task, now_s);
     int place = weights_take(task, now_s);
     if (place >= 0) fan->latest = (uint8_t)place;
     if (fan->strands[fan->latest].asked_s) ping(pump, task->run->net, task->path, fan->latest, now_s);
-    task->run->fan_s = fmin(task->run->fan_s, now_s + patience_s(pump, task));
+    task->run->fan_s = fmin(task->run->fan_s, now_s + late_s(pump, task));
     return connect_strand(pump, fan, fan->latest);
 }
 
 /* Hearing */
 
+static void sweep_again(Pump *pump) {
+    EACH(node, &pump->runs) OWNER(node, Run, in_pump)->swept_count = OWNER(node, Run, in_pump)->due_count;
+}
+
+static void doubt(Pump *pump, Net *net, double now_s) {
+    if (now_s < net->fans.doubt_s + DOUBT_GAP_S) return;
+    net->fans.doubt_s = now_s;
+    sweep_again(pump);
+}
+
 static void measure(Net *net, const Header *answer, Strand *strand, double now_s) {
     const Path *path = net->paths[answer->path];
     Fan *fan = path->fan;
-    double trip_s = now_s - answer->sent_s, delay_s = path->delay_s, *long_s = &net->fans.long_trip_s;
+    double trip_s = now_s - answer->sent_s, delay_s = path->delay_s;
+    double *long_s = &net->fans.long_trip_s, *recent_s = &net->fans.recent_trip_s;
     if (answer->kind == PONG && strand->is_unproven) /* it waited for a handshake */
         trip_s /= 2, delay_s = trip_s / 2 - path->latency_s;
     else if (answer->kind == PONG)
         delay_s = answer->received_s - answer->sent_s - path->latency_s - net->floors[path->host].there_s;
     *long_s = *long_s > 0 ? *long_s * (trip_s > *long_s ? LONG_UP : LONG_DOWN) : trip_s;
+    *recent_s = *recent_s > 0 ? *recent_s + (fmin(trip_s, 2 * *recent_s) - *recent_s) / RECENT_TRIPS : trip_s;
     strand->delay_s = (float)fmin(fmax(delay_s, 0), MOST_QUEUES * net->policy.full_queue_bytes / path->bytes_per_s);
     strand->measured_s = answer->sent_s;
     if (answer->sent_s > fan->heard_s) fan->heard_s = answer->sent_s, fan->trip_s = trip_s, fan->delay_s = strand->delay_s;
@@ -241,13 +326,33 @@ void fan_hear(Pump *pump, const Connection *from, const Header *answer) {
     if (tells_delay) measure(net, answer, strand, now_s);
     if (answer->kind == PONG) weights_compare(fan, place);
     if (answer->sent_s >= fan->silent_s) fan->silent_s = 0;
-    if (strand->is_retried) net->fans.retries = LESSER(net->fans.retries + EARNED_RETRIES, MOST_RETRIES);
-    if (answer->sent_s >= strand->asked_s) strand->asked_s = 0, strand->is_unproven = strand->is_retried = false;
+    if (strand->is_retried) {
+        net->fans.retries = LESSER(net->fans.retries + EARNED_RETRIES, MOST_RETRIES);
+        weights_restore(fan, place);
+        sweep_again(pump);
+    }
+    if (answer->sent_s >= strand->asked_s)
+        strand->asked_s = strand->lost_weight = 0, strand->is_unproven = strand->is_beaten = strand->is_retried = false;
+    if (fan->is_racing)
+        EACH(node, &pump->runs) OWNER(node, Run, in_pump)->fan_s = now_s;
+    fan->is_racing = false;
     if (tells_delay && is_crowded(net, net->paths[answer->path], now_s)) ping(pump, net, (int)answer->path, fan->count++, now_s);
     if (!list_empty(&net->fans.held)) net->fans.held_s = now_s;
 }
 
 /* By the clock. Each returns when it next has work. */
+
+/* Frames that are not yet due need not wait while their strands are found dead, or alive again. */
+static void look_far_ahead(Pump *pump, Run *run, double now_s) {
+    double reached_s = run_position_s(run, now_s + SWEEP_TRIPS * run->net->fans.long_trip_s);
+    for (; is_scouted(run) && run->swept_count < run->program->send_count; run->swept_count++) {
+        const Task *task = &run->tasks[run->swept_count];
+        if (row_of(task)->due_s > reached_s) return;
+        if (task->stage != WAITING || (run->is_long && run->net->paths[task->own]->sheaf)) continue;
+        if (needs_sweep(task)) sweep(pump, task, now_s);
+        if (task_path(task)->fan && run->net->fans.retries) retry(pump, task, now_s);
+    }
+}
 
 static double look_ahead(Pump *pump, Run *run, double now_s) {
     double ahead_s = AHEAD_TRIPS * run->net->fans.long_trip_s, reached_s = run_position_s(run, now_s + ahead_s);
@@ -256,11 +361,12 @@ static double look_ahead(Pump *pump, Run *run, double now_s) {
         const Fan *fan = task_path(task)->fan;
         double due_s = row_of(task)->due_s;
         if (due_s > reached_s) { /* a little late, so that several leave with one wake-up */
-            bool is_awaited = needs_scouts(task) && due_s <= run->start.limit_s;
+            bool is_awaited = (needs_scouts(task) || needs_sweep(task)) && due_s <= run->start.limit_s;
             return is_awaited ? now_s + ahead_s / 8 + (due_s - reached_s) / run->start.speed : INFINITY;
         }
         if (fan) retry(pump, task, now_s);
         if (run->is_long && run->net->paths[task->own]->sheaf) continue;
+        if (task->stage == WAITING && fan && fan->silent_s && now_s >= fan->widen_s) widen(pump, task, now_s);
         if (task->stage == WAITING && needs_scouts(task) && now_s > fan->scouted_s + fan->trip_s / 2) scout(pump, task, now_s);
     }
     return INFINITY;
@@ -274,6 +380,7 @@ static double look_at_held(Pump *pump, Fans *fans, double now_s) {
         Fan *fan = task_path(task)->fan;
         double until_s = task->queued_s + HELD_PATIENCES * patience_s(pump, task);
         if (now_s >= until_s || is_ready(task, now_s)) {
+            task->gave_up = now_s >= until_s;
             send_offer(pump, task);
             continue;
         }
@@ -284,30 +391,55 @@ static double look_at_held(Pump *pump, Fans *fans, double now_s) {
     return fans->held_s;
 }
 
+static bool is_in_use(Pump *pump, const Connection *connection) {
+    EACH(run, &pump->runs)
+        EACH(node, &OWNER(run, Run, in_pump)->unanswered)
+            if (OWNER(node, Task, unanswered)->connection == connection) return true;
+    return false;
+}
+
+static bool is_fresh(const Task *task, double since_s, double now_s) {
+    return task_path(task)->fan->strands[weights_peek(task, now_s)].measured_s > since_s;
+}
+
 /* A frame leaves a silent strand only once another has answered, and so shown that its peer lives. */
 static double look_at_sent(Pump *pump, Task *task, double now_s) {
     Net *net = task->run->net;
     Fan *fan = task_path(task)->fan;
     int place = place_of(fan, task->connection);
     if (place < 0) return INFINITY;
-    double wait_s = patience_s(pump, task), since_s = fmax(task->queued_s, task->connection->heard_s);
-    if (now_s < since_s + wait_s) return since_s + wait_s;
+    double since_s = fmax(task->queued_s, task->connection->heard_s), waited_s = now_s - since_s;
+    double wait_s = patience_s(pump, task), asking_s = late_s(pump, task), losing_s = beaten_s(pump, task);
+    if (waited_s < asking_s) return since_s + asking_s;
     ping(pump, net, task->path, place, now_s);
     fan->strands[place].asked_s = fmin(fan->strands[place].asked_s, since_s);
-    int other = fan->heard_s > since_s && task->stage != BUSY ? weights_peek(task, now_s) : -1;
-    if (other >= 0 && other != place) {
-        if (now_s > net->fans.doubt_s + DOUBT_GAP_S) net->fans.doubt_s = now_s;
+    bool has_rival = fan->heard_s > since_s && task->stage != BUSY;
+    bool is_beaten = has_rival && waited_s >= losing_s && (waited_s >= wait_s || !connection_has_delivered(task->connection));
+    if (is_beaten) fan->strands[place].is_beaten = true;
+    if (is_beaten && weights_peek(task, now_s) >= 0 && (waited_s >= wait_s || is_fresh(task, since_s, now_s))) {
+        if (!is_ending(task->run) || waited_s >= wait_s) {
+            if (now_s < net->fans.beaten_s + net->fans.long_trip_s || waited_s >= wait_s) doubt(pump, net, now_s);
+            net->fans.beaten_s = now_s;
+        }
+        Connection *old = task->connection;
+        int number = task->path;
         send_withdraw(pump, task);
         send_offer(pump, task);
+        /* TCP would go on repeating the frame, and keep a slow link full. */
+        if (!is_in_use(pump, old)) redial(pump, net, number, place, ECONNABORTED, now_s);
         return INFINITY;
     }
-    if (!fan->silent_s) fan->silent_s = fan->widen_s = now_s;
-    if (now_s >= fan->widen_s) widen(pump, task, now_s);
-    return fmin(fan->widen_s, now_s + (now_s - since_s) / 8);
+    double gap_s = fmax(asking_s / 2, waited_s / 4);
+    if (now_s > fan->swept_s + gap_s) sweep(pump, task, now_s);
+    if (fan->silent_s && now_s >= fan->widen_s) widen(pump, task, now_s);
+    fan->is_racing = true;
+    double next_s = has_rival && waited_s < losing_s ? fmin(since_s + losing_s, now_s + gap_s) : now_s + gap_s;
+    return fan->silent_s ? fmin(fan->widen_s, next_s) : next_s;
 }
 
 double fan_look(Pump *pump, Run *run, double now_s) {
     if (run->stopping || !run->net->fans.newest) return INFINITY;
+    look_far_ahead(pump, run, now_s);
     double next_s = look_ahead(pump, run, now_s);
     next_s = fmin(next_s, look_at_held(pump, &run->net->fans, now_s));
     if (now_s >= run->fan_s) {
@@ -318,6 +450,26 @@ double fan_look(Pump *pump, Run *run, double now_s) {
         }
     }
     return fmin(next_s, run->fan_s);
+}
+
+/* With so many strands silent, a port or a leaf is at fault. Only Python can leave those. */
+int fans_unanswered(Run *run, double now_s, Unanswered *frames, int most) {
+    int count = 0;
+    EACH(node, &run->net->fans.held) {
+        const Task *task = OWNER(node, Task, line);
+        const Path *path = task_path(task);
+        double silent_s = now_s - fmax(path->fan->silent_s, task->queued_s);
+        bool is_mute = path->fan->silent_s && path->fan->count == STRANDS && silent_s > LATE_TRIPS * recent_trip_s(task);
+        if (task->run != run || !is_mute || count == most) continue;
+        frames[count++] = (Unanswered){
+            .row = (int32_t)(task - run->tasks),
+            .path = task->path,
+            .attempts = 1,
+            .age_s = (float)silent_s,
+            .path_idle_s = (float)(now_s - path->heard_s),
+        };
+    }
+    return count;
 }
 
 /* Making */

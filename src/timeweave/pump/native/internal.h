@@ -174,7 +174,9 @@ typedef struct {
     Node held;          /* Tasks that wait for a ping's answer */
     double held_s;      /* when those next need a look */
     double long_trip_s; /* of frames and pings */
-    double doubt_s;     /* when a strand was found dead */
+    double recent_trip_s; /* of the last few */
+    double beaten_s;    /* when a frame last lost a race */
+    double doubt_s;     /* when a strand was found dead, or alive again */
     double retry_s;     /* when a dead one may next be dialled */
     int retries;        /* and how many may be before that */
 } Fans;
@@ -252,6 +254,7 @@ typedef struct {
     bool goes_plain;   /* it has arrived damaged, which may have been the codec's fault */
     bool pinned;       /* it takes no other */
     bool cramped, behind; /* TCP may have held this attempt up; it had long waited in its sheaf */
+    bool is_held, gave_up; /* it waits for its fan to answer; it has, in vain */
     bool tied;         /* this attempt is */
     bool answered; /* while BUSY, by way of an earlier attempt */
     float gap_s;   /* after the frame before it in its sheaf */
@@ -286,7 +289,7 @@ struct Run {
     Start start; /* its position is as of `paced_s` */
     uint32_t serial;
     double paced_s, look_s, fan_s;
-    int due_count, scouted_count, busy;
+    int due_count, scouted_count, swept_count, busy;
     int64_t kept_bytes;
     bool starting, stopping, reported_lost;
     bool is_long; /* some of its frames have gone by a sheaf */
@@ -510,11 +513,15 @@ void path_take_turn(const Task *task, const Path *path, double now_s);
 void path_adapt(const Task *task, double now_s);
 
 /* fans.c */
+static inline bool fan_is_deep(const Task *task, const Path *path) {
+    return path->fan && task->run->net->fans.are_used && !task->run->start.route.spares;
+}
 bool fan_holds(Pump *pump, Task *task); /* for a send that is offered: whether it now waits */
 Connection *fan_take(Pump *pump, Task *task, double now_s);
 void fan_answer(Pump *pump, Connection *from, Header ping, double arrived_s);
 void fan_hear(Pump *pump, const Connection *from, const Header *answer);
 double fan_look(Pump *pump, Run *run, double now_s);
+int fans_unanswered(Run *run, double now_s, Unanswered *frames, int most); /* those that silent fans hold */
 void fans_free(Net *net);
 
 /* sheaves.c */

@@ -1,10 +1,11 @@
 /* A fabric's paths, and what the frames on them show of its links. */
-#include "internal.h"
+#include "fans.h"
 
 #define DRIFT 1e-4       /* how fast two hosts' clocks may part */
 #define JUMP_S 0.1       /* by which a delay must pass its frame's round trip to show a new clock */
 #define LEAST_DELAY_S 1e-6
 #define NOISE_SHARE 0.4  /* the quantile of the delays that stands for them */
+#define HASHED_QUEUES 6  /* times as long as planned ones, since chance fills them */
 #define NOISE_STEP 0.03  /* of that, with each frame */
 
 static const Floor UNKNOWN = {INFINITY, INFINITY, 0, 0};
@@ -278,7 +279,8 @@ static void measure(Net *net, const uint8_t *frame, const Task *task, double arr
     average(&net->usual_trip_s, trip_s, NET_TRIPS);
     /* Only a host's own port can hold all that its senders' delays elsewhere would let in. */
     double quickest_s = own_s + path->latency_s + 2 * unexplained->there_s;
-    double most_s = quickest_s + net->policy.window_noises * net->noise_s + net->policy.elsewhere_bytes / path->bytes_per_s;
+    double elsewhere_bytes = net->policy.elsewhere_bytes * (fan_is_deep(task, path) ? HASHED_QUEUES : 1);
+    double most_s = quickest_s + net->policy.window_noises * net->noise_s + elsewhere_bytes / path->bytes_per_s;
     for (int i = 0; i < path->link_count; i++) {
         Link *link = net->links[path->links[i]];
         average(&link->trip_s, fmax(fmin(trip_s - link->queue_s, i ? most_s : INFINITY), 0), LINK_TRIPS);

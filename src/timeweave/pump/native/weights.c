@@ -46,7 +46,7 @@ static Choice choose(const Task *task, double now_s) {
         double since_s = strand->measured_s, behind_s = now_s - strand->asked_s - fan->trip_s;
         delays_s[i] = strand->delay_s;
         if (strand->asked_s) {
-            if (strand->is_unproven || behind_s > LATE_TRIPS * fan->trip_s + LATE_FRAMES * frame_s) continue;
+            if (strand->is_unproven || strand->is_beaten || behind_s > LATE_TRIPS * fan->trip_s + LATE_FRAMES * frame_s) continue;
             bool trails = fan->heard_s >= strand->asked_s && since_s < strand->asked_s - fan->trip_s;
             if (trails) delays_s[i] = fan->delay_s + behind_s, since_s = strand->asked_s;
         }
@@ -79,6 +79,7 @@ int weights_take(const Task *task, double now_s) {
         Strand *strand = &fan->strands[i];
         double freshness = choice.freshness[i] ? choice.freshness[i] : 1 / (fan->trip_s + fan_frame_s(task));
         double change = choice.freshness[i] ? choice.changes[i] : -strand->weight;
+        if (!choice.freshness[i]) strand->lost_weight = fmaxf(strand->lost_weight, strand->weight);
         total += strand->weight = (float)fmax(strand->weight + fmin(KEPT * gap_s * freshness, MOST_KEPT) * change, TRACE);
     }
     for (int i = 0; i < fan->count; i++) fan->strands[i].weight /= (float)total;
@@ -90,6 +91,12 @@ void weights_prepare(const Task *task, double now_s) {
     double steps_per_s = task->run->start.speed;
     double part = is_new_run(task) ? 1 / fmax(fan->frames, 1) : fmin((now_s - fan->scouted_s) * steps_per_s, 1);
     fan->slow_gain = SLOW_GAIN * part * steps_per_s;
+}
+
+void weights_restore(Fan *fan, int place) {
+    float weight = fmaxf(fan->strands[place].lost_weight, 0);
+    for (int i = 0; i < fan->count; i++) fan->strands[i].weight *= 1 - weight;
+    fan->strands[place].weight += weight;
 }
 
 void weights_compare(Fan *fan, int place) {
