@@ -12,7 +12,7 @@ from timeweave.protocol.send.flow import Flow
 
 
 def test_late_advice_is_taken_for_the_step_that_it_names():
-    flow = Flow(SimpleNamespace(roster=SimpleNamespace(id=1), is_background=False), 0)
+    flow = Flow(SimpleNamespace(roster=SimpleNamespace(id=1)), 0)
     flow.begin(0, 100, 8 << 20)
     flow.begin(1, 1e6, 800)
     flow.learn(Pace(flow.id, 0, 50, 50, 0.5, Deal.AS_IT_IS), 0.01)

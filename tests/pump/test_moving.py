@@ -309,3 +309,26 @@ def test_a_frame_that_reaches_another_host_than_its_own_is_refused(rig, via, ear
     stranger = rig.hosts[2].start(stream(RECEIVE, 0, *shape), [out], [])
     rig.until(lambda: sender.lost or stranger.whole)
     assert not stranger.whole and not out.any()
+
+
+def test_a_halted_run_keeps_the_frames_that_are_due(rig):
+    transfer = Transfer(rig, limit_s=-1.0).receive()
+    transfer.sender.halt(True)
+    transfer.sender.halt(True)
+    transfer.sender.pace(1.0, shift_s=10.0)
+    rig.linger()
+    assert transfer.sender.progress().unsent == 4
+    transfer.sender.halt(False)
+    transfer.sender.halt(False)
+    transfer.finish()
+
+
+def test_a_halted_run_keeps_the_frames_that_wait_for_a_window(memory):
+    transfer = Transfer(memory, window=1).receive()
+    memory.until(lambda: transfer.sender.progress().unsent < 4)
+    transfer.sender.halt(True)
+    unsent = transfer.sender.progress().unsent
+    memory.linger()
+    assert transfer.sender.progress().unacknowledged == unsent > 0
+    transfer.sender.halt(False)
+    transfer.finish()

@@ -56,11 +56,6 @@ class Contest:
     def spaced_s(self, caller, calls, gap_s):
         return [(self.idle(gap_s), caller.start().wait_s())[1] for _ in range(calls)]
 
-    def least_factor(self):
-        """Of any link's rate, as a coordinator has it now."""
-        loops = (host.node.site.steer for host in self.simulation.sender.hosts)
-        return min(it.links.factors.min() for loop in loops for it in loop._coordinators.values())
-
 
 @contextmanager
 def contest(topology, **options):

@@ -19,6 +19,7 @@ BASELINES = (*ON_SOCKETS, "gloo", "mpi", "torch", "plain")
 OURS = ("timeweave", "torch", "plain")
 WINDOWS = (4, 8)  # in round trips
 
+MPI_LIBRARY = "libmpi.so.40"
 # Open MPI's numbers for the algorithms that suit large messages; 0 lets it choose.
 MPI_ALGORITHMS = {
     "all-to-all": {"default": 0, "linear": 1, "pairwise": 2, "windowed": 4},
@@ -49,12 +50,20 @@ def variants(name: str, workload: Workload) -> list[str]:
     return [f"mpi-{each}" for each in algorithms if not (uneven and each == "windowed")]
 
 
+def mpi_library() -> str | None:
+    """That of the `mpirun` on the path, which may be in a folder that the loader does not know."""
+    if not (mpirun := shutil.which("mpirun")):
+        return None
+    beside = Path(mpirun).parent.with_name("lib") / MPI_LIBRARY
+    return str(beside) if beside.exists() else ctypes.util.find_library("mpi") and MPI_LIBRARY
+
+
 def why_not(name: str, workload: Workload, shaped: bool, dtype: str = "") -> str:
     """Why a baseline cannot run this workload here; empty if it can."""
     if name in ("gloo", "torch") and not importlib.util.find_spec("torch"):
         return "PyTorch is not installed"
-    if name == "mpi" and not (shutil.which("mpirun") and ctypes.util.find_library("mpi")):
-        return "Open MPI is not installed (Debian's package is openmpi-bin)"
+    if name == "mpi" and not mpi_library():
+        return "Open MPI is not installed (Debian's openmpi-bin, or conda-forge's openmpi)"
     if name == "plain" and not workload.experts:
         return "it only does a dispatch or a combine"
     if name == "torch" and max(workload.ranks) > 1:
@@ -109,7 +118,6 @@ def mpirun_command(
             "routed": "direct",
             "if_base_do_not_resolve": 1,  # the names mean nothing to a resolver
             "oob_tcp_if_include": "management",
-            "reachable": "weighted",
         }
         placement = ["--leave-session-attached", "--host", ",".join(f"host{p}" for p in pids)]
     options = [part for name, value in settings.items() for part in ("--mca", name, str(value))]
@@ -117,6 +125,7 @@ def mpirun_command(
     start = [
         "env",
         f"TMPDIR={folder}",
+        "OMPI_MCA_reachable=weighted",  # version 5 keeps this from its ranks if it is an option
         "mpirun",
         "--allow-run-as-root",
         "--bind-to",

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from timeweave.bench.baselines import mpi_library
 from timeweave.bench.messages import Spec
 from timeweave.bench.payload import Payload
 from timeweave.client.group import Group
@@ -21,7 +22,6 @@ from timeweave.client.pending import Receipt, joined
 from timeweave.errors import TimeweaveError
 from timeweave.machine import peak_private_bytes
 
-MPI_LIBRARY = "libmpi.so.40"
 MPI_TYPES = {"uint8": "uint8_t", "float32": "float", "bfloat16": "uint16_t"}  # never summed
 
 
@@ -166,7 +166,7 @@ class MpiSender(Baseline):
 
     def __init__(self, spec: Spec, host: str) -> None:
         super().__init__(spec, host)
-        self._mpi = ctypes.CDLL(MPI_LIBRARY, ctypes.RTLD_GLOBAL)
+        self._mpi = ctypes.CDLL(mpi_library(), ctypes.RTLD_GLOBAL)
         self._function("Init", None, None)()
         self._world, self._sum = self._handle("comm_world"), self._handle("op_sum")
         self._type = self._handle(MPI_TYPES[spec.traffic.dtype_name])

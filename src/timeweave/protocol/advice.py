@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 import numpy as np
 
+from timeweave.model.membership import Priority
 from timeweave.protocol.fabric import Way
 from timeweave.remote.messages import GroupOrders, Outline
 
@@ -65,6 +66,8 @@ class Doing(msgspec.Struct, array_like=True):
     moved: bytes  # BY_LINK: what dealing has added to that, on any link that has been full
     dealt: int  # the last round in which it dealt
     span_s: float  # the timetable's at the planned rates; 0 unless the load is the plan's own
+    priority: Priority = 0
+    owed: float = 0.0  # the speed that higher steps must leave it, once it has waited long enough
 
 
 class Counted(IntEnum):
@@ -116,6 +119,8 @@ class Pace(msgspec.Struct, array_like=True):
     alone: float  # the speed with the links to itself; 0 if that is not known
     position: float  # of all its hosts, at the advice's time
     deal: Deal
+    free: float = 0.0  # the speed with no higher step in its way; 0 unless its job lately had one
+    held_s: float = 0.0  # after which that takes the place of `speed`
 
 
 class Advice(msgspec.Struct, array_like=True, tag=17):

@@ -85,6 +85,16 @@ LEAST_LEFT = 0.01  # of a step, which is taken to remain, so that none is left w
 # A step's last frames go first, since it ends sooner and the others then have the links sooner.
 CLOSING, CLOSING_ROUNDS, CLOSING_WEIGHT = 0.85, 6, 3
 
+# Priorities within a job
+# A step stands still for no longer than the first, and then keeps a pace that would end it in the
+# longer of the other two. Both steps of a short call then take 22 s at most, of the client's 30.
+CREDIT_S, OWED_S, OWED_RATIO = 2.0, 6.0, 6
+HALT_BELOW = 0.1  # of its speed: a step that is left less stops, and keeps even its overdue frames
+OVERTIME_LOOKS = 4  # in a round trip, at a higher step whose last frames await their answers
+HIGH_LEAD = 0.4  # of the usual, above priority 0: the advice that stops others waits behind a lead
+OUTRANKED_S = 30.0  # after a higher step, for which the next is expected
+OUTRANKED_PACE, OUTRANKED_WINDOWS = 0.96, 0.25  # of the usual meanwhile, so that it finds no queue
+
 # Rounds
 MIN_ROUND_S = 0.01  # Python's timers and threads are late by a tenth of this
 REPORTS_PER_S = 1800  # a tenth of the coordinator's processor

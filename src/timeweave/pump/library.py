@@ -150,6 +150,7 @@ _SIGNATURES = {
     "group_close": (None, P, c_uint64),
     "start": (P, P, P, P, c_char_p, c_uint32, P),
     "pace": (None, P, P, c_double, c_double, c_double),
+    "halt": (None, P, P, c_int),
     "pack": (None, P, P, c_char_p),
     "route": (c_int, P, P, c_char_p),
     "unanswered": (c_int, P, P, c_double, P, c_int),

@@ -275,7 +275,17 @@ class Route:
         self.spares = None if spares is None else np.ascontiguousarray(spares, np.int32).ravel()
         arrays = self.paths, self.shares, self.windows, self.spares
         addresses = [0 if each is None else address_of(each) for each in arrays]
-        self.packed = _ROUTE.pack(*addresses, most_turn_s)
+        self.packed, self._most_turn_s = _ROUTE.pack(*addresses, most_turn_s), most_turn_s
+        self._narrowed: dict[float, Route] = {}
+
+    def narrowed(self, share: float, link_count: int) -> Route:
+        """The same with that share of each link's window. Relays' credits stay whole."""
+        if share not in self._narrowed:
+            windows = self.windows.copy()
+            windows[:link_count] *= share
+            rest = self.spares, self._most_turn_s
+            self._narrowed[share] = Route(self.paths, self.shares, windows, *rest)
+        return self._narrowed[share]
 
 
 class Buffers:
@@ -343,6 +353,10 @@ class Run:
     def pace(self, speed: float, limit_s: float = inf, shift_s: float = 0.0) -> None:
         """Go on at `speed` seconds of the timetable a second, up to its `limit_s`."""
         self._call(native.pump_pace, shift_s, speed, limit_s)
+
+    def halt(self, halts: bool) -> None:
+        """While it is halted it only resends, even if other frames are due."""
+        self._call(native.pump_halt, halts)
 
     def expect(self, ratio: float) -> None:
         """Its pace counts on frames that pack to this share. It slows while they are larger."""

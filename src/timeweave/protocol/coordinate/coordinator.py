@@ -125,8 +125,10 @@ class Coordinator:
             step, hosts = self._callers.get(doing.flow, (-1, set()))
             if doing.step > step:
                 step, hosts = self._callers[doing.flow] = doing.step, set()
-            if doing.step == step:
+            if doing.step == step and report.host not in hosts:
                 hosts.add(report.host)
+                if len(hosts) == doing.hosts and self._traffic.would_pass(doing):
+                    self._turn_at(self._turned_s + tuning.LATE_ROUNDS * self.round_s)
             (self._opening.add if len(hosts) < doing.hosts else self._opening.discard)(doing.flow)
         self._hear([report.host], report.round_trip_s)
 
@@ -393,7 +395,7 @@ class Coordinator:
         paced = traffic.weigh(sending, links, allowance)
         self._count_use()
         yield
-        self._offered = traffic.set_speeds(paced, allowance)
+        self._offered = traffic.set_speeds(paced, links, allowance)
         paces = traffic.paces(paced, links, self._round)
         if frozen:
             paces["deal"] = Deal.AS_IT_IS

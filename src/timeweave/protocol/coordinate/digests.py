@@ -49,6 +49,8 @@ SEAT = np.dtype(  # as a `Doing`
         ("speed", "<f4"),
         ("span_s", "<f4"),
         ("dealt", "<u4"),
+        ("priority", "i1"),
+        ("owed", "<f4"),
         ("has_moved", "?"),
         ("load_tag", "<u4"),  # a hash of its load
         ("load_bytes", "<i4"),  # -1 if that is left out, as the coordinator has it
@@ -64,6 +66,8 @@ PACE = np.dtype(  # as a `Pace`
         ("alone", "<f8"),
         ("position", "<f8"),
         ("deal", "u1"),
+        ("free", "<f4"),
+        ("held_s", "<f4"),
     ]
 )
 

@@ -141,7 +141,7 @@ class Reporters:
         """It pauses wherever a long list of hosts may give way to other callbacks."""
         common, self._quiet_s = bulletin.advice, bulletin.quiet_s
         rows = np.frombuffer(bulletin.paces, PACE).tolist()
-        paces = {key: (*rest, Deal(deal)) for key, *rest, deal in rows}
+        paces = {key: (*it, Deal(deal), free, held_s) for key, *it, deal, free, held_s in rows}
         heard, lacking = (
             set(np.frombuffer(hosts, np.int32).tolist())
             for hosts in (bulletin.heard, bulletin.lacking)
@@ -199,7 +199,8 @@ class Reporters:
                 what = flow_key(doing.flow) | number, doing.step, doing.hosts, doing.job
                 where = age_s, doing.position, doing.speed, doing.span_s
                 load = bool(doing.moved), tag, -1 if tag in held else len(doing.load)
-                rows.append((*what, doing.weight, *where, doing.dealt, *load))
+                claim = doing.priority, doing.owed
+                rows.append((*what, doing.weight, *where, doing.dealt, *claim, *load))
         seats = np.array(rows, SEAT)
         if not self.wanted.bundled or not any(loads):
             return seats.tobytes(), b"".join(loads)

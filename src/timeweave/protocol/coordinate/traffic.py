@@ -11,11 +11,13 @@ from math import inf
 
 import numpy as np
 
+from timeweave.model.membership import LEAST_PRIORITY
 from timeweave.protocol import tuning
-from timeweave.protocol.advice import BY_LINK, Deal, unpack
+from timeweave.protocol.advice import BY_LINK, Deal, Doing, unpack
 from timeweave.protocol.coordinate.columns import PART_MASK, Columns, distinct, starts_of
 from timeweave.protocol.coordinate.digests import PACE
 from timeweave.protocol.coordinate.links import Links
+from timeweave.protocol.coordinate.priorities import are_outranked, rank
 from timeweave.protocol.coordinate.shares import Claims, share
 
 FORGET_S = 60.0  # a flow
@@ -57,6 +59,8 @@ class Traffic:
         self.flows = Columns(
             **dict.fromkeys(("hosts", "job"), 0),
             **dict.fromkeys(("weight", "span_s", "speed", "position"), 0.0),
+            **dict.fromkeys(("owed", "free", "held_s"), 0.0),  # as in a `Doing` and a `Pace`
+            priority=LEAST_PRIORITY,  # the highest that any of its hosts gives
             heard_s=-inf,
             step=-1,
             waited=0,  # rounds since the first host told of this step
@@ -111,7 +115,9 @@ class Traffic:
             flows[name][owner] = seats[name]
         known["at_s"][rows], flows["told"][owner] = at_s, True
         flows["waited"][owner[seats["step"] > flows["step"][owner]]] = 0
-        np.maximum.at(flows["step"], owner, seats["step"].copy())
+        flows["owed"][owner] = 0
+        for name in "step", "priority", "owed":
+            np.maximum.at(flows[name], owner, seats[name].astype(flows[name].dtype))
         np.maximum.at(flows["heard_s"], owner, at_s)
         self._find_new_owners()
         return keys[~held] & PART_MASK
@@ -156,6 +162,12 @@ class Traffic:
             self._cells.keep(kept[self._cell_owner])
             self.flows.keep(kept)
             self._find_owners()
+
+    def would_pass(self, doing: Doing) -> bool:
+        """Whether this step has frames to send, while a lower one of its job is paced."""
+        flows = self.flows
+        below = flows["paced"] & (flows["job"] == doing.job) & (flows["priority"] < doing.priority)
+        return doing.position < 1 and bool(below.any())
 
     def links_of(self, flows: np.ndarray, column: str = "used") -> np.ndarray:
         """Whether each link has a cell of these flows, which that column marks."""
@@ -254,16 +266,27 @@ class Traffic:
         flows["paced"][:], flows["paced"][paced.flows] = False, True
         return paced
 
-    def set_speeds(self, paced: Paced, allowance: np.ndarray) -> np.ndarray:
+    def set_speeds(self, paced: Paced, state: Links, allowance: np.ndarray) -> np.ndarray:
         """Returns the bytes a second that they are to send into each link."""
-        flows = self.flows
+        flows, priority = self.flows, self.flows["priority"]
+        flows["free"][:] = flows["held_s"][:] = 0
+        outranked = np.zeros(flows.row_count, bool)
+        if priority.any():
+            lately = flows["heard_s"] > flows["heard_s"].max() - tuning.OUTRANKED_S
+            outranked = are_outranked(flows["job"], priority, lately)
         # A step that is past its end has few frames left, and the others need not leave it room.
         sharing = flows["position"][paced.flows] < 1
         for kept in filter(np.ndarray.any, (sharing, ~sharing)):
             some = paced.only(kept)
             own = (flows[name][some.flows] for name in ("job", "weight", "position", "closing"))
-            speed = share(Claims(some.owner, some.link, some.expected, *own), allowance)
-            flows["speed"][some.flows] = speed * (1 - flows["drain"][some.flows])
+            claims, at = Claims(some.owner, some.link, some.expected, *own), some.flows
+            speed = free = share(claims, allowance)
+            if kept is sharing and outranked[at].any():
+                queue_s = tuning.LEAD_FRAMES * state.own_frame_s
+                standing = speed, priority[at], flows["owed"][at]
+                speed, free, flows["held_s"][at] = rank(claims, allowance, queue_s, *standing)
+            used = (1 - flows["drain"][at]) * np.where(outranked[at], tuning.OUTRANKED_PACE, 1)
+            flows["speed"][at], flows["free"][at] = speed * used, free * used * outranked[at]
         counts = flows["paced"] & ((flows["position"] < 1) | (not sharing.any()))
         return self.on_links(flows["speed"] * counts)
 
@@ -281,7 +304,7 @@ class Traffic:
         fits = self._plans_fit(paced, state)
         flows["dealt"][paced.flows[is_due & ~fits]] = number
         paces = np.empty(len(paced.flows), PACE)
-        for name in "key", "step", "speed", "position":
+        for name in "key", "step", "speed", "position", "free", "held_s":
             paces[name] = flows[name][paced.flows]
         alone_s = paced.by_flow(np.maximum, paced.expected / state.rate[paced.link])
         paces["alone"] = flows["complete"][paced.flows] / alone_s

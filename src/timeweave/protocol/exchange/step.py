@@ -46,11 +46,15 @@ class Step:
         self._could_pack, ratio = compiled.could_pack, packing.ratios.sent
         self._confirmed_s: float | None = None
         self._saving = NO_SAVING
-        lead, speed = flow.opening(
-            compiled.speed, compiled.lead, compiled.work_bytes, sender.paced_count
-        )
+        rivals = sender.paced_count and sender.precedence.rivals(flow.party)
+        lead, speed = flow.opening(compiled.speed, compiled.lead, compiled.work_bytes, rivals)
         if not compiled.brief:
             flow.begin(number, compiled.speed, compiled.work_bytes)
+            flow.is_outranked = sender.precedence.is_outranked(flow)
+            if flow.is_outranked:  # a higher step would wait behind its lead
+                lead = 0.0
+            elif flow.party.priority > 0:
+                lead *= tuning.HIGH_LEAD
         flags = compiled.flags
         # It ends between the loop's rounds, so a speed learned during a stall would stay for good.
         if compiled.short and not sender.shunned:
@@ -71,7 +75,7 @@ class Step:
         self._run = Run(
             compiled.program,
             sender.paths.net,
-            compiled.dealer.route(sender.shunned, flow.haste),
+            flow.route(compiled.dealer, sender.shunned),
             buffers,
             (call.roster.id, number, compiled.tag, call.roster.me),
             flags,
@@ -134,6 +138,7 @@ class Step:
         if self._could_pack and self._confirmed_s is None:
             self._confirmed_s = self._sender.now()
         self._sending.confirm()
+        self._sender.precedence.review()
         if self._program.ties is not None:  # until now, terms may have waited for a late host
             hold_s = min(max(self.planned_s, tuning.LEAST_HOLD_S), tuning.MOST_HOLD_S)
             self._run.tie(hold_s + self._sending.dealer.choices.round_trip_s)

@@ -2,16 +2,19 @@
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from copy import copy
 from dataclasses import dataclass
-from math import log2
+from math import inf, log2
 
 from xxhash import xxh32_intdigest
 
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Pace, Steering
 from timeweave.protocol.calls import Roster
+from timeweave.protocol.send.dealing import Dealer
 from timeweave.protocol.send.packing import Packing
+from timeweave.pump.pump import Route
 
 MOST_HASTE, REMEMBERED_STEPS = 64, 8
 
@@ -28,8 +31,11 @@ class Party:
         return xxh32_intdigest((self.steering.job or self.roster.membership.job).encode())
 
     @property
-    def is_background(self) -> bool:
-        return self.roster.priority < 0
+    def priority(self) -> int:
+        return self.roster.priority
+
+    def outranks(self, other: Party) -> bool:
+        return self.priority > other.priority and self.job == other.job
 
     @property
     def coordinators(self) -> list[str]:
@@ -43,6 +49,8 @@ class Flow:
         self.party, self.id = party, (party.roster.id ^ tag) % 2**48
         self._steps: dict[int, tuple[float, int]] = {}  # the latest: planned speed, and bytes
         self.packing = Packing()
+        self.is_outranked = False  # so it keeps queues short, for higher steps that may come
+        self.outranked_s = -inf  # when advice last told of higher steps in its job
         self._alone_bytes_per_s = 0.0  # on the wire
         self._opening_share = 0.0  # of that, as its latest advised step began
         self._advised_step, self._round_s = -1, tuning.MIN_ROUND_S
@@ -67,8 +75,6 @@ class Flow:
         """
         ratio = self.packing.ratios.sent
         planned /= ratio
-        if self.party.is_background:  # the step that it must give way to may be about to begin
-            return 0.0, planned
         if not self._alone_bytes_per_s:
             return lead / (1 + rivals), planned / (1 + rivals)
         alone = self._alone_bytes_per_s / (max(sent_bytes, 1) * ratio)
@@ -77,6 +83,12 @@ class Flow:
         if speed > 1.1 * planned:
             speed = max(planned, speed - tuning.LEAD_SPENT * lead / self._round_s)
         return lead, speed
+
+    def route(self, dealer: Dealer, slow: Mapping[int, float]) -> Route:
+        route = dealer.route(slow, self.haste)
+        if self.is_outranked:
+            return route.narrowed(tuning.OUTRANKED_WINDOWS, dealer.choices.paths.link_count)
+        return route
 
     def begin(self, step: int, planned: float, sent_bytes: int) -> None:
         """A paced step's size gives its advice a meaning, which may come during a later one."""
@@ -89,11 +101,11 @@ class Flow:
         if pace.step not in self._steps:
             return
         planned, sent_bytes = self._steps[pace.step]
-        ratio = self.packing.ratios.sent
-        self.packing.note_speed(over_planned := pace.speed * ratio / planned)
+        ratio, speed = self.packing.ratios.sent, pace.free or pace.speed
+        self.packing.note_speed(over_planned := speed * ratio / planned)
         self.haste = 1 << round(log2(min(max(over_planned, 1), MOST_HASTE)))
         if pace.alone:
             self._alone_bytes_per_s = pace.alone * sent_bytes * ratio
             if pace.step != self._advised_step or pace.position < tuning.OPENING:
-                share = pace.speed / pace.alone
+                share = speed / pace.alone
                 self._advised_step, self._opening_share = pace.step, 1 if share > 0.8 else share

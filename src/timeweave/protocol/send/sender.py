@@ -18,6 +18,7 @@ from timeweave.protocol.send.ceilings import Debts
 from timeweave.protocol.send.choices import Choices
 from timeweave.protocol.send.line import Line
 from timeweave.protocol.send.paths import Paths
+from timeweave.protocol.send.precedence import Precedence
 from timeweave.protocol.send.rehash import Rehash
 from timeweave.protocol.send.repair import Repair
 from timeweave.protocol.send.sending import Sending
@@ -45,7 +46,7 @@ class Sender:
         hashes = not paths.fabric.knows_routes
         self._rehash = Rehash(world, paths, self._revive, self._avoided) if hashes else None
         self._choices: dict[str, Choices] = {}
-        self._background: dict[Sending, None] = {}  # they use the time that the others leave
+        self.precedence = Precedence(world)
         self._open: dict[Sending, tuple[float, bool]] = {}  # when it began, and if it is long
         self.paced_count = 0
         self._advised: dict[int, float] = {}  # slow links, as the coordinator has them
@@ -95,13 +96,11 @@ class Sender:
         self.paths.bypasses.test(self._world)
         self._guess_view()
         self._counting &= bool(self._open)
-        self.paced_count += not (sending.brief or sending.is_background)
+        self.paced_count += not sending.brief
         # The sooner a long step is known, the sooner it has its share of the links.
         long = not sending.brief and planned_s > tuning.MIN_ROUND_S
         self._open[sending] = now, long
-        if sending.is_background and not sending.brief:
-            self._background[sending] = None
-        self._pace_background()
+        self.precedence.add(sending, planned_s)
         self._finish_soon()
         self._wake_at(now if long or self._owes_sample(now) else now + self._gap_s(sending))
         if long and sending.flow.haste > 1:  # it waits for advice, so ask ahead of its frames
@@ -111,14 +110,9 @@ class Sender:
         """False if it was not open."""
         if self._open.pop(sending, None) is None:
             return False
-        self.paced_count -= not (sending.brief or sending.is_background)
-        self._background.pop(sending, None)
-        self._pace_background()
+        self.paced_count -= not sending.brief
+        self.precedence.remove(sending)
         return True
-
-    def _pace_background(self) -> None:
-        for sending in self._background:
-            sending.give_way(self.paced_count > 0)
 
     def heed(self, steering: Steering) -> None:
         self._closed, self.paths.silent_hosts = steering.closed, steering.silent
@@ -149,11 +143,12 @@ class Sender:
         for sending in self._open:
             if pace := paces.get(sending.flow.id):
                 sending.flow.learn(pace, advice.round_s)
-                sending.follow(pace, self.now() - advice.at_s)
+                sending.follow(pace, advice.at_s, advice.round_s, self.now())
                 if pace.deal == Deal.AS_PLANNED:
                     sending.dealer.reset()
                 elif pace.deal == Deal.BY_USE:
                     sending.dealer.rebalance(advice.use, self.shunned, advice.round)
+        self.precedence.review()
         self._reroute()
         if self._open:
             # All hosts report together, in time for the next round.
@@ -252,9 +247,7 @@ class Sender:
             return
         counts, samples, summary = self.paths.net.summary()
         # A long step's last frames tell of queues that are gone by the next.
-        recent = now < self._summed_s + tuning.SILENT_S and not self.paced_count + len(
-            self._background
-        )
+        recent = now < self._summed_s + tuning.SILENT_S and not self.paced_count
         samples, self._summed_s = samples if self._counting or recent else samples[:0], now
         usual_s, longest_s = summary.usual_trip_s, summary.longest_trip_s
         stall_s = max(now - alarm_s - tuning.JITTER_S, 0)

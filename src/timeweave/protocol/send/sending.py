@@ -4,15 +4,24 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 from math import inf
+from typing import NamedTuple
 
 import numpy as np
 
+from timeweave.protocol import tuning
 from timeweave.protocol.advice import Doing, Pace
 from timeweave.protocol.send import packing
 from timeweave.protocol.send.dealing import Dealer
 from timeweave.protocol.send.flow import Flow
 from timeweave.pump.library import Progress
 from timeweave.pump.pump import Run
+
+STANDSTILL = 1e-6  # timetables a second; the pump takes no speed of 0
+
+
+class Hold(NamedTuple):
+    speed: float
+    until_s: float
 
 
 class Sending:
@@ -29,11 +38,12 @@ class Sending:
     ) -> None:
         """`scarce` is None unless its frames are packed."""
         self.run, self.flow, self.dealer, self.step, self.brief = run, flow, dealer, step, brief
-        _, self._speed, self._limit = pace
-        self._least_speed, self.is_background = least_speed, flow.party.is_background
-        self._own_speed: float | None = None  # to go back to, while it gives way
+        self._lead, self._speed, self._limit = pace  # the speed with no higher step in its way
+        self._least_speed, self._most_speed, self._gave_way_s = least_speed, inf, -inf
+        self.advised_hold: Hold | None = None  # these two are for precedence.py
+        self.owed_speed = 0.0
         self._held = 0.0  # how far advice has put the timetable back, in all
-        self.whole, self._reports, self._advised = False, True, False
+        self.whole, self._reports, self.is_advised = False, True, False
         self.confirmed = brief
         self._scarce, self._sampled, self._expected = scarce, packing.NOTHING, flow.packing.ratios
         self.refused_s: dict[int, float] = {}  # when each peer last had no room for a frame
@@ -42,52 +52,84 @@ class Sending:
         self.confirmed = True
         if self._limit < inf:
             self._limit = inf
-            self.run.pace(self._speed)
+            self.run.pace(self.speed)
 
-    def give_way(self, must: bool) -> None:
-        """Go at the slowest pace, unseen by the coordinator, whose advice would come too late."""
-        if must and self._own_speed is None:
-            self._own_speed, self._speed = self._speed, self._least_speed
-        elif not must and self._own_speed is not None:
-            self._speed = self._own_speed
-            self._own_speed = None
-        else:
-            return
-        self.run.pace(self._speed, self._limit)
+    @property
+    def speed(self) -> float:
+        return min(self._speed, self._most_speed)
+
+    @property
+    def busy_s(self) -> float:
+        """Until the frames that it may send should have crossed the links, lead and all."""
+        end = min(1 + max(self._lead, 0), self._limit)
+        return (end - self.run.progress().position_s) / self._speed
+
+    @property
+    def overtime_s(self) -> float:
+        """If its frames are still under way after its timetable, when to look again; else 0."""
+        progress = self.run.progress()
+        late_s = (progress.position_s - 1) / self._speed
+        if self.brief or late_s < 0 or not progress.unacknowledged:
+            return 0.0
+        gap_s = max(late_s, self.dealer.choices.round_trip_s, tuning.MIN_ROUND_S)
+        return min(gap_s / tuning.OVERTIME_LOOKS, 1 / self._speed)
+
+    @property
+    def may_be_held(self) -> bool:
+        return self._most_speed < inf or self.advised_hold is not None
+
+    def hold(self, speed: float, now: float) -> None:
+        """Go no faster than this, for a higher step's sake, unless it is owed more."""
+        speed = max(speed * (speed >= tuning.HALT_BELOW * self._speed), self.owed_speed, STANDSTILL)
+        if min(speed, self._most_speed) < self._speed:
+            self._gave_way_s = now
+        if speed != self._most_speed:
+            self._most_speed = speed
+            self.run.halt(speed == STANDSTILL)
+            self.run.pace(self.speed, self._limit)
 
     def take_over(self, earlier: Sending) -> None:
         """It is the next instalment of that step, so it keeps that time, and reports for both."""
-        earlier._reports, self._speed, self._advised = False, earlier._speed, earlier._advised
-        self._own_speed = earlier._own_speed
+        earlier._reports, self._speed, self.is_advised = False, earlier._speed, earlier.is_advised
+        self.advised_hold = earlier.advised_hold
         self._limit = min(self._limit, earlier._limit)
         shift = earlier.run.progress().position_s - self.run.progress().position_s
-        self.run.pace(self._speed, self._limit, shift)
+        self.run.pace(self.speed, self._limit, shift)
 
     @property
     def advised_left_s(self) -> float:
         """Until its timetable ends, if advice has set that. The last frames leave before."""
-        return max(1 - self.run.progress().position_s, 0) / self._speed if self._advised else inf
+        return max(1 - self.run.progress().position_s, 0) / self._speed if self.is_advised else inf
 
     def reroute(self, slow: Mapping[int, float]) -> None:
-        if (route := self.dealer.route(slow, self.flow.haste)) is not self.run.route:
+        if (route := self.flow.route(self.dealer, slow)) is not self.run.route:
             self.run.reroute(route)
 
-    def follow(self, pace: Pace, age_s: float) -> None:
+    def follow(self, pace: Pace, at_s: float, round_s: float, now: float) -> None:
         """Keep the group's time, so that the hosts' frames reach each link in turn, as planned."""
-        if self.brief or self._own_speed or pace.step != self.step or not pace.speed > 0:
+        if self.brief or pace.step != self.step or not pace.speed > 0:
             return
-        self._speed, self._advised = max(pace.speed, self._least_speed), True
-        shift = pace.position + pace.speed * age_s - self.run.progress().position_s
+        self._speed, self.is_advised = max(pace.free or pace.speed, self._least_speed), True
+        if pace.free:
+            self.flow.is_outranked, self.flow.outranked_s = True, now
+        if pace.held_s:  # the last one runs out by itself, since a step's end gets no advice
+            self.advised_hold = Hold(pace.speed, at_s + pace.held_s)
+        elif last := self.advised_hold:
+            until_s = min(last.until_s, now + tuning.DRAIN_ROUNDS * round_s)
+            self.advised_hold = Hold(last.speed, until_s)
+        shift = pace.position + pace.speed * (now - at_s) - self.run.progress().position_s
+        if pace.held_s or now < self._gave_way_s + tuning.QUIET_ROUNDS * round_s:
+            shift = 0.0  # that position rests on speeds which have changed since
         # No advice may hold a step for longer than its slowest pace would take.
         self._held += max(-shift, 0)
-        self.run.pace(self._speed, self._limit, shift if shift > 0 or self._held < 1 else 0)
+        self.run.pace(self.speed, self._limit, shift if shift > 0 or self._held < 1 else 0)
         if self._scarce:  # a round late, since this advice may rest on other hosts' old loads
             self.run.expect(self._expected.sent)
             self._expected = self.flow.packing.ratios
 
     def doing(self) -> Doing | None:
         """None while it only waits for other hosts."""
-        if not self._reports or self._own_speed:
+        if not self._reports:
             return None
         progress, flow, party = self.run.progress(), self.flow, self.flow.party
         in_flight = progress.unacknowledged > progress.unsent
@@ -96,14 +138,15 @@ class Sending:
             return None
         position = progress.position_s if progress.unsent and not self.brief else inf
         what = flow.id, len(party.roster.hosts), party.job, party.steering.weight, self.step
-        dealer, speed = self.dealer, self._speed * (progress.position_s < self._limit)
+        dealer, speed = self.dealer, self.speed * (progress.position_s < self._limit)
         span_s = dealer.paced.span_s * dealer.paced.as_planned
         load, moved = dealer.load, dealer.moved
         if self._scarce:
             ratios = self._sample(progress)
             load, moved = (ratios.on_wire(each, self._scarce) for each in (load, moved))
             span_s *= ratios.sent
-        return Doing(*what, position, speed, load, moved, dealer.dealt, span_s)
+        claim = party.priority, self.owed_speed
+        return Doing(*what, position, speed, load, moved, dealer.dealt, span_s, *claim)
 
     def _sample(self, progress: Progress) -> packing.Ratios:
         """Its data may have changed since the step began."""

@@ -90,6 +90,7 @@ enum {
     SHORT = 8,  /* it is not worth one: the thread that calls in does its work */
     LAZY = 16,  /* acknowledgements that no row waits for may wait, as a tiny run's do */
     FED = 32,   /* after its buffers come a feed.h for each as an input, and then as an output */
+    HALTED = 1 << 30, /* by `pump_halt`, and never from its start */
 };
 
 enum { SPARES = 4, SAMPLES = 24 };
@@ -279,6 +280,8 @@ API Run *pump_start(Pump *pump, Program *program, Net *net, const Start *start, 
                     int *whole);
 /* The timetable jumps `shift_s`, and goes on at `speed` of its seconds a second, up to `limit_s`. */
 API void pump_pace(Pump *pump, Run *run, double shift_s, double speed, double limit_s);
+/* While a run is halted it only resends, even if other frames are due or wait for a window. */
+API void pump_halt(Pump *pump, Run *run, int halts);
 /* Its links must last as a route's do. The timetable slows by itself while frames are larger than the ratio says. */
 API void pump_pack(Pump *pump, Run *run, const Packing *packing);
 API int pump_route(Pump *pump, Run *run, const Route *route); /* 0 if a path is unknown */

@@ -278,6 +278,27 @@ void pump_pace(Pump *pump, Run *run, double shift_s, double speed, double limit_
     unlock_and_wake(pump);
 }
 
+/* A halt is one more wait for each send that has yet to leave. */
+void pump_halt(Pump *pump, Run *run, int halts) {
+    lock(pump);
+    bool is_halted = run->start.flags & HALTED;
+    /* On a long link, no window would hold back the burst that follows. */
+    if (halts ? !is_halted && !run->is_long : is_halted) {
+        run->start.flags ^= HALTED;
+        for (Task *task = run->tasks; task < run->tasks + run->program->send_count; task++) {
+            if (task->attempts) continue;
+            if (halts && (task->stage == WAITING || task->stage == BLOCKED)) {
+                list_remove(&task->line);
+                task->stage = WAITING;
+                task->waits++;
+            } else if (!halts && task->stage == WAITING) {
+                task_release(pump, task);
+            }
+        }
+    }
+    unlock_and_wake(pump);
+}
+
 void pump_progress(Pump *pump, Run *run, Progress *progress) {
     lock(pump);
     *progress = run->progress;

@@ -1,0 +1,59 @@
+"""Tokens pass the gradients of their own job, starve none, and take nothing from another job."""
+
+import numpy as np
+import pytest
+
+from benchmarks.clusters import leaf_spine
+from tests.simulated.contest import contest
+from timeweave.protocol.coordinate.links import Links
+
+MIB = 1 << 20
+LAYOUTS = {"same hosts": (range(8), range(8)), "only uplinks": (range(0, 8, 2), range(1, 8, 2))}
+layouts = pytest.mark.parametrize(("ours", "theirs"), LAYOUTS.values(), ids=LAYOUTS)
+
+
+@pytest.fixture
+def racks(monkeypatch):
+    """No healthy link may be rated slow, even for a round."""
+    least, learn = [], Links.learn
+
+    def learn_and_note(links, *given):
+        yield from learn(links, *given)
+        least.append(links.factors.min())
+
+    monkeypatch.setattr(Links, "learn", learn_and_note)
+    with contest(leaf_spine(4, 2, 2, ranks=1), slowdown=200) as racks:
+        yield racks
+    assert min(least) > 0.9
+
+
+@layouts
+def test_tokens_pass_and_gradients_lose_only_that_time(racks, ours, theirs):
+    tokens = racks.group("all-to-all", ours, 8 * MIB, priority=1)
+    gradients = racks.group("reduce-scatter", theirs, 32 * MIB)
+    tokens_s, gradients_s = racks.alone_s(tokens, gradients)
+    gradients.start()
+    assert max(racks.spaced_s(tokens, 3, gradients_s / 4)) < 1.2 * tokens_s
+    assert gradients.wait_s() < gradients_s + 1.2 * 3 * tokens_s
+
+
+@layouts
+def test_gradients_end_in_time_on_links_that_tokens_never_leave(racks, ours, theirs):
+    tokens = racks.group("all-to-all", ours, 16 * MIB, priority=1)
+    # Either is planned for just under SHORT_CALL_S, the second on half of each uplink.
+    gradients = racks.group("reduce-scatter", theirs, (40 if ours == theirs else 20) * MIB)
+    tokens_s, _ = racks.alone_s(tokens, gradients)
+    tokens.start(calls := int(22 / tokens_s))
+    assert gradients.start(2).wait_s() < 22  # the two steps of an all-reduce, which has 30 s
+    assert tokens.wait_s() < 1.2 * calls * tokens_s
+
+
+@pytest.mark.parametrize("its_hosts", [range(0, 8, 2), range(1, 8, 2)], ids=["same", "others"])
+def test_another_job_keeps_its_half(racks, its_hosts):
+    tokens = racks.group("all-to-all", range(0, 8, 2), 32 * MIB, priority=100)
+    gradients = racks.group("all-to-all", range(1, 8, 2), 32 * MIB, priority=1)
+    other = racks.group("all-to-all", its_hosts, 8 * MIB, priority=-100, job="other")
+    *_, alone_s = racks.alone_s(tokens, gradients, other)
+    tokens.start(), gradients.start()
+    assert 1.7 * alone_s < other.start().wait_s() < 2.2 * alone_s
+    assert tokens.wait_s() < 0.75 * gradients.wait_s()
