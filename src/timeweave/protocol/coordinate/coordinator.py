@@ -69,6 +69,7 @@ class Coordinator:
         self._fresh: list[Source] = []  # since the last round
         self._heard: set[int] = set()  # the hosts that have reported since then
         self._sending = 0  # hosts that were sending then
+        self._direct_count = 0  # and those of them that had reported directly
         self._awaited: set[int] = set()  # those that will go on, and have not reported since
         # By flow: its step, and the hosts that have told of that directly.
         self._callers: dict[int, tuple[int, set[int]]] = {}
@@ -378,8 +379,15 @@ class Coordinator:
         blocks = np.bincount(self._roll.gatherer[news.hosts], minlength=self._me + 1)
         blocks = blocks * max(self._sending, len(news.heard)) // len(news.hosts)
         direct, blocks[self._me] = int(blocks[self._me]), 0
-        gathered = int(blocks.sum()), int(np.count_nonzero(blocks)), int(blocks.max())
-        return rounds.Work(direct, *gathered, len(self.links.rate), self._traffic.cell_count)
+        # A crowd that has only now come directly will be given gatherers for the next round.
+        staying, self._direct_count = (
+            min(direct, max(self._direct_count, rounds.GATHER_FROM)),
+            direct,
+        )
+        gathered = int(blocks.sum()) + direct - staying
+        gatherers = int(np.count_nonzero(blocks)), int(blocks.max())
+        tables = len(self.links.rate), self._traffic.cell_count
+        return rounds.Work(staying, gathered, *gatherers, *tables)
 
     def _advise(
         self,
