@@ -56,7 +56,9 @@ class Call:
         self, start: Start | None, ranks: range, rank: int, size_bytes: int, sums: bool
     ) -> None:
         self._start, count = start, len(ranks)
-        blocks = np.random.default_rng(1).integers(-(2**31), 2**31, (count, size_bytes // 4 // count), np.int32)
+        blocks = np.random.default_rng(1).integers(
+            -(2**31), 2**31, (count, size_bytes // 4 // count), np.int32
+        )
         own = blocks[ranks.index(rank) if start else 0]
         self._data, self._expected = blocks.ravel(), own * count if sums else np.tile(own, count)
         self._out = np.zeros_like(self._expected)
@@ -82,7 +84,9 @@ def alone_s(world: timeweave.Group, call: Call, rounds: int, warm_up_s: float) -
     return float(np.median(longest(world, times_s)))
 
 
-def beside_s(world: timeweave.Group, tokens: Call, gradients: Call, gap_s: float, calls: int) -> Any:
+def beside_s(
+    world: timeweave.Group, tokens: Call, gradients: Call, gap_s: float, calls: int
+) -> Any:
     """The times of the token calls, and last that of the reduce-scatter."""
     times_s: list[float] = []
     # Ranks share this machine's clock. A barrier would wait in the very queues that are measured.

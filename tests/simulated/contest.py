@@ -42,6 +42,11 @@ class Contest:
         self._callers.append(Caller(self.simulation, name, workload, priority, job))
         return self._callers[-1]
 
+    def begin_faults(self):
+        """Those of the scene's step 0."""
+        self.simulation._faults.begin_step(0)
+        self.simulation._faults.arm(0, self.simulation.network.now, 0.1)
+
     def idle(self, for_s):
         self.simulation.network.run(self.simulation.network.now + for_s)
 

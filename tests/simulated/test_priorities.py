@@ -1,9 +1,9 @@
 """Tokens pass the gradients of their own job, starve none, and take nothing from another job."""
 
-import numpy as np
 import pytest
 
 from benchmarks.clusters import leaf_spine
+from benchmarks.link_faults import last_uplinks
 from tests.simulated.contest import contest
 from timeweave.protocol.coordinate.links import Links
 
@@ -46,6 +46,21 @@ def test_gradients_end_in_time_on_links_that_tokens_never_leave(racks, ours, the
     tokens.start(calls := int(22 / tokens_s))
     assert gradients.start(2).wait_s() < 22  # the two steps of an all-reduce, which has 30 s
     assert tokens.wait_s() < 1.2 * calls * tokens_s
+
+
+def test_a_link_that_is_really_slow_is_found_while_gradients_are_held():
+    topology = leaf_spine(4, 2, 2, ranks=1)
+    faults = last_uplinks(topology, factor=0.25, count=1, at_step=0, until_step=1)
+    with contest(topology, slowdown=200, faults=faults) as racks:
+        tokens = racks.group("all-to-all", range(8), 8 * MIB, priority=1)
+        gradients = racks.group("reduce-scatter", range(8), 32 * MIB)
+        racks.alone_s(tokens, gradients)
+        gradients.start(), tokens.start(4)
+        racks.begin_faults()
+        racks.idle(2)
+        reported, links = racks.simulation.sender.reported(), len(topology.rate)
+        assert reported.keys() == {links - 2, links - 1}  # its two directions, and no other
+        assert list(reported.values()) == [pytest.approx(0.25, 0.2)] * 2
 
 
 @pytest.mark.parametrize("its_hosts", [range(0, 8, 2), range(1, 8, 2)], ids=["same", "others"])

@@ -7,6 +7,7 @@ import sys
 import time
 from datetime import timedelta
 from itertools import count
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
@@ -136,6 +137,25 @@ def mistakes():
 def sum_of_launched_ranks(group=None):
     dist.all_reduce(total := torch.tensor([LAUNCHED_AS]), group=group)
     return total.item()
+
+
+def priorities():
+    def priority_of(group):
+        assert sum_of_launched_ranks(group) == sum(dist.get_process_group_ranks(group))
+        return group._runner.group._channel.seat.attachment().priority
+
+    dist.init_process_group("timeweave", pg_options=Options(priority=-2))
+    assert priority_of(dist.group.WORLD) == priority_of(dist.new_group()) == -2
+    assert priority_of(dist.new_group(pg_options=Options(priority=0))) == 0
+    like_nccls = SimpleNamespace(is_high_priority_stream=LAUNCHED_AS < 3)  # ranks may differ
+    assert priority_of(dist.new_group(pg_options=like_nccls)) == (1 if LAUNCHED_AS < 3 else -2)
+    override = {"ep": ("timeweave", Options(priority=5))}
+    mesh = init_device_mesh("cpu", (2, 2), mesh_dim_names=("ep", "dp"), backend_override=override)
+    assert [priority_of(mesh.get_group(name)) for name in ("ep", "dp")] == [5, -2]
+    with pytest.raises(ValueError, match="priority is 101"):
+        dist.new_group(pg_options=Options(priority=101))
+    dist.barrier()
+    dist.destroy_process_group()
 
 
 def shrink():

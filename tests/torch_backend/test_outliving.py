@@ -109,6 +109,10 @@ def test_a_jobs_mistakes_are_named(bed):
     lines(bed, "mistakes")
 
 
+def test_groups_take_their_priorities_from_any_options(bed):
+    lines(bed, "priorities")
+
+
 def test_a_group_shrinks_by_the_ranks_that_an_error_names(bed):
     lines(bed, "shrink")
 

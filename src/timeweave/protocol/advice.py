@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from enum import IntEnum
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
@@ -52,6 +52,14 @@ class Steering(msgspec.Struct, array_like=True, frozen=True):
         return cls(*head, *lists, orders.crowd)
 
 
+class Standing(NamedTuple):
+    """A step's, among those of its job."""
+
+    priority: Priority = 0
+    owed: float = 0.0  # the speed that higher steps must leave it, once it has waited long enough
+    is_held: bool = False  # for a higher step
+
+
 class Doing(msgspec.Struct, array_like=True):
     """One host's part in an open step."""
 
@@ -66,8 +74,7 @@ class Doing(msgspec.Struct, array_like=True):
     moved: bytes  # BY_LINK: what dealing has added to that, on any link that has been full
     dealt: int  # the last round in which it dealt
     span_s: float  # the timetable's at the planned rates; 0 unless the load is the plan's own
-    priority: Priority = 0
-    owed: float = 0.0  # the speed that higher steps must leave it, once it has waited long enough
+    standing: Standing | None = None  # unless it is the usual one
 
 
 class Counted(IntEnum):
@@ -119,8 +126,8 @@ class Pace(msgspec.Struct, array_like=True):
     alone: float  # the speed with the links to itself; 0 if that is not known
     position: float  # of all its hosts, at the advice's time
     deal: Deal
-    free: float = 0.0  # the speed with no higher step in its way; 0 unless its job lately had one
-    held_s: float = 0.0  # after which that takes the place of `speed`
+    free: float | None = None  # the speed with no higher step in its way, if its job lately had one
+    held_s: float | None = None  # after which that takes the place of `speed`
 
 
 class Advice(msgspec.Struct, array_like=True, tag=17):

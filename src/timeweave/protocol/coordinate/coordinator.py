@@ -279,7 +279,9 @@ class Coordinator:
     def _evidence(self, news: News, counts: Counts, now: float, took_s: float) -> Evidence:
         traffic, flows, roll, heard = self._traffic, self._traffic.flows, self._roll, news.heard
         paced = flows["paced"] & (flows["position"] < 1)
-        offered = traffic.on_links(flows["speed"] * paced)
+        # Hosts hold a step back before any advice does, and for longer.
+        is_held = flows["gave_way_s"] > now - 2 * took_s
+        offered = traffic.on_links(np.where(is_held, flows["kept"], flows["speed"]) * paced)
         counts.lost[traffic.links_of(paced & flows["is_split"]) & self._shared] = 1
         # The last frames of these go untold.
         counts.whole[traffic.links_of(paced & ~flows["told"] & flows["closing"])] = False
@@ -305,6 +307,7 @@ class Coordinator:
             lossy=bool(heard["lossy"].any()),
             round_trip_s=float(heard["round_trip_s"].max()),
             took_s=took_s,
+            vacated=traffic.vacated(now - tuning.WINDOW_ROUNDS * self.round_s, self.links.rate),
         )
 
     def _samples(self, news: News, stalled: np.ndarray, quiet: np.ndarray) -> Samples:

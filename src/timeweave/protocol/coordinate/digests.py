@@ -51,6 +51,7 @@ SEAT = np.dtype(  # as a `Doing`
         ("dealt", "<u4"),
         ("priority", "i1"),
         ("owed", "<f4"),
+        ("is_held", "?"),
         ("has_moved", "?"),
         ("load_tag", "<u4"),  # a hash of its load
         ("load_bytes", "<i4"),  # -1 if that is left out, as the coordinator has it

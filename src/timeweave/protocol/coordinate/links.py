@@ -404,10 +404,12 @@ class Links:
         # Bursts with gaps between them look busy too, but their queues are short for such a rate.
         queue_s = np.where(seen.offered > 0, blame.mean_s / 2, blame.least_s)[links]
         by_queue = np.maximum(frame / (queue_s.clip(0) + frame / rate), self._floors.rate[links])
-        unpaced = (seen.unpaced | self._deep & ~self._slow)[links]
+        # A link that a held step has left idle keeps that step's blame, and delivers little.
+        unpaced = ((seen.unpaced | self._deep & ~self._slow) & ~seen.vacated)[links]
         asked = np.clip(offered, tuning.UNPACED * rate * unpaced + 1e-9, rate)
         # Without a pace, a link may only be passing on what queues before it let through.
-        asked = np.where((self._deep & self.overrated & (seen.offered > 0))[links], rate, asked)
+        is_paced = (seen.offered > 0) & ~seen.vacated
+        asked = np.where((self._deep & self.overrated & is_paced)[links], rate, asked)
         busy &= blame.busy[links] & (took_s > tuning.STALL_S)
         busy[: tuning.BUSY_ROUNDS - 1] = False
         delivered = np.where(busy, np.maximum(most, by_queue) / asked, np.inf)

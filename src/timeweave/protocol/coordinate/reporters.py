@@ -24,6 +24,7 @@ from timeweave.protocol.advice import (
     Message,
     Pace,
     Report,
+    Standing,
     link_type,
     pack,
     unpack,
@@ -54,6 +55,7 @@ MOST_LOST = 100
 CLOCK_DRIFT = 1e-4
 RESTART_S = 10.0  # a clock that jumps by more is that of an agent which has started again
 LONGEST_S = 1e6
+USUAL = Standing()
 
 
 def clock_offset_s(offset_s: float, known_s: float, since_s: float) -> float:
@@ -141,7 +143,10 @@ class Reporters:
         """It pauses wherever a long list of hosts may give way to other callbacks."""
         common, self._quiet_s = bulletin.advice, bulletin.quiet_s
         rows = np.frombuffer(bulletin.paces, PACE).tolist()
-        paces = {key: (*it, Deal(deal), free, held_s) for key, *it, deal, free, held_s in rows}
+        paces = {
+            key: (*it, Deal(deal), free or None, held_s or None)
+            for key, *it, deal, free, held_s in rows
+        }
         heard, lacking = (
             set(np.frombuffer(hosts, np.int32).tolist())
             for hosts in (bulletin.heard, bulletin.lacking)
@@ -199,7 +204,7 @@ class Reporters:
                 what = flow_key(doing.flow) | number, doing.step, doing.hosts, doing.job
                 where = age_s, doing.position, doing.speed, doing.span_s
                 load = bool(doing.moved), tag, -1 if tag in held else len(doing.load)
-                claim = doing.priority, doing.owed
+                claim = doing.standing or USUAL
                 rows.append((*what, doing.weight, *where, doing.dealt, *claim, *load))
         seats = np.array(rows, SEAT)
         if not self.wanted.bundled or not any(loads):

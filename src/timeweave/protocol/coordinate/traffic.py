@@ -61,6 +61,8 @@ class Traffic:
             **dict.fromkeys(("weight", "span_s", "speed", "position"), 0.0),
             **dict.fromkeys(("owed", "free", "held_s"), 0.0),  # as in a `Doing` and a `Pace`
             priority=LEAST_PRIORITY,  # the highest that any of its hosts gives
+            gave_way_s=-inf,  # when a host last told of holding it back
+            kept=0.0,  # the speed that it told of then
             heard_s=-inf,
             step=-1,
             waited=0,  # rounds since the first host told of this step
@@ -115,7 +117,8 @@ class Traffic:
             flows[name][owner] = seats[name]
         known["at_s"][rows], flows["told"][owner] = at_s, True
         flows["waited"][owner[seats["step"] > flows["step"][owner]]] = 0
-        flows["owed"][owner] = 0
+        flows["owed"][owner], at = 0, seats["is_held"]
+        flows["gave_way_s"][owner[at]], flows["kept"][owner[at]] = at_s[at], seats["speed"][at]
         for name in "step", "priority", "owed":
             np.maximum.at(flows[name], owner, seats[name].astype(flows[name].dtype))
         np.maximum.at(flows["heard_s"], owner, at_s)
@@ -165,8 +168,8 @@ class Traffic:
 
     def would_pass(self, doing: Doing) -> bool:
         """Whether this step has frames to send, while a lower one of its job is paced."""
-        flows = self.flows
-        below = flows["paced"] & (flows["job"] == doing.job) & (flows["priority"] < doing.priority)
+        flows, priority = self.flows, doing.standing.priority if doing.standing else 0
+        below = flows["paced"] & (flows["job"] == doing.job) & (flows["priority"] < priority)
         return doing.position < 1 and bool(below.any())
 
     def links_of(self, flows: np.ndarray, column: str = "used") -> np.ndarray:
@@ -174,6 +177,16 @@ class Traffic:
         links = np.zeros(self._link_count, bool)
         if flows.any():
             links[self._cell_link[flows[self._cell_owner] & (self._cells[column] > 0)]] = True
+        return links
+
+    def vacated(self, since_s: float, rate: np.ndarray) -> np.ndarray:
+        """The links of flows that have been held since then, which the others' plans leave roomy."""
+        flows = self.flows
+        links = self.links_of(held := flows["gave_way_s"] > since_s)
+        if links.any():
+            speeds = flows["speed"] * (~held & (flows["heard_s"] > since_s))
+            planned = self._cells["planned"] * speeds[self._cell_owner]
+            links &= np.bincount(self._cell_link, planned, self._link_count) < tuning.ROOMY * rate
         return links
 
     def on_links(self, weights: np.ndarray) -> np.ndarray:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from timeweave.protocol import tuning
-from timeweave.protocol.advice import Doing, Pace
+from timeweave.protocol.advice import Doing, Pace, Standing
 from timeweave.protocol.send import packing
 from timeweave.protocol.send.dealing import Dealer
 from timeweave.protocol.send.flow import Flow
@@ -145,8 +145,9 @@ class Sending:
             ratios = self._sample(progress)
             load, moved = (ratios.on_wire(each, self._scarce) for each in (load, moved))
             span_s *= ratios.sent
-        claim = party.priority, self.owed_speed
-        return Doing(*what, position, speed, load, moved, dealer.dealt, span_s, *claim)
+        standing = Standing(party.priority, self.owed_speed, self._most_speed < self._speed)
+        unusual = standing if any(standing) else None
+        return Doing(*what, position, speed, load, moved, dealer.dealt, span_s, unusual)
 
     def _sample(self, progress: Progress) -> packing.Ratios:
         """Its data may have changed since the step began."""
