@@ -9,6 +9,7 @@ from collections import Counter
 from timeweave.agent.sockets import tune
 from timeweave.bench import tuning
 from timeweave.bench.adaptive import Trust
+from timeweave.bench.baselines import mpi_library
 
 ROUTES = [(0, 10 + uplink, 20) for uplink in range(4)]  # a port, one of four uplinks, a port
 
@@ -45,3 +46,12 @@ def test_a_baseline_s_sockets_get_the_options_of_an_agent_s(tmp_path):
     with socket.socket() as ours:
         tune(ours)
         assert theirs.strip() == str([ours.getsockopt(*option) for option in asked])
+
+
+def test_open_mpi_is_found_where_conda_puts_it(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path / "bin"))
+    assert mpi_library() is None
+    for path in tmp_path / "bin/mpirun", tmp_path / "lib/libmpi.so.40":
+        path.parent.mkdir()
+        path.touch(0o700)
+    assert mpi_library() == str(path)
