@@ -107,8 +107,8 @@ def beside_s(
 @click.option("--torch", "uses_torch", is_flag=True, help="Through PyTorch's process groups.")
 @click.option("--apart", is_flag=True)
 @click.option("--priority", "priorities", multiple=True, default=[0, 1], show_default=True)
-@click.option("--gradients", "gradient_size", default="48MiB", show_default=True)
-@click.option("--slowdown", default=1000.0, show_default=True)
+@click.option("--gradients", "gradient_size", default="24MiB", show_default=True)
+@click.option("--slowdown", default=4000.0, show_default=True)
 @click.option("--rounds", default=3, show_default=True)
 @click.option("--as-rank", hidden=True)
 def main(
