@@ -25,4 +25,4 @@ class Evidence:
     lossy: bool  # some host is losing packets
     round_trip_s: float
     took_s: float  # since the round before
-    vacated: np.ndarray | np.bool_ = np.False_  # by a step that is held back, and filled by no other
+    vacated: np.ndarray | np.bool_ = np.False_  # by a held step, and filled by no other

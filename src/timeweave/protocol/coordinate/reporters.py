@@ -9,6 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from math import inf
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -143,7 +144,7 @@ class Reporters:
         """It pauses wherever a long list of hosts may give way to other callbacks."""
         common, self._quiet_s = bulletin.advice, bulletin.quiet_s
         rows = np.frombuffer(bulletin.paces, PACE).tolist()
-        paces = {
+        paces: dict[int, tuple[Any, ...]] = {
             key: (*it, Deal(deal), free or None, held_s or None)
             for key, *it, deal, free, held_s in rows
         }

@@ -180,7 +180,7 @@ class Traffic:
         return links
 
     def vacated(self, since_s: float, rate: np.ndarray) -> np.ndarray:
-        """The links of flows that have been held since then, which the others' plans leave roomy."""
+        """The links of flows that were held since then, which the others' plans leave roomy."""
         flows = self.flows
         links = self.links_of(held := flows["gave_way_s"] > since_s)
         if links.any():
