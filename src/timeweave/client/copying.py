@@ -60,6 +60,10 @@ class Copy:
 
 
 def copy(moves: list[Move]) -> None:
+    if sum([target.nbytes for target, _ in moves]) < 4 * SHARE_BYTES:  # one thread's work
+        for target, source in moves:
+            target[...] = source
+        return
     whole = Copy(moves)
     whole.start(first=1)
     whole.finish()

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Mapping
 from typing import Any
 
 import numpy as np
@@ -24,6 +24,10 @@ MAX_SEEN_KEYS = 4096
 class Operation:
     """It reads small inputs as it is made, and large ones during its first step."""
 
+    own_blocks: Copy | None = None  # goes on beside the steps, straight into `outs`
+    _inputs: Mapping[int, Feeder] = {}
+    _outputs: Mapping[int, Feeder] = {}
+
     def __init__(self, program: Program, key: Hashable, given: Arguments) -> None:
         self.program, self.key = program, key
         self.outs, self.datas = given.outs, given.datas
@@ -35,13 +39,11 @@ class Operation:
         for position in program.lent_datas:
             self.lent.append(given.data_places[position])  # type: ignore[arg-type]
         self.lent += self._lent_outs
-        self.own_blocks: Copy | None = None  # goes on beside the steps, straight into `outs`
         if program.own_blocks:
             ends = zip(self.outs, self.datas, program.own_blocks, strict=True)
             moves = [(o.reshape(-1)[to], d.reshape(-1)[of]) for o, d, (to, of) in ends]
             self.own_blocks = Copy(moves, threads=2)
-        self._inputs: dict[int, Feeder] = {}
-        self._outputs: dict[int, Feeder] = {}
+        self._is_large = bool(self.own_blocks) or program.scratch_bytes >= copying.SHARE_BYTES
         if self._is_large:
             self._inputs = _feeders(program.fed_datas, self.datas, is_input=True)
             self._outputs = _feeders(program.fed_outs, self.outs, is_input=False)
@@ -50,10 +52,6 @@ class Operation:
         else:
             for twin, position, _ in program.loads:
                 twin[...] = self.datas[position]
-
-    @property
-    def _is_large(self) -> bool:
-        return bool(self.own_blocks) or self.program.scratch_bytes >= copying.SHARE_BYTES
 
     def start_feeds(self) -> None:
         """The agent has the scratch memory, and is about to get a step."""

@@ -37,6 +37,8 @@ def is_wrapped(tensors: Iterable[Any]) -> bool:
     """Whether any has no memory of its own, as inside `torch.func` or in a wrapper subclass."""
     transforming = torch._C._are_functorch_transforms_active()
     for tensor in tensors:
+        if type(tensor) is Tensor and tensor.is_cpu and not transforming:
+            continue
         if not isinstance(tensor, Tensor):
             return False
         if isinstance(tensor, FakeTensor):

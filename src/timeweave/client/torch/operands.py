@@ -76,8 +76,8 @@ class Operands:
         self._lazy: list[
             Tensor
         ] = []  # conjugated or negated views, whose bytes are not their values
-        self.outs = self._written = [self._alias(out) for out in outs]
-        self.datas = self.outs if datas is outs else [self._alias(data) for data in datas]
+        self.outs = self._written = list(map(self._alias, outs))
+        self.datas = self.outs if datas is outs else list(map(self._alias, datas))
         if sent is not None:
             self._written = [out for out in self.outs if out is not self._alias(sent)]
 

@@ -46,6 +46,9 @@ def admit(work: Work) -> Obstacles:
     """Note a new call. Returns those that it must follow. It takes no lock of the call's group."""
     registry.clear_finished()
     operands, obstacles = work.operands, []
+    if not (_unfinished.numbers or operands.unawaited):
+        _unfinished.add(work)
+        return []
     makers = [maker for result in operands.unawaited for maker in registry.makers(result)]
     for each in dict.fromkeys(makers + _unfinished.near(operands)):
         if each.operands.clashes(operands) and not each.is_success():

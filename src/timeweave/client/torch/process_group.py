@@ -431,9 +431,11 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         return Backend.Options(NAME, self._runner.timeout)
 
     def _run(self, name: str, outs: Tensors, datas: Tensors, *rest: Any, **named: Any) -> Work:
+        is_wrapped = dispatcher.is_wrapped(outs if datas is outs else [*outs, *datas])
+        collective: Method = self._unwrapped if is_wrapped else self._runner.collective
         if not (self._observers.before or self._observers.after):
-            return self._collective(name, outs, datas, *rest, **named)
-        opts, call = rest[0], partial(self._collective, name, outs, datas, *rest, **named)
+            return collective(name, outs, datas, *rest, **named)
+        opts, call = rest[0], partial(collective, name, outs, datas, *rest, **named)
         root = opts.rootRank if name in _ROOTED else -1
         return self._observers.around(name, outs, datas, opts.asyncOp, root, call)
 
@@ -444,12 +446,10 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         name, outs, datas = ("recv", tensors, ()) if incoming else ("send", (), tensors)
         return self._observers.around(name, outs, datas, True, -1 if peer is None else peer, call)
 
-    def _collective(
+    def _unwrapped(
         self, name: str, outs: Tensors, datas: Tensors, *rest: Any, **named: Any
     ) -> Work:
-        runner = self._runner
-        if not dispatcher.is_wrapped(tensors := outs if datas is outs else [*outs, *datas]):
-            return runner.collective(name, outs, datas, *rest, **named)
+        runner, tensors = self._runner, outs if datas is outs else [*outs, *datas]
 
         def call(swap: dispatcher.Swap) -> Work:
             lists: Any = {key: swap(some) for key, some in named.items()}

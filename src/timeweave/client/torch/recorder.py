@@ -16,6 +16,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
+from operator import attrgetter
 from types import CodeType, FrameType
 from typing import Any
 
@@ -32,6 +33,7 @@ ANALYSED_AS = {"recvAnySource": "recv", "sparse_all_reduce": "all_reduce"}
 ANALYSED_AS |= {"dispatch": "all_to_all", "combine": "all_to_all"}
 ANALYSED_BACKEND = "gloo"
 
+_form_of = attrgetter("shape", "dtype")
 _OWN_FOLDER = os.path.dirname(__file__)
 _capacity = os.environ.get("TORCH_FR_BUFFER_SIZE") or os.environ.get("TORCH_NCCL_TRACE_BUFFER_SIZE")
 _entries: deque[Entry] = deque(maxlen=max(int(_capacity or 2000), 0))
@@ -48,15 +50,21 @@ class Entry:
     name: str
     peers: str  # of a send or a receive
     sequence: tuple[int, int]  # how many collectives and messages the group has seen
-    outs: list[tuple[torch.Size, torch.dtype]]
-    datas: list[tuple[torch.Size, torch.dtype]]
     timeout: timedelta
     thread: threading.Thread
-    stack: list[tuple[CodeType, int]]
     created_ns: int
     span: torch.futures.Future | None  # the profiler's event ends with it
     completed_ns: int | None = None
     retired: bool = False
+    outs: Sequence[tuple[torch.Size, torch.dtype]] = ()
+    datas: Sequence[tuple[torch.Size, torch.dtype]] = ()
+    stack: Sequence[tuple[CodeType, int]] = ()
+
+    def describe(self, outs: Sequence[Tensor], datas: Sequence[Tensor]) -> None:
+        """It is slow, so a collective does it while its agent is already at work."""
+        self.outs, self.datas = list(map(_form_of, outs)), list(map(_form_of, datas))
+        if _entries.maxlen:
+            self.stack = _stack(sys._getframe(2))
 
     def end(self, failed: bool) -> None:
         self.retired = True
@@ -117,9 +125,9 @@ class Log:
     def record(
         self,
         name: str,
-        outs: Sequence[Tensor],
-        datas: Sequence[Tensor],
+        tensors: Sequence[Tensor],
         timeout: timedelta,
+        thread: threading.Thread,
         peers: str = "",
     ) -> Entry:
         if peers:
@@ -132,13 +140,10 @@ class Log:
             name,
             peers,
             (self.collectives, self.messages),
-            [(tensor.shape, tensor.dtype) for tensor in outs],
-            [(tensor.shape, tensor.dtype) for tensor in datas],
             timeout,
-            threading.current_thread(),
-            _stack(sys._getframe(2)) if _entries.maxlen else [],
+            thread,
             time.time_ns(),
-            _span(name, datas or outs) if profiler._is_profiler_enabled else None,
+            _span(name, tensors) if profiler._is_profiler_enabled else None,
         )
         _entries.append(entry)
         return entry

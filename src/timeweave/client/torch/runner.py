@@ -7,6 +7,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from copy import copy
 from datetime import timedelta
+from functools import partial
 from typing import Any, NoReturn, TypeVar
 
 import numpy as np
@@ -146,18 +147,23 @@ class Runner:
             if reason := self.group.failure:
                 self.group._family.check_call()  # this rank's own mistake comes first
                 raise CollectiveError(f"{reason} (the group is broken)")
-            self._check_values(checked)
+            if self._refuses_nan or self.nan_checks:
+                self._check_values(checked)
             calls = self._awaited if awaited else self.calls
             calls.start.label = agreed + self._among
             calls.reproducible = ordered and calls.rank_order
-            return operands.apply(lambda outs, datas: start(calls, outs, datas))
+            return operands.apply(partial(start, calls))
 
         try:
             if timeout > UNSET:
                 self.timeouts.limit(work, timeout)
-            work.entry = self.log.record(name, outs, datas, work.timeout or self.timeout)
-            self.order.drop_finished()
-            self.order.submit(work, begin, admit(work), blocks)
+            timeout = work.timeout or self.timeouts.of_group
+            work.entry = self.log.record(name, datas or outs, timeout, work.thread)
+            try:
+                self.order.drop_finished()
+                self.order.submit(work, begin, admit(work), blocks)
+            finally:
+                work.entry.describe(outs, datas)
         except BaseException as error:
             self._refuse(work, error)
         if not awaited and (work.entry.span or work.is_packed):
@@ -177,7 +183,8 @@ class Runner:
         peers = f"{self.rank}{'<-' if incoming else '->'}{-1 if peer is None else peer}"
         work = Work(self, Operands(outs, datas), outs)
         try:
-            work.entry = self.log.record(name, outs, datas, self.timeout, peers)
+            work.entry = self.log.record(name, tensors, self.timeout, work.thread, peers)
+            work.entry.describe(outs, datas)
             if len(tensors) != 1:
                 raise InputError(f"a message is one tensor, not {len(tensors)}")
             self.order.drop_finished()
@@ -197,7 +204,8 @@ class Runner:
         """Make a blocking call that only reads `datas`, after those that it must follow."""
         work = Work(self, Operands((), datas), ())
         try:
-            work.entry = self.log.record(name, (), datas[:1], self.timeout)
+            work.entry = self.log.record(name, datas[:1], self.timeout, work.thread)
+            work.entry.describe((), datas[:1])
             self.order.join()
             work.follow(admit(work))
             self._check_values(datas)

@@ -63,9 +63,9 @@ def memory_of(tensor: torch.Tensor) -> np.ndarray:
 def view(tensor: torch.Tensor) -> np.ndarray:
     """Of a tensor that is no lazy view. A complex number becomes two real ones, on a new axis."""
     array = memory_of(tensor)
-    if tensor.is_complex():
-        return view(torch.view_as_real(tensor))
-    return array if tensor.dtype in _TYPES else array.view(_rare_type(tensor.dtype))
+    if (dtype := tensor.dtype) in _TYPES:
+        return array
+    return view(torch.view_as_real(tensor)) if dtype.is_complex else array.view(_rare_type(dtype))
 
 
 @cache
@@ -136,8 +136,10 @@ class Reduction:
 
 def split_counts(splits: Sequence[int], array: np.ndarray) -> list[int] | None:
     """PyTorch's splits count rows, and none means equal ones. Timeweave counts elements."""
+    if not splits:
+        return None
     row = math.prod(array.shape[1:])
-    return [rows * row for rows in splits] if len(splits) else None
+    return [rows * row for rows in splits]
 
 
 def one_dtype(arrays: Sequence[np.ndarray]) -> np.dtype:

@@ -51,24 +51,24 @@ class Unfinished:
         self.clear()
 
     def clear(self) -> None:
-        self._numbers: dict[Work, int] = {}
+        self.numbers: dict[Work, int] = {}
         self._unsorted: dict[int, Work] = {}
         self._sorted: dict[int, Work] = {}
         self._written, self._read = _Ranges(), _Ranges()
 
     def __iter__(self) -> Iterator[Work]:
         """Oldest first."""
-        return iter(self._numbers.copy())
+        return iter(self.numbers.copy())
 
     def add(self, work: Work) -> None:
-        number = self._numbers[work] = next(self._count)
+        number = self.numbers[work] = next(self._count)
         self._unsorted[number] = work
         if len(self._unsorted) > MAX_UNSORTED:
             for number, each in self._unsorted.copy().items():
                 self._sort(each, number)
 
     def discard(self, work: Work) -> None:
-        if (number := self._numbers.pop(work, None)) is not None:
+        if (number := self.numbers.pop(work, None)) is not None:
             self._unsorted.pop(number, None)
             if self._sorted.pop(number, None):
                 self._unsort(work, number)
@@ -90,7 +90,7 @@ class Unfinished:
         # Another thread has sorted it too, or it has ended meanwhile.
         if not self._unsorted.pop(number, None):
             self._unsort(work, number)
-        if work not in self._numbers and self._sorted.pop(number, None) is not None:
+        if work not in self.numbers and self._sorted.pop(number, None) is not None:
             self._unsort(work, number)
 
     def _unsort(self, work: Work, number: int) -> None:
