@@ -6,7 +6,8 @@ The host has its whole load: 8 ranks with 4,096 tokens of 7 KiB each, top 8 of 2
 skew, and every token of the group that wants it. So that one machine can run the group, each other
 host has one rank and only those tokens, with only the choices that concern this host.
 Agents and bytes are real, and every sum is checked.
-A time runs from the ranks' call, and "agent" is the part after they have handed over their rows.
+A time runs from the ranks' call. By "counts" they have had the first routing step, and by "routing"
+both. "agent" is the part after they have handed over their rows.
 """
 
 from __future__ import annotations
@@ -26,8 +27,8 @@ import numpy as np
 
 import timeweave
 from benchmarks import clusters
+from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.experts.rows import Grouping, contribute
-from timeweave.client.programs import Compiler
 from timeweave.model.experts import Experts
 from timeweave.model.topology import Host, Topology
 from timeweave.remote.telemetry import Trace
@@ -37,7 +38,7 @@ CASES = {"two-racks": (2, 4), "four-racks": (4, 8)}  # racks, and hosts in each
 RANKS, EXPERTS = 8, Experts(256, 8, 4096, 7168, 0.6)
 WIDTH, BFLOAT16 = EXPERTS.token_bytes // 2, ml_dtypes.bfloat16
 WARM_UP_STEPS, START_S = 2, 0.05
-TARGETS = "targets: first row 10 ms, sum 30 ms"
+TARGETS = "targets: first row 15 ms (worst 60), sum 30 ms"
 
 
 def draw(step: int, shape: tuple[int, int], rank: int) -> tuple[np.ndarray, np.ndarray]:
@@ -66,21 +67,24 @@ def pin(pids: list[int], measured: bool) -> None:
 
 
 def run_rank(settings: dict, shape: tuple[int, int], shared: bool, parent: Connection) -> None:
-    handed_s, move_tokens = [], Compiler.move_tokens
+    handed_s, send_packet = [], AgentSocket.send_packet
 
-    def marked(compiler, step):
-        move_tokens(compiler, step)
-        handed_s.append(time.monotonic())
+    def marked(agent, packet):
+        if b"Call" in packet[:12]:
+            handed_s.append(time.monotonic())
+        send_packet(agent, packet)
 
     def timed(call, *arguments, **options):
         parent.send(None)
         time.sleep(max((start_s := parent.recv()) - time.monotonic(), 0))
         result = call(*arguments, **options)
-        parent.send(handed_s.pop() - start_s)
+        parent.send([each_s - start_s for each_s in handed_s])
+        handed_s.clear()
         parent.recv()  # the trace has been taken
         return result
 
-    with timeweave.connect(300, **settings) as group, patch.object(Compiler, "move_tokens", marked):
+    marking = patch.object(AgentSocket, "send_packet", marked)
+    with timeweave.connect(300, **settings) as group, marking:
         pin([os.getpid(), group.agent_pid], measured=group.rank >= group.size - RANKS)
         memory = (group.empty if shared else np.empty)((RANKS * EXPERTS.tokens, WIDTH), BFLOAT16)
         while (step := parent.recv()) is not None:
@@ -116,18 +120,18 @@ def tell(pipes: Sequence[Connection], message: object) -> None:
         pipe.send(message)
 
 
-def first_row_s(bed: api.Testbed, pipes: Sequence[Connection], host: str) -> tuple[float, float]:
-    """Of the next call, with the agent's part."""
+def first_row_s(bed: api.Testbed, pipes: Sequence[Connection], host: str) -> list[float]:
+    """Of the next call, and then its parts."""
     for pipe in pipes:
         pipe.recv()
     tell(pipes, time.monotonic() + START_S)
-    handed_s = max([pipe.recv() for pipe in pipes][-RANKS:])
+    handed_s = np.max([pipe.recv() for pipe in pipes][-RANKS:], axis=0).tolist()
     with bed.controllers() as controllers:
         step = controllers.call("GET", "/v1/trace?job=default", into=Trace).hosts[host]
     assert "routed at" in step.call
     tell(pipes, None)
     agent_s = (min(sent_us for sent_us, _, size, _ in step.frames if size) - step.called_us) / 1e6
-    return handed_s + agent_s, agent_s
+    return [handed_s[-1] + agent_s, *handed_s[1:], agent_s]
 
 
 def run(name: str, steps: int, shared: bool) -> str:
@@ -154,7 +158,7 @@ def run(name: str, steps: int, shared: bool) -> str:
     for step, times in enumerate(times_s):
         times.append(sum_s(step, RANKS * len(topology.hosts)))
     times_ms = 1e3 * np.array(times_s[WARM_UP_STEPS:])
-    words = "dispatch", "agent", "combine", "agent", "sum"
+    words = "dispatch", "counts", "routing", "agent", "combine", "agent", "sum"
     figures = zip(words, np.median(times_ms, axis=0), times_ms.max(axis=0), strict=True)
     return ", ".join(f"{word} {usual:.1f} ({worst:.1f})" for word, usual, worst in figures)
 
