@@ -95,7 +95,10 @@ def advance(steps: Steps, receipt: Any = None) -> Next:
 
 def start_step(calls: Calls, request: Request | None) -> Pending:
     assert request
-    return calls._start(request.kind, request.outs, request.datas, *request.options)
+    pending = calls._start(request.kind, request.outs, request.datas, *request.options)
+    if request.meanwhile:
+        request.meanwhile()
+    return pending
 
 
 def guarded(calls: Calls, name: str, given: Sequence[Any], call: Callable[[], Any]) -> Any:

@@ -10,7 +10,7 @@ from __future__ import annotations
 import ctypes
 from collections import deque
 from collections.abc import Callable, Generator
-from functools import partial
+from functools import cache, partial
 from itertools import accumulate, groupby
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -31,7 +31,7 @@ FLAGS_SHIFT = 29  # three flags travel above a rank's count of its own tokens
 _native = ctypes.CDLL(str(Path(__file__).with_name("native.so")))
 _P, _N = ctypes.c_void_p, ctypes.c_int64
 _native.count_wants.argtypes = _P, _N, _N, _P, _N, _P
-_native.list_wants.argtypes = _P, _N, _N, _P, _N, _N, ctypes.c_uint32, _P, _P
+_native.list_wants.argtypes = _P, _N, _N, _P, _N, _N, _P, _P
 _native.count_wants.restype = _native.list_wants.restype = None
 
 
@@ -42,6 +42,7 @@ class Request(NamedTuple):
     outs: list[np.ndarray]
     datas: list[np.ndarray]
     options: tuple[Any, ...]
+    meanwhile: Callable[[], object] | None = None  # work for the next, which this one may hide
 
 
 class Routed(NamedTuple):
@@ -86,12 +87,17 @@ class Router:
 
         Then it yields the all-gather, and the all-to-all or None. It is sent each one's receipt.
         """
-        own = [table.ranks.take(each) for each in ids]
+        own = [np.ascontiguousarray(table.ranks[each]) for each in ids]
         yield None
         top_k, room_bytes = ids[0].shape[1], max(self._needs_bytes)
         blocks = [self._block(targets, room_bytes, flags) for targets in own]
         gathers = [np.empty((self._size, len(block)), np.int32) for block in blocks]
-        receipt = yield Request(Compiler.gather_routing, gathers, blocks, (label,))
+
+        def list_records() -> list[tuple[np.ndarray, np.ndarray]]:
+            return [self._records(*each) for each in zip(own, blocks, strict=True)]
+
+        early = cache(list_records) if any(each.nbytes > room_bytes for each in own) else None
+        receipt = yield Request(Compiler.gather_routing, gathers, blocks, (label,), early)
         hosts = self._hosts.count
         wants, gathered = gathers[0][:, :hosts], gathers[0].view(TARGET)[:, 2 * hosts :]
         at_home = np.arange(self._size), self._hosts.of_rank[:-1]
@@ -120,20 +126,19 @@ class Router:
 
         # A block between two ranks starts with a record that holds how many rows will follow it.
         kind, lengths = record_type(top_k), np.ones((2, len(own), self._size), np.int64)
-        lengths[1][:, self._firsts[:-1]] += wants[list(self._own)]
         lengths[0][0] += wants[:, self._me] * self._leads_host
         outs = [np.empty(self._size, kind) for _ in own]
         if self._leads_host:
             routing = Routing.blank(table.count, top_k, busiest, counts, int(lengths[0][0].sum()))
             outs[0] = routing.records
-        datas = [
-            self._records(targets, sum(counts[:rank]), sent)
-            for targets, rank, sent in zip(own, self._own, lengths[1], strict=True)
-        ]
+        datas, lengths[1] = zip(*(early or list_records)(), strict=True)
+        for records, rank in zip(datas, self._own, strict=True):
+            records["number"] += sum(counts[:rank])
         gets, sends = ([each.view(np.uint8) for each in side] for side in (outs, datas))
         later = yield Request(Compiler.send_routing, gets, sends, (label, *lengths * kind.itemsize))
         heads = zip(outs, lengths[0].cumsum(axis=1) - lengths[0], strict=True)
         sources = np.array([out["number"][starts] - NO_TOKEN for out, starts in heads], np.int64)
+        sources -= tokens.cumsum() - tokens  # which each rank has added to all of its records
         row_counts = sources.sum(axis=1).tolist()
         return Routed(routing, row_counts, [receipt, later], flags, own, lambda: sources)
 
@@ -148,17 +153,20 @@ class Router:
             block[hosts:].view(TARGET)[: targets.size] = targets.reshape(-1)
         return block
 
-    def _records(self, targets: np.ndarray, first_number: int, lengths: np.ndarray) -> np.ndarray:
-        starts, hosts = lengths.cumsum() - lengths, self._hosts
+    def _records(self, targets: np.ndarray, block: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """With tokens numbered from 0, and how many records go to each rank."""
+        lengths, hosts = np.ones(self._size, np.int64), self._hosts
+        lengths[self._firsts[:-1]] += block[: hosts.count] & (1 << FLAGS_SHIFT) - 1
+        starts = lengths.cumsum() - lengths
         records = np.empty(lengths.sum(), record_type(targets.shape[1]))
         records["number"][starts] = NO_TOKEN + self._ranks.wants(targets)
         records["targets"][starts] = self._size
         places = np.zeros(2 * hosts.count + 1, np.int64)
         places[: hosts.count] = starts[self._firsts[:-1]] + 1
-        where = hosts.address, hosts.count, self._me, first_number
+        where = hosts.address, hosts.count, self._me
         made = places.ctypes.data, records.ctypes.data
         _native.list_wants(targets.ctypes.data, *targets.shape, *where, *made)
-        return records
+        return records, lengths
 
 
 def _count_sources(targets: np.ndarray, tokens: list[int], ranks: tuple[int, ...]) -> np.ndarray:

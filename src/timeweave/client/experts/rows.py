@@ -95,15 +95,22 @@ class Packing:
         packed = [np.empty((len(x), self.side_bytes), np.uint8) for x in self._xs]
         for name, span in self._spans.items():
             for sides, given in zip(packed, self._sides[name], strict=True):
-                sides[:, span] = np.ascontiguousarray(given).view(np.uint8)
+                _as_records(sides[:, span])[...] = _as_records(np.ascontiguousarray(given))
         return packed
 
     def unpack(self, buffer: np.ndarray, count: int) -> dict[str, np.ndarray]:
         """The `rows` where they lie, and a copy of each side."""
         sides = buffer[count * self.row_bytes :].reshape(count, self.side_bytes)
-        spans = self._spans.items()
-        got = {name: sides[:, span].copy().view(self._sides[name][0].dtype) for name, span in spans}
+        got = {
+            name: _as_records(sides[:, span]).copy().view(self._sides[name][0].dtype)
+            for name, span in self._spans.items()
+        }
         return got | {"rows": as_rows(buffer, count, self._xs[0])}
+
+
+def _as_records(matrix: np.ndarray) -> np.ndarray:
+    """With one element for each row, since numpy is slow to copy short rows."""
+    return matrix.view(f"V{matrix.shape[1] * matrix.itemsize}")
 
 
 def sum_type(dtype: np.dtype) -> np.dtype:

@@ -184,7 +184,7 @@ def _fill(steps: Steps, place: Pending, ended: Pending) -> None:
     channel = place._channel
     try:
         if request := advance(steps, ended.outcome).request:
-            channel.fill(place, channel.programs.apply(*request))
+            channel.fill(place, channel.programs.apply(*request[:4]))
         else:
             channel.skip(place, ended.outcome)
     except BaseException as error:

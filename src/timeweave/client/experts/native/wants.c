@@ -22,17 +22,18 @@ API void count_wants(const uint16_t *targets, int64_t tokens, int64_t top_k, con
  * `next` has the index of each host's first record, and then room for as many again and one more.
  */
 API void list_wants(const uint16_t *targets, int64_t tokens, int64_t top_k, const uint16_t *host_of,
-                    int64_t hosts, int64_t me, uint32_t first_number, int64_t *next, uint8_t *records) {
+                    int64_t hosts, int64_t me, int64_t *next, uint8_t *records) {
     int64_t *latest = memset(next + hosts, 0, (size_t)(hosts + 1) * sizeof *next);
-    size_t target_bytes = (size_t)top_k * sizeof *targets, stride = sizeof first_number + target_bytes;
-    for (int64_t token = 1; token <= tokens; token++, targets += top_k, first_number++) {
+    uint32_t number = 0;
+    size_t target_bytes = (size_t)top_k * sizeof *targets, stride = sizeof number + target_bytes;
+    for (int64_t token = 1; token <= tokens; token++, targets += top_k, number++) {
         latest[hosts] = token;
         for (int64_t choice = -1; choice < top_k; choice++) {
             int64_t host = choice < 0 ? me : host_of[targets[choice]];
             if (latest[host] == token) continue;
             uint8_t *record = records + (size_t)next[host]++ * stride;
-            memcpy(record, &first_number, sizeof first_number);
-            memcpy(record + sizeof first_number, targets, target_bytes);
+            memcpy(record, &number, sizeof number);
+            memcpy(record + sizeof number, targets, target_bytes);
             latest[host] = token;
         }
     }
