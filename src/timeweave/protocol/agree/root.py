@@ -40,6 +40,7 @@ from timeweave.protocol.calls import plan_size
 from timeweave.protocol.exchange.duration import planned_for
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.liveness import timing
+from timeweave.protocol.telemetry.recent import Record
 from timeweave.protocol.telemetry.stopwatch import Stopwatch, Timeline
 from timeweave.remote.messages import GroupOrders, GroupReport, PlanKey
 
@@ -327,14 +328,15 @@ class Root:
             self._repeat_soon()
         self.roll.note_commit()
         if own_step and len(votes) == len(self._everyone):
-            self._record(step, own_step)
+            self._context.run(self._record, step, own_step, self._member.history[-1])
         if self._retiring:
             self._retire()
 
-    def _record(self, step: Round, own: AnyStep) -> None:
-        """For `status` and `why`, once the orders are on their way."""
+    def _record(self, step: Round, own: AnyStep, record: Record) -> None:
+        """For `status` and `why`, after the orders, and after this host's own ranks have heard."""
         timeline = Timeline(step.votes, step.called_s, step.held_s, step.planning_s, own.planned_s)
-        self._stopwatch.committed(self._member.history[-1], timeline, own.saving)
+        if self.phase is not ENDED:
+            self._stopwatch.committed(record, timeline, own.saving)
 
     def _count(self, source: int, step: int) -> None:
         """A host has confirmed a step, perhaps one of whose votes the root has missed some."""
