@@ -125,6 +125,8 @@ class Member:
         self._on_whole = partial(context.run, self._hold)
         self._on_slice = partial(context.run, self._load_slices)
         self._on_tables = partial(context.run, self._begin_late)
+        self._unprepared: list[str] = []
+        self._prepare = context.timer(self._prepare_version)
         self._give_up = context.timer(self._end_unanswered)
         self._linger = context.timer(owner.member_done)
         context.shelf.predecessors.note_start(roster.membership)
@@ -308,6 +310,18 @@ class Member:
         if self._context.shelf.want(self._on_slice, versions):
             self._table_ready = table.revision
             self._uplink.tell()
+            if self._exchange.moves_tokens:
+                self._unprepared = list(table.coming)
+                self._prepare.set(0)
+
+    def _prepare_version(self) -> None:
+        """A dispatch would otherwise meet three new ones in a row before its first row left."""
+        if self._unprepared and self.state is not ENDED:
+            if origin(version := self._unprepared.pop()) in self._context.site.slices:
+                with suppress(TimeweaveError):  # a step that needs it fails in the same way
+                    self._context.shelf.adapt(self._roster, version)
+                    self._exchange.prepare(version)
+            self._prepare.set(0)
 
     # A step
 

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from weakref import ref
 
+import numpy as np
 from cachetools import LRUCache
 from xxhash import xxh3_128_intdigest
 
@@ -33,7 +34,7 @@ class Exchange:
         self._flows: LRUCache[str, Flow] = LRUCache(MAX_FLOWS)
         self._steps: list[ref[AnyStep]] = []  # an open one is kept alive by its run
         self._counts_seen: LRUCache[int | None, None] = LRUCache(MAX_COUNTS_SEEN)
-        self._tokens = TokenTables(site.world)
+        self._tokens, self.moves_tokens = TokenTables(site.world), False
         first_step = roster.membership.committed_step + 1
         site.world.pump.open_group(roster.id, first_step, roster.me, on_error)
 
@@ -51,6 +52,7 @@ class Exchange:
         flow = self._flows.get(compiled.kind) or Flow(self._party, compiled.flow)
         flow = self._flows[compiled.kind] = flow.on_version(compiled.flow)
         step: AnyStep
+        self.moves_tokens |= call.tokens is not None
         if call.tokens and len(shares := instalments(call.tokens)) > 1:
             begin = partial(Step, sender, flow, number, call)
             later = partial(self._tokens.make, call, site.slices[version])
@@ -60,6 +62,14 @@ class Exchange:
             step = Step(sender, flow, number, call, compiled, on_whole)
         self._steps = [*self._steps[-3:], ref(step)]
         return step
+
+    def prepare(self, version: str) -> None:
+        """Work out as much of a version's paths as one callback has time for."""
+        part = self._site.slices[version]
+        sender = self._site.steer.sender(part.summary.wiring)
+        choices = sender.choices(part)
+        choices.numbered(np.arange(len(part.sends.paths)))
+        choices.spares(sender.shunned)
 
     def is_brief(self, call: HostCall, version: str) -> bool:
         """Whether its step would be. Raises as `start` does."""

@@ -33,6 +33,7 @@ from timeweave.protocol.liveness.tempo import USUAL, Tempo, Tempos
 from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.liveness.trouble import Trouble, shift
 from timeweave.protocol.site import Site
+from timeweave.protocol.slices import Path
 
 
 def _nothing() -> None:
@@ -321,6 +322,7 @@ class Peers:
         self.unanswering: set[Peer] = set()
         self._peers: dict[Agent, Peer] = {}
         self._ways: dict[str, Way | None] = {}
+        self._direct: dict[str, Path] = {}  # the paths of those with no relay, where known
         self._fabric = site.fabric
         self._bad: dict[int, float] = {}
         self.ways_revision = 0  # grows whenever `ways_to` would answer differently
@@ -367,7 +369,10 @@ class Peers:
 
     def _renew_ways(self, bad: dict[int, float]) -> None:
         if bad != self._bad or self.site.fabric is not self._fabric:
-            self._bad, self._fabric, self._ways = bad, self.site.fabric, {}
+            direct = self._direct.items() if self.site.fabric is self._fabric else ()
+            self._direct = {host: path for host, path in direct if bad.keys().isdisjoint(path)}
+            self._ways = {host: self._ways[host] for host in self._direct}  # none would be better
+            self._bad, self._fabric = bad, self.site.fabric
             self.ways_revision += 1
 
     def ways_to(self, hosts: Iterable[str]) -> list[Way]:
@@ -376,7 +381,11 @@ class Peers:
         site, ways, found = self.site, self._ways, []
         for host in hosts:
             if host not in ways:
-                ways[host] = site.way(self._fabric, site.host, host, self._bad, next(site.serials))
+                fabric, salt = self._fabric, next(site.serials)
+                path = site.path(fabric, site.host, host, self._bad, salt)
+                ways[host] = None if path is None else fabric.way(path, salt)
+                if path and fabric.knows_routes and not fabric.describe(path).relays:
+                    self._direct[host] = path
             if way := ways[host]:
                 found.append(way)
         return found
