@@ -5,7 +5,8 @@ and what one cannot use goes to the others.
 
 A job waits for the last of its large steps, and one step alone seldom fills the links that they
 share. So their parts go with the work that each has left, and they end together. A smaller step of
-that job has a whole part, and so never waits for them.
+that job has a whole part, and so never waits for them. Many small steps that crowd one link are
+as slow as a large one, and count as large.
 """
 
 from __future__ import annotations
@@ -87,13 +88,20 @@ class _Needs:
     def _weights(self, size_s: np.ndarray) -> np.ndarray:
         job, weights, closing = self.job, self._claims.weight, self._claims.closing
         if job.max() + 1 < len(job):
-            large = self.longest_s * tuning.PEERS >= _greatest(self.longest_s, job)[job]
+            takes_s = self._takes_s()
+            large = takes_s * tuning.PEERS >= _greatest(takes_s, job)[job]
             left = np.maximum(1 - self._claims.position, tuning.LEAST_LEFT)
             left_s = size_s * left * large
             parts = np.where(large, left_s / _greatest(left_s, job)[job], 1)
             closing = np.where(large, _greatest(large & ~closing, job)[job] == 0, closing)
             weights = weights * parts / (self._crowding(parts) if job.any() else 1)
         return weights * np.where(closing, tuning.CLOSING_WEIGHT, 1)
+
+    def _takes_s(self) -> np.ndarray:
+        """About how long each flow would take, if its job's flows had equal parts of each link."""
+        pair = self._pair if self.job.any() else self._link
+        all_s, flows = np.bincount(pair, self._need_s)[pair], np.bincount(pair)[pair]
+        return _greatest(np.minimum(all_s, flows * self._need_s), self._owner)
 
     @cached_property
     def _pair(self) -> np.ndarray:

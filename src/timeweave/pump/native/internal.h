@@ -165,6 +165,8 @@ typedef struct {
 
 typedef struct {
     double frames, least_s, usual_s;
+    int idle;  /* frames that other lengths of path have had since its last */
+    bool fell; /* that one's delay was a new least */
 } Noise;
 
 /* What a net's fans have in common: see fans.c. */

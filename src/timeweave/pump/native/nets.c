@@ -10,7 +10,7 @@
 
 static const Floor UNKNOWN = {INFINITY, INFINITY, 0, 0};
 
-enum { FEW_SAMPLES = 8, MOST_HIDDEN_BYTES = 32 << 10 };
+enum { FEW_SAMPLES = 8, IDLE_FRAMES = 512, MOST_HIDDEN_BYTES = 32 << 10 };
 enum { LINK_TRIPS = 8, NET_TRIPS = 128, NOISE_FRAMES = 64 }; /* in a running mean */
 
 Net *pump_net(Pump *pump, int links, int hosts, const Policy *policy) {
@@ -136,16 +136,23 @@ void net_note_delay(Net *net, int number, double delay_s, double now_s) {
 
 /* Late hosts and queues look alike. So noise is the delay above a recent least, on whichever length
  * of path has least of it. Its mean is taken to be twice a quantile, as for exponential times.
+ *
+ * While a queue drains, each delay is a new least, and so tells nothing. Nor does a length of path
+ * that is out of use. Too little noise would shrink every window, and slow every pace.
  */
 static void note_noise(Net *net, const Path *path, double delay_s) {
     Noise *noise = &net->noises[LESSER(path->link_count, HOP_CLASSES - 1)];
+    bool had_fallen = noise->fell;
+    noise->fell = delay_s < noise->least_s, noise->idle = 0;
     noise->least_s = fmin(delay_s, noise->least_s + noise->usual_s / NOISE_FRAMES);
+    if (had_fallen && noise->fell) return;
     double above_s = fmax(delay_s - noise->least_s, LEAST_DELAY_S);
     double step = fmax(1 / (1 + ++noise->frames / 32), NOISE_STEP) * (NOISE_SHARE - (above_s <= noise->usual_s));
     noise->usual_s = noise->usual_s ? noise->usual_s * (1 + step) : above_s;
     net->noise_s = fmin(2 * noise->usual_s, net->policy.most_noise_s);
     for (noise = net->noises; noise < net->noises + HOP_CLASSES; noise++)
-        if (noise->frames > NOISE_FRAMES) net->noise_s = fmin(net->noise_s, 2 * noise->usual_s);
+        if (noise->frames > NOISE_FRAMES && noise->idle < IDLE_FRAMES)
+            net->noise_s = fmin(net->noise_s, 2 * noise->usual_s), noise->idle++;
 }
 
 static Link *counting(Net *net, int number) {

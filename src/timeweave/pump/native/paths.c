@@ -12,8 +12,16 @@
  */
 #include "internal.h"
 
+#define MOST_WIDENING 4   /* of a window, since a pace overshoots far */
+#define WIDENING_TRIPS 32 /* with no loss, for each further share; 12 overfills a link that all still use */
+
 /* Late threads look like queues, so only a loss shows that the network is at fault. */
 bool net_is_lossy(const Net *net, double now_s) { return now_s < net->lost_s + net->policy.lossy_s; }
+
+/* So that a host which has fallen behind can use a link that the others have left. */
+static double widening(const Net *net, const Link *link, double now_s) {
+    return fmin(fmin(link->pace, MOST_WIDENING), 1 + (now_s - net->lost_s) / (WIDENING_TRIPS * net->usual_trip_s));
+}
 
 /* A link with nothing in flight takes a frame of any size. */
 static bool is_open(const Task *task, int number, bool on_time, double now_s) {
@@ -30,6 +38,7 @@ static bool is_open(const Task *task, int number, bool on_time, double now_s) {
         return false;
     }
     double trip_s = policy->window_trips * link->trip_s + (lossy ? 0 : policy->late_s);
+    if (lossy && link->pace > 1) trip_s *= widening(net, link, now_s);
     double window = route->windows[number] + route->shares[number] * trip_s;
     return !link->flight_bytes || (double)(link->flight_bytes + row_of(task)->length) <= window;
 }
