@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from functools import partial
 from itertools import combinations
 from typing import NamedTuple
 
@@ -130,7 +131,34 @@ def _forests(
             improves(best._replace(slow=ports_s > tuning.SLOW * ports_s.max()))
         for forest in _relieved(*found[0], cuts, load, max(gain, tuning.WORTH_RELIEF), options):
             is_better(forest)
+        if options.streamed:
+            found[:0] = _sparing(*found[0], cuts, load, options)
     return found
+
+
+def _sparing(
+    time_s: float, forest: list[Trees], cuts: list[np.ndarray], load: np.ndarray, options: Options
+) -> Iterator[tuple[float, list[Trees]]]:
+    """Trees that bring less to the hosts which are slowest when they are popular, if that gains."""
+    if not (surge := _surge(forest)).any():
+        return
+    surged_s, gain = partial(_tightest_s, cuts=cuts, load=load + surge), tuning.WORTH_SPARING
+    others = _relieved(before_s := surged_s(forest), forest, cuts, load + surge, gain, options)
+    best = min(others, key=surged_s, default=forest)
+    usual_s = _tightest_s(best, cuts, load)
+    if surged_s(best) * gain < before_s and usual_s < gain * time_s:
+        yield usual_s, best
+
+
+def _surge(forest: list[Trees]) -> np.ndarray:
+    """The further bytes on each link into a host, in a step in which that host is popular."""
+    topology, rate = forest[0].workload.topology, forest[0].workload.rate
+    received = np.zeros(len(topology.names))
+    for trees in forest:
+        if trees.workload.varying and trees.workload.collective == "all-to-all":
+            received += np.bincount(trees.pair_target, trees.pair_bytes, len(received))
+    received_s = received / np.bincount(topology.head, rate, len(received)).clip(min=1e-9)
+    return tuning.POPULAR * received_s[topology.head] * rate
 
 
 def _tightest_s(forest: list[Trees], cuts: list[np.ndarray], load: np.ndarray) -> float:

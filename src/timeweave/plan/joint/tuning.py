@@ -47,6 +47,9 @@ MOST_STAGES = 3  # of a tree whose hops are moved to relieve a cut
 # low an aim spends the spare room on cuts that do not matter.
 RELIEF_AIMS = 0.03, 0.15, 0.5
 WORTH_RELIEF = 1.01  # of that lowest time; a second stage costs about as much
+# Where counts vary, some host receives about so much more than planned in every step. The weakest
+# hosts are then the slowest, so sums are kept away from them, if such a step gains this much.
+POPULAR, WORTH_SPARING = 0.3, 1.03
 ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try: 16 tries span a flow
 
 # Refining: prices choose the trees and the relays too. journal/priced-trees.md has the trials.
