@@ -20,6 +20,9 @@ from timeweave.protocol import tuning
 
 FULL = 0.01  # a link with no more than this left
 TRACE = 0.02  # of a flow's need of its busiest link; a full link that it needs less cannot stop it
+# Of the longest step's time, after which a shorter peer may end. It costs the longest nothing, and
+# the peer's last flights and its commit are then over before that ends.
+SOONEST = 0.75
 PASSES = 10  # after which each flow takes what its fullest link then allows
 
 
@@ -89,9 +92,10 @@ class _Needs:
         job, weights, closing = self.job, self._claims.weight, self._claims.closing
         if job.max() + 1 < len(job):
             takes_s = self._takes_s()
-            large = takes_s * tuning.PEERS >= _greatest(takes_s, job)[job]
+            length = takes_s / _greatest(takes_s, job)[job]
+            large = length * tuning.PEERS >= 1
             left = np.maximum(1 - self._claims.position, tuning.LEAST_LEFT)
-            left_s = size_s * left * large
+            left_s = size_s * left * large / np.maximum(length, SOONEST)
             parts = np.where(large, left_s / _greatest(left_s, job)[job], 1)
             closing = np.where(large, _greatest(large & ~closing, job)[job] == 0, closing)
             weights = weights * parts / (self._crowding(parts) if job.any() else 1)
@@ -101,7 +105,7 @@ class _Needs:
         """About how long each flow would take, if its job's flows had equal parts of each link."""
         pair = self._pair if self.job.any() else self._link
         all_s, flows = np.bincount(pair, self._need_s)[pair], np.bincount(pair)[pair]
-        return _greatest(np.minimum(all_s, flows * self._need_s), self._owner)
+        return _greatest(np.minimum(all_s, flows * self._need_s), self._owner).clip(1e-9)
 
     @cached_property
     def _pair(self) -> np.ndarray:
