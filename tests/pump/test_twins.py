@@ -5,7 +5,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from tests.pump.rig import Rig, lane_to, noise, stream
+from tests.pump.rig import TICK_S, Rig, lane_to, noise, stream
 from timeweave.errors import TimeweaveError
 from timeweave.pump.tables import RECEIVE, SEND
 
@@ -31,6 +31,7 @@ def test_frames_leave_the_twin_on_which_they_are_late():
                 near.start(stream(SEND, 1, *shape), [data], twins[:1], step),
                 far.start(stream(RECEIVE, 0, *shape), [out], [], step),
             ]
+            runs[0].pace(1 / (10 * TICK_S))  # delays count as shares of the step
             rig.turn(), rig.turn()
             carried, handles = Counter(), sorted(near.far_ends)
             for place in (1 - late, late):

@@ -18,6 +18,7 @@ from timeweave.protocol.slices import EDGE, LINK, PackedEdges, PackedSlice, Summ
 
 DEAD_BYTES_PER_S = 0.5  # marks a link that is avoided only because it was dead or drained
 TINY_FRAME_BYTES = 64  # the least that a small relay buffer can force
+MIN_BOND_FRAME_BYTES = 8 << 10  # it matters only on cables of under 130 Mb/s
 TREE_FRAME_S = 0.03  # the longest that a tree's frame may take, to halve their number
 EVEN_CREDIT = 0.15  # beside 1 by need, since counts and routes may change
 MAX_SUM_ROOM_BYTES = 256 << 20
@@ -58,19 +59,21 @@ def _phases(edges: AllEdges, busy_s: np.ndarray, start_ps: np.ndarray) -> np.nda
     return phases * tuning.GOLDEN % 1
 
 
-def _frame_bytes(rates: np.ndarray, senders: np.ndarray, trees: bool) -> float:
+def _frame_bytes(rates: np.ndarray, cables: np.ndarray, senders: np.ndarray, trees: bool) -> float:
     """Short enough for a slow link, and small enough for a queue to hold one from each sender.
 
     A plan of trees has counted each chunk's whole time at every hop, so its frames may be longer.
+    A bond's cables can be evened out only to within a frame each, so its frames are shorter.
     """
     if not len(rates):
         return tuning.MAX_FRAME_BYTES
-    slow = np.quantile(rates, 0.05)
+    slow = np.quantile(rates := rates / cables, 0.05)
     brief = max(slow * tuning.FRAME_S, trees * min(slow * TREE_FRAME_S, tuning.SHARED_FRAME_BYTES))
     few = np.clip(senders.max(), 1, tuning.QUEUE_BYTES / tuning.SHARED_FRAME_BYTES)
     # Of n senders' evenly paced frames, about half the root of n meet by chance.
     together = max(few, np.sqrt(senders.max()) / 2)
-    frame_bytes = np.clip(brief, tuning.MIN_FRAME_BYTES, tuning.QUEUE_BYTES / together)
+    least = MIN_BOND_FRAME_BYTES if cables.max() > 1 else tuning.MIN_FRAME_BYTES
+    frame_bytes = np.clip(brief, least, tuning.QUEUE_BYTES / together)
     return float(min(frame_bytes, rates.min() * tuning.LONGEST_FRAME_S))
 
 
@@ -155,7 +158,9 @@ class SliceCutter:
             self._phase = edges.chunk * tuning.GOLDEN % 1
         elif copies:  # tied ones leave together
             self._phase = self._phase[np.arange(len(length)) + edges.knots["after"]]
-        frame_bytes = _frame_bytes(topology.rate[used], links["senders"], trees)
+        frame_bytes = _frame_bytes(
+            topology.rate[used], topology.bond[used], links["senders"], trees
+        )
         if not trees and schedule.last_end_ps < tuning.JITTER_S * PS_PER_S:
             frame_bytes = max(frame_bytes, tuning.SHORT_FRAME_BYTES)
         long_ps = int((topology.latency_ps * long_links(topology))[used].max(initial=0))

@@ -31,7 +31,7 @@ class Bonds:
         if crosses and path not in self._twinned:
             self._twinned.add(path)
             cables = int(paths.fabric.topology.bond[list(path)].max())
-            many = cables > 2 and paths.fabric.knows_routes
+            many = cables > 2 and (paths.fabric.knows_routes or len(path) <= 2)
             stripes = range(tuning.MANY_TWINS if many else tuning.TWINS)
             paths.net.make_twins([paths.number(path, stripe) for stripe in stripes])
 

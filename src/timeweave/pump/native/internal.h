@@ -115,8 +115,8 @@ typedef struct {
     struct Path *first, *next; /* NULL if it has none, and after the last */
     int32_t number;
     double weight, credit; /* its share of their frames, and the frames that it is owed */
-    double usual_s;        /* these two are the first's, for all: their delay, and the latest run */
-    uint32_t run;
+    double usual_s;        /* these are the first's, for all: their delay, the latest run, and the frames of it and the last */
+    uint32_t run, frames, last_frames;
 } Twin;
 
 typedef struct Fan Fan;
@@ -537,7 +537,7 @@ void sheaves_free(Net *net);
 
 /* twins.c */
 int twin_choose(const Task *task, double now_s);
-void twin_learn(Path *path, double length);
+void twin_learn(Path *path, double steps_per_s);
 
 /* nets.c */
 void net_note_sent(Net *net, const Task *task, const Path *path, double now_s);

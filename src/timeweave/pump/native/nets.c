@@ -282,7 +282,7 @@ static void measure(Net *net, const uint8_t *frame, const Task *task, double arr
     note_noise(net, path, delay_s);
     if (task->sheaf || (path->sheaf && !task->connection)) return; /* it was in no link's window */
     bound_queues(net, path, path->delay_s = delay_s, now_s);
-    twin_learn(path, answer->answered_length);
+    if (!(task->run->start.flags & URGENT)) twin_learn(path, task->run->start.speed);
     average(&net->usual_trip_s, trip_s, NET_TRIPS);
     /* Only a host's own port can hold all that its senders' delays elsewhere would let in. */
     double quickest_s = own_s + path->latency_s + 2 * unexplained->there_s;

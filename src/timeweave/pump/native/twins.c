@@ -3,13 +3,15 @@
  * A path across a bond has *twins*: connections along the same links, each of which a hash has put
  * on some cable. Nobody knows which, but frames on a fuller cable are later. So a twin gets frames
  * by its weight, which falls while its frames are later than the others', and rises while sooner.
+ * A cable's queue is its excess times the step's time so far. So in a step, however many its frames:
+ *
+ *     weight *= 1 - gain x (own delay - usual delay) / the step's time
  */
 #include "internal.h"
 
-#define GAIN 0.01        /* of the path's frames, for each frame's time of delay; 0.03 overshoots */
-#define BAND_FRAMES 2    /* smaller differences are chance, and would unsettle an even deal */
-#define MOST_FRAMES 8    /* a larger one may be TCP's repair, or a paused peer */
-#define MEMORY_FRAMES 10 /* in the running mean of all twins' delays */
+#define GAIN 5           /* 2 would undo a lone cable's excess in a step, but others share it; 8 rings */
+#define MOST_LATER 0.2   /* of a step; more may be TCP's repair, or a paused peer */
+#define MEMORY_FRAMES 8  /* in the running mean of all twins' delays */
 #define LEAST_WEIGHT 0.01
 
 #define EACH_TWIN(path, first) for (Path *path = (first); path; path = path->twin.next)
@@ -47,7 +49,8 @@ int twin_choose(const Task *task, double now_s) {
     Path *first = run->net->paths[number]->twin.first, *best = NULL;
     if (task->attempts || task->pinned || task->tied || run->start.flags & TINY) return number;
     bool is_new_step = run->serial > first->twin.run;
-    if (is_new_step) first->twin.run = run->serial;
+    if (is_new_step) first->twin.run = run->serial, first->twin.last_frames = first->twin.frames, first->twin.frames = 0;
+    first->twin.frames++;
     EACH_TWIN(path, first) {
         Twin *twin = &path->twin;
         twin->credit = within((is_new_step ? 0 : twin->credit) + twin->weight, 1);
@@ -58,15 +61,14 @@ int twin_choose(const Task *task, double now_s) {
     return best->twin.number;
 }
 
-/* After a frame of this length has given the path its delay. */
-void twin_learn(Path *path, double length) {
+/* After a frame has given the path its delay. */
+void twin_learn(Path *path, double steps_per_s) {
     Path *first = path->twin.first;
-    if (!first || length <= 0) return;
+    if (!first) return;
     double later_s = path->delay_s - first->twin.usual_s, total = 0;
-    double frames = later_s * path->bytes_per_s / length;
+    double frames = fmax(fmax(first->twin.frames, first->twin.last_frames), MEMORY_FRAMES);
     first->twin.usual_s += later_s / MEMORY_FRAMES;
-    frames = within(frames - within(frames, BAND_FRAMES), MOST_FRAMES);
-    path->twin.weight = fmax(path->twin.weight - GAIN * frames, LEAST_WEIGHT);
+    path->twin.weight = fmax(path->twin.weight - GAIN * within(later_s * steps_per_s, MOST_LATER) / frames, LEAST_WEIGHT);
     EACH_TWIN(each, first) total += each->twin.weight;
     EACH_TWIN(each, first) each->twin.weight /= total;
 }
