@@ -22,9 +22,21 @@ def parts(*steps):
 
 
 def test_a_jobs_large_steps_end_together_and_fill_the_link():
-    steps = step(2), step(1), step(2, position=0.5)
+    steps = step(2), step(2, position=0.25), step(2, position=0.75)
     assert sum(parts(*steps)) == pytest.approx(1)
     assert [(1 - each.position) / each.speed for each in steps] == pytest.approx([4, 4, 4])
+
+
+def test_a_shorter_peer_ends_a_little_sooner_and_the_link_stays_full():
+    long, short = step(3), step(1)
+    assert sum(parts(long, short)) == pytest.approx(1)
+    assert long.speed / short.speed == pytest.approx(0.75)
+
+
+def test_small_steps_that_crowd_a_link_count_as_large():
+    crowd = [step(1, position=0.1 * k) for k in range(8)]
+    parts(step(8, link=1), *crowd)
+    assert [(1 - each.position) / each.speed for each in crowd] == pytest.approx([5.2] * 8)
 
 
 @pytest.mark.parametrize("position", [0, 0.8])
