@@ -1,12 +1,9 @@
 """A cut that ends just before the limit on silence may fail a step, which must name that host."""
 
-import pytest
-
-from tests.simulation.job import Violation, require
+from tests.simulation.job import require
 from tests.simulation.test_silence import cables_of, cut, stepping
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="it blames those that it hears from last")
 def test_a_root_that_was_cut_off_briefly_blames_no_healthy_host():
     for seed in range(12):
         job = stepping(seed, silence_s=2)
