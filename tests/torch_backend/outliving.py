@@ -3,6 +3,7 @@
 import hashlib
 import os
 import random
+import subprocess
 import sys
 import time
 from datetime import timedelta
@@ -121,6 +122,23 @@ def a_rank_dies(way):
 
     with Job() as job:
         train(job, way, strike)
+
+
+def a_drained_host_is_the_next_spare(folder):
+    """Host a hands its ranks to host c, and then takes those of host b."""
+    drain = [sys.executable, "-m", "timeweave", "drain", "a", "--dir", folder]
+
+    def strike(runner, step, call):
+        if (LAUNCHED_AS, step, call) == (2, 3, 0):
+            subprocess.run(drain, check=True, capture_output=True)
+            time.sleep(3)  # in which the ranks ask the controllers again
+        if (LAUNCHED_AS, step, call) == (2, 12, 1):
+            subprocess.run([*drain, "--undo"], check=True, capture_output=True)
+            os._exit(0)
+
+    with Job() as job:
+        train(job, "fsdp", strike)
+        assert dist.get_rank() == {0: 2, 1: 3, 4: 0, 5: 1}[LAUNCHED_AS]
 
 
 def mistakes():

@@ -50,6 +50,11 @@ def test_a_spare_goes_on_exactly(bed, calm, way):
     assert lines(bed, "a_rank_dies", way, spares=1) == {it for it in calm if it.startswith(way)}
 
 
+def test_a_host_that_was_replaced_takes_other_ranks_later(bed, calm):
+    found = lines(bed, "a_drained_host_is_the_next_spare", bed.folder, spares=1)
+    assert found == {it for it in calm if it.startswith("fsdp")}
+
+
 def habits(bed, *words, spares=1) -> set[str]:
     return lines(bed, *words, spares=spares, script="habits.py")
 

@@ -57,6 +57,7 @@ class Joiner:
         self.cut_off: tuple[str, ...] = ()  # those that now cannot
         self.dead_agents: tuple[int, ...] = ()
         self.answer = Answer()  # the latest
+        self.on_answer: Callable[[Answer], None] | None = None  # in `join`, which it may end
         self.crash_notice: Join | None = None  # of its agent, repeated in case the leader is new
         self.noted: tuple[int, ...] | None = ()  # the last `unused` that the controllers have
         self._identity, self._sign_ticket = identity, secrets.token_hex(6)
@@ -120,6 +121,8 @@ class Joiner:
                 except Unavailable as error:
                     self.waiting = str(error)
                 else:
+                    if self.on_answer:
+                        self.on_answer(answer)
                     if answer.membership:
                         self._asker.close()
                         return agent, answer

@@ -29,6 +29,7 @@ from msgspec.structs import replace
 
 from timeweave.client.environment import Identity, count_spares
 from timeweave.client.group import Group, connect
+from timeweave.client.idle import Deserted, Idle
 from timeweave.client.joining import Joiner
 from timeweave.client.lookout import Lookout
 from timeweave.client.parting import compare_replicas
@@ -130,11 +131,16 @@ def read_steps(steps: int | None) -> float:
 
 @contextmanager
 def joined(
-    spares: int | None, rejoin_timeout_s: float, keywords: dict[str, Any], keeps_ranks: bool = False
+    spares: int | None,
+    rejoin_timeout_s: float,
+    keywords: dict[str, Any],
+    keeps_ranks: bool = False,
+    on_replaced: Callable[[], object] | None = None,
 ) -> Iterator[Group]:
     """The launch's group, once it has admitted this process. A spare waits here.
 
-    With `keeps_ranks`, a process that has held ranks never takes others.
+    With `keeps_ranks`, a process that has held ranks never takes others. It calls `on_replaced`
+    once it hears that a spare has taken its own.
     """
     if not rejoin_timeout_s >= 0:
         raise InputError(f"rejoin_timeout_s is {rejoin_timeout_s}, not a number of at least 0")
@@ -150,7 +156,11 @@ def joined(
         request = replace(request, group=f"{stem}:run{own_endings()[key]}", spares=spares)
         request = replace(request, launch_size=identity.size, keeps_ranks=keeps_ranks)
         ask = partial(joiner.join, replace(request, admit=True))
-        return Group(identity, request, _persist(joiner, ask, rejoin_timeout_s, has_launch=False))
+        joiner.on_answer = Idle(on_replaced).hear
+        admission = _persist(joiner, ask, rejoin_timeout_s, has_launch=False)
+        group = Group(identity, request, admission)
+        group._joiner.on_answer = joiner.on_answer
+        return group
 
     try:
         with connect(_join=join, **keywords) as group:
@@ -173,7 +183,7 @@ def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch:
                 raise JobEnded(str(error)) from None
             if joiner.answer.running or (joiner.answer.may_admit and due_s == -inf):
                 due_s = time.monotonic() + timeout_s
-            if joiner.answer.final or time.monotonic() > due_s:
+            if joiner.answer.final or isinstance(error, Deserted) or time.monotonic() > due_s:
                 raise
         time.sleep(RETRY_S)
 

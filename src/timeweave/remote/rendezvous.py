@@ -179,6 +179,8 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     is_submitted: bool = False  # its job has workloads, which the agents can prepare
     ranks: tuple[int, ...] = ()  # the ids that it gives the caller, in a launch with spares
     running: bool = False  # the caller's launch is alive, and may yet admit it
+    deserted: bool = False  # to an idle process of a launch with spares: its ranks have left
+    replaced: bool = False  # to one that `keeps_ranks`: others hold them
     may_admit: bool = False  # by its record, whether or not it shows life
     replacements: tuple[int, ...] = ()  # to one that `peeks`: ranks that a reform would admit
     needs_members: bool = False  # of a wide subgroup: send `first_members` next time

@@ -25,6 +25,7 @@ from timeweave.client import (
     bell,
     channel,
     group,
+    idle,
     joining,
     lookout,
     loop,
@@ -45,7 +46,7 @@ from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer, turns
-CLIENT += asking, lookout, loop
+CLIENT += asking, idle, lookout, loop
 SERVICE = attendance, deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 

@@ -21,6 +21,7 @@ from timeweave.client.state import Sharding, State
 from timeweave.client.torch import NAME
 from timeweave.client.torch.collectives import subgroup_apart
 from timeweave.client.torch.ddp import UsedParameters
+from timeweave.client.torch.restarting import restarter
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.saving import state_of
 from timeweave.client.torch.training import clear_gradients, forget_pass, layers_of
@@ -35,6 +36,9 @@ class Job:
 
     The keywords are those of `timeweave.run`. Make all process groups before `steps`, and make no
     collective call until then. Leaving a `with` block destroys the process groups.
+
+    A process whose rank a spare has taken runs its command again, and so becomes a spare. Unless it
+    `may_restart`, it waits for its own rank instead.
     """
 
     def __init__(
@@ -44,6 +48,7 @@ class Job:
         spares: int | None = None,
         on_failure: Callable[[CollectiveError], object] | None = None,
         rejoin_timeout_s: float = 300.0,
+        may_restart: bool = True,
         **keywords: Any,
     ) -> None:
         self._options = on_failure, 0, rejoin_timeout_s
@@ -52,8 +57,9 @@ class Job:
         self._digests: list[int] | None = None  # as the loop was left: ranks may then part ways
         keywords = {"arrival_timeout_s": timeout.total_seconds()} | keywords
         with ExitStack() as stack:
+            restart = restarter() if may_restart else None
             group = stack.enter_context(
-                joined(spares, rejoin_timeout_s, keywords, keeps_ranks=True)
+                joined(spares, rejoin_timeout_s, keywords, keeps_ranks=True, on_replaced=restart)
             )
             if len(group.ranks) > 1:
                 raise InputError("PyTorch needs a process for each rank")

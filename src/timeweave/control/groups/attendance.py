@@ -186,6 +186,14 @@ class Attendance:
         seen = self._sightings.seen_in(group)
         return {rank for rank in alive - made if rank not in seen}
 
+    def is_deserted(self, record: Record | None) -> bool:
+        """Whether most hosts' agents say that their ranks have left. Silent ones may come back."""
+        if not record:
+            return False
+        old = record.membership
+        left = sum(self._sightings.holdings(each.host, old.group) == [] for each in old.members)
+        return 2 * left > len(old.members)
+
     def still_running(
         self, record: Record, joins: Sequence[Join], signs: Sequence[Join]
     ) -> tuple[set[int], bool]:

@@ -100,6 +100,10 @@ class Deaths:
         for_s = ORPHANS_S if is_missed and incarnation not in self._outlived else GRACE_S
         return is_last and incarnation not in self._orderly and self.has_ended(incarnation, for_s)
 
+    def is_connected(self, incarnation: int) -> bool:
+        """So it is not restarting, though it may be frozen or cut off."""
+        return incarnation in self._heard and incarnation not in self._orderly
+
     def has_stopped_in_order(self, incarnation: int) -> bool:
         return incarnation in self._orderly
 

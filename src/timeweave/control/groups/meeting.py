@@ -79,6 +79,7 @@ class Meeting:
     vigil: Vigil = field(default_factory=Vigil)
     replacements: Replacements = field(default_factory=Replacements)
     is_running: bool = False  # some of its members are known to be alive
+    is_deserted: bool = False  # none is, and most are known to have left
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
     stirred: Signal = field(default_factory=Signal)
@@ -221,6 +222,8 @@ class Meeting:
             contact_s=outlook.contact_s,
             cut_off=outlook.cut_off,
             running=may_admit and self.is_running,
+            deserted=may_admit and self.is_deserted and bool(join.spares),
+            replaced=may_admit and self._has_replaced(join),
             may_admit=may_admit,
             needs_members=self.needs_members_from(join),
             ended=record.end_of(join) if record else None,
@@ -228,6 +231,13 @@ class Meeting:
         if answer != self.last_delay[0]:
             self.last_delay = answer, msgspec.json.encode(answer)
         return self.last_delay[1]
+
+    def _has_replaced(self, join: Join) -> bool:
+        if not (self.record and join.spares and join.keeps_ranks and self.has_left_out(join)):
+            return False
+        return self.is_running and any(
+            join.ranks[0] in m.ranks for m in self.record.membership.members
+        )
 
     def _unmade(self, subgroup: Awaited, now: float) -> Awaited | None:
         if now >= self.unused[0]:

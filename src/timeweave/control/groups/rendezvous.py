@@ -50,7 +50,7 @@ from timeweave.control.groups.vigil import Vigil, merged
 from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
-from timeweave.model.membership import Departure
+from timeweave.model.membership import SILENCE_S, Departure
 from timeweave.protocol.liveness.processes import parent_generation
 from timeweave.remote.quota import Quota
 from timeweave.remote.rendezvous import (
@@ -79,6 +79,7 @@ POLLS_PER_S = 500  # of resumptions, in all, beyond which they are answered less
 RIVAL_LIFE_S = 1.5 * POLL_S  # a process that has not asked again for this long has been replaced
 BRISK_S = 10.0  # a resumption that takes longer is waiting for ranks that are late
 ROOTS_TURN_S = 1.5  # in which a root that is well tells its hosts of a generation's end
+REPORTING_S = 3.0  # in which an agent says again that a rank is alive
 READ_EVERY_S = 0.25  # during a reform
 STALL_S = 1.0  # a tick that takes this long was deaf
 CONFIRM_AFTER_S = 0.25  # so that one look at a restored launch serves many heartbeats
@@ -476,6 +477,7 @@ class Rendezvous:
         elif record and not members:
             alive, running = self._attendance.still_running(record, joins, signs)
         meeting.is_running = bool(members or alive) or any(join.running for join in joins)
+        meeting.is_deserted = not meeting.is_running and self._attendance.is_deserted(record)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts, absent
         outcome = decide(record, joins, *facts, drained := self._drained())
         if isinstance(outcome, Record):
@@ -515,6 +517,28 @@ class Rendezvous:
         elif (exited := min(meeting.waiting.missing.intersection(exits), default=None)) is not None:
             reason = f"rank {exited} on host {exits[exited]} has left: it has exited"
             meeting.end_resuming(reason, Departure.EXITED)
+        elif silence := self._silence(group, meeting):
+            meeting.end_resuming(silence, Departure.NONE)
+
+    def _silence(self, group: str, meeting: Meeting) -> str:
+        """No agent watches a group while it resumes, so a short limit on silence is kept here."""
+        if not (record := meeting.record or meeting.first) or meeting.broken:
+            return ""
+        old, missing = record.membership, meeting.waiting.missing
+        if not missing or old.silence_s >= SILENCE_S or not meeting.arrivals:
+            return ""
+        limit_s, first = old.silence_s + REPORTING_S, next(iter(meeting.arrivals.values()))
+        if time.monotonic() < max(meeting.listening_s, first.first_s) + limit_s:
+            return ""
+        for member in old.members:
+            if member.host in meeting.waiting.hosts and self.deaths.is_connected(
+                member.incarnation
+            ):
+                ranks = missing.intersection(member.ranks)
+                if self._sightings.silent_s(group, ranks, meeting.is_new) > limit_s:
+                    who = f"{name_ranks(ranks)} on host {member.host}"
+                    return f"{who} gave no sign of life for {old.silence_s:g} s"
+        return ""
 
     def _keep_vigil(
         self, group: str, vigil: Vigil, record: Record, came: Sequence[Asking], now: float

@@ -1,0 +1,38 @@
+"""A spare waits for as long as its job may need it, and no longer."""
+
+import pytest
+
+from tests.client.simulation.sharded import sharded, strike
+from timeweave import CollectiveError, StateError
+
+
+def test_the_spares_of_a_job_that_ends_in_an_error_raise_soon():
+    with sharded(spares=3, restore=None) as job:
+        job.make_steps(4)
+        for host in "h0", "h1":
+            strike(job, "kill", host)
+        assert job.run(25, lambda: job.ranks[-1].end)
+        *members, spare = job.ends()
+    assert all(isinstance(end, StateError) for end in members)
+    assert isinstance(spare, CollectiveError) and "has ended in an error" in str(spare)
+
+
+def test_so_does_a_host_that_had_been_replaced():
+    with sharded() as job:
+        job.cluster.drained.add("h1")
+        assert job.run(20, lambda: "h1" not in job.present)
+        for host in job.present:
+            strike(job, "exit", host)
+        assert job.run(25, lambda: job.ranks[1].end)
+        assert "has ended in an error" in str(job.ranks[1].end)
+
+
+@pytest.mark.parametrize(("kind", "for_s"), [("freeze", 60), ("kill", 60), ("exit", 5)])
+def test_a_spare_outlasts_the_absence_of_all_ranks(kind, for_s):
+    with sharded() as job:
+        job.may_load = True
+        for host in job.present:
+            strike(job, kind, host, for_s)
+        job.run(for_s)
+        job.make_steps(3)
+        assert not any(rank.end for rank in job.ranks)
