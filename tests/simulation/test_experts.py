@@ -16,6 +16,7 @@ from timeweave.model.schedule_file import load_schedule
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan, plan_fallback
+from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts import layout, tables
 from timeweave.pump.program import Program
 from timeweave.pump.tables import JOIN
@@ -167,6 +168,30 @@ def test_a_schedule_that_an_earlier_release_stored_still_runs(kind):
     network = Network(schedule.workload.topology, 1, Controller(Version(schedule, "stored")))
     job = TokenJob(network, 2, lambda _: kind, "bfloat16")
     assert not any(finish(job)) and job.steps[1].decided
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_new_version_is_prepared_before_its_first_step_and_runs_by_its_own_rule(
+    kind, monkeypatch
+):
+    """The job checks each result against the rule of the version that its step names."""
+    begin, unprepared, versions = Exchange.start, set(), set()
+
+    def watched(exchange, number, call, version, on_whole):
+        site = exchange._site
+        versions.add(version)
+        if version not in site.steer.sender(site.slices[version].summary.wiring)._choices:
+            unprepared.add(version)
+        return begin(exchange, number, call, version, on_whole)
+
+    monkeypatch.setattr(Exchange, "start", watched)
+    direct, relayed = map(two_racks(EXPERTS.least_buffer_bytes).get, ("direct", "relayed"))
+    network = Network(direct.schedule.workload.topology, 1, controller := Controller(direct))
+    job = TokenJob(network, 5, lambda _: kind, "bfloat16")
+    network.run(200, lambda: all(client.number for client in job.clients))
+    controller.publish(relayed)
+    assert not any(finish(job))
+    assert (versions, unprepared) == ({"direct", "relayed"}, {"direct"})
 
 
 def test_the_checks_notice_a_ring_that_is_overwritten_too_soon(monkeypatch):

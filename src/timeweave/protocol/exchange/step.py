@@ -94,7 +94,7 @@ class Step:
         self._stay_awake = sender.paths.net.pump.stay_awake if compiled.short else None
         if self._stay_awake and (flags & _SHORT or self.whole):
             self._stay_awake(True)
-        sender.add(self._sending, max(self.planned_s, self._capped_s))
+        sender.add(self._sending, max(self.planned_s, self._capped_s), call.leads)
 
     @property
     def resends(self) -> int:

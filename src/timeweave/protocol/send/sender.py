@@ -91,7 +91,8 @@ class Sender:
         if self._rehash and not self._round_s:  # short steps never get advice
             self._rehash.guess_view(self.now())
 
-    def add(self, sending: Sending, planned_s: float) -> None:
+    def add(self, sending: Sending, planned_s: float, leads: bool = False) -> None:
+        """`leads` says that its call has another step, which a sample's round would hold up."""
         now = self.now()
         self.paths.bypasses.test(self._world)
         self._guess_view()
@@ -102,7 +103,8 @@ class Sender:
         self._open[sending] = now, long
         self.precedence.add(sending, planned_s)
         self._finish_soon()
-        self._wake_at(now if long or self._owes_sample(now) else now + self._gap_s(sending))
+        at_once = long or (not leads and self._owes_sample(now))
+        self._wake_at(now if at_once else now + self._gap_s(sending))
         if long and sending.flow.haste > 1:  # it waits for advice, so ask ahead of its frames
             self._look(self._alarm_s)
 
