@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Set
 from functools import cached_property, partial
 from itertools import chain
 from math import inf
@@ -15,6 +15,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.fabric import Penalties, penalty
 from timeweave.protocol.long_links import long_headroom
 from timeweave.protocol.send.onward import RELAYED_HEADROOM
+from timeweave.protocol.send import wide
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.suspects import add_prices
@@ -60,6 +61,8 @@ class Choices:
         self._of_peer: dict[int, dict[Path, int]] = {}
         for choice, (peer, path) in enumerate(zip(self._peers, self.listed, strict=True)):
             self._of_peer.setdefault(peer, {})[path] = choice
+        least = wide.WIDE_PEERS if self.fabric.knows_routes else wide.WIDE_PEERS_IF_HASHED
+        self._is_wide = len(self._of_peer) >= least
         self._numbers = np.zeros(0, np.int32)
         self._numbered: set[int] = set()  # the choices that have one
         self._table: Table | None = None
@@ -152,12 +155,13 @@ class Choices:
             # A link with a ceiling has no queue, so reflexes would only ever send it more.
             avoided = {*self.capped, *self.forbidden, *dead}
             for peer in self._in_turn(self._unspared):
-                routes = self.paths.diverse_routes(self.nodes[peer], SPARES, avoided)
+                routes = self._routes(peer, SPARES, avoided)
                 paths = list(
                     dict.fromkeys([*routes, *filter(dead.isdisjoint, self._of_peer[peer])])
                 )
                 spares[self.nodes[peer]] = -1
-                for place in range(SPARES * bool(paths)):
+                count = len(paths[: wide.WIDE_ROUTES]) if self._is_wide else SPARES * bool(paths)
+                for place in range(count):
                     stripe, turn = divmod(place, len(paths))
                     spares[self.nodes[peer], place] = self.paths.number(paths[turn], stripe)
         return self._spares[1]
@@ -238,6 +242,15 @@ class Choices:
         """Those that were waiting keep their places, so that frequent changes starve none."""
         return list(dict.fromkeys([*waiting[::-1], *self._of_peer]))[::-1]
 
+    def _routes(self, peer: int, count: int, avoided: Set[int]) -> list[Path]:
+        if self._is_wide:
+            planned, count = next(iter(self._of_peer[peer])), wide.WIDE_ROUTES
+            if avoided.isdisjoint(planned) and (
+                other := wide.by_other_ports(self.fabric.table, planned, avoided)
+            ):
+                return [planned, other]
+        return self.paths.diverse_routes(self.nodes[peer], count, avoided)
+
     def _add(self, peer: int, path: Path) -> None:
         known = self._of_peer.setdefault(peer, {})
         allowed = len(known) < MAX_CHOICES and not penalty(path, self.forbidden)
@@ -251,7 +264,7 @@ class Choices:
         if peer not in self._widened:
             self._widened.add(peer)
             count = max(SPARES, LEAST_CHOICES // len(self._of_peer))
-            for route in self.paths.diverse_routes(self.nodes[peer], count, self.forbidden):
+            for route in self._routes(peer, count, self.forbidden.keys()):
                 self._add(peer, route)
 
     def _go_round(self, peer: int, penalties: Penalties) -> None:
