@@ -17,6 +17,7 @@ from timeweave.model.routes import Route, RouteTable
 from timeweave.model.topology import Topology
 from timeweave.protocol import tuning
 from timeweave.protocol.effort import Effort
+from timeweave.protocol.long_links import long_links
 from timeweave.protocol.slices import Path
 from timeweave.pump.pump import Lane
 from timeweave.pump.tables import LANE_BYTES
@@ -96,6 +97,16 @@ class Fabric:
         return self.topology.routing == "static" or all(
             table.class_count(last) == 1 for last in lasts if last >= table.host_count
         )
+
+    @cached_property
+    def distinct_rates(self) -> tuple[np.ndarray, np.ndarray]:
+        """The distinct rates, and the place of each link's among them."""
+        distinct, places = np.unique(self.topology.rate, return_inverse=True)
+        return distinct, places.astype(np.min_scalar_type(len(distinct)))
+
+    @cached_property
+    def is_long(self) -> np.ndarray:
+        return long_links(self.topology)
 
     def legs(self, path: Path) -> list[Route]:
         head, hosts = self.table.head, self.table.host_count

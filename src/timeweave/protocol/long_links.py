@@ -23,7 +23,7 @@ def long_links(topology: Topology) -> np.ndarray:
     return (trip_s > LEAST_TRIP_S) & (trip_bytes > tuning.POLICY.full_queue_bytes)
 
 
-def long_headroom(topology: Topology, links: np.ndarray, busy_s: np.ndarray) -> float:
+def long_headroom(is_long: np.ndarray, busy_s: np.ndarray) -> float:
     """The share of its speed that a step gives up, so that its long links keep theirs."""
-    long_s = busy_s[long_links(topology)[links]].max(initial=0) / (1 - LONG_HEADROOM)
+    long_s = busy_s[is_long].max(initial=0) / (1 - LONG_HEADROOM)
     return float(1 - busy_s.max() / long_s) if long_s > busy_s.max() else 0.0

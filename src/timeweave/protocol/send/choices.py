@@ -17,6 +17,7 @@ from timeweave.protocol.long_links import long_headroom
 from timeweave.protocol.send.onward import RELAYED_HEADROOM
 from timeweave.protocol.send import wide
 from timeweave.protocol.send.paths import Paths
+from timeweave.protocol.send.windows import Windows
 from timeweave.protocol.slices import Path, Slice
 from timeweave.protocol.suspects import add_prices
 from timeweave.pump.tables import SPARES
@@ -27,8 +28,6 @@ RELAYED_CHOICES = 4  # for a peer, each time that its routes are found slow
 RELAYED_PRIOR = 0.2  # for each relay: at equal prices, a frame seldom leaves for a longer path
 MAX_CHOICES = 32  # for a peer
 LEAST_CHOICES = 64  # for all peers together, so that a small group can use every route
-
-Limits = tuple[np.ndarray, np.ndarray]  # a route's shares and windows
 
 
 class Table(NamedTuple):
@@ -75,18 +74,13 @@ class Choices:
 
         self.rate = self.fabric.topology.rate.copy()  # as planned for
         self.rate[part.links["link"]] = part.links["bytes_per_s"]
-        self.unplanned_links = np.ones(len(self.rate), bool)
-        self.unplanned_links[part.links["link"]] = False
         latency_s = self.fabric.topology.latency_ps[part.sends.links] / 1e12
         round_trips_s = 2 * np.bincount(part.sends.owners, latency_s)
         self.round_trip_s = float(round_trips_s.max(initial=0))
-        self._share = self._shares()
-        self._credit = self.fabric.topology.relay_buffer / len(self.nodes)
-        self._credit[list(part.relay_credit)] = list(part.relay_credit.values())
-        self._as_planned = self._limits({}, 1, 1)
+        self.limits = Windows(self.fabric, part).limits
         busy_s = part.links["bytes"] / part.links["bytes_per_s"]
         # The links whose loads a coordinator must hear of, if dealing changes them.
-        self.notable_links = self.unplanned_links.copy()
+        self.notable_links = np.ones(len(self.rate), bool)
         self.notable_links[part.links["link"]] = busy_s > tuning.ROOMY * summary.busiest_s
         self._reflexes, self.headroom = False, 0.0
         if len(busy_s):
@@ -100,7 +94,7 @@ class Choices:
             crowded = crowd * summary.frame_bytes > tuning.POLICY.full_queue_bytes
             headroom = RELAYED_HEADROOM if summary.relayed else tuning.HEADROOM
             self.headroom = headroom * bool(shallow and crowded)
-            long = long_headroom(self.fabric.topology, part.links["link"], busy_s)
+            long = long_headroom(self.fabric.is_long[part.links["link"]], busy_s)
             self.headroom = max(self.headroom, long)
         self._spares: tuple[frozenset[int], np.ndarray] | None = None
 
@@ -129,11 +123,6 @@ class Choices:
                 return ~np.isin(choices, new[new.index(choice) :])
             self.paths.number(self.listed[choice])
         return np.ones(len(choices), bool)
-
-    def limits(self, slow: Mapping[int, float], haste: int, excess: float) -> Limits:
-        """`haste` is the step's speed over the planned one, and `excess` this host's load."""
-        unusual = slow or haste > 1 or excess > 1
-        return self._limits(slow, haste, max(excess, 1)) if unusual else self._as_planned
 
     def spares(self, slow: Mapping[int, float]) -> np.ndarray | None:
         """A route's. With few routes, they are further connections along the same ones.
@@ -302,24 +291,3 @@ class Choices:
         prior /= np.bincount(peer, prior)[peer]
         starts = np.flatnonzero(np.diff(owners, prepend=-1))
         return Table(peer, prior, links, owners, starts, np.argsort(peer, kind="stable"))
-
-    def _limits(self, slow: Mapping[int, float], haste: int, excess: float) -> Limits:
-        """A window is a share of what its link may queue, and one frame; or a relay's credit."""
-        links, rate, whole = list(slow), self.rate * haste, self.fabric.topology.rate
-        # A plan that has only a part of a link leaves the rest of its queue to the others too.
-        own = np.minimum(rate / (tuning.SLOW * whole).clip(1e-9), 1)
-        rate[links], own[links] = whole[links] * list(slow.values()), 1
-        queue = np.minimum(rate * tuning.QUEUE_S, tuning.QUEUE_BYTES * own)
-        share = np.minimum(self._share * excess, 1)
-        windows = np.r_[share * queue + self.part.summary.frame_bytes, self._credit]
-        shares = np.r_[share * rate, 0 * self._credit]
-        return shares.astype(np.float32), windows.astype(np.float32)
-
-    def _shares(self) -> np.ndarray:
-        """This host's part of each link's traffic."""
-        part, sends, count = self.part, self.part.sends, self.paths.link_count
-        own = np.bincount(sends.links, sends.along(sends.rows["path"], sends.rows["length"]), count)
-        used, share = part.links["link"], np.full(count, 1 / len(self.nodes))
-        share[used] = np.maximum(own[used] / part.links["bytes"], 1 / part.links["senders"])
-        # A tree's senders take turns on a link.
-        return share if part.summary.collective == "all-to-all" else np.sqrt(share)
