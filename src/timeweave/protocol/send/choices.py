@@ -14,8 +14,8 @@ from timeweave.errors import CollectiveError
 from timeweave.protocol import tuning
 from timeweave.protocol.fabric import Penalties, penalty
 from timeweave.protocol.long_links import long_headroom
-from timeweave.protocol.send.onward import RELAYED_HEADROOM
 from timeweave.protocol.send import wide
+from timeweave.protocol.send.onward import RELAYED_HEADROOM
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.windows import Windows
 from timeweave.protocol.slices import Path, Slice
