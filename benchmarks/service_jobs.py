@@ -46,6 +46,7 @@ class Follower(threading.Thread):
 
     def __init__(self, service: Service, hosts: list[str], keys: list[PlanKey], **how) -> None:
         super().__init__(daemon=True)
+        service = Service(service.state, service.topology)  # a root keeps its own connection
         self.root, self._service = (
             Root(service, "job", hosts, *keys, after=how.get("after")),
             service,

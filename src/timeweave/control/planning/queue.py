@@ -18,6 +18,7 @@ from timeweave.control.state.records import Demand
 
 # How long each may wait for a real schedule. A step fails after 30 s without any.
 BLOCKED_PATIENCE_S, PATIENCE_S = (1.0, 4.0), 8.0
+PATIENCE_A_CALL_S = 0.008  # more for a batch, whose fallback would take about as long again
 BACKLOG_PATIENCE_S = 3.0  # for a worker, behind other submits
 SETTLE_S = 0.5  # shares must be still for this long before they cause a replan,
 MAX_UNSETTLED_S = 3.0  # or a running group must have waited for this long
@@ -63,6 +64,10 @@ class Solving:
     @property
     def fallback(self) -> bool:
         return self.effort is Effort.FALLBACK
+
+    def is_stuck(self, now_s: float) -> bool:
+        patience_s = PATIENCE_S + PATIENCE_A_CALL_S * len(self.batch)
+        return now_s - max(self.began_s, self.advanced_s) > patience_s
 
 
 class Queue:
@@ -188,7 +193,7 @@ class Queue:
             same = [it for it in self.solving if it.batch and go_together(it.need, first)]
             if priority in URGENT:
                 same = [it for it in same if it.priority in URGENT]
-            stuck = all(now_s - max(it.began_s, it.advanced_s) > PATIENCE_S for it in same)
+            stuck = all(it.is_stuck(now_s) for it in same)
             if same and not (stuck and len(same) == 1 and first.desperate):
                 continue
             fellows = self._fellows(first, priority)
