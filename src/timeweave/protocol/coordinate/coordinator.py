@@ -293,6 +293,8 @@ class Coordinator:
         stalled[hosts] = roll.stalled_s > now - tuning.QUIET_ROUNDS * took_s
         quiet[hosts] = (roll.heard_s < now - took_s) & (roll.left_s > 0)
         excused = stalled[tail] | stalled[head] | self._bundles.is_left_out
+        # Other groups' frames wait for other links, and must not lengthen a busy link's drain.
+        group_share = min(news.seats["hosts"].max(initial=1) / len(news.hosts), 1)
         return Evidence(
             self._samples(news, excused, quiet[head]),
             counts,
@@ -301,7 +303,7 @@ class Coordinator:
             traffic.left_s(paced) if self.links.minor.any() else np.full(len(offered), inf),
             unheard[tail] | unheard[head],
             excused,
-            waiting_bytes=float(heard["waiting_bytes"].sum()),
+            waiting_bytes=float(heard["waiting_bytes"].sum() * group_share),
             noise_s=_median(heard["noise_s"]),
             began=not heard["counted"].all(),
             lossy=bool(heard["lossy"].any()),
