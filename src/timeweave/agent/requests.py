@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import resource
 from typing import NamedTuple
 
 import numpy as np
@@ -13,12 +14,16 @@ from timeweave.model.documents import first_repeat, require
 from timeweave.model.limits import MAX_RANKS_PER_HOST
 from timeweave.model.topology import Topology
 from timeweave.protocol.calls import RankCall
+from timeweave.protocol.send.fans import STRANDS
+from timeweave.protocol.send.wide import WIDE_ROUTES
 from timeweave.protocol.sums import FLOATS, OPS
 from timeweave.remote.quota import Quota
 
 MAX_AGENT_SEGMENTS = 49152  # Linux allows a process 65,530 mappings, and the agent needs its own
 MAX_REMEMBERED_CALLS, MAX_REMEMBERED_BYTES = 1024, 2 << 20
 MAX_NAME_LENGTH = 1000
+# For each peer: two routes each way; and with their stand-ins while links are dead.
+LEAST_PEER_SOCKETS, MOST_PEER_SOCKETS = 2 * WIDE_ROUTES, 2 * WIDE_ROUTES * STRANDS
 _SUMMED = FLOATS | {dtype.name: dtype.itemsize for dtype in map(np.dtype, "bhiqBHIQ")}
 _NOTHING = memoryview(bytearray())
 _mappings = Quota(MAX_AGENT_SEGMENTS)
@@ -39,6 +44,13 @@ def check_membership(attach: ipc.Attach, topology: Topology) -> None:
     require(all(0 <= rank < 1 << 31 for rank in everyone), "a rank is out of range")
     for ranks in (everyone, attach.ranks):
         require(0 < len(ranks) == len(set(ranks)), "ranks are missing, or are given twice")
+    peers, files = len(members) - 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    require(
+        LEAST_PEER_SOCKETS * peers < files,
+        f"a group of {len(members):,} hosts needs {LEAST_PEER_SOCKETS * peers:,} sockets on each, "
+        f"and this host's agent may open only {files:,} files: raise its hard limit "
+        f"(LimitNOFILE, or `ulimit -Hn`) to {MOST_PEER_SOCKETS * len(members):,}",
+    )
 
 
 class _Remembered(NamedTuple):
