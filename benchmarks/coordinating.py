@@ -36,6 +36,7 @@ from timeweave.protocol.advice import (
     Frames,
     Gathered,
     Message,
+    Receipt,
     Report,
     link_type,
     pack,
@@ -129,7 +130,7 @@ class Agent:
             message = decode(whole)
         if isinstance(message, Advice):
             self._follow(self._gathering.hear(message))
-        elif isinstance(message, Gathered | Bulletin):
+        elif isinstance(message, Gathered | Receipt | Bulletin):
             self._gathering.on_message(message, self.now())
         else:
             self.coordinator.on_message(message, self.now())

@@ -11,7 +11,7 @@ import pytest
 from benchmarks.callbacks import three_tiers
 from benchmarks.coordinating import Cluster, training_groups
 from timeweave.protocol import tuning
-from timeweave.protocol.advice import Advice, Gathered, Parcel, Seed, pack, unpack
+from timeweave.protocol.advice import Advice, Gathered, Parcel, Report, Seed, pack, unpack
 from timeweave.protocol.coordinate import rounds
 from timeweave.protocol.coordinate.digests import squeezed, unsqueezed, unwrap
 
@@ -84,6 +84,24 @@ def test_a_gatherer_that_cannot_reach_the_coordinator_is_replaced():
     lose(cluster.agents[gatherer := cluster.agents[32].advice.gatherer], Parcel)
     cluster.run(0.3)
     assert longest_wait_in_rounds(cluster) < 5 and gatherer not in gatherers(cluster)
+
+
+def test_hosts_keep_to_their_gatherers_while_the_coordinator_is_late_but_not_for_ever():
+    cluster = running()
+    cluster.agents[cluster.coordinator].is_dead = True
+    direct = [lose(agent, Report) for agent in cluster.agents.values() if not agent.is_dead]
+    cluster.run(rounds.RECEIPTS_S)
+    assert not any(direct)
+    cluster.run(0.3)
+    assert all(direct)
+
+
+def test_a_first_round_that_was_direct_does_not_lengthen_the_next(monkeypatch):
+    monkeypatch.setattr(tuning, "MOST_REPORTS_PER_S", 500)
+    cluster = Cluster(TOPOLOGY, GROUPS, blind=True)
+    cluster.begin_step()
+    cluster.run(0.05)
+    assert 0 < cluster.agents[32].advice.round_s < 0.8 * len(cluster.agents) / 500
 
 
 def test_new_loads_that_were_lost_with_a_digest_are_sent_again():

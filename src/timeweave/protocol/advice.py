@@ -159,6 +159,13 @@ class Gathered(msgspec.Struct, array_like=True, tag=40):
     report: Report
 
 
+class Receipt(msgspec.Struct, array_like=True, tag=43):
+    """From a gatherer: it has a host's latest two reports, and the coordinator is late."""
+
+    wiring: str
+    gatherer: int
+
+
 class Parcel(msgspec.Struct, array_like=True, tag=41):
     """From a gatherer: a digest of its hosts' reports, compressed."""
 
@@ -200,4 +207,4 @@ class Scout(msgspec.Struct, array_like=True, tag=24):
     serial: int
 
 
-Message = Report | Advice | Gathered | Parcel | Bulletin | Seed | Echo | Scout
+Message = Report | Advice | Gathered | Receipt | Parcel | Bulletin | Seed | Echo | Scout

@@ -1,6 +1,8 @@
 """A host reports through the gatherer that its advice names, and may be that one itself.
 
 A gatherer keeps nothing that matters, so losing one costs its hosts two rounds of advice.
+A coordinator that is only late must not seem like that: all hosts would turn to it at once, and
+keep it late. So their gatherers answer them meanwhile.
 """
 
 from __future__ import annotations
@@ -8,15 +10,16 @@ from __future__ import annotations
 from collections import deque
 from collections.abc import Callable, Mapping
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
 from timeweave.protocol import tuning
-from timeweave.protocol.advice import Advice, Bulletin, Gathered, Message, Report
+from timeweave.protocol.advice import Advice, Bulletin, Gathered, Message, Receipt, Report
 from timeweave.protocol.coordinate.bundles import leaders_of
 from timeweave.protocol.coordinate.digests import shorten, unsqueezed, wrap
 from timeweave.protocol.coordinate.reporters import Reporters
-from timeweave.protocol.coordinate.rounds import GATHER_ROUNDS, GATHERER_TRIES
+from timeweave.protocol.coordinate.rounds import GATHER_ROUNDS, GATHERER_TRIES, RECEIPTS_S
 from timeweave.protocol.fabric import Fabric, Way, both_ways
 from timeweave.protocol.send.line import Line
 from timeweave.protocol.world import World
@@ -35,20 +38,32 @@ class Gathering:
         self._trip: tuple[Way | None, Way, float] | None = None  # there, back, and its flight
         self._unanswered = self._rests = self._failures = self._salt = 0
 
+    @property
+    def spares_line(self) -> bool:
+        """Whether its reports go to another host, so that no silence is its own line's fault."""
+        return self._gatherer not in (-1, self._me)
+
+    @property
+    def _gatherer(self) -> int:
+        """-1 while reports go directly."""
+        advice = self._advice
+        if not advice or advice.coordinator != self._line.coordinator:
+            return -1
+        return -1 if self._rests > 0 or self._unanswered >= GATHERER_TRIES else advice.gatherer
+
     def report(self, report: Report, slow: Mapping[int, float]) -> None:
         """The report has the way back and the flight of the line."""
-        advice, self._rests = self._advice, self._rests - 1
+        advice, gatherer, self._rests = self._advice, self._gatherer, self._rests - 1
         if advice and advice.bundled:
             shorten(report, leaders_of(self._fabric))
-        is_named = advice and advice.gatherer >= 0 and advice.coordinator == self._line.coordinator
-        if not advice or not is_named or self._rests >= 0 or self._unanswered >= GATHERER_TRIES:
+        if gatherer < 0:
             self._post(self._line.way, report)
             return
         if self._unanswered or not self._trip:
-            self._trip = self._find(advice.gatherer, slow)
+            self._trip = self._find(gatherer, slow)
         way, report.way_back, report.flight_s = self._trip
         self._unanswered += 1
-        self._post(way, Gathered(report.wiring, advice.coordinator, report))
+        self._post(way, Gathered(report.wiring, self._line.coordinator, report))
 
     def hear(self, advice: Advice) -> Advice:
         """From the coordinator that this host follows. Returns it in full."""
@@ -63,8 +78,12 @@ class Gathering:
         self._advice = unsqueezed(advice, len(self._fabric.rate))
         return self._advice
 
-    def on_message(self, message: Gathered | Bulletin, arrived_s: float) -> None:
+    def on_message(self, message: Gathered | Receipt | Bulletin, arrived_s: float) -> None:
         """A host gathers only for the coordinator that it follows itself."""
+        if isinstance(message, Receipt):
+            if self._advice and self._advice.gatherer == message.gatherer:
+                self._unanswered = 0
+            return
         named = message if isinstance(message, Gathered) else message.advice
         if not self._advice or named.coordinator != self._line.coordinator:
             return
@@ -95,11 +114,18 @@ class Gatherer:
         self._reporters.wanted.summed = True
         self._awaited: set[int] = set()  # hosts of the last round that have not reported since
         self._heard: set[int] = set()  # in this one
+        self._me, self._asked_s = me, inf  # since when it has had reports and no bulletin
+        self._noted_s = -inf
         self._heed(advice)
 
     def note(self, report: Report, arrived_s: float) -> None:
         is_first = not self._reporters.fresh
         self._reporters.note(report, arrived_s)
+        if arrived_s > self._noted_s + RECEIPTS_S / 2:  # a step has begun
+            self._asked_s = inf
+        self._asked_s, self._noted_s = min(self._asked_s, arrived_s), arrived_s
+        if report.host in self._heard and arrived_s < self._asked_s + RECEIPTS_S:
+            self._post(report.way_back, Receipt(report.wiring, self._me))
         self._heard.add(report.host)
         is_last = self._awaited == {report.host}
         self._awaited.discard(report.host)
@@ -108,7 +134,7 @@ class Gatherer:
             self._world.after(wait_s, partial(self._send, self._serial))
 
     def pass_on(self, bulletin: Bulletin) -> None:
-        advice = bulletin.advice
+        advice, self._asked_s = bulletin.advice, inf
         self._heed(unsqueezed(advice, len(self._fabric.rate)))
         self._reporters.wanted.sampled, advice.gathered = bulletin.sampled, True
         deque(self._reporters.advise(bulletin, lambda _: advice.gatherer), maxlen=0)

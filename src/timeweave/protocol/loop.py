@@ -10,17 +10,20 @@ from typing import Any, cast
 import numpy as np
 from cachetools import LRUCache
 
+from timeweave.model.graph import scramble
 from timeweave.protocol.advice import (
     Advice,
     Bulletin,
     Gathered,
     Message,
+    Receipt,
     Scout,
     Seed,
     Steering,
     pack,
 )
 from timeweave.protocol.coordinate.coordinator import Coordinator
+from timeweave.protocol.coordinate.rounds import SEED_TURNS
 from timeweave.protocol.fabric import Fabric, Way
 from timeweave.protocol.send.guard import Guarded
 from timeweave.protocol.send.paths import Paths
@@ -36,6 +39,11 @@ OPEN_GAP_S, OPEN_BATCH = (
     0.05,
     (4, 16),
 )  # all at once would stall every host as its first step starts
+
+
+def _has_turn(host: int, advice: Advice) -> bool:
+    """A large job has hundreds of roots, which all hear of a change at the same moment."""
+    return not advice.gathered or not scramble(host, advice.round) % SEED_TURNS
 
 
 class Loop:
@@ -125,10 +133,11 @@ class Loop:
                 if each.paths.fabric.topology.wiring == message.wiring:
                     each.on_advice(message)
             seed = self._seeds.get(message.wiring)
-            if seed and (not message.seeded or message.wiring in self._unsent):
+            is_due = message.wiring in self._unsent and _has_turn(sender.paths.me, message)
+            if seed and (is_due or not message.seeded):
                 self._unsent.discard(message.wiring)
                 self._post(sender.line.way, seed)
-        elif isinstance(message, Gathered | Bulletin):
+        elif isinstance(message, Gathered | Receipt | Bulletin):
             self.sender(message.wiring).gathering.on_message(message, arrived_s)
         elif isinstance(message, Scout):
             self.sender(message.wiring).scouts.on_return(message)

@@ -64,12 +64,12 @@ class Coordinator:
         self._meter = meter
         self._world, self.fabric, self._me, self._post = world, fabric, me, post
         self._direct, self._gatherers = Reporters(fabric, me, post), Gatherers(fabric.topology, me)
-        self._roll = Roll(fabric.table.host_count)
+        self._roll = Roll(fabric.table.host_count, me)
         self._parts: Iterator[None] = iter(())  # of the round that is ending
         self._fresh: list[Source] = []  # since the last round
+        self._digested: list[Source] = []  # likewise, from a crowd of direct reports
         self._heard: set[int] = set()  # the hosts that have reported since then
         self._sending = 0  # hosts that were sending then
-        self._direct_count = 0  # and those of them that had reported directly
         self._awaited: set[int] = set()  # those that will go on, and have not reported since
         # By flow: its step, and the hosts that have told of that directly.
         self._callers: dict[int, tuple[int, set[int]]] = {}
@@ -77,6 +77,8 @@ class Coordinator:
         self._round = Random(world.now()).getrandbits(16)
         self.round_s, self._turned_s, self._due_s = tuning.MIN_ROUND_S, -inf, inf
         self._queue_s = 0.0  # in which a report may wait
+        self._busy_s = deque([0.0] * 3, 3)  # its own time in this round, and in the last two
+        self._adopted: Seed | None = None  # in this round
         self._seed: np.ndarray | None = None  # the controllers' factors
         hosts = np.full(fabric.table.host_count, len(fabric.rate) <= tuning.WHOLE_LINKS)
         hosts[me] = True
@@ -87,10 +89,13 @@ class Coordinator:
         if isinstance(message, Report):
             self._note_report(message, arrived_s)
         elif isinstance(message, Parcel):
+            began_s = self._world.now()
             self._note_digest(unwrap(message), arrived_s)
+            self._busy_s[0] += self._world.now() - began_s
         elif isinstance(message, Echo):
             self._echoes.hear(message, arrived_s)
-        else:
+        elif message != self._adopted:
+            self._adopted = message
             self._seed, (links, factors) = np.ones(len(self.fabric.rate)), unpack(message.factors)
             self._seed[links] = factors
             self._beliefs.adopt(self._bundles.factors(self._seed))
@@ -122,6 +127,9 @@ class Coordinator:
     def _note_report(self, report: Report, arrived_s: float) -> None:
         if not self._direct.note(report, arrived_s):
             return
+        if len(self._direct.fresh) >= tuning.WHOLE_HOSTS:
+            now = self._world.now()
+            self._digested.append(self._digest_direct(now))
         for doing in report.doing:
             step, hosts = self._callers.get(doing.flow, (-1, set()))
             if doing.step > step:
@@ -165,10 +173,12 @@ class Coordinator:
 
     def _go_on(self, parts: Iterator[None]) -> None:
         """A large round takes several callbacks."""
+        began_s = self._world.now()
         for _ in parts:
             if self._roll.count > tuning.WHOLE_HOSTS or len(self._offered) > tuning.WHOLE_LINKS:
                 self._world.after(0, partial(self._go_on, parts))
-                return
+                break
+        self._busy_s[0] += self._world.now() - began_s
 
     def _end_round(self) -> Iterator[None]:
         now, self._due_s = self._world.now(), inf
@@ -177,6 +187,7 @@ class Coordinator:
             self._rest(now, took_s)
             return
         self._round += 1
+        self._busy_s.appendleft(0.0)
         roll, heard = self._roll, news.heard
         # On machines that are short of processor, delays say nothing of links, and acting on them
         # would cost more processor still. Steps then keep their pace and their routes.
@@ -206,6 +217,8 @@ class Coordinator:
         # Reports wait in the same queues as frames.
         waited_s = float(heard["waited_s"].max())
         since_s = now - tuning.QUIET_ROUNDS * self.round_s - tuning.REPORT_WAITS * waited_s
+        if len(news.hosts) > rounds.GATHER_FROM:  # and a crowd's wait to be read
+            since_s = min(since_s, float(roll.sent_s[news.hosts].min()) - tuning.JITTER_S)
         advised = roll.heard_s > since_s
         advised[news.hosts] = True
         if self._changes_view(advised):
@@ -227,19 +240,23 @@ class Coordinator:
         self._turn_at(now + (1 + tuning.LATE_ROUNDS) * self.round_s + self._queue_s)
 
     def _take_news(self, now: float) -> News | None:
-        sources, self._fresh, self._heard = self._fresh, [], set()
+        sources, self._fresh, self._heard = self._fresh + self._digested, [], set()
+        self._digested, self._adopted = [], None
         self._opening.clear()
         if len(self._callers) > MOST_OPEN_FLOWS:
             self._callers.clear()
-        self._direct.wanted.held.clear()
         if self._direct.fresh:
-            sources.append(Source(self._direct.digest(now), now, 0.0))
+            sources.append(self._digest_direct(now))
         if not sources or not len((news := News(sources)).heard):
             return None
         if len(switched := self._roll.note(news)):
             self._direct.forget(switched[self._roll.gatherer[switched] != self._me].tolist())
             self._traffic.forget_moves(self._roll.gatherer)
         return news
+
+    def _digest_direct(self, now: float) -> Source:
+        self._direct.wanted.held.clear()
+        return Source(self._direct.digest(now), now, 0.0)
 
     def _rest(self, now: float, took_s: float) -> None:
         self.links.rest()
@@ -355,10 +372,13 @@ class Coordinator:
         port_rate = links.nominal[ports].max(initial=0)
         is_shallow = tuning.POLICY.full_queue_bytes < tuning.SHALLOW_S * port_rate
         work = self._work(news)
+        # On a slower processor than `Work` supposes, its backlog would only grow.
+        busy_s = min(self._busy_s[1], self._busy_s[2]) * bool(work.gathered)
         return min(
             max(
                 tuning.MIN_ROUND_S,
                 work.least_round_s,
+                min(busy_s / rounds.BUSY_SHARE, rounds.LONGEST_BUSY_ROUND_S),
                 work.thrifty_round_s(step_s, is_shallow),
                 2 * float(news.heard["round_trip_s"].max()),
                 news.wire_bytes / max(self._room_for_reports(), 1),
@@ -384,15 +404,12 @@ class Coordinator:
         blocks = np.bincount(self._roll.gatherer[news.hosts], minlength=self._me + 1)
         blocks = blocks * max(self._sending, len(news.heard)) // len(news.hosts)
         direct, blocks[self._me] = int(blocks[self._me]), 0
-        # A crowd that has only now come directly will be given gatherers for the next round.
-        staying, self._direct_count = (
-            min(direct, max(self._direct_count, rounds.GATHER_FROM)),
-            direct,
-        )
-        gathered = int(blocks.sum()) + direct - staying
+        # A crowd that has only just come directly will have gatherers in the next round.
+        again = np.count_nonzero(self._roll.direct_rounds[news.hosts] > rounds.GATHERER_TRIES)
+        staying = min(direct, max(int(again), rounds.GATHER_FROM))
         gatherers = int(np.count_nonzero(blocks)), int(blocks.max())
         tables = len(self.links.rate), self._traffic.cell_count
-        return rounds.Work(staying, gathered, *gatherers, *tables)
+        return rounds.Work(staying, int(blocks.sum()) + direct - staying, *gatherers, *tables)
 
     def _advise(
         self,

@@ -52,12 +52,13 @@ class News:
 
 
 class Roll:
-    def __init__(self, host_count: int) -> None:
+    def __init__(self, host_count: int, me: int) -> None:
         # Of each one's latest report, on the coordinator's clock; and when it last told of a stall.
         self.heard_s, self.sent_s, self.stalled_s = np.full((3, host_count), -inf)
         self.left_s = np.full(host_count, -1.0)  # until its timetables were then to end
         self.blind_share = np.zeros(host_count)
         self.gatherer = np.full(host_count, -1)  # or the coordinator, if it reports directly
+        self._me, self.direct_rounds = me, np.zeros(host_count, int)  # in a row, of its own
 
     @property
     def count(self) -> int:
@@ -67,6 +68,7 @@ class Roll:
         """Returns the hosts whose reports have come by another way than before."""
         heard, gatherers, hosts = news.heard, news.gatherers, news.heard["host"].astype(np.intp)
         switched = hosts[(self.gatherer[hosts] != gatherers) & (self.gatherer[hosts] >= 0)]
+        self.direct_rounds[hosts] = (self.direct_rounds[hosts] + 1) * (gatherers == self._me)
         if len(switched):  # neither way can tell how many were lost
             news.lost[np.isin(news.counted["host"], switched)] = 1
         self.sent_s[hosts] = sent_s = news.made_s - heard["age_s"]

@@ -8,6 +8,7 @@ from math import inf
 from random import Random
 
 from timeweave.protocol import tuning
+from timeweave.protocol.coordinate.rounds import GATHER_FROM
 from timeweave.protocol.fabric import Fabric, Penalties, Way, both_ways, penalty
 from timeweave.protocol.scouts import Scouts
 from timeweave.protocol.slices import Path
@@ -33,6 +34,8 @@ class Line:
         self._reported_s = inf
         self._tried_s, self._tries = inf, 0  # the present way, since it was last answered
         self._strikes, self._wait_s = 0, 0.0
+        if (hosts := fabric.table.host_count) > GATHER_FROM:  # all may send a first report at once
+            self._wait_s = hosts / tuning.MOST_REPORTS_PER_S
         self._out: Path = ()
         self._scouted_s = inf  # since when a scout's way would be news
         self._silent_s: dict[int, float] = {}  # when each coordinator was given up
@@ -50,6 +53,10 @@ class Line:
             self._unanswered = self._tries = self._strikes = 0
             self._scouted_s = self._tried_s = inf
         return True
+
+    def excuse(self) -> None:
+        """The last report went another way, and the next will."""
+        self._tried_s, self._tries = inf, 0
 
     def prepare(
         self, names: Sequence[str], hosts: int, slow: Mapping[int, float], now: float
