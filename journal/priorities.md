@@ -64,3 +64,16 @@ Three things made that pass for slowness: the coordinator counted on the advised
 
 ## Real bytes
 
+`benchmarks.priority` ran on two shared cores at slowdown 4000, with 24 MiB of gradients, which take 3.8 s alone. Each figure is from one run of two or three rounds: the median and the worst over the time alone.
+The loss is the reduce-scatter's, over the time that the token calls take alone.
+
+| Groups | Tokens | No priority | Priority 1 | Loss |
+|---|---|---|---|---|
+| Same hosts, PyTorch | 1 MiB | 1.24, 10.2 | 1.12, 1.19 | 1.09 |
+| | 4 MiB | 3.67, 4.16 | 1.06, 1.09 | 1.06 |
+| Same hosts, plain client | 1 MiB | | 1.16, 1.26 | 1.21 |
+| | 4 MiB | | 1.03, 1.03 | 0.99 |
+| Only uplinks, plain client | 1 MiB | 1.72, 1.93 | 1.32, 1.44 | 0.12 |
+| | 4 MiB | 1.69, 1.72 | 1.09, 1.11 | 0.81 |
+
+The target was 1.2. Short calls miss it, since they wait for frames that are already queued, and for advice where no host is shared. Only a second queue in the switches would mend the first.
