@@ -73,6 +73,7 @@ The loss is the reduce-scatter's, over the time that the token calls take alone.
 | | 4 MiB | 3.67, 4.16 | 1.06, 1.09 | 1.06 |
 | Same hosts, plain client | 1 MiB | | 1.16, 1.26 | 1.21 |
 | | 4 MiB | | 1.03, 1.03 | 0.99 |
+| | 64 KiB, on cores that tests also used | 3.44, 9.22 | 4.04, 7.18 | 0.52 |
 | Only uplinks, plain client | 1 MiB | 1.72, 1.93 | 1.32, 1.44 | 0.12 |
 | | 4 MiB | 1.69, 1.72 | 1.09, 1.11 | 0.81 |
 
