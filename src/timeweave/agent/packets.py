@@ -49,9 +49,10 @@ class Packets:
         self._salted: dict[int, socket.socket] = defaultdict(self._any_port)
         # Only the pages that datagrams touch take memory.
         self._slots = mmap.mmap(-1, SLOTS * MAX_DATAGRAM_BYTES, mmap.MAP_PRIVATE)
-        self._arrivals = ctypes.create_string_buffer(SLOTS * _ARRIVAL.size)
+        self._arrivals = bytearray(SLOTS * _ARRIVAL.size)
         slots = ctypes.byref(ctypes.c_char.from_buffer(self._slots))
-        self._room = slots, MAX_DATAGRAM_BYTES, self._arrivals, SLOTS
+        arrivals = ctypes.byref(ctypes.c_char.from_buffer(self._arrivals))
+        self._room = slots, MAX_DATAGRAM_BYTES, arrivals, SLOTS
         for _ in range(min(BUFFER_BYTES // _prepare(bound), MAX_SOCKETS) - 1):
             self._sockets.append(sibling := socket.socket(type=socket.SOCK_DGRAM))
             _prepare(sibling)
@@ -87,10 +88,10 @@ class Packets:
             asyncio.get_running_loop().add_reader(sock.fileno(), self._read, sock, deliver)
 
     def _read(self, sock: socket.socket, deliver: Callable[[bytes, float], object]) -> None:
-        slots, arrivals = self._slots, memoryview(self._arrivals).cast("B")
+        slots, arrivals = self._slots, self._arrivals
         for _ in range(BATCHES):
             count, start = native.packets_receive(sock.fileno(), *self._room), 0
-            for arrived_s, size in _ARRIVAL.iter_unpack(bytes(arrivals[: count * _ARRIVAL.size])):
+            for arrived_s, size in _ARRIVAL.iter_unpack(arrivals[: count * _ARRIVAL.size]):
                 try:  # noqa: SIM105, as this is on every step's path
                     deliver(slots[start : start + size], arrived_s)
                 except MemoryError:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Callable, Mapping
 from functools import partial
 from weakref import ref
@@ -32,7 +33,8 @@ class Exchange:
         self._site, self._roster, self._on_error = site, roster, on_error
         self._party = Party(roster, Steering())
         self._flows: LRUCache[str, Flow] = LRUCache(MAX_FLOWS)
-        self._steps: list[ref[AnyStep]] = []  # an open one is kept alive by its run
+        self._latest_flow: tuple[object, Flow | None] = None, None
+        self._steps: deque[ref[AnyStep]] = deque(maxlen=4)  # an open one is kept alive by its run
         self._counts_seen: LRUCache[int | None, None] = LRUCache(MAX_COUNTS_SEEN)
         self._tokens, self.moves_tokens = TokenTables(site.world), False
         first_step = roster.membership.committed_step + 1
@@ -49,8 +51,11 @@ class Exchange:
         site = self._site
         sender = site.steer.sender(site.slices[version].summary.wiring)
         compiled = self._compiled(sender, call, version)
-        flow = self._flows.get(compiled.kind) or Flow(self._party, compiled.flow)
-        flow = self._flows[compiled.kind] = flow.on_version(compiled.flow)
+        key, flow = self._latest_flow
+        if not flow or key != (compiled.kind, compiled.flow):
+            flow = self._flows.get(compiled.kind) or Flow(self._party, compiled.flow)
+            flow = self._flows[compiled.kind] = flow.on_version(compiled.flow)
+            self._latest_flow = (compiled.kind, compiled.flow), flow
         step: AnyStep
         self.moves_tokens |= call.tokens is not None
         if call.tokens and len(shares := instalments(call.tokens)) > 1:
@@ -60,7 +65,7 @@ class Exchange:
             step = Instalments(shares, begin, compiled, later, compile_, on_whole, self._on_error)
         else:
             step = Step(sender, flow, number, call, compiled, on_whole)
-        self._steps = [*self._steps[-3:], ref(step)]
+        self._steps.append(ref(step))
         return step
 
     def prepare(self, version: str) -> None:

@@ -37,7 +37,7 @@ class _Account:
 class Precedence:
     def __init__(self, world: World) -> None:
         self._world = world
-        self._open: dict[Sending, _Account] = {}
+        self._open: dict[Sending, _Account | None] = {}  # a brief step is never held
         self._seen_s: dict[tuple[int, int], float] = {}  # the last step, by job and priority
         self._alarm_s = inf
 
@@ -59,15 +59,20 @@ class Precedence:
             since_s = now - tuning.OUTRANKED_S
             self._seen_s = {each: at_s for each, at_s in self._seen_s.items() if at_s > since_s}
         self._seen_s[key] = now
+        self._open[sending] = None if sending.brief else self._account(sending.flow, planned_s, now)
+        if len(self._open) > 1 or not sending.brief:
+            self.review()
+
+    def _account(self, flow: Flow, planned_s: float, now: float) -> _Account:
+        """An instalment goes on with the credit of the one before."""
         longest_s = max(tuning.OWED_S, tuning.OWED_RATIO * planned_s)
-        # An instalment goes on with the credit of the one before.
-        same = (replace(it) for other, it in self._open.items() if other.flow is sending.flow)
-        self._open[sending] = next(same, None) or _Account(1 / longest_s, now, now + longest_s)
-        self.review()
+        same = (replace(it) for other, it in self._open.items() if it and other.flow is flow)
+        return next(same, None) or _Account(1 / longest_s, now, now + longest_s)
 
     def remove(self, sending: Sending) -> None:
         del self._open[sending]
-        self.review()
+        if self._open:
+            self.review()
 
     def review(self) -> None:
         """Call it whenever a step's pace may have changed."""
@@ -82,9 +87,9 @@ class Precedence:
 
     def _hold(self, sending: Sending, now: float) -> float:
         """Returns for how long its new speed holds."""
-        if sending.brief:
-            return inf
         account, party = self._open[sending], sending.flow.party
+        if not account:
+            return inf
         account.settle(sending.speed, now)
         speed, until_s = sending.advised_hold or (inf, now)
         for_s = until_s - now

@@ -102,7 +102,8 @@ class Sender:
         long = not sending.brief and planned_s > tuning.MIN_ROUND_S
         self._open[sending] = now, long
         self.precedence.add(sending, planned_s)
-        self._finish_soon()
+        if sending.dealer.unfinished:
+            self._finish_soon()
         at_once = long or (not leads and self._owes_sample(now))
         self._wake_at(now if at_once else now + self._gap_s(sending))
         if long and sending.flow.haste > 1:  # it waits for advice, so ask ahead of its frames

@@ -27,6 +27,9 @@ class Arrival(msgspec.Struct, frozen=True, array_like=True, gc=False):
     step: int = 0  # its longest there
 
 
+_ON_TIME = Arrival()  # of a lone rank that has been in no other group
+
+
 class Attended(NamedTuple):
     launch: str
     group: int
@@ -58,12 +61,14 @@ class Attendance:
         self.called_s, self._since_s = {}, now
 
     def arrival(self) -> Arrival:
-        called_s = self.called_s
+        called_s, log = self.called_s, self._log
+        if len(called_s) == 1 and log and log[-1].committed_s <= self._since_s:
+            return _ON_TIME
         first, last = next(iter(called_s)), next(reversed(called_s))
         first_s = 0.0
         by_group: dict[int, list[tuple[float, int]]] = {}
         since_s, first_called_s, last_called_s = self._since_s, called_s[first], called_s[last]
-        for launch, group, step, theirs_s, committed_s in reversed(self._log):
+        for launch, group, step, theirs_s, committed_s in reversed(log):
             if committed_s <= since_s:
                 break
             # A step that was still open at a rank's call did not keep the rank from it.
