@@ -269,6 +269,8 @@ class Sender:
             frames = self._frames(counts, samples, np.concatenate(overdue), summary)
             line = self.line
             party = steered[-1].flow.party
+            if self.gathering.spares_line:
+                line.excuse()
             line.prepare(party.coordinators, len(party.roster.hosts), self.shunned, now)
             round_trip_s = max(sending.dealer.choices.round_trip_s for sending in steered)
             head = self.paths.fabric.topology.wiring, self.paths.me, now, line.way_back
@@ -294,7 +296,7 @@ class Sender:
 
     def _hosts_gap_s(self, steered: list[Sending]) -> float:
         """Before any advice. A small group may begin along with all the other hosts."""
-        all_s = min(self.paths.fabric.table.host_count / tuning.MOST_REPORTS_PER_S, IDLE_S)
+        all_s = min(self.paths.fabric.table.host_count / tuning.MOST_REPORTS_PER_S, 2 * IDLE_S)
         hosts = max(len(sending.flow.party.roster.hosts) for sending in steered)
         return max(hosts / tuning.REPORTS_PER_S, all_s)
 
