@@ -20,7 +20,7 @@ GAP_S = 0.005  # between looks, and between turns of work
 ANSWER_S = 1.0  # for the controllers to name a schedule; one that is being planned is not awaited
 LONGEST_S = 4.0  # for all of it
 LANES_A_TURN = 16
-MOST_SPARE_LANES = 1024  # those of a wider group are connected when frames first need them
+MOST_SPARE_LANES = 1024  # more are connected when frames need them, unless a peer has only one
 
 
 class Readiness:
@@ -73,7 +73,7 @@ class Readiness:
                 break
             yield True
         numbers = choices.numbers(planned).tolist()
-        if spares is not None and np.count_nonzero(spares >= 0) <= MOST_SPARE_LANES:
+        if spares is not None and (choices.is_wide or (spares >= 0).sum() <= MOST_SPARE_LANES):
             numbers += spares[spares >= 0].tolist()
         # Each host begins at another peer, or all would dial the same one at once.
         first = len(numbers) * self._context.roster.me // len(self._context.roster.hosts)
@@ -87,5 +87,5 @@ class Readiness:
         peers = np.unique(part.sends.rows["peer"]).tolist()
         while peers and take_turn():
             while peers and not choices.fabric.effort.used_up:
-                sender.paths.diverse_routes(choices.nodes[peers.pop()], 1)
+                choices.routes(peers.pop(), 1, frozenset())
             yield True

@@ -61,7 +61,7 @@ class Choices:
         for choice, (peer, path) in enumerate(zip(self._peers, self.listed, strict=True)):
             self._of_peer.setdefault(peer, {})[path] = choice
         least = wide.WIDE_PEERS if self.fabric.knows_routes else wide.WIDE_PEERS_IF_HASHED
-        self._is_wide = len(self._of_peer) >= least
+        self.is_wide = len(self._of_peer) >= least
         self._numbers = np.zeros(0, np.int32)
         self._numbered: set[int] = set()  # the choices that have one
         self._table: Table | None = None
@@ -144,16 +144,26 @@ class Choices:
             # A link with a ceiling has no queue, so reflexes would only ever send it more.
             avoided = {*self.capped, *self.forbidden, *dead}
             for peer in self._in_turn(self._unspared):
-                routes = self._routes(peer, SPARES, avoided)
+                routes = self.routes(peer, SPARES, avoided)
                 paths = list(
                     dict.fromkeys([*routes, *filter(dead.isdisjoint, self._of_peer[peer])])
                 )
                 spares[self.nodes[peer]] = -1
-                count = len(paths[: wide.WIDE_ROUTES]) if self._is_wide else SPARES * bool(paths)
+                count = len(paths[: wide.WIDE_ROUTES]) if self.is_wide else SPARES * bool(paths)
                 for place in range(count):
                     stripe, turn = divmod(place, len(paths))
                     spares[self.nodes[peer], place] = self.paths.number(paths[turn], stripe)
         return self._spares[1]
+
+    def routes(self, peer: int, count: int, avoided: Set[int]) -> list[Path]:
+        """Some of the shortest, which share few links."""
+        if self.is_wide:
+            planned, count = next(iter(self._of_peer[peer])), wide.WIDE_ROUTES
+            if avoided.isdisjoint(planned) and (
+                other := wide.by_other_ports(self.fabric.table, planned, avoided)
+            ):
+                return [planned, other]
+        return self.paths.diverse_routes(self.nodes[peer], count, avoided)
 
     def any_for(self, peer: int) -> int:
         """A choice for frames that the schedule gives no path."""
@@ -231,15 +241,6 @@ class Choices:
         """Those that were waiting keep their places, so that frequent changes starve none."""
         return list(dict.fromkeys([*waiting[::-1], *self._of_peer]))[::-1]
 
-    def _routes(self, peer: int, count: int, avoided: Set[int]) -> list[Path]:
-        if self._is_wide:
-            planned, count = next(iter(self._of_peer[peer])), wide.WIDE_ROUTES
-            if avoided.isdisjoint(planned) and (
-                other := wide.by_other_ports(self.fabric.table, planned, avoided)
-            ):
-                return [planned, other]
-        return self.paths.diverse_routes(self.nodes[peer], count, avoided)
-
     def _add(self, peer: int, path: Path) -> None:
         known = self._of_peer.setdefault(peer, {})
         allowed = len(known) < MAX_CHOICES and not penalty(path, self.forbidden)
@@ -253,7 +254,7 @@ class Choices:
         if peer not in self._widened:
             self._widened.add(peer)
             count = max(SPARES, LEAST_CHOICES // len(self._of_peer))
-            for route in self._routes(peer, count, self.forbidden.keys()):
+            for route in self.routes(peer, count, self.forbidden.keys()):
                 self._add(peer, route)
 
     def _go_round(self, peer: int, penalties: Penalties) -> None:
