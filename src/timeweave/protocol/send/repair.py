@@ -107,6 +107,7 @@ class Repair:
         """Resend what needs it. Returns the frames that are still in flight, and overdue."""
         usual_s = self.usual_s or sending.dealer.choices.round_trip_s
         overdue_s = 1.5 * usual_s + 2 * tuning.JITTER_S
+        slow = sending.shunning(slow)
         if self._paths.bundled and slow:  # no path leads round a slow bundle; fans do what they can
             slow = {k: left for k, left in slow.items() if not (left and self._is_trunk(k))}
         # Once the timetable has ended, other links are free for what waits on a slow one.

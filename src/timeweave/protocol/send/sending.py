@@ -12,6 +12,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.advice import Doing, Pace, Standing
 from timeweave.protocol.send import packing
 from timeweave.protocol.send.dealing import Dealer
+from timeweave.protocol.send.ending import ENDING, without_crawling_ports
 from timeweave.protocol.send.flow import Flow
 from timeweave.pump.library import Progress
 from timeweave.pump.pump import Run
@@ -101,8 +102,14 @@ class Sending:
         """Until its timetable ends, if advice has set that. The last frames leave before."""
         return max(1 - self.run.progress().position_s, 0) / self._speed if self.is_advised else inf
 
+    def shunning(self, slow: Mapping[int, float]) -> Mapping[int, float]:
+        paths = self.dealer.choices.paths
+        if not slow or not paths.bundled or self.brief or self.run.progress().position_s < ENDING:
+            return slow
+        return without_crawling_ports(paths.fabric, slow)
+
     def reroute(self, slow: Mapping[int, float]) -> None:
-        if (route := self.flow.route(self.dealer, slow)) is not self.run.route:
+        if (route := self.flow.route(self.dealer, self.shunning(slow))) is not self.run.route:
             self.run.reroute(route)
 
     def follow(self, pace: Pace, at_s: float, round_s: float, now: float) -> None:

@@ -18,6 +18,8 @@
 #define QUIET_NOISES 4      /* that hosts may add to a round trip */
 #define PATIENCE_TRIPS 1.5  /* long ones, and frames: a strand that is silent for longer may be dead */
 #define PATIENCE_FRAMES 12
+#define PATIENCE_QUIETS 3   /* the least long trip on deep links, where a queue can grow before any answer shows it */
+#define ENDING_FRAMES 2     /* more in each window once all are due, or the last would leave one by one */
 #define PATIENCE_LAZY 5     /* times the wait of lazy answers, and likewise before any has come */
 #define HELD_PATIENCES 3    /* then a frame leaves all the same, so that its loss is noticed and repaired */
 #define WIDEN_TRIPS 2       /* recent ones, between a silent fan's tries */
@@ -26,8 +28,13 @@
 #define LATE_TRIPS 2        /* recent ones, after which a frame races pings on the other strands */
 #define RACE_TRIPS 2        /* of such a ping, and frames: a frame that is later still goes again */
 #define RACE_FRAMES 6
+#define ENDING_SHARE 0.7    /* of a recent trip, while queues drain */
+#define FRESH_SHARE 0.7     /* of a late frame's wait: an older answer may be from before the queues grew */
+#define CAUTION 0.1         /* that each resend adds to that wait, so that copies cannot feed a jam */
+#define CAUTION_KEPT 0.995  /* with each frame that arrives */
 #define SWEEP_TRIPS 6       /* long ones, ahead of a frame: time to find strands dead, and to dial others */
-#define RECENT_TRIPS 6      /* in a running mean, which must follow queues as they drain */
+#define RECENT_RISE 1.5     /* the most that one trip counts for, as a slow link's say nothing of the others */
+#define RECENT_TRIPS 4      /* in a running mean, which must follow queues as they drain */
 #define LONG_UP 1.09        /* so one trip in ten is longer than a long one */
 #define LONG_DOWN 0.99
 #define DEAD_S 1.0          /* beyond its patience, after which TCP has backed off */
@@ -35,6 +42,7 @@
 #define DOUBT_GAP_S 1.0     /* between two sweeps of pings over all fans */
 #define DOUBT_S 1.5         /* after one, for which pings go ahead of every frame */
 #define JAM_FRAMES 12       /* and so they do on a fan that has met so long a queue */
+#define DEEP_LATES 15       /* in a full queue's time. With fewer, a late frame is mostly one that TCP is repairing */
 #define MOST_QUEUES 4       /* full ones: a longer delay is TCP's repair */
 
 enum { WORKING_STRANDS = 4 };    /* more are only for when those are dead */
@@ -85,8 +93,22 @@ static void redial(Pump *pump, const Net *net, int number, int place, int cause,
     ping(pump, net, number, place, now_s);
 }
 
+static bool is_in_use(Pump *pump, const Connection *connection) {
+    EACH(run, &pump->runs)
+        EACH(node, &OWNER(run, Run, in_pump)->unanswered)
+            if (connection && OWNER(node, Task, unanswered)->connection == connection) return true;
+    return false;
+}
+
 /* Times */
 
+bool fan_is_deep(const Task *task, const Path *path) {
+    const Net *net = task->run->net;
+    return path->fan && net->fans.are_used && !task->run->start.route.spares &&
+           net->policy.full_queue_bytes > DEEP_LATES * net->policy.late_s * path->bytes_per_s;
+}
+
+static bool is_deep(const Task *task) { return fan_is_deep(task, task_path(task)); }
 static bool is_in_doubt(const Net *net, double at_s) { return at_s < net->fans.doubt_s + DOUBT_S; }
 static bool is_ending(const Run *run) { return run->due_count == run->program->send_count; }
 
@@ -94,36 +116,51 @@ static double quiet_trip_s(const Task *task) {
     return 2 * (task_path(task)->latency_s + fan_frame_s(task)) + QUIET_NOISES * task->run->net->noise_s;
 }
 
+static double long_trip_s(const Task *task) { return task_path(task)->fan->trips->long_s; }
+
+static double longest_trip_s(const Net *net) {
+    double longest_s = 0;
+    for (int i = 0; i < HOP_CLASSES; i++) longest_s = fmax(longest_s, net->fans.trips[i].long_s);
+    return longest_s;
+}
+
 static double usual_trip_s(const Task *task) { return fmax(task->run->net->usual_trip_s, quiet_trip_s(task)); }
 
-static double recent_trip_s(const Task *task) { return fmax(task->run->net->fans.recent_trip_s, quiet_trip_s(task)); }
+/* Most of a host's frames may meet no queue at all. */
+static double recent_trip_s(const Task *task) {
+    const Fan *fan = task_path(task)->fan;
+    if (!is_deep(task)) return usual_trip_s(task);
+    double own_s = is_ending(task->run) ? 0 : fmin(fan->trip_s, long_trip_s(task));
+    return fmax(fmax(fan->trips->recent_s, own_s), quiet_trip_s(task));
+}
 
 /* By which hosts may hold up an answer. */
 static double slack_s(const Pump *pump, const Task *task) {
     const Net *net = task->run->net;
-    bool is_lazy = task->run->start.flags & (TINY | LAZY) || !net->fans.long_trip_s;
+    bool is_lazy = task->run->start.flags & (TINY | LAZY) || !long_trip_s(task);
     return net->policy.late_s + is_lazy * PATIENCE_LAZY * pump->limits.lazy_s;
 }
 
 static double patience_s(const Pump *pump, const Task *task) {
-    double trip_s = fmax(task->run->net->fans.long_trip_s, usual_trip_s(task));
+    double trip_s = fmax(long_trip_s(task), usual_trip_s(task));
+    if (is_deep(task)) trip_s = fmax(trip_s, PATIENCE_QUIETS * quiet_trip_s(task));
     return PATIENCE_TRIPS * trip_s + PATIENCE_FRAMES * fan_frame_s(task) + slack_s(pump, task);
 }
 
 static bool may_race(const Task *task) {
-    return task->attempts <= RACED_ATTEMPTS && task_path(task)->lane_count == 1 && !task->run->start.route.spares;
+    return task->attempts <= RACED_ATTEMPTS && task_path(task)->lane_count == 1 && is_deep(task);
 }
 
 /* From when a frame's rivals are asked. Once all frames are due, the step waits for nothing else. */
 static double late_s(const Pump *pump, const Task *task) {
-    double trip_s = is_ending(task->run) ? fmax(quiet_trip_s(task), 0.7 * recent_trip_s(task)) : recent_trip_s(task);
+    double trip_s = is_ending(task->run) ? fmax(quiet_trip_s(task), ENDING_SHARE * recent_trip_s(task)) : recent_trip_s(task);
     return fmin(may_race(task) ? LATE_TRIPS * trip_s + slack_s(pump, task) : INFINITY, patience_s(pump, task));
 }
 
-/* And from when it has lost to its fan's latest answer. */
-static double beaten_s(const Pump *pump, const Task *task) {
-    double trip_s = RACE_TRIPS * task_path(task)->fan->trip_s + RACE_FRAMES * fan_frame_s(task);
-    return fmin(may_race(task) ? trip_s + slack_s(pump, task) : INFINITY, patience_s(pump, task));
+/* And from when it has lost to this one. */
+static double beaten_s(const Pump *pump, const Task *task, const Strand *winner) {
+    double trip_s = RACE_TRIPS * winner->trip_s;
+    return fmin((trip_s + RACE_FRAMES * fan_frame_s(task)) * (1 + task->run->net->fans.caution) + slack_s(pump, task), patience_s(pump, task));
 }
 
 /* Asking */
@@ -192,7 +229,8 @@ static void widen(Pump *pump, const Task *task, double now_s) {
     Fan *fan = task_path(task)->fan;
     Net *net = task->run->net;
     int number = task->path; /* a break frees windows, so the task may leave for a spare path with no fan */
-    double silent_s = now_s - fan->silent_s, wait_s = HOPELESS_TRIPS * recent_trip_s(task) + slack_s(pump, task);
+    double silent_s = now_s - fan->silent_s, wait_s = patience_s(pump, task);
+    if (is_deep(task)) wait_s = fmin(wait_s, HOPELESS_TRIPS * recent_trip_s(task) + slack_s(pump, task));
     bool is_late = silent_s >= wait_s;
     bool is_host_late = has_delivered(pump, fan);
     int others = 0;
@@ -201,10 +239,10 @@ static void widen(Pump *pump, const Task *task, double now_s) {
         double asked_s = fan->strands[place].asked_s;
         bool is_hopeless = is_late && !is_host_late && fan->count == STRANDS && asked_s && now_s > asked_s + wait_s;
         others += !asked_s;
-        if (is_hopeless && place != fan->latest) redial(pump, net, number, place, ECANCELED, now_s);
+        if (is_hopeless && place != fan->latest && !is_in_use(pump, connection_of(pump, fan->strands[place].handle))) redial(pump, net, number, place, ECANCELED, now_s);
         else ping(pump, net, number, place, now_s);
     }
-    int more = is_host_late ? 0 : is_late ? STRANDS : WARY_STRANDS - !is_in_doubt(net, now_s) - others;
+    int more = is_host_late ? 0 : is_late ? STRANDS : is_deep(task) ? WARY_STRANDS - !is_in_doubt(net, now_s) - others : !others && fan->count < WORKING_STRANDS;
     while (more-- > 0 && fan->count < STRANDS) ping(pump, net, number, fan->count++, now_s);
 }
 
@@ -232,6 +270,11 @@ static bool is_ready(const Task *task, double now_s) {
     return place >= 0 && (!fan->strands[place].asked_s || now_s < fan->strands[place].measured_s + FRESH_TRIPS * fan->trip_s);
 }
 
+double fan_further_bytes(const Task *task) {
+    bool is_last = is_ending(task->run) && fan_is_deep(task, task->run->net->paths[task->own]);
+    return is_last ? ENDING_FRAMES * row_of(task)->length : 0;
+}
+
 static bool is_scouted(const Run *run) { return run->net->fans.are_used && !(run->start.flags & (TINY | URGENT)); }
 
 bool fan_holds(Pump *pump, Task *task) {
@@ -241,7 +284,7 @@ bool fan_holds(Pump *pump, Task *task) {
     double now_s = clock_s(pump);
     if (needs_sweep(task)) sweep(pump, task, now_s);
     if (fan->heard_s && task->stage != WAITING && weights_peek(task, now_s) >= 0) return false;
-    if (needs_scouts(task) && now_s > fan->scouted_s + FRESH_TRIPS * net->fans.long_trip_s) scout(pump, task, now_s);
+    if (needs_scouts(task) && now_s > fan->scouted_s + FRESH_TRIPS * long_trip_s(task)) scout(pump, task, now_s);
     if (is_ready(task, now_s)) return false;
     /* A step's first frames will meet no queue, and the links are idle until they leave. */
     bool is_first = now_s > net->links[task_path(task)->links[0]]->crossed_s + patience_s(pump, task);
@@ -256,6 +299,8 @@ Connection *fan_take(Pump *pump, Task *task, double now_s) {
     Fan *fan = task_path(task)->fan;
     if (task->attempts > 1 && needs_sweep(task)) sweep(pump, task, now_s);
     int place = weights_take(task, now_s);
+    int winner = task->attempts > 1 && is_deep(task) ? weights_winner(fan, now_s - patience_s(pump, task)) : -1;
+    if (winner >= 0) place = winner;
     if (place >= 0) fan->latest = (uint8_t)place;
     if (fan->strands[fan->latest].asked_s) ping(pump, task->run->net, task->path, fan->latest, now_s);
     task->run->fan_s = fmin(task->run->fan_s, now_s + late_s(pump, task));
@@ -278,15 +323,16 @@ static void measure(Net *net, const Header *answer, Strand *strand, double now_s
     const Path *path = net->paths[answer->path];
     Fan *fan = path->fan;
     double trip_s = now_s - answer->sent_s, delay_s = path->delay_s;
-    double *long_s = &net->fans.long_trip_s, *recent_s = &net->fans.recent_trip_s;
+    double *long_s = &fan->trips->long_s, *recent_s = &fan->trips->recent_s;
     if (answer->kind == PONG && strand->is_unproven) /* it waited for a handshake */
         trip_s /= 2, delay_s = trip_s / 2 - path->latency_s;
     else if (answer->kind == PONG)
         delay_s = answer->received_s - answer->sent_s - path->latency_s - net->floors[path->host].there_s;
     *long_s = *long_s > 0 ? *long_s * (trip_s > *long_s ? LONG_UP : LONG_DOWN) : trip_s;
-    *recent_s = *recent_s > 0 ? *recent_s + (fmin(trip_s, 2 * *recent_s) - *recent_s) / RECENT_TRIPS : trip_s;
+    *recent_s = *recent_s > 0 ? *recent_s + (fmin(trip_s, RECENT_RISE * *recent_s) - *recent_s) / RECENT_TRIPS : trip_s;
     strand->delay_s = (float)fmin(fmax(delay_s, 0), MOST_QUEUES * net->policy.full_queue_bytes / path->bytes_per_s);
-    strand->measured_s = answer->sent_s;
+    strand->measured_s = answer->sent_s, strand->trip_s = (float)trip_s;
+    if (answer->kind != PONG) net->fans.caution *= CAUTION_KEPT;
     if (answer->sent_s > fan->heard_s) fan->heard_s = answer->sent_s, fan->trip_s = trip_s, fan->delay_s = strand->delay_s;
 }
 
@@ -295,7 +341,7 @@ static bool is_crowded(const Net *net, const Path *path, double now_s) {
     double least_s = INFINITY;
     int working = 0;
     for (const Strand *strand = fan->strands; strand < fan->strands + fan->count; strand++) {
-        if (strand->asked_s && (strand->is_retried || now_s > strand->asked_s + 2 * FRESH_TRIPS * net->fans.long_trip_s)) continue;
+        if (strand->asked_s && (strand->is_retried || now_s > strand->asked_s + 2 * FRESH_TRIPS * fan->trips->long_s)) continue;
         working++, least_s = fmin(least_s, strand->delay_s);
     }
     double queue_bytes = (least_s - net->noise_s) * path->bytes_per_s;
@@ -344,7 +390,7 @@ void fan_hear(Pump *pump, const Connection *from, const Header *answer) {
 
 /* Frames that are not yet due need not wait while their strands are found dead, or alive again. */
 static void look_far_ahead(Pump *pump, Run *run, double now_s) {
-    double reached_s = run_position_s(run, now_s + SWEEP_TRIPS * run->net->fans.long_trip_s);
+    double reached_s = run_position_s(run, now_s + SWEEP_TRIPS * longest_trip_s(run->net));
     for (; is_scouted(run) && run->swept_count < run->program->send_count; run->swept_count++) {
         const Task *task = &run->tasks[run->swept_count];
         if (row_of(task)->due_s > reached_s) return;
@@ -355,7 +401,7 @@ static void look_far_ahead(Pump *pump, Run *run, double now_s) {
 }
 
 static double look_ahead(Pump *pump, Run *run, double now_s) {
-    double ahead_s = AHEAD_TRIPS * run->net->fans.long_trip_s, reached_s = run_position_s(run, now_s + ahead_s);
+    double ahead_s = AHEAD_TRIPS * longest_trip_s(run->net), reached_s = run_position_s(run, now_s + ahead_s);
     for (; is_scouted(run) && run->scouted_count < run->program->send_count; run->scouted_count++) {
         const Task *task = &run->tasks[run->scouted_count];
         const Fan *fan = task_path(task)->fan;
@@ -391,15 +437,11 @@ static double look_at_held(Pump *pump, Fans *fans, double now_s) {
     return fans->held_s;
 }
 
-static bool is_in_use(Pump *pump, const Connection *connection) {
-    EACH(run, &pump->runs)
-        EACH(node, &OWNER(run, Run, in_pump)->unanswered)
-            if (OWNER(node, Task, unanswered)->connection == connection) return true;
-    return false;
-}
-
-static bool is_fresh(const Task *task, double since_s, double now_s) {
-    return task_path(task)->fan->strands[weights_peek(task, now_s)].measured_s > since_s;
+void fan_abandon(Pump *pump, const Net *net, int number, uint64_t handle) {
+    const Connection *old = connection_of(pump, handle);
+    int place = place_of(net->paths[number]->fan, old);
+    if (place >= 0 && !is_in_use(pump, old) && !connection_has_delivered(old))
+        redial(pump, net, number, place, ECONNABORTED, clock_s(pump));
 }
 
 /* A frame leaves a silent strand only once another has answered, and so shown that its peer lives. */
@@ -408,29 +450,33 @@ static double look_at_sent(Pump *pump, Task *task, double now_s) {
     Fan *fan = task_path(task)->fan;
     int place = place_of(fan, task->connection);
     if (place < 0) return INFINITY;
-    double since_s = fmax(task->queued_s, task->connection->heard_s), waited_s = now_s - since_s;
-    double wait_s = patience_s(pump, task), asking_s = late_s(pump, task), losing_s = beaten_s(pump, task);
+    double since_s = fmax(task->queued_s, may_race(task) ? 0 : task->connection->heard_s), waited_s = now_s - since_s;
+    double wait_s = patience_s(pump, task), asking_s = late_s(pump, task);
     if (waited_s < asking_s) return since_s + asking_s;
     ping(pump, net, task->path, place, now_s);
     fan->strands[place].asked_s = fmin(fan->strands[place].asked_s, since_s);
-    bool has_rival = fan->heard_s > since_s && task->stage != BUSY;
-    bool is_beaten = has_rival && waited_s >= losing_s && (waited_s >= wait_s || !connection_has_delivered(task->connection));
+    int winner = may_race(task) ? weights_winner(fan, now_s - waited_s * FRESH_SHARE) : -1;
+    bool has_rival = winner >= 0 && winner != place && !connection_has_delivered(task->connection);
+    double losing_s = has_rival ? beaten_s(pump, task, &fan->strands[winner]) : wait_s;
+    bool is_beaten = fan->heard_s > since_s && task->stage != BUSY && waited_s >= losing_s;
     if (is_beaten) fan->strands[place].is_beaten = true;
-    if (is_beaten && weights_peek(task, now_s) >= 0 && (waited_s >= wait_s || is_fresh(task, since_s, now_s))) {
+    if (is_beaten && (has_rival || weights_peek(task, now_s) >= 0)) {
         if (!is_ending(task->run) || waited_s >= wait_s) {
-            if (now_s < net->fans.beaten_s + net->fans.long_trip_s || waited_s >= wait_s) doubt(pump, net, now_s);
+            if (now_s < net->fans.beaten_s + long_trip_s(task) || waited_s >= wait_s) doubt(pump, net, now_s);
             net->fans.beaten_s = now_s;
         }
-        Connection *old = task->connection;
+        net->fans.caution += CAUTION;
+        bool was_deep = is_deep(task);
+        uint64_t old = task->connection->handle;
         int number = task->path;
         send_withdraw(pump, task);
         send_offer(pump, task);
-        /* TCP would go on repeating the frame, and keep a slow link full. */
-        if (!is_in_use(pump, old)) redial(pump, net, number, place, ECONNABORTED, now_s);
+        if (was_deep) fan_abandon(pump, net, number, old);
         return INFINITY;
     }
     double gap_s = fmax(asking_s / 2, waited_s / 4);
     if (now_s > fan->swept_s + gap_s) sweep(pump, task, now_s);
+    if (waited_s > 2 * asking_s && fan->trip_s > asking_s) await_answer(task, since_s); /* all are slow */
     if (fan->silent_s && now_s >= fan->widen_s) widen(pump, task, now_s);
     fan->is_racing = true;
     double next_s = has_rival && waited_s < losing_s ? fmin(since_s + losing_s, now_s + gap_s) : now_s + gap_s;
@@ -474,10 +520,11 @@ int fans_unanswered(Run *run, double now_s, Unanswered *frames, int most) {
 
 /* Making */
 
-static Fan *new_fan(Net *net, const uint8_t *lane, int first_stripe) {
+static Fan *new_fan(Net *net, const Path *path, int first_stripe) {
     Fan *fan = zeroed(sizeof(Fan));
     *fan = (Fan){.older = net->fans.newest, .count = 1, .strands[0].weight = 1};
-    memcpy(fan->lane, lane, LANE_BYTES);
+    fan->trips = &net->fans.trips[LESSER(path->link_count, HOP_CLASSES - 1)];
+    memcpy(fan->lane, path->lanes, LANE_BYTES);
     fan->lane[LANE_BYTES - 1] = (uint8_t)first_stripe;
     uint64_t mixed = 1; /* fans with one phase would all move their frames at once */
     for (int i = 0; i < LANE_BYTES; i++) mixed = (mixed ^ mixed >> 29 ^ fan->lane[i]) * 0x9E3779B97F4A7C15u;
@@ -488,7 +535,7 @@ static Fan *new_fan(Net *net, const uint8_t *lane, int first_stripe) {
 int pump_net_fan(Pump *pump, Net *net, int number, int like, int first_stripe) {
     lock(pump);
     bool fit = number >= 0 && number < net->path_count && like >= 0 && like < net->path_count;
-    if (fit && !net->paths[like]->fan) net->paths[like]->fan = new_fan(net, net->paths[like]->lanes, first_stripe);
+    if (fit && !net->paths[like]->fan) net->paths[like]->fan = new_fan(net, net->paths[like], first_stripe);
     if (fit && !net->paths[number]->fan) net->paths[number]->fan = net->paths[like]->fan;
     unlock(pump);
     return fit;

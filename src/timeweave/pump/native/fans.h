@@ -10,7 +10,7 @@ typedef struct {
     uint64_t handle;
     double asked_s;    /* since when it has owed the answer to a ping; 0 if it owes none */
     double measured_s; /* when the frame or ping left that gave it its delay */
-    float delay_s, weight;
+    float delay_s, trip_s, weight;
     float lost_weight; /* while it was silent */
     bool is_unproven; /* it takes no frame until it has answered */
     bool is_beaten;   /* nor does one whose frame has lost a race */
@@ -19,6 +19,7 @@ typedef struct {
 
 struct Fan {
     Fan *older;
+    Trips *trips;
     uint8_t lane[LANE_BYTES]; /* of its first strand. The others' last bytes follow on */
     uint8_t count;
     uint8_t latest, rival; /* the strand that last took a frame, and the idle one that was last asked */
@@ -39,6 +40,7 @@ static inline Path *task_path(const Task *task) { return task->run->net->paths[t
 /* weights.c */
 double fan_frame_s(const Task *task);
 int weights_peek(const Task *task, double now_s); /* the strand for its next frame; -1 if none works */
+int weights_winner(const Fan *fan, double since_s); /* the quickest of those measured since; or -1 */
 int weights_take(const Task *task, double now_s);
 void weights_prepare(const Task *task, double now_s); /* before its fan's strands are pinged together */
 void weights_restore(Fan *fan, int place);            /* after that one has come back to life */

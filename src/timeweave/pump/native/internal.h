@@ -169,21 +169,26 @@ typedef struct {
     bool fell; /* that one's delay was a new least */
 } Noise;
 
+enum { HOP_CLASSES = 8 };
+
+/* Of fans' frames and pings. */
+typedef struct {
+    double long_s, recent_s;
+} Trips;
+
 /* What a net's fans have in common: see fans.c. */
 typedef struct {
     Fan *newest;
     bool are_used;
     Node held;          /* Tasks that wait for a ping's answer */
     double held_s;      /* when those next need a look */
-    double long_trip_s; /* of frames and pings */
-    double recent_trip_s; /* of the last few */
+    Trips trips[HOP_CLASSES]; /* by their paths' links, since longer paths have other queues */
+    double caution;     /* grows with the share of frames that go again */
     double beaten_s;    /* when a frame last lost a race */
     double doubt_s;     /* when a strand was found dead, or alive again */
     double retry_s;     /* when a dead one may next be dialled */
     int retries;        /* and how many may be before that */
 } Fans;
-
-enum { HOP_CLASSES = 8 };
 
 struct Net {
     Node node;
@@ -515,15 +520,16 @@ void path_take_turn(const Task *task, const Path *path, double now_s);
 void path_adapt(const Task *task, double now_s);
 
 /* fans.c */
-static inline bool fan_is_deep(const Task *task, const Path *path) {
-    return path->fan && task->run->net->fans.are_used && !task->run->start.route.spares;
-}
+bool fan_is_deep(const Task *task, const Path *path); /* it is in use, and its queues outlast hosts' delays by far */
+double fan_further_bytes(const Task *task); /* in each of its windows */
 bool fan_holds(Pump *pump, Task *task); /* for a send that is offered: whether it now waits */
 Connection *fan_take(Pump *pump, Task *task, double now_s);
 void fan_answer(Pump *pump, Connection *from, Header ping, double arrived_s);
 void fan_hear(Pump *pump, const Connection *from, const Header *answer);
 double fan_look(Pump *pump, Run *run, double now_s);
 int fans_unanswered(Run *run, double now_s, Unanswered *frames, int most); /* those that silent fans hold */
+/* A frame has left this connection. TCP would go on repeating it, and keep a slow link full. */
+void fan_abandon(Pump *pump, const Net *net, int path, uint64_t handle);
 void fans_free(Net *net);
 
 /* sheaves.c */

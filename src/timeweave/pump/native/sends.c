@@ -32,9 +32,11 @@ static bool is_awaited(const Task *task) {
 }
 
 /* One that others wait for never goes to the back again. It would hold up a whole lap of sums, whose
- * credit would then free all of its frames at once.
+ * credit would then free all of its frames at once. Nor does one with many full links on its way, which could starve.
  */
-static bool keeps_its_place(const Task *task) { return task->stage == BLOCKED && is_awaited(task); }
+static bool keeps_its_place(const Task *task) {
+    return task->stage == BLOCKED && (is_awaited(task) || fan_is_deep(task, path_of(task)));
+}
 
 /* Resends go first, and the oldest of them first of all, since its peer's time is running out. */
 static void block(Task *task, Link *link) {
@@ -84,6 +86,7 @@ void send_launch(Pump *pump, Task *task, int number, Connection *shared) {
 }
 
 void send_offer(Pump *pump, Task *task) {
+    task->is_held = false;
     if (task->run->stopping) {
         list_remove(&task->line);
         return;
@@ -497,6 +500,7 @@ int pump_unanswered(Pump *pump, Run *run, double age_s, Unanswered *frames, int 
         };
         prod(pump, task, now_s);
     }
+    count += fans_unanswered(run, now_s, frames + count, most - count);
     unlock_and_wake(pump);
     return count;
 }
@@ -507,12 +511,16 @@ void pump_resend(Pump *pump, Run *run, const int32_t *rows, const int32_t *paths
         if (rows[i] < 0 || rows[i] >= run->program->send_count) continue;
         Task *task = &run->tasks[rows[i]];
         bool out = task->stage == QUEUED || task->stage == FLYING || task->stage == MISSED ||
-                   (task->stage == BLOCKED && is_resend(task));
+                   (task->stage == BLOCKED && (is_resend(task) || task->is_held));
         if (!out || paths[i] < 0 || paths[i] >= run->net->path_count) continue;
+        uint64_t old = task->stage == FLYING && fan_is_deep(task, path_of(task)) ? task->connection->handle : 0;
+        int number = task->path;
         send_withdraw(pump, task);
         task->own = paths[i];
+        if (task->is_held) task->path = paths[i];
         task->pinned = true;
         send_offer(pump, task);
+        if (old) fan_abandon(pump, run->net, number, old);
     }
     unlock_and_wake(pump);
 }

@@ -14,6 +14,8 @@
 #define GAIN 3              /* 1 leaves the step in which a link slows at 1.6 times its bound */
 #define SLOW_GAIN 1         /* halves an imbalance in each step or two */
 #define BAND_FRAMES 5       /* from the mean: a deep link's queue wanders so far by chance */
+#define JAM_TIMES 2         /* the least delay, and frames: a link with more is slow, however old that news */
+#define JAM_FRAMES 12
 #define LEAST_AGE_FRAMES 4
 #define KEPT 0.25           /* of a change, over the frames of one age, so that the weights do not ring */
 #define MOST_KEPT 0.5       /* with one frame: the rest was for draining a queue */
@@ -41,6 +43,7 @@ static Choice choose(const Task *task, double now_s) {
     const Fan *fan = task_path(task)->fan;
     Choice choice = {.place = -1};
     double delays_s[STRANDS], shares[STRANDS], freshness = 0, mean_s = 0, total = 0, frame_s = fan_frame_s(task);
+    double least_s = INFINITY;
     for (int i = 0; i < fan->count; i++) {
         const Strand *strand = &fan->strands[i];
         double since_s = strand->measured_s, behind_s = now_s - strand->asked_s - fan->trip_s;
@@ -50,8 +53,13 @@ static Choice choose(const Task *task, double now_s) {
             bool trails = fan->heard_s >= strand->asked_s && since_s < strand->asked_s - fan->trip_s;
             if (trails) delays_s[i] = fan->delay_s + behind_s, since_s = strand->asked_s;
         }
-        freshness += choice.freshness[i] = 1 / (now_s - since_s + LEAST_AGE_FRAMES * frame_s);
-        mean_s += choice.freshness[i] * delays_s[i];
+        choice.freshness[i] = 1 / (now_s - since_s + LEAST_AGE_FRAMES * frame_s);
+        least_s = fmin(least_s, delays_s[i]);
+    }
+    double jammed_s = !fan_is_deep(task, task_path(task)) ? INFINITY : JAM_TIMES * least_s + JAM_FRAMES * frame_s;
+    for (int i = 0; i < fan->count; i++) {
+        if (delays_s[i] > jammed_s) choice.freshness[i] = 0;
+        freshness += choice.freshness[i], mean_s += choice.freshness[i] * delays_s[i];
     }
     if (!(freshness > 0)) return choice;
     double band_s = task->run->start.route.spares ? 0 : BAND_FRAMES * frame_s;
@@ -64,6 +72,16 @@ static Choice choose(const Task *task, double now_s) {
     for (int i = 0; i < fan->count && left >= 0; left -= shares[i++])
         if (shares[i]) choice.place = i;
     return choice;
+}
+
+int weights_winner(const Fan *fan, double since_s) {
+    int winner = -1;
+    for (int i = 0; i < fan->count; i++) {
+        const Strand *strand = &fan->strands[i];
+        if (strand->measured_s <= since_s || strand->is_unproven || strand->is_beaten) continue;
+        if (winner < 0 || strand->delay_s < fan->strands[winner].delay_s) winner = i;
+    }
+    return winner;
 }
 
 int weights_peek(const Task *task, double now_s) { return choose(task, now_s).place; }
