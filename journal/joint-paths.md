@@ -89,9 +89,9 @@ An all-to-all's fallback for agents now takes joint paths. Its worst case in `fa
 
 ## What is left
 
-- Three of the 48 fallbacks of the other two collectives stay above 3 times their bound, at 3.04, 4.11 and 4.12. All are 16 hosts on 1/128 of the rails' uplinks, with messages
-  of 50 us, which the bound ignores. Two take over 1 s, at 1.02 and 1.38. The tightest cut is still found twice in each.
-- On worn rails one gather reaches 1.0295, with 44 routes at once on a port. Its links need 1.004, and the rest is one latency of 10 us in a step of 400.
+[Priced trees](priced-trees.md) goes on from here, with relays, dispatches and the fallbacks.
+
+- On worn rails one gather reaches 1.0295, with 41 routes at once on a port. Its links need 1.004, and the rest is one latency of 10 us in a step of 400.
+  Sending the last bytes on the 4 us routes could at best give 1.014, but would double the sends. I did not build it.
   On rails thinned 2:1, list scheduling still takes over 20 s and gains nothing.
 - With `--chunks 64 --epochs 200`, a gather takes 16 s whatever the limit, since its first schedule takes that long.
-- A workload's `groups` cannot have a `dispatch`, so only [the service](joint-service.md) plans those jointly.

@@ -59,10 +59,40 @@ The profiler was sampled half as often in the later runs, so its rows overstate 
 
 A piece now follows the ports' rate, from 16 to 128 KiB. Neither method wins on small clusters, where solving alone is quick, so those keep even shares.
 
+## The second pass
+
+The job then started in 10.2 s on 8 idle cores, and no sooner than on 4 busy ones. I logged every task, replayed the workers' under a profiler, and profiled the leader by
+its thread's own time. Of the leader's 30 s under that profiler, claiming links after each single request took 5.6, and looking through the queue 4.0. The groups
+missed the first batch, so there were two in a row, and then a second look.
+
+| Change | Before | After |
+|---|---|---|
+| Requests that come together share one refresh; a long queue gets 5% of the time; a batch gathers for up to 2.5 s | Two batches and a second look | One batch |
+| The cutter makes all rows once; small columns' layouts are remembered; facts are packed sparsely | 0.30 s to verify and cut 16 schedules | 0.21 s |
+| Both, on 3 busy cores: first slices; final ones | 17.0 s; 23.4 s, with the leader under a profiler | 9.7 s; 9.7 s |
+| After a fault, the groups that it has hit are reviewed first | | Not measured alone |
+| A wide schedule is cut by the worker that solved it, while it is verified | Three more workers each decoded it, two of them cold | Not measured alone |
+
+A worker's threads each kept a heap, so it passed 1 GB, was replaced, and lost its route tables. With one heap it stays at 0.65 GB.
+
+With 1,024 groups the benchmark never ended. Its roots shared four connections, so most requests made a new one, and I infer that the busy leader turned those away until
+groups fell silent. With a connection each, all had slices in 45 s on 3 cores. A batch that took over 8 s also got a fallback flow, which is as much work, so patience now grows with the batch.
+
+## Relay buffers
+
+Each flow used to divide whole buffers among its own calls of one kind. So a late group, or one of another kind, was given room that others had.
+
+| Option | Why not, or why |
+|---|---|
+| Leave it to the second look | The excess lasts until then, and that look kept a schedule whose routes had not changed |
+| Publish even parts, and hold a larger one back until the others have shrunk | Two groups that each grow on one host and shrink on another wait for ever |
+| **Plan for the lesser of the even part and what is free** | It fits in whatever order versions are given. A late group is replanned once more |
+
+The leader also refuses any version that does not fit its ledger, which covers concurrent flows and returns to earlier versions. The ledger counts versions as they are given, so a
+group may run one more step on its larger one. Groups on the very same hosts count as one, and those that are solved alone are not counted.
+
 ## What is left
 
-- On 8 idle cores a job starts in 10.2 s and has new slices 5.3 s after a dead spine, which is no sooner than on 4 busy ones. So I suspect the leader's one thread, which uses 14 s
-  from its own start until the job has settled, and the wait of each batch for the last to be stored. A wide replan takes 3.1 s, and its slicing could overlap its verifying.
 - Solving alone stays, for small jobs, for groups of over 128 hosts, and for those that need relays. A torus with hundreds of groups still starts slowly.
 - After a flow has failed twice, its groups stay on even shares until their links change.
 - A group that is solved alone is not counted in its job's flow.

@@ -23,7 +23,5 @@ These ran on testbeds, with the pump and the codec under the address and undefin
 ## Open
 
 - With its sheaves at rest, a job fills 11 Gb/s of a 50 Gb/s long link in the simulator, against 41 on static routes. Strands should take steered ports.
-- A joint `dispatch` chooses its gateways by the whole relay buffer, but gets only its part. If that holds too few tokens, the verifier refuses the flow
-  twice, and its groups are solved one by one.
-- A group that joins a flow late does not count the room that earlier groups were given. Each file fits, but eight groups that came one by one
-  claimed 1.5 times a host's buffer together. None of them held anything in that trial.
+
+Two more findings, about late groups and a dispatch's gateways, have since been [fixed](../joint-service.md#relay-buffers).

@@ -6,7 +6,7 @@ from itertools import product
 import numpy as np
 import pytest
 
-from benchmarks import clusters, fabrics
+from benchmarks import clusters, fabrics, fallbacks
 from tests.graphs import COLLECTIVES, KINDS, random_workload
 from tests.plan.test_mix import SAMPLE
 from tests.verify.test_joint_bound import mix_of
@@ -140,6 +140,13 @@ def test_one_gather_on_rails_goes_straight_and_so_does_its_fallback():
     job = call(fabrics.rails(4, 8, 8, 8, thinning=1), "reduce-scatter", range(32))
     for schedule, verdict in api.plan(job), api.plan_fallback(job, streamed=True):
         assert schedule.method == "joint paths" and verdict.ratio < 1.04
+
+
+@pytest.mark.parametrize("stride", [1, 64])
+def test_a_fallback_on_a_thin_share_of_worn_rails_stays_within_three_times_its_bound(stride):
+    topology = clusters.with_wear(fabrics.rails(16, 64, 8, 32))
+    job = fallbacks.shared(topology, "reduce-scatter", range(0, 16 * stride, stride), 1 / 128)
+    assert api.plan_fallback(job, streamed=True)[1].ratio < 3
 
 
 def test_varying_counts_are_spread_over_every_rail():

@@ -82,15 +82,19 @@ def cut_in_time(workload: Workload, options: Options) -> np.ndarray:
 
 
 def _fastest(workload: Workload, options: Options, certificate: np.ndarray) -> Schedule:
-    if not has_many_links(workload):
-        flooded = _flooded(workload, options, certificate)
-        is_poor = finish_s(flooded) > POOR_IN_HASTE * transfer_bound(workload, certificate)
-        if is_poor and len(workload.hosts) <= MOST_HASTY_HOSTS and options.expired():
-            return min(
-                flooded, on_joint_paths(workload, options, certificate) or flooded, key=cost_s
-            )
-        return flooded
-    if not (direct := on_joint_paths(workload, options, certificate)):
+    best = _flooded_or_direct(workload, options, certificate)
+    poor_s = POOR_IN_HASTE * transfer_bound(workload, certificate)
+    if len(workload.hosts) > MOST_HASTY_HOSTS or finish_s(best) <= poor_s or not options.expired():
+        return best
+    whole = replace(options, chunks=options.chunks or 1)  # the fewest messages
+    trials = [whole] if has_many_links(workload) else [options, whole]
+    direct = (on_joint_paths(workload, each, certificate) for each in trials)
+    return min([best, *filter(None, direct)], key=cost_s)
+
+
+def _flooded_or_direct(workload: Workload, options: Options, certificate: np.ndarray) -> Schedule:
+    direct = on_joint_paths(workload, options, certificate) if has_many_links(workload) else None
+    if not direct:
         return _flooded(workload, options, certificate)
     if not needs_no_rival(direct, options):
         with suppress(InputError):

@@ -26,6 +26,8 @@ from timeweave.plan.joint.ways import NeedsRelay
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import may_repeat
 
+REFINING_PART = 0.85  # of the time until a deadline; the rest is for a certificate
+
 
 class JointPlan(NamedTuple):
     schedules: list[Schedule]  # each on its `Share`, and not yet verified
@@ -84,7 +86,7 @@ def _plan(workloads: Sequence[Workload], options: Options) -> JointPlan:
         if not repeats or proof.bound_s >= enough_s or options.expired():
             return JointPlan(list(map(_finished, best)), proof.price)
     try:
-        for calls in Refinery(forest, best, proof, options).rounds():
+        for calls in Refinery(forest, best, proof, options.leaving(0, REFINING_PART)).rounds():
             found = filter(None, (best, _timed(calls, shared)))
             best = min(found, key=lambda schedules: max(map(finish_s, schedules)))
     except InputError:
