@@ -11,7 +11,7 @@ import pytest
 from benchmarks.callbacks import three_tiers
 from benchmarks.coordinating import Cluster, training_groups
 from timeweave.protocol import tuning
-from timeweave.protocol.advice import Advice, Gathered, Parcel, Report, Seed, pack, unpack
+from timeweave.protocol.advice import Advice, Bulletin, Gathered, Parcel, Report, Seed, pack, unpack
 from timeweave.protocol.coordinate import rounds
 from timeweave.protocol.coordinate.digests import squeezed, unsqueezed, unwrap
 
@@ -102,6 +102,29 @@ def test_a_first_round_that_was_direct_does_not_lengthen_the_next(monkeypatch):
     cluster.begin_step()
     cluster.run(0.05)
     assert 0 < cluster.agents[32].advice.round_s < 0.8 * len(cluster.agents) / 500
+
+
+def test_a_link_is_not_judged_by_digests_that_were_made_before_it_was_watched(monkeypatch):
+    monkeypatch.setattr(tuning, "WHOLE_LINKS", 100)
+    cluster = running()
+    agent, judged = cluster.agents[cluster.coordinator], []
+    links, learn = agent.coordinator.links, agent.coordinator.links.learn
+    links.wanted = lambda _: np.array([0])
+    cluster.run(0.1)
+    links.wanted = lambda _: np.array([0, 2])
+
+    def noting(seen, round_s):
+        if not seen.unheard[cluster.fabric.table.links_out[32][0]]:
+            judged.append(seen.counts.whole[2])
+        return learn(seen, round_s)
+
+    links.learn, send = noting, agent.send
+    lose(agent, Bulletin)
+    cluster.run(0.15)
+    assert len(judged) > 1 and not any(judged)
+    agent.send = send
+    cluster.run(0.15)
+    assert judged[-1]
 
 
 def test_new_loads_that_were_lost_with_a_digest_are_sent_again():

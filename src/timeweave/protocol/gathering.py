@@ -143,14 +143,14 @@ class Gatherer:
 
     def _heed(self, advice: Advice) -> None:
         wanted, self._round_s = self._reporters.wanted, advice.round_s
-        wanted.bundled = advice.bundled
+        wanted.bundled, self._round = advice.bundled, advice.round
         wanted.watched = advice.watched if len(self._fabric.rate) > tuning.WHOLE_LINKS else None
 
     def _send(self, serial: int) -> None:
         if serial != self._serial or not self._reporters.fresh:
             return
         digest, line = self._reporters.digest(self._world.now()), self._line
-        digest.serial, self._serial = serial, serial + 1
+        digest.serial, digest.round, self._serial = serial, self._round, serial + 1
         digest.way_back, digest.flight_s = line.way_back, line.round_trip_s / 2
         if line.coordinator == self.coordinator:
             self._post(line.way, wrap(digest, self._fabric.topology.wiring))

@@ -106,6 +106,7 @@ class Coordinator:
         self._echoes = Echoes(self._world, self.fabric, bundles, self._me, self._post)
         self._offered = np.zeros(count)  # the bytes a second that flows were to send into each link
         self._watched = np.zeros(count, bool)
+        self._unwatched_round = np.full(count, self._round - 1)  # the last in which each was not
         self._shared = np.zeros(count, bool)  # others than the host at its tail send across it
         if self._seed is not None:
             self._beliefs.adopt(self._bundles.factors(self._seed))
@@ -312,8 +313,11 @@ class Coordinator:
         excused = stalled[tail] | stalled[head] | self._bundles.is_left_out
         # Other groups' frames wait for other links, and must not lengthen a busy link's drain.
         group_share = min(news.seats["hosts"].max(initial=1) / len(news.hosts), 1)
+        samples = self._samples(news, excused, quiet[head])
+        if self._roll.count > rounds.GATHER_FROM:
+            _doubt_silences(counts, samples)
         return Evidence(
-            self._samples(news, excused, quiet[head]),
+            samples,
             counts,
             offered,
             traffic.links_of(flows["told"] & ~paced, "planned"),
@@ -350,7 +354,11 @@ class Coordinator:
         known_s[self._shared] = roll.sent_s[lately & roll.may_be_sending(now)].min(initial=now)
         all_whole = counted.any() and not (counted == Counted.WATCHED).any()
         all_whole &= len(self._watched) <= tuning.WHOLE_LINKS
-        whole = (self._watched | all_whole) & ~self._bundles.is_left_out
+        # A digest that was made before the last advice came has not counted the links new to that.
+        oldest = min(self._round if it.round is None else it.round for it in news.digests)
+        whole = (
+            self._watched & (self._unwatched_round < oldest) | all_whole
+        ) & ~self._bundles.is_left_out
         return Counts(rows, summed_s, whole, lost, known_s)
 
     def _tell_controllers(self, took_s: float) -> None:
@@ -453,6 +461,7 @@ class Coordinator:
         even = np.where(abs(use - 1) < band, 1, use)
         self._watched[:] = False
         self._watched[links.wanted(use)] = True
+        self._unwatched_round[~self._watched] = self._round
         fuller = np.flatnonzero((use[place] > tuning.ROOMY) & dealing)
         even[links.probes.on & (links.rate < links.nominal) & (use < tuning.TIGHT)] *= -1
         return Advice(
@@ -481,6 +490,14 @@ class Coordinator:
         # In coarse steps, so that hosts seldom see a change.
         left = 2 ** (np.round(4 * np.log2(factors[slow].clip(1e-9))) / 4) * (factors[slow] > 0)
         return dict(zip(slow.tolist(), left.round(4).tolist(), strict=True))
+
+
+def _doubt_silences(counts: Counts, samples: Samples) -> None:
+    """One of a large job's rounds is long enough to take a link with no count for dead."""
+    is_doubted = counts.lost >= 1
+    is_doubted[samples.links[samples.arrived[samples.owners]]] = True
+    is_doubted[counts.rows["link"][counts.rows["frames"] > 0]] = False
+    counts.whole[is_doubted] = False
 
 
 def _median(values: np.ndarray) -> float:

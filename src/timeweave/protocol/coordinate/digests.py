@@ -93,6 +93,7 @@ class Digest(msgspec.Struct, array_like=True):
     serial: int = 0
     way_back: Way = b""
     flight_s: Seconds = 0.0
+    round: int | None = None  # whose advice named the links that it counts; None for the latest
 
 
 _decode = msgspec.msgpack.Decoder(Digest).decode
