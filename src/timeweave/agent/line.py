@@ -41,7 +41,7 @@ from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 DIAL_S = 30.0  # for one search, in which its patience with each controller grows
 FIRST_STANDBY_S = 3.0  # within which a new line's agent connects to the followers
 STANDBY_EVERY_S = 60.0  # it renews those connections, in case a follower has restarted
-BURSTS_S = 0.1  # heartbeats leave at multiples of this, by the time of day
+BURSTS_S = 0.25  # heartbeats leave at multiples of this, by the time of day
 
 T = TypeVar("T")
 

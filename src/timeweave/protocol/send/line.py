@@ -54,6 +54,9 @@ class Line:
             self._scouted_s = self._tried_s = inf
         return True
 
+    def unanswered_s(self, now: float) -> float:
+        return max(now - self._asked_s, 0)
+
     def excuse(self) -> None:
         """The last report went another way, and the next will."""
         self._tried_s, self._tries = inf, 0

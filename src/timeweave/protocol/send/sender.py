@@ -11,6 +11,7 @@ import numpy as np
 
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Advice, Counted, Deal, Echo, Frames, Message, Report, Steering
+from timeweave.protocol.coordinate.rounds import GATHER_FROM
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.gathering import Gathering
 from timeweave.protocol.scouts import Scouts
@@ -296,7 +297,10 @@ class Sender:
 
     def _hosts_gap_s(self, steered: list[Sending]) -> float:
         """Before any advice. A small group may begin along with all the other hosts."""
-        all_s = min(self.paths.fabric.table.host_count / tuning.MOST_REPORTS_PER_S, 2 * IDLE_S)
+        all_hosts = self.paths.fabric.table.host_count
+        # So many back off, or a slow coordinator would never get to the end of their reports.
+        waited_s = self.line.unanswered_s(self.now()) * (all_hosts > GATHER_FROM)
+        all_s = min(all_hosts / tuning.MOST_REPORTS_PER_S + 2 * waited_s, 2 * IDLE_S)
         hosts = max(len(sending.flow.party.roster.hosts) for sending in steered)
         return max(hosts / tuning.REPORTS_PER_S, all_s)
 
