@@ -248,6 +248,39 @@ def test_under_run_a_step_commits_after_its_dispatches_and_apply_starts_none(bed
         assert "apply() must be local" in str(error)
 
 
+def test_under_run_a_commit_in_doubt_is_applied_if_it_counts_after_skipped_places(bed):
+    job = Job(bed, [1, 1, 1])
+
+    def work(process):
+        computed, applied = [], []
+
+        def compute(group, state):
+            channel, commit_step = group._channel, usual(group).wait()[3].receipt.step + 1
+            return_up_to = channel._return_up_to
+            if group.rank == 1 and state.step == 1 and not group.generation:
+                channel._return_up_to = lambda step: (
+                    channel.abort("gave up") if step == commit_step else return_up_to(step)
+                )
+            computed.append(state.step)
+
+        state = timeweave.State(replicated={"unused": np.zeros(1)})
+        where = {"host": process[0], "ranks": process[1], **job.settings}
+        timeweave.run(state, compute, lambda it, _: applied.append(it.step), steps=3, **where)
+        return computed, applied
+
+    for computed, applied in succeed(work, job.processes):
+        assert applied == [0, 1, 2] and computed.count(1) == 1
+
+
+def test_a_result_that_was_taken_after_ctrl_c_is_not_offered_to_a_later_reform(bed):
+    with Job(bed, [1, 1, 1]).groups() as groups:
+        pending, *_ = [usual(group) for group in groups]
+        assert pending.join(30)
+        pending._on_exception(KeyboardInterrupt())
+        pending.wait()
+        assert succeed(lambda group: group.reform(), groups)[0].result is None
+
+
 def test_a_host_that_dies_among_calls_in_flight_leaves_the_rest_one_verdict_on_each(tmp_path):
     batches = [draw(seed, [30, 5, 60], np.int16, size=3) for seed in range(12)]
 

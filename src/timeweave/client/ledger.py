@@ -85,7 +85,7 @@ class Ledger:
         self.unknown: list[OpenCall] = []  # those that raised OutcomeUnknown
         self.resumed_in: Membership | None = None  # its generation, if that is not its first
         self._labelled: deque[int] = deque(maxlen=2)  # the latest steps that were fallbacks
-        self.unreturned: dict[int, list[Any]] = {}  # tokens' results, until their calls return
+        self.unreturned: dict[float, list[Any]] = {}  # tokens' results, until their calls return
         self._certain = False
         self._last_possible: float = inf  # no later step counts
         self._settled = False
@@ -107,7 +107,7 @@ class Ledger:
         call = OpenCall(operation, pending, self.numbered - self._skipped + 1)
         self.numbered = call.last_step + self._skipped
         if not operation.program.preliminary:
-            self.whole_step = pending.step = self.numbered
+            self.whole_step = pending.number = self.numbered
         self.open.append(call)
         self.unsent.append(call)
         return call

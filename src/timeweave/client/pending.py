@@ -129,7 +129,12 @@ class Pending(Notifier):
         self.outcome, self.callbacks = None, []  # in place of a call, on every call's path
         # These two are for the group's own use.
         self.has_raised = False  # to the thread that started it, which then decides what follows
-        self.step: float = inf  # the call counts if this does
+        self.number: float = inf  # in its ledger
+
+    @property
+    def step(self) -> float:
+        """For the group's own use. A call that has failed counts if this step does."""
+        return self._channel.ledger.step_of(self.number)
 
     def done(self) -> bool:
         if isinstance(outcome := self.outcome, CollectiveError):
@@ -141,11 +146,11 @@ class Pending(Notifier):
         return outcome is not None
 
     def _note_success(self) -> None:
-        self._channel.ledger.met.retract(self._channel.ledger, self.step)
+        self._channel.ledger.met.retract(self._channel.ledger, self.number)
 
     def _note_look(self) -> None:
         ledger = self._channel.ledger
-        ledger.met.note(self._way_of_looking, ledger, self.step)
+        ledger.met.note(self._way_of_looking, ledger, self.number)
 
     @property
     def error(self) -> CollectiveError | None:
@@ -191,7 +196,7 @@ class Pending(Notifier):
     def _note_raised(self, error: BaseException) -> None:
         """Unless it is only that this thread may not wait, and the call goes on."""
         if self.outcome is not None or not isinstance(error, TimeweaveError):
-            self._channel.ledger.note_raised(self.step)
+            self._channel.ledger.note_raised(self.number)
 
     def _abort_for(self, error: BaseException) -> None:
         """The call must not go on with buffers that the program now takes for its own."""

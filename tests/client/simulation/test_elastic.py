@@ -116,7 +116,7 @@ def first_open_call_is_taken_for_raised(monkeypatch):
     def fail(self, calls, *arguments, real=ledger.Ledger.fail):
         real(self, calls, *arguments)
         for call in calls:
-            self.note_raised(call.pending.step)
+            self.note_raised(call.pending.number)
 
     monkeypatch.setattr(ledger.Ledger, "fail", fail)
 

@@ -76,7 +76,7 @@ class PendingTokens:
             raise
 
     def _result(self, receipt: Receipt) -> Any:
-        self.last._channel.ledger.unreturned.pop(receipt.step, None)  # of an interrupted wait
+        self.last._channel.ledger.unreturned.pop(self.last.number, None)  # of an interrupted wait
         return self.outcome.result(receipt)
 
     def _on_exception(self, error: BaseException) -> None:
@@ -85,7 +85,7 @@ class PendingTokens:
             self.last._note_raised(error)
         self.outcome.add_to(error)
         if self.last.outcome is not None:
-            _offer_result(self.last._channel, self.last.step, self.outcome)
+            _offer_result(self.last._channel, self.last.number, self.outcome)
 
 
 def _noted(
@@ -203,4 +203,4 @@ def _drop(steps: Steps) -> None:
 def _offer_result(channel: Channel, step: float, outcome: Outcome) -> None:
     """For `reform()`, if this is the first call that raised."""
     if channel.seat.identity.can_reform and not channel.ledger.unreturned:
-        channel.ledger.unreturned[int(step)] = outcome.made
+        channel.ledger.unreturned[step] = outcome.made
