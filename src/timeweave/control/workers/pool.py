@@ -175,6 +175,7 @@ class Pool:
         request = msgspec.msgpack.encode(task)
         tries = (self._try(request, PREPARE_LIMIT_S, reusable=True) for _ in range(self.lanes))
         await asyncio.gather(*tries, return_exceptions=True)
+        self._idle.sort(key=lambda it: it.tasks_done)  # the next task gets the fullest caches
 
     async def close(self) -> None:
         await stop(self._keeper)

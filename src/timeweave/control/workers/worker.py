@@ -37,6 +37,7 @@ from timeweave.model.topology import Topology
 from timeweave.model.topology_file import decode_topology
 from timeweave.model.workload import WIDE_HOSTS, Workload
 from timeweave.plan import api
+from timeweave.plan.joint import is_wide
 from timeweave.plan.options import Options
 from timeweave.protocol.cutter import DEAD_BYTES_PER_S, SliceCutter, as_agents_run_it
 from timeweave.verify import Verdict, verify
@@ -122,7 +123,8 @@ def _plan(
     api.count_sends(workload)
     if task.fallback:
         return api.plan_fallback(workload, streamed=True)
-    previous = decode_schedule(task.previous) if task.previous else None
+    known = workload.topology if is_wide(workload) else None  # only the old routes matter to it
+    previous = decode_schedule(task.previous, known) if task.previous else None
     options = Options(deadline=deadline, previous=previous, streamed=True, thrifty=task.thrifty)
     workload = api.ruled(workload, options)
     contest = api.Contest(workload, options)
