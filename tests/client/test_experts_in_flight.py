@@ -24,6 +24,7 @@ from tests.client.test_experts import (  # noqa: F401
 )
 from tests.waiting import eventually
 from timeweave import CollectiveError
+from timeweave.client.experts import routing
 from timeweave.model.faults import parse_fault
 from timeweave.testbed import api
 
@@ -168,9 +169,15 @@ def test_a_failure_between_two_steps_is_told_to_every_rank(bed, monkeypatch):
         assert all(re.search(r"rank 1 .*dispatch: MemoryError", str(each)) for each in errors)
 
 
-def test_calls_in_flight_outlast_an_agents_restart(bed):
+@pytest.fixture
+def small_blocks(monkeypatch):
+    """So that a dispatch of 50 tokens takes three steps each time, and one of a few takes two."""
+    monkeypatch.setattr(routing, "GATHERED_BYTES", 0)
+
+
+def test_calls_in_flight_outlast_an_agents_restart(bed, small_blocks):
     restarted = threading.Event()
-    batches = [draw(seed, [3, 50, 9], np.int16, size=3) for seed in range(3)]
+    batches = [draw(seed, [3, n, 9], np.int16, size=3) for seed in range(3) for n in (50, 4)]
 
     def work(group):
         rounds, stop = [], np.zeros(1, np.uint8)
@@ -229,6 +236,20 @@ def test_wherever_ctrl_c_lands_both_ranks_have_one_verdict_and_its_result(bed, k
     assert point and own
 
 
+def test_a_reform_forgets_the_room_that_earlier_dispatches_needed(bed):
+    """Ranks may have heard of different numbers of them."""
+    small, large = (draw(size, [size] * 3, np.int16, size=3) for size in (2, 300))
+    with Job(bed, [1, 1, 1]).groups() as groups:
+        check_dispatch(large, succeed(lambda group: start(group, large).wait(), groups))
+        abandoned = [start(groups[0], given) for given in (small, large)]
+        groups[1].abort("enough")
+        assert all(each.join(30) and each.error for each in abandoned)
+        step = succeed(lambda group: group.reform(), groups)[0].committed_step
+        outcomes = succeed(lambda group: start(group, large).wait(), groups)
+    check_dispatch(large, outcomes)
+    assert {each[3].receipt.step for each in outcomes} == {step + 3}
+
+
 def test_under_run_a_step_commits_after_its_dispatches_and_apply_starts_none(bed):
     job = Job(bed, [1, 1, 1])
 
@@ -281,8 +302,12 @@ def test_a_result_that_was_taken_after_ctrl_c_is_not_offered_to_a_later_reform(b
         assert succeed(lambda group: group.reform(), groups)[0].result is None
 
 
-def test_a_host_that_dies_among_calls_in_flight_leaves_the_rest_one_verdict_on_each(tmp_path):
+def test_a_host_that_dies_among_calls_in_flight_leaves_the_rest_one_verdict_on_each(
+    tmp_path, small_blocks
+):
     batches = [draw(seed, [30, 5, 60], np.int16, size=3) for seed in range(12)]
+    for seed in range(1, 16, 3):
+        batches.insert(seed, draw(seed, [3, 5, 6], np.int16, size=3))
 
     def result(pending):
         """If the call counts."""

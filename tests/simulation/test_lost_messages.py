@@ -120,3 +120,14 @@ def test_a_late_host_is_reminded_only_a_few_times(monkeypatch):
     job.network.drops = lambda _, message, __: sent.update([getattr(message, "reminder", 0)])
     job.network.run(100, lambda: job.step(STRUCK).committed_s)
     assert 0 < sent[Reminder.LACKING] <= 2 * limits.REMINDERS
+
+
+def test_a_bad_link_replaces_only_the_ways_of_votes_that_cross_it():
+    network = two_planes(8).network
+    peers, others = network.hosts[1].node.services.peers, ["h2", "h3", "h4", "h5"]
+    before = peers.ways_to(others)
+    peers.avoid(port := peers._direct["h2"][-1:])
+    after = peers.ways_to(others)
+    assert after[0] != before[0] and after[1:] == before[1:]
+    assert port[0] not in peers._direct["h2"]
+    network.close()
