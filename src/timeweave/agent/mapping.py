@@ -5,8 +5,6 @@ Python's own `mmap` keeps a descriptor for each mapping, and cannot map at a cho
 
 from __future__ import annotations
 
-import _thread
-import contextlib
 import ctypes
 import fcntl
 import mmap
@@ -114,13 +112,6 @@ class Mapping:
             address, self._enlarged[page] = self.address + page * HUGE_PAGE_BYTES, 1
             if not _libc.madvise(address, mmap.PAGESIZE, _MADV_POPULATE_WRITE):  # it needs one
                 _libc.madvise(address, HUGE_PAGE_BYTES, _MADV_COLLAPSE)
-
-    def enlarge_pages_aside(self, offset: int, length: int) -> None:
-        """On another thread, since fresh memory takes about a millisecond for each huge page."""
-        pages = offset // HUGE_PAGE_BYTES, -(-(offset + length) // HUGE_PAGE_BYTES)
-        if self._enlarged.find(0, *pages) >= 0:
-            with contextlib.suppress(RuntimeError):  # there is no thread to be had
-                _thread.start_new_thread(self.enlarge_pages, (offset, length))
 
     def discard(self, address: int, length: int) -> None:
         """Give these whole pages back to the system. Every process then finds zeros there."""

@@ -291,12 +291,8 @@ class Compiler:
             )
         self.program.steps.append(Step(packet, then))
         self.program.moved_bytes += max(region.length for region in datas + outs)
-        for index, region in enumerate(datas + outs):
-            if region.length < HUGE_PAGE_BYTES:
-                continue
-            if index >= len(datas) and collective in get_args(TokenKind):  # any call may need more
-                region.segment.enlarge_pages_aside(region.offset, region.length)
-            else:
+        for region in datas + outs:
+            if region.length >= HUGE_PAGE_BYTES:
                 region.segment.enlarge_pages(region.offset, region.length)
 
     def _feed(self, twin: Region, arrays: list[np.ndarray], fed: dict[int, Fed]) -> ipc.Span | None:
