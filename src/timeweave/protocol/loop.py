@@ -93,10 +93,11 @@ class Loop:
             self.sender(steering.wiring).heed(steering)
 
     def note_lost(self, hosts: Collection[str]) -> None:
-        """A group has failed for the loss of these. Its survivors should not shun healthy links."""
+        """A group takes these for lost, so no link is to blame, and no way need be sought."""
         for sender in self._senders.values() if hosts else ():
             index = sender.paths.fabric.topology.index
-            sender.paths.suspects.pardon({index[host] for host in hosts if host in index})
+            nodes = {index[host] for host in hosts if host in index}
+            sender.paths.suspects.note_lost(nodes, self._world.now())
 
     def adopt(self, orders: GroupOrders) -> None:
         """A root passes on what the controllers believe, which its coordinator may not hear."""

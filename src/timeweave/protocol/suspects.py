@@ -31,6 +31,8 @@ from timeweave.protocol.fabric import Fabric, Penalties, both_ways
 from timeweave.protocol.slices import Path
 from timeweave.protocol.untried import REMEMBERED_FAILURES
 
+LOST_S = 0.6  # for which a host counts as lost, unless a group's next look says so again
+
 Slow = Mapping[int, float]  # the share left of some links
 
 
@@ -77,6 +79,7 @@ class Suspects:
         self._struck: dict[int, Strikes] = {}
         self._losses: dict[Search, Losses] = {}
         self._mute_s: dict[int, float] = {}  # when each link lost a scout
+        self._lost_s: dict[int, float] = {}  # when a group last took each host for lost
         self._now_s = -inf
 
     # What frames have met
@@ -96,11 +99,17 @@ class Suspects:
             if not strikes.shared.isdisjoint(dead_switches):
                 del self._struck[link]
 
-    def pardon(self, lost_hosts: Collection[int]) -> None:
+    def note_lost(self, hosts: Collection[int], now: float) -> None:
         """Frames to these were lost on every path, which says nothing of its links."""
         self._struck = {
-            link: its for link, its in self._struck.items() if not its.targets.issubset(lost_hosts)
+            link: its for link, its in self._struck.items() if not its.targets.issubset(hosts)
         }
+        self._lost_s |= dict.fromkeys(hosts, now)
+
+    def lost_hosts(self, now: float) -> Collection[int]:
+        if self._lost_s:
+            self._lost_s = {host: s for host, s in self._lost_s.items() if now < s + LOST_S}
+        return self._lost_s.keys()
 
     def strikes(self, link: int) -> int:
         return self._struck[link].count if link in self._struck else 0

@@ -50,6 +50,9 @@ SHORTCUT_ROUND_TRIPS = (
     50  # they save one, which is not worth their cost to a step of more than this
 )
 WAKE_UPS_S = 0.0002  # of processes, in a round trip
+MANY_SILENT = (
+    4  # hosts; a step needs the root to hear them, so only the root then seeks ways to them
+)
 ALONE_STEPS = 32  # that the root decides alone once direct messages keep getting lost
 MISMATCH_WAIT_S = 1.0  # for the other calls, to tell which rank is the odd one
 AUDIT_WAIT_S = 5.0

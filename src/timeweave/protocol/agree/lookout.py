@@ -136,7 +136,9 @@ class Lookout:
         if bool(known) != bool(self.trouble):
             uplink.insist()
         own = None if self._is_spared else self.trouble  # else it may only starve
-        trouble = worst([own, self.jam(now, uplink.root), self._root_trouble()])
+        trouble = worst([own, self.jam(now, uplink.root), roots := self._root_trouble()])
+        if roots and roots.cause.kind == "silent":
+            self._note_silent(roots.blamed)
         silence = self._root_silence(now)
         if self.called_s is not None and not attentive:
             self._watch.set(limits.WATCH_S / 2)
@@ -153,6 +155,11 @@ class Lookout:
         self._beat(now, worst([trouble, silence]))
         if attentive and (verdict := self._overdue(now, trouble, silence)):
             self._give_up(verdict)
+
+    def _note_silent(self, hosts: tuple[str, ...]) -> None:
+        """If most are, it is more likely the root that is cut off."""
+        if limits.MANY_SILENT <= len(hosts) <= len(self._roster.hosts) / 2:
+            self._context.site.steer.note_lost(hosts)
 
     def _beat(self, now: float, trouble: Trouble | None) -> None:
         """Even an agent that has just woken tells what it knows: it may be about to stall again."""

@@ -3,12 +3,12 @@
 Such a *mute* peer has probably stopped, and every host that sends to it searches at once. A lost
 rack would so keep all agents busy just when they must agree on the loss. All of a host's mute peers
 therefore share one ration of tries. An answer to any try shows that searching helps, and lifts the
-ration for a while.
+ration for a while. Once the root says that many hosts are silent, they get no tries at all.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from math import inf
 
 import numpy as np
@@ -20,6 +20,13 @@ from timeweave.protocol.send.dealing import Dealer
 MUTE_ATTEMPTS = 3  # of one frame. A single dead link or switch seldom takes more than two
 MOST_TRIES, TRIES_PER_S = 8.0, 5.0  # together about what the timeouts allow one peer
 LIFTED_S = 1.0
+
+
+def without_hosts(frames: np.ndarray, dealer: Dealer, hosts: Collection[int]) -> np.ndarray:
+    if not hosts:
+        return frames
+    is_kept = np.array([node not in hosts for node in dealer.choices.nodes])
+    return frames[is_kept[dealer.peers[frames["row"]]]]
 
 
 class MutePeers:

@@ -25,7 +25,7 @@ from timeweave.protocol.scouts import Scouts
 from timeweave.protocol.send.bypasses import SILENCE_S
 from timeweave.protocol.send.choices import Choices
 from timeweave.protocol.send.hails import Hails
-from timeweave.protocol.send.mute_peers import MutePeers
+from timeweave.protocol.send.mute_peers import MutePeers, without_hosts
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.slices import Path
@@ -114,6 +114,7 @@ class Repair:
         ended = bool(slow) and sending.run.progress().position_s > 1
         dead = {link for link, left in slow.items() if ended or not left}
         frames = self._unanswered(sending, min(overdue_s, MOST_PATIENCE_S), dead)
+        frames = without_hosts(frames, sending.dealer, self._suspects.lost_hosts(now))
         unseen = self.unseen.pop(sending, None)
         if not len(frames):
             return frames

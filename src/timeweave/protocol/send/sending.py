@@ -109,6 +109,9 @@ class Sending:
         return without_crawling_ports(paths.fabric, slow)
 
     def reroute(self, slow: Mapping[int, float]) -> None:
+        is_short = self.brief or self.dealer.paced.span_s < tuning.JITTER_S
+        if slow and is_short and not (self.dealer.unfinished or self.run.progress().unsent):
+            return  # all of its frames have left, and a resend is given its own path
         if (route := self.flow.route(self.dealer, self.shunning(slow))) is not self.run.route:
             self.run.reroute(route)
 
