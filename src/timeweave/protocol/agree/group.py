@@ -22,6 +22,7 @@ from timeweave.protocol.agree.messages import (
     Farewell,
     GroupMessage,
     Orders,
+    Probe,
     Recount,
     RootGone,
     Status,
@@ -84,6 +85,7 @@ class Group:
             Absence: (self.root or member.lookout).on_absence,
             Counts: member.on_counts,
             Recount: member.on_recount,
+            Probe: member.lookout.cuts.on_probe,
         }
         if self.root:
             self._handlers |= {Status: self.root.on_status, Farewell: self.root.on_farewell}

@@ -8,6 +8,7 @@ from math import inf
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.callers import Callers
 from timeweave.protocol.agree.context import Context
+from timeweave.protocol.agree.cuts import Cuts
 from timeweave.protocol.agree.lateness import Lateness
 from timeweave.protocol.agree.messages import Absence, Orders, Verdict
 from timeweave.protocol.agree.reasons import (
@@ -24,7 +25,7 @@ from timeweave.protocol.exchange.exchange import Exchange
 from timeweave.protocol.exchange.experts.instalments import AnyStep
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer
-from timeweave.protocol.liveness.trouble import SILENT, Trouble, worst
+from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble, unless_starving, worst
 from timeweave.remote.rendezvous import name_ranks
 
 
@@ -51,7 +52,7 @@ class Lookout:
         self.moving_s = 0.0  # since when
         self._date_s = inf  # of its call
         self._has_moved = False  # that call
-        self._lateness = Lateness()
+        self._lateness, self.cuts = Lateness(), Cuts(context)
         self._planned_s = self._earlier_planned_s = 0.0  # for this step, and its call's others
         self._is_spared, self._last_look_s = False, inf  # as the root has last said
         self.trouble: Trouble | None = None  # found here
@@ -135,7 +136,7 @@ class Lookout:
             self.trouble = self._deaf_peers(now)
         if bool(known) != bool(self.trouble):
             uplink.insist()
-        own = None if self._is_spared else self.trouble  # else it may only starve
+        own = unless_starving(self.trouble) if self._is_spared else self.trouble
         trouble = worst([own, self.jam(now, uplink.root), roots := self._root_trouble()])
         if roots and roots.cause.kind == "silent":
             self._note_silent(roots.blamed)
@@ -259,6 +260,8 @@ class Lookout:
             return None
         if not (silent_s := self.step.deaf_peers(timing.WARN_S)):
             return None
+        cut_s = self.cuts.among(self.step, silent_s, now) if self._is_spared else {}
+        silent_s = cut_s or silent_s
         longest_s = min(max(silent_s.values()), moved_s)
         deaf = [peer for peer, for_s in silent_s.items() if for_s > longest_s - timing.WARN_S]
         reason = (
@@ -268,4 +271,5 @@ class Lookout:
         )
         # If it reaches few or none, the fault is more likely its own.
         blamed = deaf[0] if len(deaf) == 1 else roster.me
-        return Trouble(now - longest_s, limits.DEAF_S, reason, (roster.hosts[blamed],))
+        cause = SILENT if cut_s else SLOW
+        return Trouble(now - longest_s, limits.DEAF_S, reason, (roster.hosts[blamed],), cause=cause)

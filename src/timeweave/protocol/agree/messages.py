@@ -155,6 +155,14 @@ class Recount(Datagram, tag=15):
     step: int
 
 
+class Probe(Datagram, tag=31):
+    """From a member to itself, by way of a peer that acknowledges none of its frames."""
+
+    group: int
+    peer: int  # its position
+    sent_s: float
+
+
 class Summons(Datagram, tag=5):
     """Asks a host why it has not called. Its agent answers even if it has no such group yet."""
 
@@ -195,5 +203,5 @@ class RootGone(Datagram, tag=14):
 
 
 GroupMessage = (
-    Vote | Confirmation | Status | Orders | Farewell | Counts | Recount | Absence | RootGone
+    Vote | Confirmation | Status | Orders | Farewell | Counts | Recount | Absence | RootGone | Probe
 )

@@ -19,7 +19,7 @@ from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.round import Round, Stage
 from timeweave.protocol.agree.trickle import Trickle, is_slow, step_limit_s
 from timeweave.protocol.liveness import timing
-from timeweave.protocol.liveness.trouble import SILENT, Trouble, worst
+from timeweave.protocol.liveness.trouble import SILENT, Trouble, unless_starving, worst
 
 WELL_RATIO = limits.STEP_LIMIT_RATIO / 2
 STANDSTILL = (
@@ -137,7 +137,8 @@ class Pace:
             standstill = Trouble(
                 trickle.still_since_s, limits.ROOT_GIVES_UP_S, STANDSTILL, cause=SILENT
             )
-        return worst([trickling, None if self.is_spared else deafness, standstill])
+        deafness = unless_starving(deafness) if self.is_spared else deafness
+        return worst([trickling, deafness, standstill])
 
     @property
     def _was_spared(self) -> bool:

@@ -20,7 +20,7 @@ from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.fabric import Way
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.peers import Peer, Watcher
-from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble, shift, worst
+from timeweave.protocol.liveness.trouble import SILENT, SLOW, Trouble, shift, unless_starving, worst
 from timeweave.remote.rendezvous import name_ranks
 
 FURTHER_HASHES = 3  # with a quarter of the ways dead, one host in 1,000 then misses its orders
@@ -272,6 +272,7 @@ class Roll:
 
     def deafness(self) -> Trouble | None:
         troubles = [trouble for trouble in self._deaf.values() if trouble]
+        troubles = list(filter(unless_starving, troubles)) or troubles
         found = worst(troubles)
         if found and found.blamed:
             ((host, _),) = Counter(h for each in troubles for h in each.blamed).most_common(1)

@@ -11,6 +11,7 @@ from timeweave.protocol.send.flow import Flow
 from timeweave.protocol.send.packing import scarce_links
 from timeweave.protocol.send.sender import Sender
 from timeweave.protocol.send.sending import Sending
+from timeweave.protocol.slices import Path
 from timeweave.protocol.telemetry.recent import Sent
 from timeweave.protocol.world import NO_SAVING, Saving
 from timeweave.pump.pump import Buffers, Run
@@ -152,6 +153,11 @@ class Step:
     def deaf_peers(self, for_s: float) -> dict[int, float]:
         """By position, how long each host has acknowledged nothing, if for at least this long."""
         return self._sending.deaf_peers(for_s, self._sender.now())
+
+    def unanswered_paths(self, peer: int) -> list[Path]:
+        frames = self._run.unanswered(0.0)
+        numbers = frames["path"][self._sending.dealer.peers[frames["row"]] == peer]
+        return [self._sender.paths.paths[number] for number in sorted(set(numbers.tolist()))]
 
     def close(self, committed: bool) -> None:
         """Returns once the ranks' buffers are no longer touched."""

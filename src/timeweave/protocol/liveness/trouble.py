@@ -40,6 +40,11 @@ def shift(trouble: Trouble, by_s: float, lag_s: float = 0.0) -> Trouble:
     return msgspec.structs.replace(trouble, since_s=since_s, slack_s=slack_s)
 
 
+def unless_starving(deafness: Trouble | None) -> Trouble | None:
+    """A host that frames do not reach, if probes do not either."""
+    return deafness if deafness and deafness.cause == SILENT else None
+
+
 def worst(troubles: Iterable[Trouble | None]) -> Trouble | None:
     """The one that is due first, dated from the start of the oldest."""
     if not (found := [trouble for trouble in troubles if trouble]):

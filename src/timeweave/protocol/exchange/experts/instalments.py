@@ -10,6 +10,7 @@ from timeweave.protocol.exchange.compiled import Compiled
 from timeweave.protocol.exchange.experts.layout import Instalment
 from timeweave.protocol.exchange.step import Step
 from timeweave.protocol.exchange.tables import Tables
+from timeweave.protocol.slices import Path
 from timeweave.protocol.telemetry.recent import Sent
 from timeweave.protocol.world import Saving
 
@@ -80,6 +81,9 @@ class Instalments:
         """The earliest instalment has waited longest."""
         waits = (step.deaf_peers(for_s) for step in reversed(self._steps))
         return {peer: silent_s for each in waits for peer, silent_s in each.items()}
+
+    def unanswered_paths(self, peer: int) -> list[Path]:
+        return [path for step in self._steps for path in step.unanswered_paths(peer)]
 
     def close(self, committed: bool) -> None:
         if self.sent:
