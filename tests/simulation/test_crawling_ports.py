@@ -1,4 +1,4 @@
-"""What is left of the bugs of slowed calls. Each test is expected to fail."""
+"""Calls behind ports that crawl. The tests of bugs that are still open are expected to fail."""
 
 import numpy as np
 import pytest
@@ -15,7 +15,6 @@ def still_open(reason):
     return pytest.mark.xfail(strict=True, raises=Violation, reason=reason)
 
 
-@still_open("its date is taken to be later than the slowing")
 @with_any_luck
 def test_a_long_call_behind_a_crawling_port_fails_in_time():
     run_crawling(1081)
@@ -28,7 +27,7 @@ def test_a_call_that_keeps_to_its_limit_behind_one_finishes(seed):
     run_crawling(seed)
 
 
-@still_open("a spared step takes every deaf host for one that starves")
+@still_open("probes are small, so a host that gets no large packet seems only to starve")
 def test_a_harmless_slowing_hides_no_later_cut():
     job = LongCall(6)
     job.at(0, slow_down, 2, 0.08)

@@ -39,6 +39,7 @@ class Pace:
         self._was_troubled = False  # the call, as a restart or this step came
         self._had_waited = False  # all through a restart, before it ever moved
         self._is_troubled = False  # since it last moved well
+        self._jammed_s = -inf  # the latest look that found a long queue
         self._trickle: Trickle | None = None  # once it moves
         self._trouble: Trouble | None = None
 
@@ -62,7 +63,8 @@ class Pace:
                 pace.date_s = max(self.date_s, now - limits.HIDING_S)
         return pace
 
-    def note_jam(self) -> None:
+    def note_jam(self, now: float) -> None:
+        self._jammed_s = now
         self._was_troubled = self._is_troubled = True
 
     def last_look_s(self, step: Round) -> float:
@@ -105,7 +107,8 @@ class Pace:
         trickle.note((now, step.left), *hearing, planned_s, self.is_spared)
         is_long = planned_s > limits.HIDING_S
         is_well = is_long and trickle.has_moved(limits.HIDING_S, WELL_RATIO * step.weight)
-        if is_well and not self._was_spared:
+        # News of progress that has waited in a long queue is old, and proves nothing of the links.
+        if is_well and not self._was_spared and now > self._jammed_s:
             self.date_s = max(self.date_s, now - 2 * limits.HIDING_S)
         if self.date_s > trickle.began_s:
             self._kept_until_s, self._first_planned_s = -inf, inf

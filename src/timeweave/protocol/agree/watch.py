@@ -100,7 +100,7 @@ class Watch:
         if quiet_s > limits.LONGEST_LAST_SILENCE_S and not is_queued:
             self._paused_s = now
         if jam := self._own.lookout.jam(now, roll.jammed):
-            pace.note_jam()
+            pace.note_jam(now)
         slowness = None
         if step.first_call_s is not None:
             slowness = pace.assess(step, now, (now - quiet_s, is_queued), deafness, slow_links)
