@@ -50,6 +50,9 @@ A lower step's slower pace and missing lead were there from the first row, and w
 The old floor, a tenth of the planned speed, lets the two steps of a short all-reduce take 30 s, which is the client's limit. A step now has 2 s of credit and then a sixth, which makes 22 s.
 At first a starved step could earn its credit back. Hosts then stopped by turns, and a step that should have taken 14.3 s took 16.2. It now keeps its floor until it ends.
 
+The floor was at first only a pace. A window counts all steps' frames, so a lower step with a quarter of each could send nothing while a long higher step kept them full.
+In simulation, an all-to-all of 11 s beside ones of 21 s stood still and failed after 91 s. A starved step now has whole windows, and so has one whose frames are 2 s behind the end of its timetable. That call takes 62 s.
+
 ## Held steps and slow links
 
 A healthy port was rated at a third of its rate as a higher step ended. The held step had earned it blame, the uplink's queue kept that up, and the port was then delivering little.

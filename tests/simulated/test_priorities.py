@@ -48,6 +48,15 @@ def test_gradients_end_in_time_on_links_that_tokens_never_leave(racks, ours, the
     assert tokens.wait_s() < 1.2 * calls * tokens_s
 
 
+def test_a_long_call_gets_through_windows_that_longer_ones_keep_full():
+    with contest(leaf_spine(4, 2, 2, ranks=1), slowdown=1000) as racks:
+        higher = racks.group("all-to-all", range(8), 64 * MIB, priority=1)
+        lower = racks.group("all-to-all", range(8), 32 * MIB)
+        _, lower_s = racks.alone_s(higher, lower)
+        higher.start(8)
+        assert lower.start().wait_s() < 7 * lower_s
+
+
 def test_a_link_that_is_really_slow_is_found_while_gradients_are_held():
     topology = leaf_spine(4, 2, 2, ranks=1)
     faults = last_uplinks(topology, factor=0.25, count=1, at_step=0, until_step=1)

@@ -50,6 +50,7 @@ class Flow:
         self._steps: dict[int, tuple[float, int]] = {}  # the latest: planned speed, and bytes
         self.packing = Packing()
         self.is_outranked = False  # so it keeps queues short, for higher steps that may come
+        self.is_starved = False  # its step then needs whole windows, since higher frames fill them
         self.outranked_s = -inf  # when advice last told of higher steps in its job
         self._alone_bytes_per_s = 0.0  # on the wire
         self._opening_share = 0.0  # of that, as its latest advised step began
@@ -86,13 +87,13 @@ class Flow:
 
     def route(self, dealer: Dealer, slow: Mapping[int, float]) -> Route:
         route = dealer.route(slow, self.haste)
-        if self.is_outranked:
+        if self.is_outranked and not self.is_starved:
             return route.narrowed(tuning.OUTRANKED_WINDOWS, dealer.choices.paths.link_count)
         return route
 
     def begin(self, step: int, planned: float, sent_bytes: int) -> None:
         """A paced step's size gives its advice a meaning, which may come during a later one."""
-        self._steps[step] = planned, max(sent_bytes, 1)
+        self._steps[step], self.is_starved = (planned, max(sent_bytes, 1)), False
         if len(self._steps) > REMEMBERED_STEPS:
             del self._steps[min(self._steps)]
 

@@ -9,6 +9,7 @@ Once that is spent it keeps that speed, so it ends well within the limits on slo
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
 from math import inf
@@ -23,7 +24,7 @@ from timeweave.protocol.world import World
 class _Account:
     owed_speed: float
     settled_s: float
-    due_s: float  # when that speed would end it; its frames may lag behind its timetable
+    due_s: float  # when that speed would end it, or soon after its timetable has left frames behind
     credit_s: float = tuning.CREDIT_S
     is_starved: bool = False
 
@@ -35,8 +36,8 @@ class _Account:
 
 
 class Precedence:
-    def __init__(self, world: World) -> None:
-        self._world = world
+    def __init__(self, world: World, reroute: Callable[[], None]) -> None:
+        self._world, self._reroute = world, reroute
         self._open: dict[Sending, _Account | None] = {}  # a brief step is never held
         self._seen_s: dict[tuple[int, int], float] = {}  # the last step, by job and priority
         self._alarm_s = inf
@@ -59,6 +60,9 @@ class Precedence:
             since_s = now - tuning.OUTRANKED_S
             self._seen_s = {each: at_s for each, at_s in self._seen_s.items() if at_s > since_s}
         self._seen_s[key] = now
+        if sending.brief and sending.flow.is_outranked:  # as a longer step of its kind was
+            sending.flow.is_outranked = False
+            self._world.after(0, self._reroute)
         self._open[sending] = None if sending.brief else self._account(sending.flow, planned_s, now)
         if len(self._open) > 1 or not sending.brief:
             self.review()
@@ -90,7 +94,12 @@ class Precedence:
         account, party = self._open[sending], sending.flow.party
         if not account:
             return inf
+        if (progress := sending.run.progress()).position_s > 1 and progress.unsent:
+            account.due_s = min(account.due_s, now + tuning.CREDIT_S)
         account.settle(sending.speed, now)
+        if account.is_starved and not sending.flow.is_starved:
+            sending.flow.is_starved = True
+            self._world.after(0, self._reroute)
         speed, until_s = sending.advised_hold or (inf, now)
         for_s = until_s - now
         for other in (it for it in self._open if it.flow.party.outranks(party)):

@@ -47,7 +47,7 @@ class Sender:
         hashes = not paths.fabric.knows_routes
         self._rehash = Rehash(world, paths, self._revive, self._avoided) if hashes else None
         self._choices: dict[str, Choices] = {}
-        self.precedence = Precedence(world)
+        self.precedence = Precedence(world, self._reroute)
         self._open: dict[Sending, tuple[float, bool]] = {}  # when it began, and if it is long
         self.paced_count = 0
         self._advised: dict[int, float] = {}  # slow links, as the coordinator has them
