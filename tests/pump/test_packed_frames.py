@@ -86,6 +86,13 @@ def test_a_run_finds_the_kind_of_its_floats(memory, dtype, least_gain):
     assert Transfer(memory, tensor(500_000, dtype)).finish() > least_gain
 
 
+def test_frames_that_leave_with_a_trial_do_not_undo_what_it_found(memory):
+    """Sums of a few bfloat16s pack a little as bfloat16s too."""
+    terms = tensor(4_000_000).view(bfloat16).reshape(8, -1)
+    sums = terms.astype(np.float32).sum(axis=0).view(np.uint8)
+    assert Transfer(memory, sums, frame_bytes=4096).finish() > 1.55
+
+
 @pytest.mark.parametrize(("frame_bytes", "flags"), [(2001, 0), (30_001, 0), (100_001, Flags.WIDE)])
 def test_data_may_turn_to_noise_and_back_at_any_byte(rig, frame_bytes, flags):
     """Those of the last size are spliced while they are noise."""

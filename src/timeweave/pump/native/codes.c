@@ -60,7 +60,7 @@ int code_choose(const Pump *pump, const Task *task, Header *header) {
     bool is_noise = coding->misses >= pump->codec.noise_frames;
     if (coding->untried && coding->untried++ < (is_noise ? pump->codec.noise_frames : pump->codec.kind_frames))
         return is_noise ? NO_KIND : coding->kind;
-    coding->untried = 1;
+    coding->untried = 1, coding->trial = task;
     return ANY_KIND;
 }
 
@@ -107,7 +107,8 @@ void code_note_sent(const Pump *pump, const Task *task, const Header *header, in
     Coding *coding = &run->coding;
     int32_t length = row_of(task)->length;
     if (!header->scarce || !length) return;
-    if (header->packed) coding->kind = kind, coding->misses = 0;
+    if (header->packed && task == coding->trial) coding->kind = kind;
+    if (header->packed) coding->misses = 0;
     else if (kind != NO_KIND) coding->misses++;
     if (task->sent_s) return;
     run->progress.scarce_sent_bytes += length;

@@ -281,6 +281,7 @@ typedef struct {
     int64_t untried, misses;    /* frames since every kind was tried, and since one was packed */
     double ratio, recent_bytes; /* as a Packing's, over its latest frames; and their payloads */
     double asked_speed;
+    const void *trial; /* the task that is trying every kind. Only its result counts */
 } Coding;
 
 struct Run {
