@@ -105,3 +105,20 @@ and the next arrays from `empty()` get their huge pages at once. Spares are conn
 
 Waiting in every `connect()` was built first. It would cost each launch an answer of the controllers, so the admission now says whether the job was submitted.
 Scratch memory for ordinary arrays is not prepared: a program that uses `empty()` would pay for twice its buffers, and never touch them.
+
+## The same with real bytes
+
+On 256 real hosts that first step took 2.3 to 2.5 of the bound, which was worse than 0.4.0's 1.7 to 2.0. The suspects were the solver, a fallback and the gatherers. It was none of them.
+The logs showed that the job's slices came 0.3 s after the step had begun, and that each host made 591 connections in it.
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| A group of over 64 hosts asks for no schedule as it forms, and an agent sends no empty report. So `connect()` waited a second for nothing. The simulator answered such reports | The root says that it is preparing. The simulator now drops empty reports too | On 72 hosts, the first step made no connection |
+| `run` starts with short all-gathers. Their second plans came in the first step, with 330 more connections a host | A short schedule of over 64 hosts connects when it is used. That call then pays for them, once | From 2.49 to 1.90 |
+| Each agent found 256 detour trees in Python | They are found in C | From 90 to 20 ms an agent |
+| The first deal listed every peer's routes, and so did each new version's | `connect()` lists them, and they are kept | 40 ms an agent, and then 20 for each version |
+| [TCP's tail probes](tail-probes.md) | A prod follows the frame | From 1.19 to 1.09, on 64 hosts |
+
+Together they gave first steps of 1.14, 1.12 and 1.12. The work has moved as well as shrunk: from the group's forming to its first timed call now takes 4.7 to 7.6 s, since 256 agents connect on 32 cores.
+
+I also had the root put off new versions of a short call that had run only once. The barrier of `run` shares its kind with such a call, so little was saved, and a published version took a step longer to arrive. It was not kept.
