@@ -171,6 +171,7 @@ static void replay(Pump *pump, Net *net, Program *program, uint64_t step) {
     for (int turn = one_in(4) ? below(TURNS) : 0; turn < TURNS; turn++) {
         Event events[32];
         Unanswered frames[MAX_ROWS];
+        pump_halt(pump, run, (step + (uint64_t)turn) % 11 < 2);
         pump_advance(pump, pump->now_s + (one_in(100) ? 5 : 2e-3));
         for (int i = 0, count = pump_events(pump, events, COUNT(events)); i < count; i++) {
             whole += events[i].kind == WHOLE;

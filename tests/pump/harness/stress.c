@@ -29,6 +29,7 @@ typedef struct {
     Run *run;
     uint8_t *data, *out;
     bool started, whole;
+    int looks;
 } Part;
 
 typedef struct {
@@ -208,6 +209,7 @@ static void meddle(Part *part, int host) {
     Progress progress;
     Route route;
     Packing packing;
+    pump_halt(pump, part->run, (part->looks++ + host) % 7 < 2);
     switch (below(24)) {
     case 0: name[LANE_BYTES] = (uint8_t)below(HOSTS + 2), pump_reset(any, name, 0); break;
     case 1: repair(part, host, 0); break;

@@ -299,7 +299,7 @@ struct Run {
     double paced_s, look_s, fan_s;
     int due_count, scouted_count, swept_count, busy;
     int64_t kept_bytes;
-    bool starting, stopping, reported_lost;
+    bool starting, stopping, reported_lost, is_halted;
     bool is_long; /* some of its frames have gone by a sheaf */
     bool starved; /* it has been refused memory, and will never be whole */
     Progress progress;

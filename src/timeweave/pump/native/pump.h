@@ -90,7 +90,6 @@ enum {
     SHORT = 8,  /* it is not worth one: the thread that calls in does its work */
     LAZY = 16,  /* acknowledgements that no row waits for may wait, as a tiny run's do */
     FED = 32,   /* after its buffers come a feed.h for each as an input, and then as an output */
-    HALTED = 1 << 30, /* by `pump_halt`, and never from its start */
 };
 
 enum { SPARES = 4, SAMPLES = 24 };

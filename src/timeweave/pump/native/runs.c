@@ -281,10 +281,9 @@ void pump_pace(Pump *pump, Run *run, double shift_s, double speed, double limit_
 /* A halt is one more wait for each send that has yet to leave. */
 void pump_halt(Pump *pump, Run *run, int halts) {
     lock(pump);
-    bool is_halted = run->start.flags & HALTED;
     /* On a long link, no window would hold back the burst that follows. */
-    if (halts ? !is_halted && !run->is_long : is_halted) {
-        run->start.flags ^= HALTED;
+    if (halts ? !run->is_halted && !run->is_long : run->is_halted) {
+        run->is_halted = halts;
         for (Task *task = run->tasks; task < run->tasks + run->program->send_count; task++) {
             if (task->attempts) continue;
             if (halts && (task->stage == WAITING || task->stage == BLOCKED)) {
