@@ -11,4 +11,6 @@ So a layer that only earlier steps' `no_sync` passes had used kept each rank's o
 | Mark every parameter that has a gradient | A trainer that clears gradients as a step begins would have marks with no gradient |
 | Keep a second record in the state, and mark those parameters again by a backward pass that adds nothing | Chosen |
 
+**That pass first ran the program's hooks too.** One on a parameter got None for a gradient and raised, and one after accumulation changed the gradient twice. They are now taken off meanwhile.
+
 **Tests.** The two habits with `Gated` in `tests/torch_backend/habits.py`.

@@ -6,6 +6,8 @@ as part of the state, and marks those parameters again by a backward pass that a
 
 from __future__ import annotations
 
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
 
@@ -21,8 +23,10 @@ class UsedParameters:
         self._parameters = [each for each in module.parameters() if each.requires_grad]
         self.set([])
         module.register_forward_hook(self._after_forward)
-        for index, each in enumerate(self._parameters):  # DDP keeps these nodes alive
+        self._handles = [  # DDP keeps these nodes alive
             get_gradient_edge(each).node.register_hook(partial(self._after_gradient, index))
+            for index, each in enumerate(self._parameters)
+        ]
 
     def get(self) -> list[int]:
         return sorted(self._used)
@@ -35,9 +39,22 @@ class UsedParameters:
         """Once DDP has been reset and the gradients are back."""
         if used := [self._parameters[index] for index in self._used]:
             frozen = [each.requires_grad_() for each in used if not each.requires_grad]
-            _Touch.apply(*used).backward()
+            with self._without_hooks():
+                _Touch.apply(*used).backward()
             for each in frozen:
                 each.requires_grad_(False)
+
+    @contextmanager
+    def _without_hooks(self) -> Iterator[None]:
+        """A program's hooks must see no extra pass. DDP's own are in C++, and stay."""
+        tables = [handle.hooks_dict_ref() for handle in self._handles]  # a node has only one
+        for each in self._parameters:
+            tables += each._backward_hooks, each._post_accumulate_grad_hooks
+        with ExitStack() as stack:
+            for hooks in filter(None, tables):
+                stack.callback(hooks.update, hooks.copy())
+                hooks.clear()
+            yield
 
     @torch.compiler.disable
     def _after_forward(self, module: DistributedDataParallel, *_: object) -> None:
