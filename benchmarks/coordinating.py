@@ -73,6 +73,7 @@ class Agent:
     def __init__(self, cluster: Cluster, me: int) -> None:
         self._cluster, self.me, self.busy_s, self.longest_s = cluster, me, 0.0, 0.0
         self.is_dead, self._assembly, self._serials = False, datagrams.Assembly(), count(1)
+        self.feels_time, self._began_s = False, 0.0  # its clock runs on within a callback
         way, way_back = map(_lane, (cluster.coordinator, me))
         self.line: Any = SimpleNamespace(way=way, way_back=way_back, round_trip_s=2 * FLIGHT_S)
         self.line.coordinator = cluster.coordinator
@@ -89,7 +90,8 @@ class Agent:
         self._alarm_s = self._reported_s = 0.0
 
     def now(self) -> float:
-        return self._cluster.now_s + self.me  # no two clocks agree
+        used_s = time.thread_time() - self._began_s if self.feels_time else 0.0
+        return self._cluster.now_s + self.me + used_s  # no two clocks agree
 
     def after(self, delay_s: float, action: Callable[[], object]) -> None:
         self._cluster.after(delay_s, partial(self._run, action))
@@ -107,9 +109,9 @@ class Agent:
 
     def _run(self, action: Callable[[], object]) -> None:
         if not self.is_dead:
-            began_s = time.thread_time()
+            self._began_s = time.thread_time()
             action()
-            took_s = time.thread_time() - began_s
+            took_s = time.thread_time() - self._began_s
             self.busy_s, self.longest_s = self.busy_s + took_s, max(self.longest_s, took_s)
 
     def _post(self, way: Way | None, message: Message) -> None:
@@ -271,15 +273,24 @@ def describe(cluster: Cluster, for_s: float) -> str:
 @click.option("--known-routes", is_flag=True, help="So that each link is judged by itself.")
 @click.option("--steps", type=click.IntRange(1), default=3)
 @click.option("--step-s", type=click.FloatRange(0.1), default=0.6, help="That is played of each.")
+@click.option("--fixed-rounds", is_flag=True, help="The coordinator cannot tell how long it takes.")
 @click.option("--memory", is_flag=True, help="Measure what the coordinator holds, and no times.")
 def main(
-    pods: int, every: int, wide: bool, known_routes: bool, steps: int, step_s: float, memory: bool
+    pods: int,
+    every: int,
+    wide: bool,
+    known_routes: bool,
+    steps: int,
+    step_s: float,
+    memory: bool,
+    fixed_rounds: bool,
 ) -> None:
     topology = three_tiers(pods)
     groups = training_groups(range(0, len(topology.hosts), every), wide)
     if memory:
         tracemalloc.start()
     cluster = Cluster(topology, groups, not known_routes)
+    cluster.agents[cluster.coordinator].feels_time = not (fixed_rounds or memory)
     gc.disable()  # it would go through every host's objects in one agent's time
     for step in range(steps):
         cluster.begin_step()

@@ -71,6 +71,7 @@ def _small_job(service: LocalService, hosts: list[str]) -> Iterator[list[float]]
 
 
 def run(folder: Path, agents: int, job_hosts: int, idle_s: float) -> Outcome:
+    """With no `idle_s`, the leader dies as soon as all have started, and no job is launched."""
     topology, outcome = leaf_spine(agents // 16, 16, ranks=RANKS), Outcome()
     names, cores = [host.name for host in topology.hosts], sorted(os.sched_getaffinity(0))
     size, apart = job_hosts * RANKS, len(cores) // 2
@@ -87,14 +88,15 @@ def run(folder: Path, agents: int, job_hosts: int, idle_s: float) -> Outcome:
         crowd = stack.enter_context(scripted_agents(service.state.path, ranks, processes))
         outcome.registered_s = crowd.order("start")
         crowd.order("be_heard", time.monotonic())
-        outcome.connected_s = crowd.order("connect", size)
-
-        time.sleep(min(idle_s, HEARTBEAT_EVERY_S))
-        leader = service.status().leader
-        before_s = service.processor_s(leader)
-        time.sleep(idle_s)
-        outcome.idle_share = (service.processor_s(leader) - before_s) / idle_s
-        outcome.reformed_s = crowd.order("reform", size, names[job_hosts - 1])
+        if idle_s:
+            outcome.connected_s = crowd.order("connect", size)
+            time.sleep(min(idle_s, HEARTBEAT_EVERY_S))
+            leader = service.status().leader
+            before_s = service.processor_s(leader)
+            time.sleep(idle_s)
+            outcome.idle_share = (service.processor_s(leader) - before_s) / idle_s
+            outcome.reformed_s = crowd.order("reform", size, names[job_hosts - 1])
+        click.echo(f"Before the leader dies: {outcome}", err=True)
 
         with _small_job(service, names[-REAL_HOSTS:]) as steps_s:
             service.kill(service.status().leader)
@@ -106,7 +108,13 @@ def run(folder: Path, agents: int, job_hosts: int, idle_s: float) -> Outcome:
 @click.command(help=__doc__)
 @click.option("--agents", default=4096, show_default=True, help="A multiple of 16.")
 @click.option("--job-hosts", default=2048, show_default=True, help=f"Each has {RANKS} ranks.")
-@click.option("--idle", "idle_s", default=9.0, show_default=True, help="Seconds to watch.")
+@click.option(
+    "--idle",
+    "idle_s",
+    default=9.0,
+    show_default=True,
+    help="Seconds to watch. With 0, the leader dies just after the start.",
+)
 @click.option("--keep", type=click.Path(path_type=Path), help="A new folder, for the logs.")
 def main(agents: int, job_hosts: int, idle_s: float, keep: Path | None) -> None:
     if not 2 < job_hosts <= agents - REAL_HOSTS:

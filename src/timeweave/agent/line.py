@@ -39,7 +39,8 @@ from timeweave.remote.line import OK, Frame, Kind
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 DIAL_S = 30.0  # for one search, in which its patience with each controller grows
-FIRST_STANDBY_S = 3.0  # within which a new line's agent connects to the followers
+FIRST_STANDBY_S = 3.0  # within which a new agent connects to the followers
+LATER_STANDBY_S = 20.0  # the same after a failover, when all agents do so together
 STANDBY_EVERY_S = 60.0  # it renews those connections, in case a follower has restarted
 BURSTS_S = 0.25  # heartbeats leave at multiples of this, by the time of day
 
@@ -154,14 +155,15 @@ class Line:
         wire = self._wire = Wire(sock, self._hear, self._lose)
         self._index, self._search = index, Search()
         self._opened.set()
+        within_s = LATER_STANDBY_S if self._standing_by else FIRST_STANDBY_S
         if self._standing_by:
             self._standing_by.cancel()
-        self._standing_by = self._loop.create_task(self._stand_by())
+        self._standing_by = self._loop.create_task(self._stand_by(within_s))
         for request, _ in self._waiting.values():
             wire.send(request)
 
-    async def _stand_by(self) -> None:
-        await asyncio.sleep(FIRST_STANDBY_S * random.random())
+    async def _stand_by(self, within_s: float) -> None:
+        await asyncio.sleep(within_s * random.random())
         while True:
             with contextlib.suppress(MemoryError):
                 if self._wire:

@@ -30,9 +30,8 @@ from timeweave.remote.connection import (
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
 
 BACKLOG = 8192  # every agent connects at once after a failover
-HANDSHAKES_A_TURN = (
-    2  # each takes up to 4 ms, by the curve that OpenSSL prefers, and all else waits
-)
+HANDSHAKES_A_TURN = 16  # at most. Each takes 0.5 to 4 ms, by the curve that OpenSSL prefers
+BUSY_TURN_S = 0.06  # after a longer one, the next has half as many
 BEHIND_CALLERS = 16  # so many waiting leave no room for a lone rank
 LONG_TURN_S = 0.1  # of the loop. A commit takes some ten turns, and must not miss its time
 MAX_WAIT_S = 0.5  # well within a caller's patience, which the handshake must fit too
@@ -64,6 +63,7 @@ class Admission:
         self._serve, self._tls, self._loop = serve, tls, asyncio.get_running_loop()
         self._listeners: list[socket.socket] = []
         self._waiting: deque[tuple[float, socket.socket]] = deque()  # and since when
+        self._room, self._turned_s = HANDSHAKES_A_TURN, 0.0
         self._turn: asyncio.Handle | None = None
         self._handshakes: set[asyncio.Task[asyncio.BaseTransport | None]] = set()
         self._lone_ranks: list[asyncio.Task[asyncio.BaseTransport | None]] = []
@@ -92,11 +92,12 @@ class Admission:
 
     def _queue(self, sock: socket.socket) -> None:
         self._waiting.append((time.monotonic(), sock))
-        self._turn = self._turn or self._loop.call_soon(self._take_turn)
+        if not self._turn:
+            self._turn, self._turned_s = self._loop.call_soon(self._take_turn), time.monotonic()
 
     def _take_turn(self) -> None:
         """Lone ranks give way while many others are waiting."""
-        waiting, room, overdue_s = self._waiting, HANDSHAKES_A_TURN, time.monotonic() - MAX_WAIT_S
+        waiting, room, overdue_s = self._waiting, self._next_room(), time.monotonic() - MAX_WAIT_S
         self._lone_ranks = list(filter(_is_connected, self._lone_ranks))
         while waiting and (room > 0 or waiting[0][0] < overdue_s):
             sock = waiting.popleft()[1]
@@ -111,6 +112,13 @@ class Admission:
                 if caller == LONE_RANK:
                     self._lone_ranks.append(task)
         self._turn = self._loop.call_soon(self._take_turn) if waiting else None
+
+    def _next_room(self) -> int:
+        """On a slow or shared core, long turns would fail its own probes, and cost the lead."""
+        since_s, self._turned_s = self._turned_s, time.monotonic()
+        was_long = self._turned_s > since_s + BUSY_TURN_S
+        self._room = min(max(self._room // 2, 1) if was_long else self._room + 1, HANDSHAKES_A_TURN)
+        return self._room
 
     def _take_lone_place(self) -> bool:
         now_s = time.monotonic()
