@@ -160,4 +160,14 @@ A step of 256 hosts spent 96% of its time in C, nearly all of it waiting for mem
 | All frames of a tick fetch their pumps' memory together, a pointer a round | 36 |
 
 That is about a microsecond a packet, so the 320 million packets of `pods-training` still took 640 s. That run held 38 GB after its first step, and 53 GB when it
-was stopped in the second. Each pump has a record for every link of the cluster, which is 13 GB in all, and could make one only when a path first crosses the link.
+was stopped in the second. I took the packets for the cost, but the bound's prices alone took about four minutes a step.
+
+| Change; one run each, on a busy machine | Gain |
+|---|---|
+| The tightest cut for a bound | 0.2 s a step. It equalled the priced bound in all four steps that were compared, on 128 and 256 hosts |
+| Links' records on first use, frames' buffers off the heap, and a bound on the sends that an answer moves between links' lines | 128 hosts: 26 s a step for 35, and 1.4 GB for 2.6. Those moves were a quarter of the pump's time, in a real agent too |
+| Trains of ten packets | 20 s for 26. Two steps took 1.14 and 1.13 of their bounds, for 1.11 and 1.12 |
+| Moderated interrupts, so that a host handles many frames with its memory in the cache | 256 hosts: 49 s for 62, and 1.235 for 1.222. I had expected three times |
+| A bound on the links that one rescue tries | A tenth. Not kept |
+
+A frame still takes about 10 us there, spread over the whole pump. `pods-training` takes 290 to 350 s a step. Most of its 26 GB is the pumps' own rows and tasks.

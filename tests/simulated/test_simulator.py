@@ -3,6 +3,7 @@
 import json
 from dataclasses import replace
 from functools import partial
+from itertools import count
 
 import msgspec
 import pytest
@@ -34,6 +35,21 @@ def test_a_seed_replays_a_run_and_another_does_not():
     first = replayed(simulate(scene))
     assert replayed(simulate(scene)) == first
     assert replayed(simulate(replace(scene, seed=2))) != first
+
+
+def test_trains_take_far_fewer_events_and_about_as_long_and_their_losses_are_repaired():
+    scene = Scene(replace(WORKLOAD, size=32 << 20), steps=1)
+    packets, trains = (simulate(replace(scene, train_packets=n)).steps[-1] for n in (1, 10))
+    assert trains.events < packets.events / 2
+    assert trains.time_s == pytest.approx(packets.time_s, rel=0.05)
+    cramped = simulate(replace(scene, train_packets=10, queue_bytes=128 << 10))
+    assert cramped.ok and cramped.steps[0].retransmissions > cramped.steps[0].drops / 2 > 0
+
+
+def test_hosts_whose_time_is_charged_connect_in_several_groups():
+    scene = Scene.of(replace(CASES["siblings-2"], servers=1, size=9 << 16, steps=1))
+    clock = count(0, 50e-6).__next__
+    assert simulate(replace(scene, connects=True, processor_factor=1, processor_clock=clock)).ok
 
 
 @pytest.mark.parametrize("slowdown", [1, 1000])
