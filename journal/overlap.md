@@ -11,13 +11,17 @@ A dispatch is two or three steps, and each one's buffers depend on the step befo
 |---|---|
 | Run the blocking call on a thread, and let later starts wait for its last step | Not built. A start would wait for the slowest rank, and a program that sends a message in between would deadlock |
 | The same, with a backlog of later calls | Not built. A call would get its step's number late, and whether an interrupted call counts rests on that number |
-| Renumber later calls once the routing shows whether a third step is needed | Not built, for the same reason |
 | Route in a second group, so that the rows are one step | Not built. Ranks whose calls differ would wait in different groups, and time out in place of an error |
-| **Always three steps, of which two keep their places until they can be made** | Chosen. The channel gained one method, and failures, restarts and reforms needed no change |
+| Always three steps, of which two keep their places until they can be made | The first design. Failures, restarts and reforms needed no change, but a small call took one more step than a blocking one |
+| **The same, but a place that is not needed is skipped, and later calls move up (cbb77248)** | Chosen |
 
-One rank may block in a call that another starts. So the first step tells whether any rank's call is in flight, and then all take three steps.
-Such a call also leaves the size of later routing blocks alone, since some rank may have made its next block already. A small dispatch
-in flight therefore takes one more step than a blocking one. Carrying the routing with the rows would remove both.
+Moving calls up was at first ruled out, since whether an interrupted call counts rests on its step. But a call can keep the *number* that it got at its start.
+Every earlier call has returned when a place is skipped, so one count of skipped places turns any number that still matters into its step.
+That change gave a wrong answer, which a reviewing model found (f32b117a): `run` compared its commit's number with the step that a reform had settled, and left out a step that counted.
+The field had kept the name `step` when its meaning changed.
+
+The size of a routing block depends on the dispatch before it. So the first step also only keeps its place while that dispatch has yet to be routed.
+A rank that blocks and one that does not then take the very same steps.
 
 The steps are a generator, so the blocking call runs the same code. A failed call's generator first lived until a garbage collection. It kept
 the call's buffers, and Ctrl-C during that collection was swallowed. A test's warning showed it, and it is now closed at once.
@@ -57,11 +61,20 @@ hid, in each of three runs. The first run's machine was short of processor time.
 | DeepEP's, with `defer_epilogue` | 90, 86, 88 | 77, 81, 74 |
 | DeepEP's, with counts first | 84, 81, 83 | 51, 62, 54 |
 
-Small calls miss the target. The likely causes are the third step, which the blocking call that they are measured against does not take, and the exchange of counts, which blocks.
-Neither has been timed by itself.
+Those calls all took three steps. These are the shares at 128 tokens on three cores of a busy machine, in one run before the skip and two or three after it:
+
+| Interface | Three steps | Two |
+|---|---|---|
+| `group.start` | 71 | 90, 88 |
+| PyTorch, forward and backward | 67 | 71, 74, 77 |
+| DeepEP's, with `defer_epilogue` | 66 | 85, 85 |
+| DeepEP's, with counts first | 61 | 67, 63, 67 |
+
+Two still miss the target. In PyTorch only one call in four has any routing. Starting a call is work on the caller's own thread, which nothing hides: under a profiler it took
+3 ms, spread over hundreds of functions, beside an exchange of 18. The exchange of counts blocks, and would do so even as part of the routing step.
 
 On four unshaped hosts in those runs, a blocking dispatch of 2,048 tokens took 17 to 18 ms where 0.4.0 took 14, and its combine 16 to 17 against 13 to 14, leaving out the first run. With 4 tokens the dispatch took
-2.8 and 3.8 ms against 2.5. The commits differ in much else. On two hosts and two cores, this client, the one before it and 0.4.0 could not be told apart, so the cause is not known.
+2.8 and 3.8 ms against 2.5. The commits differ in much else. Taking turns [call by call](cold-calls.md#measuring) on two hosts, e831c76d took 9.9 ms against 9.6 for 0.4.0, and 4.7 against 4.5 with 4 tokens. Four hosts have not been timed that way.
 
 The trainers ran on hosts `r[2-3]s[0-1]` of `examples/small`, one rank each, at slowdown 1000, with all processes on two cores. The second rack is older,
 and one of its uplinks is degraded. Times are median steps of one run, in seconds.
