@@ -7,7 +7,7 @@ skew, and every token of the group that wants it. So that one machine can run th
 host has one rank and only those tokens, with only the choices that concern this host.
 Agents and bytes are real, and every sum is checked.
 A time runs from the ranks' call. By "counts" they have had the first routing step, and by "routing"
-both. "agent" is the part after they have handed over their rows.
+they have had both, have found memory, and have handed over their rows. "agent" is the rest.
 """
 
 from __future__ import annotations

@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+import threading
 import time
 import traceback
 from functools import partial
@@ -14,6 +15,7 @@ import pytest
 
 import timeweave
 from tests.client.ranks import Job, everywhere, same_bits, succeed, values
+from timeweave.agent.mapping import Mapping
 from timeweave.client.ledger import Ledger
 from timeweave.model.schedule_file import decode_schedule
 from timeweave.model.topology import Host, Link, Switch, Topology
@@ -344,6 +346,27 @@ def test_an_interrupted_call_gives_its_own_result_to_the_reform_if_it_counts(bed
             if not interrupted:
                 break
     assert seen == {(False, True), (True, True), (True, False)}
+
+
+def test_rows_do_not_wait_for_their_buffer_to_grow(bed, monkeypatch):
+    """Nor does it change them if the pages are enlarged late."""
+    enlarge, may_go, ended = Mapping.enlarge_pages, threading.Event(), threading.Semaphore(0)
+    x, ids = values(0, 0, 3 << 19, np.uint8).reshape(3, -1), np.zeros((3, 1), int)
+
+    def late(mapping, *where):
+        assert may_go.wait(60)
+        enlarge(mapping, *where)
+        ended.release()
+
+    with Job(bed, [1, 1, 1]).groups() as groups:
+        shared = [group.empty(x.shape, x.dtype) for group in groups]
+        shared[0][...] = shared[1][...] = shared[2][...] = x
+        succeed(lambda g: len(g.dispatch(shared[g.rank][:2], ids[:2], None, 3)), groups)
+        succeed(lambda g: g.barrier(), groups)  # so no thread still holds that call's buffer
+        monkeypatch.setattr(Mapping, "enlarge_pages", late)
+        rows = succeed(lambda g: g.dispatch(shared[g.rank], ids, None, 3)[0], groups)[0]
+        may_go.set()
+        assert ended.acquire(timeout=30) and same_bits(rows, np.concatenate([x] * 3))
 
 
 def test_the_reform_gives_no_result_of_a_call_that_does_not_count():

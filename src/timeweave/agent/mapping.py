@@ -5,6 +5,8 @@ Python's own `mmap` keeps a descriptor for each mapping, and cannot map at a cho
 
 from __future__ import annotations
 
+import _thread
+import contextlib
 import ctypes
 import fcntl
 import mmap
@@ -112,6 +114,19 @@ class Mapping:
             address, self._enlarged[page] = self.address + page * HUGE_PAGE_BYTES, 1
             if not _libc.madvise(address, mmap.PAGESIZE, _MADV_POPULATE_WRITE):  # it needs one
                 _libc.madvise(address, HUGE_PAGE_BYTES, _MADV_COLLAPSE)
+
+    def grow(self, offset: int, length: int) -> None:
+        """As `enlarge_pages`, but on another thread if the range only extends an earlier one.
+
+        Whoever writes there meanwhile takes small faults. For a wholly new buffer they would cost
+        more than the wait (journal/first-row.md).
+        """
+        pages = self._enlarged[offset // HUGE_PAGE_BYTES : -(-(offset + length) // HUGE_PAGE_BYTES)]
+        if not all(pages) and pages[0]:
+            with contextlib.suppress(RuntimeError):  # there is no thread to be had
+                _thread.start_new_thread(self.enlarge_pages, (offset, length))
+                return
+        self.enlarge_pages(offset, length)
 
     def discard(self, address: int, length: int) -> None:
         """Give these whole pages back to the system. Every process then finds zeros there."""

@@ -291,8 +291,12 @@ class Compiler:
             )
         self.program.steps.append(Step(packet, then))
         self.program.moved_bytes += max(region.length for region in datas + outs)
-        for region in datas + outs:
-            if region.length >= HUGE_PAGE_BYTES:
+        for index, region in enumerate(datas + outs):
+            if region.length < HUGE_PAGE_BYTES:
+                continue
+            if index >= len(datas) and collective in get_args(TokenKind):  # any call may need more
+                region.segment.grow(region.offset, region.length)
+            else:
                 region.segment.enlarge_pages(region.offset, region.length)
 
     def _feed(self, twin: Region, arrays: list[np.ndarray], fed: dict[int, Fed]) -> ipc.Span | None:
