@@ -158,7 +158,6 @@ def run(name: str, steps: int, shared: bool) -> str:
     for step, times in enumerate(times_s):
         times.append(sum_s(step, RANKS * len(topology.hosts)))
     times_ms = 1e3 * np.array(times_s[WARM_UP_STEPS:])
-    print(times_ms[:, :6].round().astype(int).tolist())
     words = "dispatch", "counts", "routing", "agent", "combine", "agent", "sum"
     figures = zip(words, np.median(times_ms, axis=0), times_ms.max(axis=0), strict=True)
     return ", ".join(f"{word} {usual:.1f} ({worst:.1f})" for word, usual, worst in figures)

@@ -288,8 +288,6 @@ class Connection:
         try:
             if not length:
                 self._close(EXITED, Departure.EXITED)
-            elif length == 1:
-                self._node.site.world.pump.stay_awake(True)
             elif calls := self._memory.repeat(packet := bytes(_inbox[:length])):
                 self._call(calls)
             else:

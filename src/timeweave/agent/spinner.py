@@ -14,8 +14,6 @@ from time import monotonic
 STEP_S = 0.003  # for a step's frames, and again for its votes
 NEXT_CALL_S = 0.0003
 LEAST_REST_S, LONGEST_REST_S = 0.005, 2.0
-if os.environ.get("NOSPIN"):
-    STEP_S = NEXT_CALL_S = 0.0
 
 
 @dataclass

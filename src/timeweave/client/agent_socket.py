@@ -31,8 +31,6 @@ SPIN_S = 1e-3  # a longer wait gains little from saving one wake-up
 LOST_CORE_S = 100e-6  # a yield that takes this long has let another task run
 MAX_FUTILE_RESTS, MAX_CROWDED_RESTS = 64, 16384  # waits without a spin, after one that went badly
 
-if os.environ.get("SPIN"):
-    SPIN_S, LOST_CORE_S = 5e-3, 2.5e-3
 decode = msgspec.msgpack.Decoder(ipc.ToClient).decode
 _ONE_ANSWER = (ipc.MAX_ANSWER_BYTES,)
 _sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()

@@ -34,7 +34,6 @@ from timeweave.client.torch.terms import describe
 from timeweave.client.torch.work import Work
 from timeweave.errors import CollectiveError, InputError
 
-ROUSE = __import__("os").environ.get("ROUSE")
 Parts = Iterator[Part]
 Method = Callable[..., Work]
 
@@ -49,8 +48,6 @@ def _call(**synonyms: str) -> Callable[[Method], Method]:
     def decorate(method: Method) -> Method:
         @wraps(method)
         def call(self: TimeweaveProcessGroup, *given: Any, **named: Any) -> Work:
-            if ROUSE:
-                self._runner.group._channel.agent._socket.send(b"x")
             if named:
                 named = {synonyms.get(name, name): value for name, value in named.items()}
             try:
