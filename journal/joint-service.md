@@ -67,11 +67,14 @@ missed the first batch, so there were two in a row, and then a second look.
 
 | Change | Before | After |
 |---|---|---|
-| Requests that come together share one refresh; a long queue gets 5% of the time; a batch gathers for up to 2.5 s | Two batches and a second look | One batch |
+| Requests that come together share one refresh; a long queue gets 5% of the time; a batch gathers for up to 2.5 s | Two batches and a second look | One batch in one run of five, on 3 busy cores |
 | The cutter makes all rows once; small columns' layouts are remembered; facts are packed sparsely | 0.30 s to verify and cut 16 schedules | 0.21 s |
-| Both, on 3 busy cores: first slices; final ones | 17.0 s; 23.4 s, with the leader under a profiler | 9.7 s; 9.7 s |
+| Both, on 3 busy cores: first slices; final ones | 17.0 s; 23.4 s, with the leader under a profiler | 11.5 s; 17.1 s, and 9.7 s for both with one batch |
 | After a fault, the groups that it has hit are reviewed first | | Not measured alone |
 | A wide schedule is cut by the worker that solved it, while it is verified | Three more workers each decoded it, two of them cold | Not measured alone |
+
+On those 3 cores the workers' processor time is the limit. Gathering for up to 4 s always gave one batch, but first slices came no sooner (11.8 s), so I left it.
+A wide replan takes 3.0 to 3.9 s there, against 3.2 to 5.0 before. None of this was measured again on 8 idle cores.
 
 A worker's threads each kept a heap, so it passed 1 GB, was replaced, and lost its route tables. With one heap it stays at 0.65 GB.
 

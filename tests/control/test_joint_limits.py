@@ -9,7 +9,7 @@ from msgspec.structs import replace as changed
 from tests.control.test_groups import used_links
 from tests.control.test_joint_jobs import SIZE, SUMS, few_are_many, start  # noqa: F401
 from timeweave.control.planning.rooms import Rooms
-from timeweave.control.state.records import Basis, pack_by_link
+from timeweave.control.state.records import Basis, Demand, Facts, pack_by_link, pack_sparse
 from timeweave.control.workers import tasks, worker
 from timeweave.control.workers.facts import facts_of
 from timeweave.errors import InvalidSchedule
@@ -114,3 +114,18 @@ def test_a_dispatch_has_no_gateway_whose_part_of_the_buffer_is_too_small(service
     service.call("PUT", "/v1/topology", cramped(service.topology, room).to_json())
     submit(service, CALLS["dispatch"])
     assert {(it.method, *it.workload.gateways) for it in schedules(service)} == {("joint paths",)}
+
+
+def test_a_group_that_got_a_little_less_than_its_part_is_replanned_once_there_is_room():
+    rooms, held = (
+        Rooms(),
+        Facts("", b"", "", False, 1, 1, 1, packed_buffers=pack_sparse(np.ones(1))),
+    )
+    first, second, late = (Demand("reduce-scatter", ("shared", it), (1, 1), 2) for it in "abc")
+    for demand, room in (first, 40), (second, 60), (late, 0):
+        rooms.give(demand, (room, 120))
+    short = changed(held, rooms=rooms.offer(late, (120, 120)).safe)
+    assert short.rooms == (20, 120) and rooms.offer(late, (120, 120)).suits(short)
+    rooms.give(late, short.rooms)
+    rooms.give(second, (40, 120))
+    assert not rooms.offer(late, (120, 120)).suits(short)

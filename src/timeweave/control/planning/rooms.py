@@ -16,7 +16,6 @@ from timeweave.control.state.records import Demand, Facts
 # Beyond this, no group takes over half of a buffer. Most hosts are in two groups that hold sums,
 # and the second then causes no replan.
 AMPLE_BYTES = 64 << 20
-WORTH_GROWING = 2  # times the room that a plan was made for
 
 
 class Offer(NamedTuple):
@@ -30,8 +29,8 @@ class Offer(NamedTuple):
         return not _exceeds(facts.taken_rooms, self.free)
 
     def suits(self, facts: Facts) -> bool:
-        ample = [WORTH_GROWING * room for room in facts.rooms]
-        return not _exceeds(facts.taken_rooms, self.even) and not _exceeds(self.safe, ample)
+        """So every group ends with its even part, in whatever order they came."""
+        return not _exceeds(facts.taken_rooms, self.even) and not _exceeds(self.safe, facts.rooms)
 
 
 def _exceeds(rooms: Sequence[int], limits: Sequence[int]) -> bool:
