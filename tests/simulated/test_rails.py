@@ -23,6 +23,6 @@ def steps_of(fault, seed):
 @pytest.mark.parametrize("seed", range(3))
 def test_a_port_at_a_tenth_is_left_in_its_step_and_gets_no_other_link_named(seed):
     steps = steps_of(Fault("degrade-link", 1, 0.4, factor=0.1, **PORT), seed)
-    assert steps[1].ratio < 1.7 and max(step.ratio for step in steps[2:]) < 1.15
+    assert steps[1].ratio < 1.3 and max(step.ratio for step in steps[2:]) < 1.15
     assert all(step.reported.keys() <= steps[-1].true.keys() for step in steps)
     assert steps[-1].reported and max(steps[-1].reported.values()) < 0.25

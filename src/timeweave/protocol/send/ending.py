@@ -1,7 +1,4 @@
-"""As a step ends, a host's sound ports fall idle, so no frame need wait for a crawling one.
-
-That matters most behind hashing switches, where a ping and a handshake may have to cross it first.
-"""
+"""As a step ends, a host's sound ports fall idle, so no frame need wait for a crawling one."""
 
 from __future__ import annotations
 
@@ -9,17 +6,19 @@ from timeweave.protocol import tuning
 from timeweave.protocol.fabric import Fabric
 from timeweave.protocol.suspects import Slow
 
-ENDING = 0.9  # of a timetable
 
-
-def without_crawling_ports(fabric: Fabric, slow: Slow) -> Slow:
-    """The same links, with those ports taken for dead."""
+def without_crawling_ports(fabric: Fabric, slow: Slow, left_s: float) -> Slow:
+    """The same links. Ports that could do little in the time that is left are taken for dead."""
     table = fabric.table
 
-    def has_sound_parallel(link: int) -> bool:
+    def is_crawling(link: int, rate: float) -> bool:
         tail, head, hosts = table.tail[link], table.head[link], table.host_count
+        if (tail < hosts) == (head < hosts):
+            return False
         ports = table.links_out[tail] if tail < hosts else table.links_in[head]
-        return (tail < hosts) != (head < hosts) and any(port not in slow for port in ports)
+        others = sum(fabric.rate[port] for port in ports if port not in slow)
+        is_too_late = rate * left_s < tuning.ENDING_FRAMES * tuning.MIN_FRAME_BYTES
+        return is_too_late and 0 < rate < tuning.MINOR * others
 
-    crawling = [k for k, left in slow.items() if 0 < left < tuning.MINOR and has_sound_parallel(k)]
+    crawling = [link for link, left in slow.items() if is_crawling(link, left * fabric.rate[link])]
     return {**slow, **dict.fromkeys(crawling, 0.0)} if crawling else slow

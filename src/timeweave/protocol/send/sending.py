@@ -12,7 +12,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.advice import Doing, Pace, Standing
 from timeweave.protocol.send import packing
 from timeweave.protocol.send.dealing import Dealer
-from timeweave.protocol.send.ending import ENDING, without_crawling_ports
+from timeweave.protocol.send.ending import without_crawling_ports
 from timeweave.protocol.send.flow import Flow
 from timeweave.pump.library import Progress
 from timeweave.pump.pump import Run
@@ -103,10 +103,10 @@ class Sending:
         return max(1 - self.run.progress().position_s, 0) / self._speed if self.is_advised else inf
 
     def shunning(self, slow: Mapping[int, float]) -> Mapping[int, float]:
-        paths = self.dealer.choices.paths
-        if not slow or not paths.bundled or self.brief or self.run.progress().position_s < ENDING:
+        if not slow or self.brief:
             return slow
-        return without_crawling_ports(paths.fabric, slow)
+        left_s = (1 - self.run.progress().position_s) / max(self._speed, 1e-9)
+        return without_crawling_ports(self.dealer.choices.fabric, slow, left_s)
 
     def reroute(self, slow: Mapping[int, float]) -> None:
         is_short = self.brief or self.dealer.paced.span_s < tuning.JITTER_S
