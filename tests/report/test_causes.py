@@ -20,6 +20,11 @@ STEP = SlowStep("job", "", 1, "", "v", 10, 2.0, 1.0, "h0", 0, 0, 0, "h0", 0, {})
     [
         ({"stalls": {"h1": 0.1}}, "processors may be busy"),
         ({}, "no agent known to be busy"),
+        ({"losses": {"h0": 0.01, "h1": 0.05}}, "lost packets from h1 (5.0%), h0 (1.0%)"),
+        (
+            {"slow_links": {"h0->s": 0.0}, "unplanned": ["h0->s"], "flapping": {"h0->s": 3}},
+            "held up by the flapping link h0->s",
+        ),
         ({"shared_ports": ["h1"]}, "one interface for several ports of h1"),
         ({"bonds": {"h0->s": 2}}, "bonds such as h0->s, whose 2 cables"),
         ({"long_link": ("e->w", 0.02)}, "the long link e->w, whose round trip of 20 ms"),

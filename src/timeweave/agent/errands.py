@@ -15,6 +15,7 @@ import msgspec
 
 from timeweave.agent.lanes import Directory, prepare_fabric, unpack_lane
 from timeweave.agent.line import Line
+from timeweave.agent.packet_loss import PacketLoss
 from timeweave.agent.surveyor import Surveyor
 from timeweave.agent.threads import crew
 from timeweave.errors import TimeweaveError
@@ -97,6 +98,7 @@ class Errands:
         self._cluster: Cluster | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._reports: dict[str, dict[int, float]] = {}  # unsent, by wiring
+        self._packet_loss = PacketLoss()
         self._refreshing = asyncio.Lock()
         self._fetching = asyncio.Semaphore(FETCHES_AT_ONCE)
         self._followed: dict[str, _Followed] = {}  # by name
@@ -292,9 +294,9 @@ class Errands:
         groups = (group.context.roster.membership.group for group in self.node.groups.values())
         launches = sorted(set(map(launch_name, groups)))
         details = self.obstacles(), RELEASE, revoked, calls, self._stopping, launches
-        beat = Heartbeat(
-            self._registration, site.recent.report(now_s), now_s, *details, self.holdings()
-        )
+        counters = site.recent.report(now_s)
+        counters.lost_share = self._packet_loss.take()
+        beat = Heartbeat(self._registration, counters, now_s, *details, self.holdings())
         return await self._line.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, CALL_TIMEOUT_S)
 
     async def _beat(self) -> None:

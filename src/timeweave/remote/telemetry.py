@@ -123,6 +123,7 @@ class Counters(msgspec.Struct):
     stalls: list[Stall] = []
     usage: Usage = msgspec.field(default_factory=Usage)  # since the last heartbeat
     saved_bytes: int = 0  # that packing took off `sent_bytes`
+    lost_share: float = 0.0  # of its host's TCP packets, lately
 
 
 class Heartbeat(msgspec.Struct):
@@ -211,4 +212,6 @@ class Why(msgspec.Struct):
     bonds: dict[str, int] = {}  # the cables of its busiest and its slow links, if they are bonds
     shared_ports: list[str] = []  # its hosts that use one interface for several ports
     long_link: tuple[str, float] | None = None  # the longest that it needs, and its round trip
+    flapping: dict[str, int] = {}  # the links that died more than once near it, and how often
+    losses: dict[str, float] = {}  # by host, the share of its packets that were lost meanwhile
     earlier: Why | None = None  # the step of `step.held_up`

@@ -87,6 +87,8 @@ def _circumstances(why: Why) -> list[str]:
     listed = {
         "agents that were paused or too busy to run": [f"{h} for {duration(s)}" for h, s in stalls],
         "dead switches": why.dead_switches,
+        "flapping links": [f"{name} died {count} times" for name, count in why.flapping.items()],
+        "hosts that lost packets": _losses(why),
         "slow links": _rates(why, list(why.slow_links)),
         "jobs that share its links": why.rivals,
     }
@@ -126,6 +128,8 @@ def _slow_data(why: Why) -> str:
         return paid + more * (
             over_s > USUAL_LONG_TRIPS * round_trip_s + NOTABLE_SHARE * step.planned_s
         )
+    if why.losses:
+        return f"a bad link or a full queue lost packets from {_few(_losses(why))}"
     if step.last_host_s > over_s / 3:
         return f"the host {step.last_host} got its data {duration(step.last_host_s)} after most"
     late = "all hosts got their data late, with no link known to be slow"
@@ -140,8 +144,15 @@ def _culprit(why: Why, links: list[str]) -> str:
     for switch in why.dead_switches:
         if name.startswith(f"{switch}->") or name.endswith(f"->{switch}"):
             return f"the dead switch {switch}"
+    if name in why.flapping:
+        return f"the flapping link {name}"
     bond = f", a bond whose {why.bonds[name]} cables {UNEVEN}" if name in why.bonds else ""
     return f"the link {_rates(why, [name])[0]}{bond if why.slow_links[name] else ''}"
+
+
+def _losses(why: Why) -> list[str]:
+    worst_first = sorted(why.losses.items(), key=lambda loss: -loss[1])
+    return [f"{host} ({share:.1%})" for host, share in worst_first]
 
 
 def _rates(why: Why, names: list[str]) -> list[str]:

@@ -211,9 +211,10 @@ async def report_links(leader: Leader, request: web.Request) -> object:
     leader.planning.poke()
 
     def believe() -> object:
+        worked = leader.cluster.factors > 0
         leader.cluster.believe(report)
         if (topology := leader.cluster.topology).wiring == report.wiring:
-            dead = (link for link, factor in report.factors.items() if not factor)
+            dead = (k for k, factor in report.factors.items() if worked[k] and not factor)
             leader.telemetry.slowness.note_dead(map(topology.link_name, dead))
         return {}
 

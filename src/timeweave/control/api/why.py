@@ -66,7 +66,8 @@ def _add_wiring(why: Why, plan: Plan, leader: Leader) -> None:
         if (name := topology.link_name(link)) in why.slow_links or link in busiest:
             why.bonds[name] = int(topology.bond[link])
     nodes = np.unique(topology.tail[used])
-    senders = (topology.names[node] for node in nodes[nodes < len(topology.hosts)].tolist())
+    senders = [topology.names[node] for node in nodes[nodes < len(topology.hosts)].tolist()]
+    why.losses = {host: why.losses[host] for host in senders if host in why.losses}
     obstacles = leader.telemetry.obstacles(senders)
     why.shared_ports = [each.node for each in obstacles if each.kind == "shared-port"]
     longest = int(used[topology.latency_ps[used].argmax()])

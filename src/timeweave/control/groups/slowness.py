@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 from heapq import nlargest
 from itertools import takewhile
@@ -13,12 +13,14 @@ from msgspec.structs import replace
 
 from timeweave.model.documents import unknown
 from timeweave.remote.connection import Refused
-from timeweave.remote.telemetry import Heartbeat, SlowStep, Stall, Why
+from timeweave.remote.telemetry import HEARTBEAT_EVERY_S, Heartbeat, SlowStep, Stall, Why
 
 KEPT_S = 600.0
 LATELY_S = 60.0  # before a job's last known step
 CURRENT_S = 10.0  # for which a step speaks for the links that it met
 MAX_STEPS, MAX_STEPS_A_JOB, MAX_STALLS = 1 << 17, 1 << 14, 1 << 14
+FLAPPING_S = 120.0  # round a step, within which a link that dies twice flaps
+LOSSY = 0.005  # of a host's packets: full queues drop fewer
 MAX_HOPS = 16  # of a wait, back through the groups
 
 Steps = dict[tuple[int, int], SlowStep]  # by group and number; the latest last
@@ -32,6 +34,7 @@ class Slowness:
         self._stalls: deque[tuple[str, Stall]] = deque(maxlen=MAX_STALLS)
         self._told_s: dict[str, tuple[int, float]] = {}  # by host: whose clock, and its last beat
         self._deaths: deque[tuple[float, str]] = deque(maxlen=MAX_STALLS)  # of links, as reported
+        self._losses: deque[tuple[float, str, float]] = deque(maxlen=MAX_STALLS)
 
     def note_dead(self, links: Iterable[str]) -> None:
         self._deaths.extend((time.monotonic(), link) for link in links)
@@ -42,6 +45,8 @@ class Slowness:
         since_s = told_s if incarnation == heartbeat.agent.incarnation else float("-inf")
         self._told_s[host] = heartbeat.agent.incarnation, heartbeat.now_s
         shift_s = time.monotonic() - heartbeat.now_s
+        if counters.lost_share >= LOSSY:
+            self._losses.append((time.monotonic(), host, counters.lost_share))
         for stall in counters.stalls:
             if stall.ended_s > since_s:
                 self._stalls.append((host, replace(stall, ended_s=stall.ended_s + shift_s)))
@@ -85,7 +90,16 @@ class Slowness:
         chain = [
             replace(it, slow_links=self._died_in(it) | _settled_links(it, known)) for it in chain
         ]
-        return [Why(it, time.monotonic() - it.committed_s, self._stalls_in(it)) for it in chain]
+        return list(map(self._explain, chain))
+
+    def _explain(self, step: SlowStep) -> Why:
+        why = Why(step, time.monotonic() - step.committed_s, self._stalls_in(step))
+        near = (link for at_s, link in self._deaths if abs(at_s - step.committed_s) < FLAPPING_S)
+        why.flapping = {link: count for link, count in Counter(near).items() if count > 1}
+        for at_s, host, share in self._losses:
+            if -step.took_s < at_s - step.committed_s < HEARTBEAT_EVERY_S:
+                why.losses[host] = max(why.losses.get(host, 0.0), share)
+        return why
 
     def _of_job(self, job: str) -> Steps:
         if job and job not in self._steps:
