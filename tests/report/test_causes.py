@@ -59,7 +59,7 @@ def test_a_switch_is_dead_once_most_of_its_cables_are():
 def test_a_link_that_was_dead_for_a_part_of_the_step_is_named():
     def met(took_s):
         step = replace(STEP, took_s=took_s)
-        counters = Mock(stalls=[], slow_steps=[step])
+        counters = Mock(lost_share=0, stalls=[], slow_steps=[step])
         slowness.hear(Mock(counters=counters, now_s=step.committed_s))
         return slowness.why("job", step.step)[0].step.slow_links
 
@@ -67,3 +67,16 @@ def test_a_link_that_was_dead_for_a_part_of_the_step_is_named():
     slowness.note_dead(["h0->s"])
     assert met(took_s=60) == {"h0->s": 0}
     assert met(took_s=0) == {}
+
+
+def test_a_link_flaps_from_its_second_death_and_few_lost_packets_are_no_news():
+    def why(lost_share):
+        counters = Mock(lost_share=lost_share, stalls=[], slow_steps=[STEP])
+        slowness.hear(Mock(counters=counters, now_s=STEP.committed_s, agent=Mock(host="h0")))
+        return slowness.why("job", STEP.step)[0]
+
+    slowness = Slowness()
+    slowness.note_dead(["h0->s", "h1->s"])
+    assert (why(0.001).flapping, why(0.001).losses) == ({}, {})
+    slowness.note_dead(["h0->s"])
+    assert (why(0.03).flapping, why(0.02).losses) == ({"h0->s": 2}, {"h0": 0.03})

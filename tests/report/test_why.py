@@ -131,3 +131,16 @@ def test_a_slow_link_is_named_with_its_rate(bed):
     assert "h0->switch at" in cause or "switch->h0 at" in cause
     assert "h0" in next(line for line in status.splitlines() if line.startswith("slow links"))
     assert settled, status
+
+
+def test_a_host_that_loses_packets_is_named(bed):
+    def step(group):
+        data = np.random.default_rng(group.rank).random(6 * 100_000)
+        group.all_to_all(np.empty_like(data), data)
+
+    fault = bed.fault(Fault("lossy-link", tail="h1", head="switch", loss=0.05))
+    with Job(bed, [2, 2, 2], name="lossy").groups() as groups:
+        for _ in range(3):
+            succeed(step, groups)
+    bed.undo(fault)
+    assert re.search(r"hosts that lost packets: .*h1 \(", command(bed, "why", "--job", "lossy"))
