@@ -8,6 +8,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.coordinate.blame import opposite
 from timeweave.protocol.coordinate.links import Links
 
+ALIKE = 0.8
 UNPROVEN_S = 60.0  # of steps, after which late echoes are put down to a latency that no file gave
 
 
@@ -40,6 +41,9 @@ class Beliefs:
         """The factors to tell them now."""
         links, factors = self._links, self._links.factors
         factors = np.where(abs(factors - 1) < tuning.LASTING_CHANGE, 1, factors)
+        # A cable that is about as slow both ways is planned for once, at the lower estimate.
+        lower = np.minimum(factors, opposite(factors))
+        factors = np.where(links.minor & (lower > ALIKE * factors), lower, factors)
         moved = _differ(factors, self._anchor)
         self._anchor[moved] = factors[moved]
         self._steady_s = (self._steady_s + took_s * (~links.unsettled | (self.told == 0))) * ~moved

@@ -312,10 +312,14 @@ class Links:
     def _unexplained(self, samples: Samples) -> Samples:
         """A frame that seems overdue may only have its answer held up on the way back."""
         bad = self.dead | self._slow & self.blame.busy
-        if not (behind := opposite(bad) & ~bad & self._dispensable).any():
+        behind = opposite(bad) & ~bad & self._dispensable
+        # And TCP still holds frames back on a trunk that has just returned.
+        mending = (self._mending_s > 0) & self.switches.is_trunk & ~self._deep
+        if not (behind | mending).any():
             return samples
         # Such a frame accuses that cable alone.
         kept = samples.arrived[samples.owners] | samples.counting(behind)
+        kept &= samples.counting(mending) | behind[samples.links]
         hops = np.bincount(samples.owners[kept], minlength=len(samples.hops))
         return Samples(samples.delay_s, samples.arrived, hops, samples.links[kept])
 
@@ -512,6 +516,10 @@ class Links:
         # Queues elsewhere hide how much more it can do, and only a full link is ever probed.
         leaps = ~self._deep[raised] & (rate * tuning.SLOW > self.rate[raised])
         healed = leaps | again | (rate > tuning.HEALED * whole)
+        # A few frames measure it worse than its cable's other direction does, if that is near.
+        other = self._opposite_rate(raised)
+        is_near = (other > self.rate[raised]) & (abs(rate - other) < (1 - tuning.SLOW) * other)
+        rate = np.where(is_near, other, rate)
         self._set_rates(raised, np.where(healed, whole, rate))
         return telling & precise
 
