@@ -16,7 +16,6 @@ from timeweave.protocol import tuning
 from timeweave.protocol.coordinate.blame import Blame, Samples, opposite
 from timeweave.protocol.coordinate.crossings import Late, Quick, Sparse
 from timeweave.protocol.coordinate.evidence import Evidence
-from timeweave.protocol.coordinate.flaps import FLAPPING_PATIENCE, FLAPPING_USE, Flaps
 from timeweave.protocol.coordinate.floors import Floors
 from timeweave.protocol.coordinate.parallels import Parallels
 from timeweave.protocol.coordinate.probes import Outlook, Probes
@@ -72,7 +71,7 @@ class Links:
         self._is_back = np.zeros(count, bool)  # it was dead in the last round
         self._slow_both_ways = np.zeros(count, bool)  # and neither has been whole since
         self._quick, self._late = Quick(count), Late(count)
-        self._sparse, self._flaps = Sparse(count), Flaps(count)
+        self._sparse = Sparse(count)
 
     @property
     def factors(self) -> np.ndarray:
@@ -105,13 +104,7 @@ class Links:
     def use(self, offered: np.ndarray) -> np.ndarray:
         """How full deals should take each link to be."""
         held = np.maximum(self.drain, self._held_out)
-        least = np.maximum(self.overrated | self._mute, FLAPPING_USE * self.flapping)
-        return np.maximum(offered / self._target, least) / (1 - held)
-
-    @property
-    def flapping(self) -> np.ndarray:
-        """Only of those that steps can do without."""
-        return self._flaps.links & self._dispensable
+        return np.maximum(offered / self._target, self.overrated | self._mute) / (1 - held)
 
     @property
     def longest_queue_s(self) -> float:
@@ -483,7 +476,6 @@ class Links:
         patience_s = tuning.LATEST * patience_s + 2 * back_s + seen.round_trip_s + tuning.STALL_S
         patience_s += blame.least_s * self._deep  # frames that crawl arrive in bunches
         patience_s += seen.unheard * tuning.SILENT_S  # that host may only have stalled
-        patience_s[self.flapping] *= FLAPPING_PATIENCE
         died = blame.busy & (self._silent_s > patience_s) & ~self.dead
         if self._is_bundle.any():
             may_be, is_sure = self._silences.learn(frames, self.frame_bytes, seen)
@@ -502,7 +494,6 @@ class Links:
         crossed[seen.samples.links[seen.samples.arrived[seen.samples.owners]]] = True
         cut = self.dead & ~self.crawled
         self.dead[self.switches.learn(cut, crossed, seen)] = True
-        self._flaps.learn(cut, seen.took_s)
 
     def _learn_healing(self, own_s: np.ndarray, use: np.ndarray, seen: Evidence) -> np.ndarray:
         """The only way to clear a link with room to spare, and the quickest for a slow one.

@@ -329,8 +329,7 @@ class Traffic:
         """A plan is more even than any deal, so it holds while the links bear it out."""
         link, owner = paced.link, paced.owner
         plan, span_s, drain = (self.flows[it][paced.flows] for it in ("plan", "span_s", "drain"))
-        fits = ~paced.by_flow(np.logical_or, (state.dead | state.flapping)[link])
-        planned_rate = np.ones(len(link))
+        fits, planned_rate = ~paced.by_flow(np.logical_or, state.dead[link]), np.ones(len(link))
         for number in distinct(plan).tolist():
             rate = self._plans[number]
             fits[plan == number] &= np.array_equal(state.dead, rate == 0)
