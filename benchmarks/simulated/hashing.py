@@ -18,7 +18,6 @@ from timeweave.agent.ecmp.book import Ends
 from timeweave.agent.ecmp.dialer import Dialer
 from timeweave.agent.packets import SALTED_PORTS
 from timeweave.model.routes import Route
-from timeweave.protocol.send.fans import FIRST_STRAND, STRANDS, is_strand
 from timeweave.pump.pump import Lane
 from timeweave.remote.locations import SOURCE_PORTS
 
@@ -59,8 +58,6 @@ class Socket:
         ways = (route := network.route_of(lane)), mirror(route)
         if (port := self._name[1]) not in SOURCE_PORTS:
             ways = (_hashed_route(network, way, port) for way in ways)
-        if is_strand(lane) and not (lane[-1] - FIRST_STRAND) % STRANDS:  # as if traced forwards
-            ways = route, list(ways)[1]
         self._pipe = network.connect(*ways)
 
     def fileno(self) -> int:

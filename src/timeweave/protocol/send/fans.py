@@ -22,7 +22,7 @@ def is_strand(lane: Lane) -> bool:
 class Fans:
     def __init__(self, net: Net, fabric: Fabric) -> None:
         self._net, self._fabric = net, fabric
-        self._firsts: dict[tuple[Path, int], tuple[int, Lane]] = {}  # by route and stripe
+        self._firsts: dict[tuple[int, int, int], tuple[int, Lane]] = {}  # by ports and stripe
         self._from_port: dict[int, Lane] = {}
 
     @property
@@ -36,7 +36,7 @@ class Fans:
             return lane
         stripe = FIRST_STRAND + lane[-1] % FANNED_STRIPES * STRANDS
         own = number, lane[:-1] + bytes([stripe])
-        like, strand = self._firsts.setdefault((leg, stripe), own)
+        like, strand = self._firsts.setdefault((leg[0], leg[-1], stripe), own)
         self._net.share_fan(number, like, stripe)
         self._from_port.setdefault(leg[0], strand)
         return strand
