@@ -37,6 +37,7 @@ By itself that took healthy real steps from 6.4 busy cores to 5.0, but the leaf'
 | The coordinator tells all hosts to ping when a bundle has overdue frames | Healthy bundles have those too. Healthy steps took 1.27, with over twice the packets |
 | Races on shallow links | A late frame there is mostly one that TCP is repairing. 128 hosts resent 5,000 frames a step |
 | Judging a race by the rival's delay one way | It misses the queue on the way back, and gained nothing |
+| A slow bundle rising by 1.5% a round in place of 4%, or falling no lower than 80% | Means of 1.27 and 1.29 against 1.28 |
 | Other gains and bands for the weights | Eight settings all gave 1.23 to 1.26, while the windows were at fault |
 | Holding a flapping link out unless its parallels are full, and halving the wait for its next death (FLAPS_COMMIT) | Nothing: steps with flaps take at most 1.15 on rails and 1.20 on pods, with it or without |
 | Tracing each path forwards only, for its fan's first connection (AIM_COMMIT) | See below |
