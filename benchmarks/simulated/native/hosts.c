@@ -9,6 +9,7 @@ typedef struct {
     uint32_t *pipes; /* by the low half of a connection's handle */
     size_t room;
     uint32_t timer;
+    int seen; /* of the events that wait for Python */
     bool rung;
 } Host;
 
@@ -141,14 +142,14 @@ void host_serve(uint32_t index) {
     double due_s;
     do {
         due_s = pump_advance(pump, pump->now_s);
-        int kept = 0;
-        for (int i = 0; i < pump->event_count; i++) {
+        int kept = LESSER(host->seen, pump->event_count);
+        for (int i = kept; i < pump->event_count; i++) {
             Event event = pump->events[i];
             if (event.kind == OUTPUT) pull(host, event.subject);
             else pump->events[kept++] = event;
             if (event.kind == BROKEN) hang_up(host, event.subject);
         }
-        pump->event_count = kept;
+        pump->event_count = host->seen = kept;
     } while (!list_empty(&pump->writable) || !list_empty(&pump->working));
     if (pump->event_count && !host->rung)
         host->rung = true, schedule(all.now_s + late_s(), &(Item){.kind = BELL, .subject = index});
@@ -166,5 +167,6 @@ void host_wake(const Item *item) {
 /* After Python has called the pump. It has `answered` the bell if it took the events. */
 API void sim_serve(uint32_t index, int answered) {
     if (answered) hosts[index].rung = false;
+    hosts[index].seen = 0;
     host_serve(index);
 }
