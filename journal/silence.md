@@ -62,9 +62,15 @@ The pairs are from before the cap on lateness, and their third run did not end w
 `benchmarks.losses --soak-s 1620 --silence-s 1 --block 262144 --slowdown 500` had no false alarm in 288 faults of links and switches, on 12 hosts and 4 cores. Tests shared those cores
 for a third of the time. That too was before the cap. With it, 420 s and 77 faults had none either.
 
-**Still open: a frozen rack.** Until the verdict, every survivor looks for new paths to all 16 hosts, and each new path starts its back-off afresh. In the simulator that costs 0.3 to 0.6 of a core
-on each host, so 240 of them swamp one machine. In two of three runs the members then gave up on a live root. Backing off by a frame's attempts cut the cost from 32 to 20 core-seconds on 64 hosts.
-That was too little to risk slower repairs of links, and it was not committed. Most of the rest is dealing frames anew as links are rated.
+Those figures are from before the survivors' searches were rationed. [That entry](stopped-hosts.md) has the later ones.
+
+## Three gaps in the short limit
+
+| Case | Cause | Now |
+|---|---|---|
+| A root that was cut off for 1.8 s of a limit of 2 s blamed healthy hosts | It heard them again one by one, and the last few looked like a loss | Once most hosts have been silent together, the rest get three quarters of the limit to be heard |
+| A freeze during another agent's restart was reported after 22 s | No agent watches a group while it resumes | The leader judges the hosts whose agents are still connected to it, so no restart is cut short. Simulated errors come after 5 to 11 s with a limit of 2 s. Most of that is the 8 s for which a rank's request counts |
+| Going on took 22 to 26 s after an agent, a rank and the leader died together | The next leader had not seen the crash, and took it for a pause | Ranks that outlive their agent repeat the news. The same real run then reformed after 5.3 s |
 
 ## Pauses and forecasts
 

@@ -53,4 +53,20 @@ sender knows at once when a step opens. Cutting the copy into pieces in the clie
 - In 2 of 200 random stories, a replica that also kept a copy of its own shard was counted as two holders, and one of two spares got nothing.
 - A test that fails each call of a step in turn showed that many failures were followed by a second. Closing the old process groups after the reform left their error for the new generation.
 - A run of random faults under the PyTorch example stood still at its fourteenth fault. Both idle hosts had been members, and a PyTorch process cannot change its rank.
-  That limit remains, and the manual states it. Lifting it needs a way for the program to build its model again.
+  Such a process now starts again, as below.
+
+## A replaced PyTorch process
+
+| Option | Outcome |
+|---|---|
+| Call the program's training function again, in the same interpreter | Not built. PyTorch caches shardings and compiled graphs, and one stale entry for the old rank would be a wrong answer |
+| Exit with a code that asks the launcher for a restart | Not built. Slurm restarts no single task, so the host would be lost for good |
+| Run the same command again with `execve` | Chosen. To the job it is a kill and a restart, which it already survives, and the launcher sees nothing |
+
+It does so only once a spare holds its rank. Until then it may get that rank back, with its model still built.
+
+## The spares of a job that has failed
+
+They waited 300 s, since a launch that shows no life may only be cut off. A failing rank cannot announce the end either, because the others may go on without it.
+But the agents know whose processes have left. A spare now gives up once no rank is alive and most hosts' agents have said so for 10 s, which leaves time for a launcher to restart all ranks.
+A spare that has never seen its launch in any other state keeps waiting, since it may be the first process of such a restart.

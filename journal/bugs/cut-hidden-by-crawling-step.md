@@ -1,4 +1,4 @@
-# A slow step hides a later cut (open)
+# A slow step hides a later cut (partly open)
 
 Two testers, models that had written none of the code, found it on real agents. In a mesh of four hosts with `no_relay`, one cable fell to 8%, so that the call would end at 84 s, inside
 its limit. Another was cut at 30 s, and the error came 78 s later, or 107 s after a restart. Six subgroups that only shared the links hid a cut for up to 129 s.
@@ -9,6 +9,12 @@ other pairs have finished.
 **Tried.** [One date for a call](slow-root-port-tells-late.md#one-date-for-a-call), with a plan that allows for a host's other steps. Three of the six subgroups still failed after 49 to 85 s.
 The single call was as late as before.
 
-**To try.** Tell a cut from a connection that starves: ask whether anything, even a datagram, has crossed between the two hosts, or whether the pair's path has a link that is known to be dead.
+**Wrong guess.** That the coordinator's belief would tell a cut from a connection that starves. In a simulated case it named no slow link for seconds at a time, and never the dead one,
+while healthy connections starved for 18 s.
 
-**Test.** `test_a_harmless_slowing_hides_no_later_cut` in `tests/simulation/test_crawling_ports.py`, which is expected to fail.
+**Fix.** A host whose step is spared sends itself probes along the paths of its unanswered frames (`agree/cuts.py`). Datagrams do not back off, so some get through a full queue. A peer that
+has returned none of 20 has its 24 s as in any other step. In a simulated mesh the error comes 24.5 s after the cut, and without probes 56 s.
+
+**Open.** Probes are small, like every datagram, so a link that loses only large packets still passes for starvation.
+
+**Tests.** `tests/simulation/test_cut_in_a_slow_step.py`, and for the open case `test_a_harmless_slowing_hides_no_later_cut`, which is expected to fail.
