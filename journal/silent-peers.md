@@ -71,3 +71,9 @@ either, so a root that froze then restarted the 30 s. Members now give up at the
 A test of planted bugs crashed in Python's collector, and we took the planted bug for a writer to freed memory. AddressSanitizer
 found nothing in the C. A handler had raised inside `Pump.dispatch`, so a traceback kept an iterator over a memoryview, and
 CPython clears such a view first. The events are now copied.
+
+## Damage beyond a relay
+
+In history 335941, a chain of seven hosts damages a tenth of all writes. Relays drop such frames without a word, so each try waited four round trips or more, and a step came close to its limit.
+Not backing off for the first six timeouts gained nothing: over 12 courses the history took 17 to 32 s, against 21 to 33 s. A host that has lately seen damage now resends after half of the
+usual patience, on a relayed path that still answers. That takes 16 to 26 s.

@@ -13,7 +13,10 @@ The single call was as late as before.
 while healthy connections starved for 18 s.
 
 **Fix.** A host whose step is spared sends itself probes along the paths of its unanswered frames (`agree/cuts.py`). Datagrams do not back off, so some get through a full queue. A peer that
-has returned none of 20 has its 24 s as in any other step. In a simulated mesh the error comes 24.5 s after the cut, and without probes 56 s.
+has returned none of 24 has its 24 s as in any other step. In a simulated mesh the error comes 24.5 s after the cut, and without probes 56 s.
+
+**Repairs that kept the queue full.** Behind a port at 2%, a frame took 3 s. Its copies and reset connections filled the queue for 35 s, and a spared step then failed late. A probe that returns late now suspends
+that peer's repairs. Of 24 courses of that case, one still fails, after 68 s: the queue is offered ten times its rate, and hardly a probe returns. Before, two of the first 12 did.
 
 **Open.** Probes are small, like every datagram, so a link that loses only large packets still passes for starvation.
 

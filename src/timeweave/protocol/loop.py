@@ -92,12 +92,12 @@ class Loop:
         if steering.wiring in self._fabrics:
             self.sender(steering.wiring).heed(steering)
 
-    def note_lost(self, hosts: Collection[str]) -> None:
-        """A group takes these for lost, so no link is to blame, and no way need be sought."""
+    def suspend_repairs(self, hosts: Collection[str]) -> None:
+        """These are lost, or behind a full queue. So no link is dead, and no resend would help."""
         for sender in self._senders.values() if hosts else ():
             index = sender.paths.fabric.topology.index
             nodes = {index[host] for host in hosts if host in index}
-            sender.paths.suspects.note_lost(nodes, self._world.now())
+            sender.paths.suspects.suspend_repairs(nodes, self._world.now())
 
     def adopt(self, orders: GroupOrders) -> None:
         """A root passes on what the controllers believe, which its coordinator may not hear."""

@@ -31,7 +31,7 @@ from timeweave.protocol.fabric import Fabric, Penalties, both_ways
 from timeweave.protocol.slices import Path
 from timeweave.protocol.untried import REMEMBERED_FAILURES
 
-LOST_S = 0.6  # for which a host counts as lost, unless a group's next look says so again
+SUSPENDED_S = 0.6  # the repairs of frames to a host, unless a group asks again at its next look
 
 Slow = Mapping[int, float]  # the share left of some links
 
@@ -79,7 +79,7 @@ class Suspects:
         self._struck: dict[int, Strikes] = {}
         self._losses: dict[Search, Losses] = {}
         self._mute_s: dict[int, float] = {}  # when each link lost a scout
-        self._lost_s: dict[int, float] = {}  # when a group last took each host for lost
+        self._suspended_s: dict[int, float] = {}  # by host: when a group last asked for that
         self._now_s = -inf
 
     # What frames have met
@@ -99,17 +99,19 @@ class Suspects:
             if not strikes.shared.isdisjoint(dead_switches):
                 del self._struck[link]
 
-    def note_lost(self, hosts: Collection[int], now: float) -> None:
-        """Frames to these were lost on every path, which says nothing of its links."""
+    def suspend_repairs(self, hosts: Collection[int], now: float) -> None:
+        """Frames to these go unanswered on any path, which says nothing of its links."""
         self._struck = {
             link: its for link, its in self._struck.items() if not its.targets.issubset(hosts)
         }
-        self._lost_s |= dict.fromkeys(hosts, now)
+        self._suspended_s |= dict.fromkeys(hosts, now)
 
-    def lost_hosts(self, now: float) -> Collection[int]:
-        if self._lost_s:
-            self._lost_s = {host: s for host, s in self._lost_s.items() if now < s + LOST_S}
-        return self._lost_s.keys()
+    def suspended(self, now: float) -> Collection[int]:
+        if self._suspended_s:
+            self._suspended_s = {
+                host: s for host, s in self._suspended_s.items() if now < s + SUSPENDED_S
+            }
+        return self._suspended_s.keys()
 
     def strikes(self, link: int) -> int:
         return self._struck[link].count if link in self._struck else 0

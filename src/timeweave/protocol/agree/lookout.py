@@ -160,7 +160,7 @@ class Lookout:
     def _note_silent(self, hosts: tuple[str, ...]) -> None:
         """If most are, it is more likely the root that is cut off."""
         if limits.MANY_SILENT <= len(hosts) <= len(self._roster.hosts) / 2:
-            self._context.site.steer.note_lost(hosts)
+            self._context.site.steer.suspend_repairs(hosts)
 
     def _beat(self, now: float, trouble: Trouble | None) -> None:
         """Even an agent that has just woken tells what it knows: it may be about to stall again."""

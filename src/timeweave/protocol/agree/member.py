@@ -538,7 +538,7 @@ class Member:
         self._call = self.step = self.ahead = None
         self.lookout.stop()
         self._exchange.close()
-        site.steer.note_lost(lost_hosts(verdict))
+        site.steer.suspend_repairs(lost_hosts(verdict))
         self.callers.fail(self.for_clients(verdict), certain or not self._vote)
         self._context.shelf.want(self._on_slice, ())
         if self.table.active and not self._context.family:

@@ -40,6 +40,8 @@ FIRST_BUDGET_S = 0.1  # more than a window, on all but very slow links
 BUDGET_GROWTH = 4  # with each answer; it must outrun a storm, in which each break halves it
 MANY_RELAYS = 3  # outside the group and struck, after which its own hosts are tried first
 MOST_DAMAGES = 16  # in a row, which chance does not explain
+DAMAGING_S = 30.0  # after a damaged frame; the later ones may all be lost beyond relays, unseen
+LOSSY_ROUND_TRIPS = 1.5  # after which a frame is then taken for lost
 CUT_ROUND_TRIPS = 8  # a path that has worked within so many is not left for breaking
 
 
@@ -114,7 +116,7 @@ class Repair:
         ended = bool(slow) and sending.run.progress().position_s > 1
         dead = {link for link, left in slow.items() if ended or not left}
         frames = self._unanswered(sending, min(overdue_s, MOST_PATIENCE_S), dead)
-        frames = without_hosts(frames, sending.dealer, self._suspects.lost_hosts(now))
+        frames = without_hosts(frames, sending.dealer, self._suspects.suspended(now))
         unseen = self.unseen.pop(sending, None)
         if not len(frames):
             return frames
@@ -237,6 +239,12 @@ class Repair:
         paths, first = self._paths, max(frames, key=lambda frame: frame.age_s)
         record = self._record(first, now)
         patience_s = self._patience_s(sending, number, frames, record.timeouts, slow)
+        if self._is_lossy(number, first, now):
+            trips_s = LOSSY_ROUND_TRIPS * max(self._longest_s, self.usual_s) + tuning.STALL_S
+            trips_s = max(trips_s, self._patience_s(sending, number, frames, 0, slow) / 2)
+            if first.age_s <= patience_s and (gone := [f for f in frames if f.age_s > trips_s]):
+                self._resend(sending, gone, number, now)
+                return
         due = [f for f in frames if f.age_s > patience_s or (doomed and f.attempts == 1)]
         # A host whose own ports are slow would only make them slower with copies.
         ports = self._fabric.table.links_out[paths.me]
@@ -263,6 +271,11 @@ class Repair:
             self._resend(sending, frames, other, now)
         elif relayed or now < self._damaged_s + FORGET_S:  # TCP does not repair those losses
             self._resend(sending, due, number, now)
+
+    def _is_lossy(self, number: int, frame: Frame, now: float) -> bool:
+        """It works, but frames are being damaged, and a relay drops those without a word."""
+        is_damaging = now < self._damaged_s + DAMAGING_S and frame.path_idle_s < tuning.SILENT_S
+        return is_damaging and bool(self._fabric.describe(self._paths.paths[number]).relays)
 
     def _move_waiting(
         self, sending: Sending, number: int, frames: list[Frame], slow: Slow, now: float
