@@ -75,5 +75,14 @@ CPython clears such a view first. The events are now copied.
 ## Damage beyond a relay
 
 In history 335941, a chain of seven hosts damages a tenth of all writes. Relays drop such frames without a word, so each try waited four round trips or more, and a step came close to its limit.
-Not backing off for the first six timeouts gained nothing: over 12 courses the history took 17 to 32 s, against 21 to 33 s. A host that has lately seen damage now resends after half of the
-usual patience, on a relayed path that still answers. That takes 16 to 26 s.
+Each row is 12 courses, which differ by a few bytes in each datagram. Both rules hold only on a host that has lately seen damage.
+
+| Rule | History 335941 | Gateway history 1096 |
+|---|---|---|
+| Neither | 21 to 33 s; one failed | 3 of 18 failed |
+| No back-off for the first six timeouts, within 10 s of damage | 17 to 32 s | |
+| A relayed path that still answers gets its resends after half of the usual patience | 16 to 26 s | 3 of 18 failed |
+| Both, within 30 s of damage (chosen) | 16 to 25 s | None failed |
+| The same, on 12 courses that had no part in the choice | 16 to 26 s | One failed |
+
+The budget of resends looked like the cause, but lifting it gained nothing by itself. History 1096 still has a step of about 30 s, so its test can fail after an unrelated change.

@@ -42,6 +42,7 @@ MANY_RELAYS = 3  # outside the group and struck, after which its own hosts are t
 MOST_DAMAGES = 16  # in a row, which chance does not explain
 DAMAGING_S = 30.0  # after a damaged frame; the later ones may all be lost beyond relays, unseen
 LOSSY_ROUND_TRIPS = 1.5  # after which a frame is then taken for lost
+DAMAGE_TIMEOUTS = 6  # in a row, which damage on a way of several relays can explain
 CUT_ROUND_TRIPS = 8  # a path that has worked within so many is not left for breaking
 
 
@@ -238,7 +239,10 @@ class Repair:
     ) -> None:
         paths, first = self._paths, max(frames, key=lambda frame: frame.age_s)
         record = self._record(first, now)
-        patience_s = self._patience_s(sending, number, frames, record.timeouts, slow)
+        # Where frames are being damaged, the first timeouts show no queue to back off from.
+        excused = DAMAGE_TIMEOUTS * (now < self._damaged_s + DAMAGING_S)
+        timeouts = max(record.timeouts - excused, 0)
+        patience_s = self._patience_s(sending, number, frames, timeouts, slow)
         if self._is_lossy(number, first, now):
             trips_s = LOSSY_ROUND_TRIPS * max(self._longest_s, self.usual_s) + tuning.STALL_S
             trips_s = max(trips_s, self._patience_s(sending, number, frames, 0, slow) / 2)
