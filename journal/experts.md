@@ -103,7 +103,7 @@ The first guess was that the pump and the loop would need sends that arrive duri
 with its own tag, on one timetable. The newest reports to the coordinator for all, with its load scaled up to a whole step. A token of another
 instalment is only counted, so that rows land in the same places. Instalments overlap in time, so they divide the room for sums.
 
-A dispatch's two routing steps still come first. Only routing in the frames would remove them.
+A dispatch's [two routing steps](first-row.md) still come first. Only routing in the frames would remove them.
 
 A large layout runs off the agent's thread, and the host leaves its call out of its status until
 then. Otherwise the root's go-ahead would let the others flood a popular host that is not ready.

@@ -85,7 +85,8 @@ and one of its uplinks is degraded. Times are median steps of one run, in second
 | `megatron_moe.py --width 128 --layers 2 --batch 64` | 0.59 | 1.25 (2.1 times) | 2e-7 |
 | `titan_moe.py --length 256`, in bfloat16 | 4.9 | 55 (11 times) | 8e-5 |
 
-The small case is bound by latency and by the two cores. Most of torchtitan's gain is the backend's and not `dispatch`'s: its own all-to-alls
+The small case is bound by latency and by the two cores. At 77fa99d8, on three cores, it took 0.55 s in each of three runs, and Gloo took 1.5, 3.0 and 3.0.
+Most of torchtitan's gain is the backend's and not `dispatch`'s: its own all-to-alls
 took about 7 s on Timeweave, in a run that shared the cores with tests.
 
 torchtitan 0.4 and 0.5 import a function of pipelines that PyTorch 2.13 and 2.14.1 lack, so 0.3 is the newest that trains. The subclass of
