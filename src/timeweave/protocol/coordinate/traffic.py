@@ -180,9 +180,13 @@ class Traffic:
         return links
 
     def vacated(self, since_s: float, rate: np.ndarray) -> np.ndarray:
-        """The links of flows that were held since then, which the others' plans leave roomy."""
+        """The links of jobs with a flow that was held since then, which other plans leave roomy.
+
+        A higher step's own ports count, as they get the blame for a queue that a held one has made.
+        """
         flows = self.flows
-        links = self.links_of(held := flows["gave_way_s"] > since_s)
+        held = flows["gave_way_s"] > since_s
+        links = self.links_of(np.isin(flows["job"], flows["job"][held]) if held.any() else held)
         if links.any():
             speeds = flows["speed"] * (~held & (flows["heard_s"] > since_s))
             planned = self._cells["planned"] * speeds[self._cell_owner]
