@@ -65,6 +65,13 @@ Three things made that pass for slowness: the coordinator counted on the advised
 | Drop both where little is offered | The same, since dealing empties a slow link |
 | Drop both where the other steps' plans leave room | Chosen. That uplink is found within 1 s, exactly as with no exception |
 
+Both results were partly luck, as more simulated seeds showed.
+
+- Where the groups share only uplinks, the higher step's own port got the blame, and fell to 0.4 on one seed of eight. Extending the exception to all of the job's links only put that off by two rounds.
+  Such a link must now also deliver under three quarters of what it is offered. That seed and three others then rated no healthy link slow.
+- The slow uplink went unrated for 3.5 s in 3 of 12 runs, two of them with no priorities. A round with no frame on a busy trunk restarts every other link's count of busy rounds, as that trunk may be cut.
+  A slow cable has many such rounds, so its two directions kept restarting each other. They no longer do, and it was found within 1 s in all 12.
+
 ## Real bytes
 
 `benchmarks.priority` ran on two shared cores at slowdown 4000, with 24 MiB of gradients, which take 3.8 s alone. Each figure is from one run of two or three rounds: the median and the worst over the time alone.
