@@ -39,8 +39,8 @@ By itself that took healthy real steps from 6.4 busy cores to 5.0, but the leaf'
 | Judging a race by the rival's delay one way | It misses the queue on the way back, and gained nothing |
 | A slow bundle rising by 1.5% a round in place of 4%, or falling no lower than 80% | Means of 1.27 and 1.29 against 1.28 |
 | Other gains and bands for the weights | Eight settings all gave 1.23 to 1.26, while the windows were at fault |
-| Holding a flapping link out unless its parallels are full, and halving the wait for its next death (FLAPS_COMMIT) | Nothing: steps with flaps take at most 1.15 on rails and 1.20 on pods, with it or without |
-| Tracing each path forwards only, for its fan's first connection (AIM_COMMIT) | See below |
+| Holding a flapping link out unless its parallels are full, and halving the wait for its next death (9ae2aa82) | Nothing: steps with flaps take at most 1.15 on rails and 1.20 on pods, with it or without |
+| Tracing each path forwards only, for its fan's first connection (b56056b3) | See below |
 
 **Tracing.** Before building it, we let the simulator grant every such trace at once and for nothing. Healthy steps went from 1.18 to 1.13 on pods, and from 1.09 to 1.07 on 64 hosts.
 Steps beside a dead switch or a slow uplink gained nothing. So the real search was not built. Static routes show the most that any tracing could give: a median of 1.16 and a worst step
@@ -48,10 +48,19 @@ of 1.60 with real bytes, on a shortened timeline where fans took 1.22 and 1.69.
 
 ## With real bytes
 
-RESULTS
+Whole workloads with random payloads, one run each, on 8 cores of a machine whose other cores were busy. The earlier figures are [from an idle machine](parallel-links.md#with-real-bytes), so the two did not alternate.
+
+| Workload | Commit | Median | Worst | First step | Before |
+|---|---|---|---|---|---|
+| `small-pods`, while it was traced | b705e847 | 1.184 | 1.66 | 1.33 | 1.25 to 1.28, 2.9 and 1.5 |
+| `small-rails` | 1619a7bb | 1.105 | 1.32 | 1.56 | 1.11, 1.5 and 1.6 to 2.1 |
+
+On pods, the step in which the core switch died took 1.38, the spine 1.43, the leaf 1.21, and the one in which the uplink slowed 1.66. Each return took 1.3.
+On rails, tests filled the same cores from step 43 on. The worst step before that took 1.24. The first step's links stay idle for 0.7 to 1.1 s, probably for want of plans.
 
 ## What is left
 
 - A slow uplink in a small bundle is the worst case. Each host must lose a frame to it before it learns, and the copies fill the other links. The bundle's estimate then swings between 0.6 and 1, for a true 0.75.
-- A healthy step of `small-pods` spends about 0.07 on flight and commit, and its busiest links carry 1.07 times the bound's bytes. So 1.07 in all is out of reach even on static routes.
+- A healthy step of `small-pods` spends about 0.07 on flight and commit, and its busiest links carry 1.07 times the bound's bytes. Static routes do little better.
+- On wide groups over shallow links, a healthy leaf's bundle can be rated at two thirds while the pod's uplinks are the full ones.
 - Large clusters still learn no routes, and a drain there takes minutes to hold.
