@@ -27,9 +27,12 @@ def racks(monkeypatch):
     assert min(least) > 0.9
 
 
-@layouts
-def test_tokens_pass_and_gradients_lose_only_that_time(racks, ours, theirs):
-    tokens = racks.group("all-to-all", ours, 8 * MIB, priority=1)
+@pytest.mark.parametrize(
+    ("layout", "size_mib"), [("same hosts", 4), ("same hosts", 8), ("only uplinks", 8)]
+)
+def test_tokens_pass_and_gradients_lose_only_that_time(racks, layout, size_mib):
+    ours, theirs = LAYOUTS[layout]
+    tokens = racks.group("all-to-all", ours, size_mib * MIB, priority=1)
     gradients = racks.group("reduce-scatter", theirs, 32 * MIB)
     tokens_s, gradients_s = racks.alone_s(tokens, gradients)
     gradients.start()

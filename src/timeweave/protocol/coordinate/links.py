@@ -419,7 +419,8 @@ class Links:
         delivered = np.where(busy, np.maximum(most, by_queue) / asked, np.inf)
         worst = delivered.argmin(axis=0), np.arange(len(links))
         # A few frames can show any small change, so those are left to the longest window.
-        short = np.where(self._deep & self._slow, tuning.FALL_AGAIN, 1 - tuning.LEAST_CHANGE)
+        is_unsure = self._deep & self._slow | seen.vacated
+        short = np.where(is_unsure, tuning.FALL_AGAIN, 1 - tuning.LEAST_CHANGE)
         falls = delivered[worst] < short[links]
 
         found = np.maximum(1 / byte_s[worst], by_queue)
@@ -489,7 +490,7 @@ class Links:
         # Frames that a cut loses are missed at every link before it, which would then seem slow.
         cutting = blame.busy & (self._silent_s > 0) & (died | ~self.dead) & ~self.crawled
         if (cutting & self.switches.is_trunk).any():
-            self._busy_rounds[~cutting & ~self._slow] = 0
+            self._busy_rounds[~(cutting | opposite(cutting) | self._slow)] = 0
         crossed = frames > 0
         crossed[seen.samples.links[seen.samples.arrived[seen.samples.owners]]] = True
         cut = self.dead & ~self.crawled
