@@ -15,7 +15,7 @@ The rows add up. Simulated figures are core-seconds under a profiler, on a share
 | Before | 105 | 5.3, 5.4 s. A third run failed in its first step, on a contended machine | 15.6, 18.7 s |
 | Peers that answer on none of three paths share a ration of tries, and one search for all peers shows where no relay can help | 23 | | |
 | A deal lists routes only for the peers that a slow link concerns, and a verdict pardons the strikes that the lost hosts caused | | 4.3, 4.4, 4.5 s | 13.6, 15.7, 19.1 s |
-| A short step is not dealt anew once all of its frames have left, and no frames are repaired for hosts that the root reports as silent, if there are four or more | | FREEZE | RACK |
+| A short step is not dealt anew once all of its frames have left, and no frames are repaired for hosts that the root reports as silent, if there are four or more | | Not measured | Not measured |
 
 The real runs are `python -m benchmarks.launching --silence-s 2 --fault kill --fault kill --fault freeze --fault freeze-rack` on 32 cores, with a sampling profiler in each agent.
 

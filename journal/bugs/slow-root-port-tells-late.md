@@ -30,6 +30,11 @@ Each trouble had its own date, and its own rule for being spared. In 2b0b7cc `ag
 | The same: steps failed inside their limit | 1 | 2 |
 | `tests.simulation.timed` with only `slow_down` as its fault: late errors | 13 | 2, by under 2 s |
 
-**Open.** Those, and 12 of seeds 0 to 149 of the second kind, of which 39 and 111 failed after 53 to 55 s shortly before that commit. The first two tests of `tests/simulation/test_crawling_ports.py` are expected to fail.
+**What that left.** Those, and 12 of seeds 0 to 149 of the second kind, of which 39 and 111 failed after 53 to 55 s shortly before that commit.
+
+The client's one timer has since ended the second kind: seeds 39, 111 and 1000 to 1059 all fail in time. In the one late story of the first kind, old news of progress came out of the queue and moved the call's date past the slowing.
+The date now stands still while the queue lasts. That story fails in time on all 24 courses, and 29 others with a step of 12 s end as before.
+
+**Open.** Steps that fail inside their limit: `test_a_call_that_keeps_to_its_limit_behind_one_finishes` is expected to fail.
 
 **Cost.** A status has three more fields, and the root's answer two. Four simulated cases that had passed then [failed one assertion each](healthy-links-rated-slow.md#beside-a-cut).
