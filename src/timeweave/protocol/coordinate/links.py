@@ -20,6 +20,7 @@ from timeweave.protocol.coordinate.floors import Floors
 from timeweave.protocol.coordinate.parallels import Parallels
 from timeweave.protocol.coordinate.probes import Outlook, Probes
 from timeweave.protocol.coordinate.queues import Queues
+from timeweave.protocol.coordinate.relapses import Relapses
 from timeweave.protocol.coordinate.silences import Silences
 from timeweave.protocol.coordinate.slump import Slump
 from timeweave.protocol.coordinate.switches import Switches
@@ -49,6 +50,7 @@ class Links:
         self.measured = np.zeros(count, bool)  # frames have changed its estimate
         self.usual = 1.0  # the factor of most links that have been full, or 1 if that is less
         self._parallels = parallels
+        self._is_only_port = ~switches.is_trunk & (parallels.others(np.ones(count)) == 0)
         self.minor = np.zeros(count, bool)  # deep, and far slower than its parallels together
         self._dispensable = np.zeros(count, bool)  # some of its parallels deliver
         self._held_out = np.zeros(count)  # the share of its allowance that deals leave unused
@@ -71,7 +73,7 @@ class Links:
         self._is_back = np.zeros(count, bool)  # it was dead in the last round
         self._slow_both_ways = np.zeros(count, bool)  # and neither has been whole since
         self._quick, self._late = Quick(count), Late(count)
-        self._sparse = Sparse(count)
+        self._sparse, self._relapses = Sparse(count), Relapses(nominal)
 
     @property
     def factors(self) -> np.ndarray:
@@ -253,6 +255,7 @@ class Links:
             self._crawled_s[undone] = np.inf
         self._probe(use, frame_s, strained, visible, seen)
         self._heal_cables(was_below & (self.rate >= self.nominal))
+        self._relapses.limit(self.rate, self._is_only_port, seen.took_s)
         self._learn_drain(frame_s, deep, seen.waiting_bytes, round_s)
         self._hold_out(seen.left_s - round_s)
 
