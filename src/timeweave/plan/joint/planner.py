@@ -9,11 +9,13 @@ from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
 
 from timeweave.model.documents import require
 from timeweave.model.limits import MAX_TIME_PS
 from timeweave.model.schedule import Schedule
-from timeweave.model.topology import PS_PER_S
+from timeweave.model.topology import PS_PER_S, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.build import busiest_ports
 from timeweave.plan.joint import tuning
@@ -111,7 +113,12 @@ def _forests(
     shared, topology = workloads[0], workloads[0].topology
     port_rate = np.bincount(topology.tail, shared.rate, len(topology.names)).clip(min=1e-9)
     gain = tuning.AGENTS_DEEPER_GAIN if options.streamed else tuning.DEEPER_GAIN
+    site = _sites(topology) * options.streamed
     found: list[tuple[float, list[Trees]]] = []
+
+    def far_bytes(forest: list[Trees]) -> float:
+        source, target, size = _joined(forest)
+        return float(size @ (site[source] != site[target]))
 
     def improves(shape: Shape) -> bool:
         return is_better([trees_of(each, shape, port_rate, options) for each in workloads])
@@ -119,7 +126,9 @@ def _forests(
     def is_better(forest: list[Trees]) -> bool:
         time_s = _tightest_s(forest, cuts, load)
         fits = options.epochs is None or all(each.stages <= options.epochs for each in forest)
-        if better := not found or (fits and time_s * gain < found[0][0]):
+        is_thrifty = found and far_bytes(forest) < tuning.FAR_SAVING * far_bytes(found[0][1])
+        least_gain = 1 / tuning.WORTH_SPARING if is_thrifty else gain
+        if better := not found or (fits and time_s * least_gain < found[0][0]):
             found.insert(0, (time_s, forest))
         return better
 
@@ -134,6 +143,13 @@ def _forests(
         if options.streamed:
             found[:0] = _sparing(*found[0], cuts, load, options)
     return found
+
+
+def _sites(topology: Topology) -> np.ndarray:
+    """A label for each node. Only links of far more than the usual latency join two sites."""
+    near = topology.latency_ps <= tuning.FAR * max(np.median(topology.latency_ps), PS_PER_S / 1e6)
+    ends, nodes = (topology.tail[near], topology.head[near]), len(topology.names)
+    return connected_components(csr_array((near[near], ends), (nodes, nodes)))[1]
 
 
 def _sparing(

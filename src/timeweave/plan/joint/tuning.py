@@ -50,6 +50,9 @@ WORTH_RELIEF = 1.01  # of that lowest time; a second stage costs about as much
 # Where counts vary, some host receives about so much more than planned in every step. The weakest
 # hosts are then the slowest, so sums are kept away from them, if such a step gains this much.
 POPULAR, WORTH_SPARING = 0.3, 1.03
+# A link with so many times the usual latency joins two sites, and each loss on it costs agents a
+# long round trip. So they get trees that leave under this share of its bytes, even for no gain.
+FAR, FAR_SAVING = 10, 0.6
 ROOM_SLOWING = 1.2  # of a call whose sums overfill a relay, at each try: 16 tries span a flow
 
 # Refining: prices choose the trees and the relays too. journal/priced-trees.md has the trials.
