@@ -138,6 +138,7 @@ PLAIN_MARGIN = 1.2  # since acknowledgements come in bunches, and raise a plain 
 LOST_REPORTS = 4  # times their share of all hosts: what missing hosts may have sent across one link
 STANDING = 0.5  # of a late frame's wait: what every frame waits at a deep link that is never idle
 LEAST_CHANGE = 0.04  # of a rate; senders that steer by themselves waste nearly that much
+HELD_BACK = 0.8  # of its pace: a shallow port that is idle at times may get no more from senders
 UNPACED = 0.4  # a link that no pace fills is blamed only for less than this share of its rate
 LEAST_FACTOR, MOST_FACTOR = 1e-3, 64.0  # of the file's rate
 QUICK_SHARE, QUICK_FRAMES = 1 / 8, 3  # so many frames in this share of a slow link's time clear it

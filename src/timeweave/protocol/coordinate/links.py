@@ -424,6 +424,8 @@ class Links:
         # A few frames can show any small change, so those are left to the longest window.
         is_unsure = self._deep & self._slow | seen.vacated
         short = np.where(is_unsure, tuning.FALL_AGAIN, 1 - tuning.LEAST_CHANGE)
+        has_gaps = ~self._deep & (blame.least_s < tuning.BUSY_FRAMES * self.frame_s)
+        short[has_gaps & ~self.switches.is_trunk & ~is_unsure] = tuning.HELD_BACK
         falls = delivered[worst] < short[links]
 
         found = np.maximum(1 / byte_s[worst], by_queue)
