@@ -156,7 +156,9 @@ void path_adapt(const Task *task, double now_s) {
     for (int i = 0; i < path->link_count; i++) {
         Link *link = net->links[path->links[i]];
         double excess = excess_of(net, path, link->queue_s, link->noise_s);
-        if (excess > 0 && net_is_lossy(net, now_s)) {
+        /* Late threads pass for a queue, which must not keep frames waiting long after a loss. */
+        bool is_overdue = !list_empty(&link->waiting) && now_s > net->lost_s + WIDENING_TRIPS * net->usual_trip_s;
+        if (excess > 0 && net_is_lossy(net, now_s) && !is_overdue) {
             if (task->queued_s < link->slowed_s) continue;
             double kept = 1 - fmin(policy->fall * excess, policy->most_fall);
             link->pace = fmax(link->pace * kept, policy->least_pace);
