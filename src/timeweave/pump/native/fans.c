@@ -288,7 +288,9 @@ bool fan_holds(Pump *pump, Task *task) {
     if (is_ready(task, now_s)) return false;
     /* A step's first frames will meet no queue, and the links are idle until they leave. */
     bool is_first = now_s > net->links[task_path(task)->links[0]]->crossed_s + patience_s(pump, task);
-    if (is_first && weights_peek(task, now_s) >= 0) return false;
+    /* A far path's link would idle for as long, and then get all of those frames at once. */
+    bool goes_ahead = is_first || (fan_is_far(task) && !is_in_doubt(net, now_s));
+    if (goes_ahead && weights_peek(task, now_s) >= 0) return false;
     await_answer(task, now_s);
     task->is_held = true, task->stage = BLOCKED, task->queued_s = net->fans.held_s = now_s;
     list_put(&net->fans.held, &task->line);

@@ -39,6 +39,7 @@ static inline Path *task_path(const Task *task) { return task->run->net->paths[t
 
 /* weights.c */
 double fan_frame_s(const Task *task);
+bool fan_is_far(const Task *task);
 int weights_peek(const Task *task, double now_s); /* the strand for its next frame; -1 if none works */
 int weights_winner(const Fan *fan, double since_s); /* the quickest of those measured since; or -1 */
 int weights_take(const Task *task, double now_s);

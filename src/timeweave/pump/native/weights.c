@@ -16,6 +16,7 @@
 #define BAND_FRAMES 5       /* from the mean: a deep link's queue wanders so far by chance */
 #define JAM_TIMES 2         /* the least delay, and frames: a link with more is slow, however old that news */
 #define JAM_FRAMES 12
+#define FAR_FRAMES 16       /* in a path's bare round trip: half of a usual queue */
 #define LEAST_AGE_FRAMES 4
 #define KEPT 0.25           /* of a change, over the frames of one age, so that the weights do not ring */
 #define MOST_KEPT 0.5       /* with one frame: the rest was for draining a queue */
@@ -34,6 +35,10 @@ typedef struct {
 
 double fan_frame_s(const Task *task) {
     return fmax(row_of(task)->length, LEAST_FRAME_BYTES) / task_path(task)->bytes_per_s;
+}
+
+bool fan_is_far(const Task *task) {
+    return fan_is_deep(task, task_path(task)) && 2 * task_path(task)->latency_s > FAR_FRAMES * fan_frame_s(task);
 }
 
 static double beyond(double value, double band) { return value - fmax(fmin(value, band), -band); }
@@ -57,6 +62,7 @@ static Choice choose(const Task *task, double now_s) {
         least_s = fmin(least_s, delays_s[i]);
     }
     double jammed_s = !fan_is_deep(task, task_path(task)) ? INFINITY : JAM_TIMES * least_s + JAM_FRAMES * frame_s;
+    if (fan_is_far(task)) jammed_s += 2 * task_path(task)->latency_s; /* or else all would swing together */
     for (int i = 0; i < fan->count; i++) {
         if (delays_s[i] > jammed_s) choice.freshness[i] = 0;
         freshness += choice.freshness[i], mean_s += choice.freshness[i] * delays_s[i];
