@@ -19,6 +19,7 @@ PATIENCE_WAITS, WAIT_MEMORY = 2, 0.95  # the longest that answers have lately ta
 MOST_PATIENCE_S = 0.4  # leaves time for several ways before a coordinator is given up
 REHASHES = 2  # strikes at which only other source ports are tried, as that needs no search
 GIVE_UP_S, RETRY_S = tuning.SILENT_S, 10.0  # for a coordinator
+FIRST_RETRY_S = 1.0  # where switches hash, since a few unlucky ways are the likelier cause
 
 
 class Line:
@@ -31,6 +32,7 @@ class Line:
         self._links: Path = ()
         self._unanswered = self._salt = 0
         self._asked_s = inf  # since when it has had no answer
+        self._answerer = -1  # the coordinator last heard, unless one has since been given up
         self._reported_s = inf
         self._tried_s, self._tries = inf, 0  # the present way, since it was last answered
         self._strikes, self._wait_s = 0, 0.0
@@ -45,7 +47,7 @@ class Line:
         """False if the advice is from one that this host does not follow."""
         if coordinator != self.coordinator:
             return False
-        self._asked_s = inf
+        self._asked_s, self._answerer = inf, coordinator
         if answers:
             if self._unanswered > 1:
                 self._suspects.end(Search(coordinator, False))
@@ -69,7 +71,9 @@ class Line:
             self._asked_s += max(now - self._reported_s - MOST_PATIENCE_S, 0)
         self._reported_s = now
         if now > self._asked_s + GIVE_UP_S and self._unanswered > UNANSWERED:
-            self._silent_s[self.coordinator], self._asked_s = now, inf
+            is_doubtful = hashes and self._answerer == self.coordinator and not self.strays
+            self._silent_s[self.coordinator] = now - is_doubtful * (RETRY_S - FIRST_RETRY_S)
+            self._asked_s, self._answerer = inf, -1
         index = self._fabric.topology.index
         nodes = [index[name] for name in names if name in index] or [self._me]
         best = min(nodes, key=lambda node: max(self._silent_s.get(node, -inf), now - RETRY_S))
