@@ -1,4 +1,4 @@
-"""A job's sums beside all-to-alls in which any host may be the popular one."""
+"""The trees that agents get for a job's sums, beside its all-to-alls."""
 
 from dataclasses import replace
 
@@ -23,3 +23,12 @@ def test_a_weak_host_gets_its_shard_ready_summed_only_if_counts_vary(varying, sh
     (_, sums), _ = plan_jointly([tokens, gradients], Options(streamed=True))
     verify(sums)
     assert sums.link_bytes[weak.head == 0].sum() == pytest.approx(shards * SHARD_BYTES, rel=0.01)
+
+
+@pytest.mark.parametrize(("latency_us", "shards"), [(5, 32), (500, 8)])
+def test_shards_are_summed_within_a_site_if_the_other_is_far(latency_us, shards):
+    sites = fabrics.sites(2, 4, 800, latency_us)
+    gradients = call(sites, "reduce-scatter", range(0, 16, 2), SHARD_BYTES)
+    tokens = call(sites, "all-to-all", range(8))
+    (_, sums), _ = plan_jointly([tokens, gradients], Options(streamed=True))
+    assert sums.link_bytes[-4:].sum() == pytest.approx(shards * SHARD_BYTES, rel=0.01)
