@@ -60,3 +60,19 @@ that address's traffic to its own subnet, and is what the manual already asked o
 | Rules added by hand | 1.08 |
 | By the agent, with a strict `rp_filter`; with a loose one | 1.08; 1.08 |
 | An agent with no privilege, where `status`, `why` and `survey` name the cause | 2.34 |
+
+## Four cables
+
+A frame took 7% of the step on one cable, and a connection had one frame a step. A model of two hashed stages, with no TCP, gave 1.24 to 1.34 for every gain tried, as the testbed did.
+With frames of 8 KiB it gave 1.12 on eight connections, 1.17 on four, and 1.12 on sixteen.
+
+On the testbed such frames first made it worse, 1.59, since the gain was for each frame's time of delay, and so grew sixteenfold. It is now for each step, and needs no band.
+
+| Medians of single runs, on busy cores | Before, 24 steps | Now, 14 steps | The second step, before and now |
+|---|---|---|---|
+| Four cables, one switch | 1.28 | 1.15 | 1.44, 1.17 |
+| Four cables, two tiers | 1.41 | 1.22 | 1.54, 1.28 |
+| Two cables, one switch; two tiers | | 1.15; 1.24 | |
+| No bond, two tiers | | 1.16 | |
+
+An unstated bond keeps frames of 32 KiB. In one run, with a band of 1.5% of the step, it took 2.1 until the guess was made, and 1.14 to 1.21 from the ninth step on.

@@ -72,8 +72,9 @@ A limit on a sheaf's bytes in flight is the likely cure, and has not been tried.
 
 A training job on 32 hosts whose fibres have a round trip of only 80 µs, and are cut and flap, takes 1.50 at a slowdown of 1,000. Taking those fibres for long gave 1.49, so sheaves are not what it lacks.
 
-## Not solved: a training job's mix
+## A training job's mix
 
+[Its own entry](training-mix.md) has the causes, which were found later.
 Skewed expert groups beside strided reduce-scatters, on 64 hosts in two sites 1 ms apart, take 2.1. **They take 1.75 to 1.83 with no long link at all**, and the experts alone take 1.10.
 Hosts fall behind their timetables at popular hosts' ports. These were tried with no long link, from 1.83, and none was kept:
 

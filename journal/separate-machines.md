@@ -169,9 +169,15 @@ effect reversed: the false fall comes first.
 
 **Faults on 256 machines** are in [the check of the promises](promises.md#gateways-local-groups-and-the-edges).
 
+## A port behind a token bucket
+
+On the testbed, with 16 hosts at these rates, a port at 20% was never cleared wrongly with the usual bucket of 2 ms. With buckets of 0.5 and 2 MB, each direction was cleared 1 to 7 times in 8 steps.
+A bucket cannot be told from healing until it runs dry, so no test of frames can help. After one relapse, an only port's estimate now doubles at most once a second (`coordinate/relapses.py`).
+It was then cleared wrongly 1 to 3 times in 7 steps, in two runs. Steps took 1.00 to 1.01 both before and after, so the testbed does not show what made separate machines slow, and they were not run again.
+
 ## Left open
 
-- A steady estimate of a slowed port behind a token bucket, and the tail of late frames on 256 machines.
+- A slowed port behind a token bucket on separate machines, and the tail of late frames on 256 machines.
 - Caps between sites. Ours gave each busy sender an equal share, which no link in a topology describes.
   All-to-alls that relay round a thin site link ran at a median of 1.28 and at worst 2.29 (10 steps); they
   were 1.2 to 5.1. The thin link read as 0.4 to 1.0 of its rate, and two healthy ports briefly as 0.2.
