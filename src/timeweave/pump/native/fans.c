@@ -46,6 +46,7 @@
 #define MOST_QUEUES 4       /* full ones: a longer delay is TCP's repair */
 
 enum { WORKING_STRANDS = 4 };    /* more are only for when those are dead */
+enum { MANY_FANS = 192 };        /* so many even out shallow links with one strand each */
 enum { WARY_STRANDS = 3 };       /* of a new fan, once strands have died */
 enum { WIDER_BYTES = 160 << 10, FIRST_WIDER_BYTES = 112 << 10 }; /* of queue, for each further strand */
 enum { EARNED_RETRIES = 16, MOST_RETRIES = 64 }; /* for each that succeeds: a link is back */
@@ -340,6 +341,8 @@ static void measure(Net *net, const Header *answer, Strand *strand, double now_s
 
 static bool is_crowded(const Net *net, const Path *path, double now_s) {
     const Fan *fan = path->fan;
+    bool is_shallow = net->policy.full_queue_bytes <= DEEP_LATES * net->policy.late_s * path->bytes_per_s;
+    if (is_shallow && net->fans.newest->number >= MANY_FANS) return false;
     double least_s = INFINITY;
     int working = 0;
     for (const Strand *strand = fan->strands; strand < fan->strands + fan->count; strand++) {
@@ -531,6 +534,7 @@ static Fan *new_fan(Net *net, const Path *path, int first_stripe) {
     uint64_t mixed = 1; /* fans with one phase would all move their frames at once */
     for (int i = 0; i < LANE_BYTES; i++) mixed = (mixed ^ mixed >> 29 ^ fan->lane[i]) * 0x9E3779B97F4A7C15u;
     fan->phase = (double)(mixed >> 11) * 0x1p-53;
+    fan->number = fan->older ? fan->older->number + 1 : 0;
     return net->fans.newest = fan;
 }
 
