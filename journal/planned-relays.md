@@ -26,3 +26,14 @@ The relay's three ports fall to 10%, and its own bytes must use all three.
   On 32 hosts, the seven steps after the fault went from 1.03-1.52 to 1.05-1.17.
 - **Its cable went unused until the next plan,** which held steps at 1.47 to 1.5. A host whose ports are all slow now seeks a path by each. This was not timed by itself.
 - Forgetting all weights when a second port slows gained nothing.
+
+## Later figures
+
+After the first changes for [a training job's mix](training-mix.md), with agents prepared by `connect()`. Which change gained what was not measured.
+
+| Hosts | Healthy | The step in which a relay slows | The next steps |
+|---|---|---|---|
+| 64, two seeds | 1.065 | 1.12, 1.13 | 1.05 to 1.16 |
+| 256 | 1.065 | 1.55 | 1.43, 1.28 |
+
+At 256 the relay's cable stayed rated at 4% for a true 10%. In another run, healthy cables between other relays were rated at 23 to 66%. Neither has been diagnosed.
