@@ -510,7 +510,9 @@ class Links:
         telling = (precise | (use < tuning.TIGHT)) & (own_s > 0) & (self._slack == 1)
         roomy = (use < tuning.TIGHT) & (self.blame.level == 0)
         telling &= self._quick.trusts(seen.samples, own_s == 0, roomy)
-        sooner = np.where(use < tuning.TIGHT, tuning.SOONER, tuning.SOONER_IF_FULL)
+        # A host may have only ever met a queue at a deep trunk, and then sees half of each delay.
+        is_clear = (use < tuning.TIGHT) & ~(self._deep & self.switches.is_trunk)
+        sooner = np.where(is_clear, tuning.SOONER, tuning.SOONER_IF_FULL)
         most = telling * np.where(precise, 1 - sooner, tuning.QUICK_SHARE)
         samples = seen.samples
         elsewhere = samples.along(np.logical_or, self.blame.busy & (own_s == 0))
