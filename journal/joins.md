@@ -79,3 +79,16 @@ show that their host was back. Its agent now tries the anchor for them, and the 
 
 On an idle machine of 32 cores, three runs of 256 real hosts at 59b23dd connected in 1.2 to 1.6 s, made a first step in 4.5 to 5.9 s, and went on 4.6, 5.2 and 5.2 s after the kill.
 One earlier run, on a host that others kept busy, had taken 4.3, 9.7 and 5.7 s.
+
+## Handshakes, again
+
+A handshake's 2 to 4 ms are nearly all P-384, which the test machine's OpenSSL is set to prefer. In memory, one with X25519 took 0.5 ms. Timeweave does not choose a curve, since that would
+overrule an operator's policy. So it must bear slow handshakes.
+
+| Handshakes in a turn of the loop | Result |
+|---|---|
+| 16 | With three controllers on one core and 4,096 agents, the lead changed hands twice in 70 s |
+| 2, and agents dial the followers within 3 s in place of 20 | The lead stayed for the 100 s that it ran, though the agents had not all started. But on 32 cores none of three runs ended within 70 s, where two of three had |
+| **Up to 16, halved after each turn of over 60 ms; only a new agent dials the followers so soon** | See below. It was not run with 4,096 agents |
+
+With 1,024 agents and the three controllers on one core, one run each, a failover just after the start took 3.6 s for 7.3. The start took 19 s for 9, as the followers' handshakes now share its core.

@@ -32,12 +32,12 @@ a sampled frame crossed is not silent. On 256 hosts with six times the processor
 
 ## What is left
 
-One worn host's ports set the bound of `pods-training`. A first step with next to no advice took 1.045, so the coordinator's task is mostly to do no harm.
+One worn host's ports set the bound of `pods-training`. A first step with next to no advice took 1.045, and the next 1.018, so the coordinator's task is mostly to do no harm.
 On a part of 256 hosts with rounds of 50 ms, those ports stayed full, and still half of the steps took 1.18 to 1.23. The plan of the gradients passed 240 MB
 through that host, which costs nothing until its experts are popular. Once the planner spared it, steps took 1.03 to 1.05.
 
 A round of 2,048 hosts with a wide group is about 45 ms of work, and no line is over a twentieth of that. So the coordinator keeps to half a core only by making rounds
-of about 100 ms. To have both, the estimators would have to skip the links that are in no doubt, or be written in C.
+of about 125 ms. To have both, the estimators would have to skip the links that are in no doubt, or be written in C.
 
 ## Sockets for a wide group
 
@@ -52,3 +52,12 @@ carry thousands of pairs, so it needs far less choice. On 128 hosts in four pods
 
 Those dials are beside the ones in `connect()`. Healthy steps may lose a few percent. But with time charged, the old design's dials left `pods-256` with no round
 for 0.18 s of its first step. A host now keeps four sockets a peer where it had about nine, and gains more only for connections that are silent.
+
+Wide groups are still far from their bounds. With time charged, 512 hosts in four pods, at a quarter of the rates and 32 MiB a rank, took 1.57 in their first step, and then 1.34 and 1.32.
+
+- The first step opens at the plan's speed, which blind connections cannot keep. Its losses made 513,000 fans dial another connection, and a usual agent's Python took 0.3 s.
+- A healthy leaf's uplinks were rated at 0.54, and deals then overfilled the rack's other leaf. I guessed that windows at the pod's uplinks held its frames back, and let a bundle with room
+  fall only if it delivered under three quarters of its offer. It still fell to 0.67, and steps took 1.57, 1.31 and 1.22. That was not kept.
+- When a spine died, all data had come at 1.30, but the step committed at 1.81. I did not find out why. The next took 1.40.
+
+`pods-1024` was stopped about half way through its first step, after 25 minutes of processor time. Its first round of advice had come after 0.22 s.
