@@ -5,30 +5,34 @@
 On 256 real hosts, the worst steps of `uplink-quarter` were not the one in which the uplink slowed, which took 1.09 of its bound. One took 1.26 while it stayed slow, and one took 1.34 just after it had healed.
 The simulator showed both at the same slowdown, so I printed the link's estimate, load and queue in each round.
 
-## Two causes
+## A slow link that is taken for healed
 
-**A slow link was taken for healed.** A frame's delay counts from the quickest that its host has seen to that peer. With one frame a step, that one has also met a queue, so a new quickest frame shows only half of its delay.
-At a step's start, when queues are empty, three such frames cleared the link. The remedy is to ask as much of a deep trunk's frames as of a full link's.
+A frame's delay counts from the quickest that its host has seen to that peer. With one frame a step, that one has also met a queue, so a new quickest frame shows only half of its delay.
+I read that from the code. The trace showed quick frames clearing the link at a step's start, when queues are empty. A deep trunk's frames must now be as quick as a full link's.
+Simulated on two seeds, the worst of the third to sixth steps with the uplink slow went from 1.09 and 1.43 to 1.05 on both.
 
-**A healed link had a window of one frame.** The plan avoided it, so its window was for a 256th of it, while each host of its rack dealt a sixteenth to it. A few hosts ended a third of a step late.
-The remedy is to widen a window with the frames that are dealt to its link. Doing so on every link let a job take 2.23 times its time beside another, where 2.2 is the limit. So it suits only a link whose frames more than double.
+## The step in which a cut link heals
 
-| Simulated, slowed 1,000 times | Before | With that remedy alone |
+Packed and simulated, that step takes either about 1.15 of its bound or 1.4 to 1.5. In the two slow ones that I traced, the healed link was wrongly called jammed, and a few hosts ended long after the rest.
+The plan avoids that link, so a host's window on it is one frame. I tried widening a window with the frames that are dealt to its link, and took its first runs for a cure.
+
+| Windows | That step, in each run | Verdict |
 |---|---|---|
-| The worst of the third to sixth steps with the uplink slow, on two seeds | 1.09; 1.43 | 1.05; 1.05 |
-| The packed step in which a cut uplink heals, with windows widened on every link | 1.40 | 1.16 |
+| As planned | 1.40, 1.15, 1.50 | Kept for now |
+| Widened on every link that gains frames | 1.16, 1.14, 1.16 | A job beside another then took 2.23 times as long as alone, where a test allows 2.2 |
+| Widened only where a host's frames more than double | 1.41, 1.14 | No clear gain. It is on the branch `trial/dealt-windows` |
 
-Not calling a link jammed while it delivers 70% of its rate changed nothing beyond chance, in five runs.
+With all windows widened, it made no difference to call no link jammed while it delivers 70% of its rate. That rule was not tried alone, and should be.
 
 ## With real bytes
 
-One run each on 256 hosts, with both remedies, and windows widened on every link. Packed steps are over the packed bound.
+One run each on 256 hosts, with the rule for deep trunks, and with windows widened on every link, which was not kept. Packed steps are over the packed bound.
 
 | Case | Healthy | The fault's step | The next five | Heals, and the next |
 |---|---|---|---|---|
 | `uplink-quarter` | 1.05 to 1.06 | 1.06 | 1.12, 1.07, 1.27, 1.08, 1.06 | 1.17, 1.09 |
 | The same, packed | 1.08 to 1.09 | 1.19 | 1.49, 1.19, 1.12, 1.08, 1.08 | 1.18, 1.17 |
-| `uplink-cut`, with only the second remedy, on a machine whose host was busy | 1.08 to 1.17 | 1.03 | 1.07, 1.08, 1.09, 1.06, 1.05 | 1.15, 1.12 |
+| `uplink-cut`, without the rule for deep trunks, on a machine whose host was busy | 1.08 to 1.17 | 1.03 | 1.07, 1.08, 1.09, 1.06, 1.05 | 1.15, 1.12 |
 | `uplink-cut`, packed | 1.06 to 1.08 | 1.18 | 1.10, 1.09, 1.07, 1.07, 1.07 | 1.19, 1.11 |
 
 ## What is left

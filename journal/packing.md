@@ -131,7 +131,7 @@ In a pump's test, the gain went from 1.11 to over 1.55. [Steps in which links ch
 
 A packed frame's checksum is now taken after the codec has read it. `one_agent member` then took 1.21 of the faster pace at 2.06 core-seconds a GB, against 1.33 and 2.26. Those are single runs, and it still does not keep up.
 
-Two changes to the codec lost, and commit CODEC has them. Each cell is encoding and decoding with AVX2 on a Zen 3, in core-seconds a GB, as the medians of 30 turns that alternated.
+Two changes to the codec lost, and commit 3b1a8776 has them. Each cell is encoding and decoding with AVX2 on a Zen 3, in core-seconds a GB, as the medians of 30 turns that alternated.
 Runs that did not alternate had shown a gain of a sixth, which was noise.
 
 | Change | bfloat16 gradients | FP8 |
