@@ -53,10 +53,23 @@ Whole workloads with random payloads, one run each, on 8 cores of a machine whos
 | Workload | Commit | Median | Worst | First step | Before |
 |---|---|---|---|---|---|
 | `small-pods`, while it was traced | b705e847 | 1.184 | 1.66 | 1.33 | 1.25 to 1.28, 2.9 and 1.5 |
+| `small-pods`, with tests on its cores until step 15 | 68dc7581 | 1.190 | 1.54 | 1.36 | The same |
 | `small-rails` | 1619a7bb | 1.105 | 1.32 | 1.56 | 1.11, 1.5 and 1.6 to 2.1 |
 
-On pods, the step in which the core switch died took 1.38, the spine 1.43, the leaf 1.21, and the one in which the uplink slowed 1.66. Each return took 1.3.
+In the two runs of pods, the step in which the core switch died took 1.38 and 1.22, the spine 1.43 and 1.36, and the leaf 1.21 and 1.32. The slow uplink's was the worst. Returns took 1.25 to 1.42.
 On rails, tests filled the same cores from step 43 on. The worst step before that took 1.24. The first step's links stay idle for 0.7 to 1.1 s, probably for want of plans.
+
+These ran at 4df3eb18 on 32 cores of their own, by `python -m benchmarks.real_bytes CASE --warm-up-s 0`. The figures of 0.4.0 are from an earlier sitting.
+
+| Case | Median | Worst | First step | 0.4.0 |
+|---|---|---|---|---|
+| `ecmp-degraded-256 --racks 8 --steps 10`, twice | 1.157, 1.126 | 1.27, 1.37 | 1.18, 1.18 | 1.20 to 1.24, 1.43 to 1.59, and 1.4 |
+| `ecmp-degraded-256 --steps 8` | 1.293 | 2.78 | 1.57 | Not run so |
+| `ecmp-cut-256 --steps 8` | Cut short | | Failed twice | Not run so |
+
+On 256 hosts, settled healthy steps took 1.12 and the struck one 1.29. But two of the next three took 2.1 and 2.8. The run kept 25 cores busy, and TCP repeated 130,000 packets a step, though queues dropped 200.
+During the last run the machine's host withheld a quarter of all processor time. Its first step then failed twice after 28 s, naming the root as silent, and passed at the third try.
+Neither has been diagnosed. We guess that hosts which are short of processor time take lateness for dead connections, and dial more. These changes may have made that worse.
 
 ## What is left
 
