@@ -52,6 +52,19 @@ The first hop, the last flight and the commit put the floor at about 1.16 where 
 
 The steps in which a fibre is cut or heals, and the two after a flap, still take 1.3 to 1.8. The estimate of the bundle lags by a step, and queues overflow meanwhile.
 
+## Results
+
+Single runs on 46cb6bd6.
+
+| Case | Median | Worst |
+|---|---|---|
+| `sites-training`, 512 hosts, simulated with trains of 10 packets; three steps after a first of 1.19 | 1.15 | 1.23 |
+| `small-sites`, simulated | 1.28 | 2.06 |
+| `small-sites` with real bytes, on six cores of which 4.8 were busy, and which simulations shared for part of the run | **1.63** | **4.45** |
+
+**So real bytes have not shown the gain on `small-sites`.** Earlier runs on eight cores took 1.54 and 1.62, and it has not been run on idle ones since.
+In `sites-training`, 51 healthy links were still reported slow by the last step.
+
 ## What lost
 
 None of these few lines was committed.
