@@ -15,9 +15,10 @@ The rows add up. Simulated figures are core-seconds under a profiler, on a share
 | Before | 105 | 5.3, 5.4 s. A third run failed in its first step, on a contended machine | 15.6, 18.7 s |
 | Peers that answer on none of three paths share a ration of tries, and one search for all peers shows where no relay can help | 23 | | |
 | A deal lists routes only for the peers that a slow link concerns, and a verdict pardons the strikes that the lost hosts caused | | 4.3, 4.4, 4.5 s | 13.6, 15.7, 19.1 s |
-| A short step is not dealt anew once all of its frames have left, and no frames are repaired for hosts that the root reports as silent, if there are four or more | | Not measured | Not measured |
+| A short step is not dealt anew once all of its frames have left, and no frames are repaired for hosts that the root reports as silent, if there are four or more | | 4.5, 4.5 s | 4.3, 4.3 s |
 
 The real runs are `python -m benchmarks.launching --silence-s 2 --fault kill --fault kill --fault freeze --fault freeze-rack` on 32 cores, with a sampling profiler in each agent.
+The last row is from a later source with other changes too, and was not timed by turns with the rest. Its third run failed in its first step, before any fault, since a host did not hear the root for 2.3 s.
 
 **A wrong guess** was that the ration would be enough, since it took a rack on 64 real hosts and 3 cores from 15 s to between 4.6 and 8.4 s. On 256 hosts the verdict still came after 3 s, when
 hails begin. Those took a third of the processors, and dealing took as much, which made the verdict later still. Only the root's word ends that circle. It is safe to act on,
