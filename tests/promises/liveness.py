@@ -11,6 +11,7 @@ from tests.promises.history import Generation, History, Outage
 
 REPORT_LIMIT_S = 30.0
 GO_ON_LIMIT_S = 10.0
+RESTART_LIMIT_S = 22.0  # a reform waits so long for an agent that was stopped in order
 SHORT_PAUSE_SHARE = 0.75  # of the limit on silence
 ROOT_SILENCE_SHARE = 1.15
 SILENCE_STRETCH_S = 4.75  # for a listener that is held up, and a rank that was just admitted
@@ -132,11 +133,23 @@ def no_hang(history: History) -> Iterator[str]:
             yield f"{began.group}, rank {began.rank}: blocked for {end - began.at:.0f} s"
 
 
+def _agent_away_s(outages: list[Outage], hosts: list[str], start: float, end: float) -> float:
+    """For how much of that time the driver kept one of those hosts' agents stopped, in order."""
+    away_s = 0.0
+    for outage in outages:
+        if outage.kind == "stop-agent" and outage.fault["host"] in hosts:
+            until = min(end, outage.end, outage.start + RESTART_LIMIT_S)
+            away_s += max(0.0, until - max(start, outage.start))
+            start = max(start, until)
+    return away_s
+
+
 def go_on_times(history: History) -> Iterator[tuple[float, str]]:
     """From the last survivor's error until a later generation has committed a step.
 
     The clock restarts when a further fault hits a member, and does not run while a member cannot
     reach the controllers. If links that survivors use are slow, it stops once they have reformed.
+    It stands still while the agent of a host that goes on with them is stopped in order.
     """
     for generation in history.generations.values():
         if not (errors := generation.errors) or not (later := history.following(generation)):
@@ -163,7 +176,8 @@ def go_on_times(history: History) -> Iterator[tuple[float, str]]:
                 start = max(start, outage.start)
             elif outage.start < end and members.intersection(outage.hides_controllers_from):
                 start = max(start, min(outage.end, end))
-        yield end - start, str(generation)
+        away_s = _agent_away_s(outages, later.hosts if later else [], start, end)
+        yield end - start - away_s, str(generation)
 
 
 def survivors_go_on(history: History) -> Iterator[str]:

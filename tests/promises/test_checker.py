@@ -151,6 +151,12 @@ def add(*more):
     return lambda events: events.update({repr(event): event for event in more})
 
 
+def agent_stopped(host, for_s):
+    """In order, as the survivors begin to reform."""
+    number, fault = -1 - int(host[1:]), {"kind": "stop-agent", "host": host}
+    return add(record.Injected(number, fault, [], at=8), record.Undone(number, at=8 + for_s))
+
+
 def sum_again(rounded):
     """The reduce-scatter is on floats, and rank 0 makes it again on the same version."""
     return together(
@@ -382,6 +388,10 @@ DOCTORED = [
     ("no_hang", delay(9, 61)),
     ("survivors_go_on", delay(9, 7)),
     ("survivors_go_on", delay(11, 7)),
+    ("survivors_go_on", together(delay(9, 11), agent_stopped("h1", 4))),
+    ("survivors_go_on", together(delay(9, 11), agent_stopped("h0", 4), agent_stopped("h1", 4))),
+    ("survivors_go_on", together(delay(9, 11), agent_stopped("h2", 5))),
+    ("survivors_go_on", together(delay(9, 29), agent_stopped("h1", 29))),
     ("everyone_rejoins", drop("whole", "both", "behind")),
     ("everyone_rejoins", change("settle", controllers_ready=False)),
     ("nothing_crashes", change("settle", crashed=["h1"])),
@@ -402,6 +412,7 @@ DOCTORED = [
         outgrown(99),
         on_old_plan("pair", SURVIVORS, 3, fallback=True),
         together(frozen_with_limit(2), delay(7, 2)),
+        together(delay(9, 11), agent_stopped("h1", 5)),
         unlabelled(128, short_bytes=8),
         unlabelled(129, short_bytes=65),
         relaunched(29, 30),
