@@ -45,6 +45,8 @@ def main() -> None:
 @click.option("--jobs", type=click.IntRange(1), default=1, help="Deal the hosts to this many.")
 @click.option("--torch", is_flag=True, help="Add a job on the PyTorch backend.")
 @click.option("--experts", is_flag=True, help="The jobs dispatch and combine tokens.")
+@click.option("--in-flight", is_flag=True, help="With --experts, those calls do not block.")
+@click.option("--priorities", is_flag=True, help="A job's two groups take turns to be the higher.")
 @click.option("--restarts", is_flag=True, help="Restart agents in order, and reboot hosts.")
 @click.option("--directed", is_flag=True, help="Aim the faults at the timeouts and quorums.")
 @click.option("--edges", is_flag=True, help="Aim them at verdicts, reforms and restarts.")

@@ -51,6 +51,8 @@ class Settings:
     jobs: int = 1
     torch: bool = False
     experts: bool = False
+    in_flight: bool = False
+    priorities: bool = False
     restarts: bool = False  # another deck of faults, like the next
     directed: bool = False
     edges: bool = False
@@ -305,6 +307,8 @@ class Driver:
                 "LATE_S": str(self._settings.late_s if job.launches == 1 else 0),
                 "MESSAGES": "1" * (self._settings.messages and reforms),
                 "EXPERTS": "1" * (self._settings.experts and reforms),
+                "IN_FLIGHT": str(self._settings.in_flight * (2 if job.program == "run" else 1)),
+                "PRIORITY": str(self._settings.priorities * (1 if job.launches % 2 else -1)),
                 "SUBGROUPS": "1" * self._settings.subgroups,
                 "SHARDED": "1" * job.spares,
                 "PACKING": "1" * self._settings.packing,

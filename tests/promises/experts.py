@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import os
 import time
 import zlib
 from collections.abc import Callable, Iterator
+from functools import partial
 
 import numpy as np
 
@@ -17,10 +19,25 @@ from timeweave.model.experts import Experts
 EXPERTS = Experts(48, 6, 64 if PACKS else 16, 2048, skew=0.6)
 WIDTH = EXPERTS.token_bytes // 2
 ROUTINGS = 6  # they come again, so that sums of the same terms can be compared
+IN_FLIGHT = int(os.environ.get("IN_FLIGHT", 0))  # calls at once; with 0, each is a blocking one
 
 
 def _joined(*arrays: np.ndarray) -> int:
     return _hash(np.concatenate([np.ascontiguousarray(a).view(np.uint8).ravel() for a in arrays]))
+
+
+def _started(group: timeweave.Group, method: str, *arguments: object, **more: object) -> Callable:
+    """What it returns gives the call's result, or raises its error."""
+    if not IN_FLIGHT:
+        return partial(getattr(group, method), *arguments, **more)
+    try:
+        return getattr(group.start, method)(*arguments, **more).wait
+    except timeweave.CollectiveError as error:
+        return partial(_raise, error)
+
+
+def _raise(error: Exception) -> None:
+    raise error
 
 
 class ExpertRank(Rank):
@@ -30,11 +47,16 @@ class ExpertRank(Rank):
         )
         while not calls or self._calls < calls:
             self._flights, self._before = [], []
-            self._there_and_back(group, int(shared.integers(ROUTINGS)))
+            routings = [int(shared.integers(ROUTINGS)) for _ in range(IN_FLIGHT or 1)]
+            trips = [self._there_and_back(group, routing) for routing in routings]
+            for ends in zip(*trips, strict=True):
+                if errors := [error for end in ends if (error := end())]:
+                    raise errors[0]
             time.sleep(self._random.uniform(0, 0.05))
             yield
 
-    def _there_and_back(self, group: timeweave.Group, routing: int) -> None:
+    def _there_and_back(self, group: timeweave.Group, routing: int) -> Iterator[Callable]:
+        """Starts a dispatch and then its combine, and yields what ends each."""
         me, ranks = group.rank, range(group.size)
         placement = np.arange(EXPERTS.count) * group.size // EXPERTS.count
         ids = [EXPERTS.draw([routing], [routing, rank], EXPERTS.tokens) for rank in ranks]
@@ -48,10 +70,10 @@ class ExpertRank(Rank):
         goes = ((each >= 0).any(axis=1) for each in own_ids)
         sent = [_joined(x[g], each[g], weights[g]) for g, each in zip(goes, own_ids, strict=True)]
         self._note_call(group, "dispatch", sent)
-        handles = []
+        handles, wait = [], _started(group, "dispatch", x, ids[me], weights, placement=placement)
 
         def dispatch() -> tuple:
-            outcome = group.dispatch(x, ids[me], weights, placement=placement)
+            outcome = wait()
             handles.append(outcome[3])
             return outcome
 
@@ -59,7 +81,7 @@ class ExpertRank(Rank):
             blocks = zip(*(np.split(each, cuts) for each in outcome[:3]), strict=True)
             return {"got": [_joined(*block) for block in blocks]}
 
-        self._end(group, dispatch, x, received, handles)
+        yield partial(self._end, group, dispatch, x, received, handles)
 
         # Even columns are fresh whole numbers, and odd ones round alike whenever they come.
         terms = np.random.default_rng(me).standard_normal((group.size, EXPERTS.tokens, WIDTH))
@@ -73,7 +95,8 @@ class ExpertRank(Rank):
         def summed(y: np.ndarray) -> dict:
             return {"got": [_fingerprint(y.ravel())], "rounded": _hash(y[:, 1::2])}
 
-        self._end(group, lambda: group.combine(results, handles[0]), results, summed, handles)
+        combine = _started(group, "combine", results, handles[0])
+        yield partial(self._end, group, combine, results, summed, handles)
 
     def _end(
         self,
@@ -82,7 +105,7 @@ class ExpertRank(Rank):
         data: np.ndarray,
         digest: Callable,
         handles: list,
-    ) -> None:
+    ) -> timeweave.CollectiveError | None:
         """A call that fails returns nothing, so nothing could pass for its result."""
         before, raised = _hash(data), None
         try:
@@ -97,5 +120,4 @@ class ExpertRank(Rank):
                 outcome, details = "unknown", digest(error.result)
             details |= {"error": str(error), "retry_accepted": _accepts_a_call(group)}
         self.note(record.Ended, outcome, input_changed=_hash(data) != before, **details)
-        if raised:
-            raise raised
+        return raised

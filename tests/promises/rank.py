@@ -117,7 +117,8 @@ class Rank:
         self._write(event(*fields, **more, **who, pid=os.getpid()))
 
     def run_and_shrink(self) -> None:
-        group = self._until_in(timeweave.connect)
+        priority = int(os.environ.get("PRIORITY", 0))
+        group = self._until_in(lambda: timeweave.connect(priority=priority))
         self.note_joined(group)
         while True:
             self.step_on(group, None if group.size == self._full_size else CALLS_BEFORE_REFORM)
