@@ -348,3 +348,15 @@ A model that led the changes ran seeds 10311 to 10317 once each: 153 faults on 8
 In 10311 and 10312, four ranks in all found `counted` unknown. In the one record that was read, the likely cause is a refused start before a call that counts.
 The recorder now reads that error's own `counted` there, as the manual says. Those seeds have not been run with that change.
 On 91d8843, `--hosts 256 --faults 20 --seed 10301` had 21 faults and no violation.
+
+## Calls in flight, priorities and spares
+
+A model that had written none of the code found that the recorder made only blocking dispatches, in groups of one priority. So it could not have
+met the skipped `apply` that f32b117a mends. With `--experts --in-flight`, a step under `run` has two small dispatches in flight, and then their combines.
+With `--priorities`, a job's second group is launched above and below its first in turn. Nothing checks which of them goes first.
+
+`--hosts 8 --faults 38 --seed 76 --processes --packing --slowdown 1000 --subgroups --messages` had failed `survivors_go_on` twice, with 11.3 and 12.8 s.
+A survivor's agent was stopped in order 0.6 s after another host's death, and the driver held it back for 8.5 s. The check was wrong: the manual has a
+reform wait 22 s for that agent, and `healthy_ranks_stay` forbids leaving it out. The clock now stands still while the driver holds it back, for at most 22 s,
+and only if its host goes on with the others. Starting the clock again, or allowing 22 s outright, would have been less strict.
+The same record passes this check now, and four doctored ones show that the allowance hides nothing more.
