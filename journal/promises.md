@@ -360,3 +360,16 @@ A survivor's agent was stopped in order 0.6 s after another host's death, and th
 reform wait 22 s for that agent, and `healthy_ranks_stay` forbids leaving it out. The clock now stands still while the driver holds it back, for at most 22 s,
 and only if its host goes on with the others. Starting the clock again, or allowing 22 s outright, would have been less strict.
 The same record passes this check now, and four doctored ones show that the allowance hides nothing more.
+
+These ran once each on 8 hosts, all at once on four saturated cores. The first three ran at 6393c11a, and the last at 46cb6bd6 with the new options.
+There were 128 faults and 6,189 steps, with no wrong answer and no hang. The slowest error took 23.5 s.
+
+| Seed | Options | Violations |
+|---|---|---|
+| 55101 | `--faults 30 --processes --packing --subgroups --messages --slowdown 1000` | None |
+| 55102 | `--faults 30 --skip 16 --spare --silence-s 2 --ecmp --slowdown 1000` | Going on took 18.5 s. As the spare took a frozen host's place, a healthy host was called silent |
+| 55103 | `--faults 24 --restarts --experts --siblings --ecmp --slowdown 1000` | Going on took 10.5 and 10.7 s in two groups, after a kill, a cut link and an agent's restart of 4.4 s |
+| 55104 | `--faults 36 --processes --experts --in-flight --priorities --silence-s 2 --slowdown 300` | None |
+
+Both are open. The load may explain them, but that was not shown. A restart that the driver does not hold back gets no allowance, since its time is the system's own.
+Seed 55102 also shows a gap: `harmless_faults_complete` sees only recorded calls, so it missed the false alarm inside `run`'s own handover.
