@@ -40,3 +40,16 @@ One run each on 256 hosts, with the rule for deep trunks, and with windows widen
 - A fault costs a packed step more than a plain one. Part of that is a fixed loss in a shorter step, and the rest is not diagnosed.
 - A slow link's estimate still swings while its queue drains, between 0.10 and 0.69 for a true 0.25. In the plain run it was also taken for whole once more.
 - In the packed run, the slow link's healing was not found within two steps.
+
+## One direction rated too low
+
+That change moved `test_a_recovered_link_is_used_again` onto a course on which a link at 0.25 was first rated 0.175, while its other direction was right. It then got too few frames to be measured again for 5 s,
+and the controllers were told twice. We moved the faults by some tens of milliseconds to get other courses.
+
+| Rule | Courses on which a direction is told twice | Outcome |
+|---|---|---|
+| None | 4 of 14. In two, the first estimate was a quarter too low | |
+| Tell the steadier direction's estimate for both | 3 of those 14 | Lost, and not committed: an estimate that gets no evidence is the steadiest |
+| Try the lower direction once at the other's rate | 3 of those 14, and 9 of 28. None was over 12% too low | Kept |
+
+So the test passes on its own course, and still fails on a third of the others. There a first estimate is up to 40% too high, or a change of 6 to 8% is told again. Each costs one more solve. The last steps took 1.04 on every course.

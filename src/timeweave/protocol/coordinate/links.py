@@ -52,6 +52,7 @@ class Links:
         self._parallels = parallels
         self._is_only_port = ~switches.is_trunk & (parallels.others(np.ones(count)) == 0)
         self.minor = np.zeros(count, bool)  # deep, and far slower than its parallels together
+        self._was_lifted = np.zeros(count, bool)  # to its other direction, since it became slow
         self._dispensable = np.zeros(count, bool)  # some of its parallels deliver
         self._held_out = np.zeros(count)  # the share of its allowance that deals leave unused
         self._peak_s = np.zeros(count)  # of its frames' usual wait, since it has been busy
@@ -250,6 +251,7 @@ class Links:
         visible = self._learn_healing(own_s, use, seen)
         self._learn_slowness(waits, patience_s, size, seen)
         self._refine_minor(waits, use)
+        self._lift_to_opposites()
         self._press_bundles(use * (frames > 0), patience_s)
         if len(undone := self.slump.undo(self.rate)):
             self._crawled_s[undone] = np.inf
@@ -301,6 +303,18 @@ class Links:
         # A token bucket passes single frames too soon, so the other direction limits a rise.
         most = np.maximum(rate, self._opposite_rate(links))
         self._set_rates(links, np.minimum(found, most))
+
+    def _lift_to_opposites(self) -> None:
+        """A minor link is tried once at its other direction's rate, if that is a little higher.
+
+        Too high an estimate makes a queue, which mends it. Too low a one would stay for seconds.
+        """
+        self._was_lifted &= self._slow
+        untried = self.minor & opposite(self.minor) & (self.blame.level == 0) & ~self._was_lifted
+        other = self._opposite_rate(links := np.flatnonzero(untried))
+        is_near = (self.rate[links] < (1 - tuning.EXACT) * other) & (self.rate[links] > other / 2)
+        self._was_lifted[links[is_near]] = True
+        self._set_rates(links[is_near], other[is_near])
 
     def _lower_opposites(self, fallen: np.ndarray) -> None:
         """Their other directions fall with them, if those have queues and were nearly as slow."""
