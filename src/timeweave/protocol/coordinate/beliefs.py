@@ -8,7 +8,7 @@ from timeweave.protocol import tuning
 from timeweave.protocol.coordinate.blame import opposite
 from timeweave.protocol.coordinate.links import Links
 
-ALIKE = 0.8
+ALIKE = 0.6  # for a minor cable's two directions: a first estimate can be half too high
 UNPROVEN_S = 60.0  # of steps, after which late echoes are put down to a latency that no file gave
 
 
@@ -43,7 +43,8 @@ class Beliefs:
         factors = np.where(abs(factors - 1) < tuning.LASTING_CHANGE, 1, factors)
         # A cable that is about as slow both ways is planned for once, at the lower estimate.
         lower = np.minimum(factors, opposite(factors))
-        factors = np.where(links.minor & (lower > ALIKE * factors), lower, factors)
+        is_minor = links.minor | opposite(links.minor) & (factors < tuning.SLOW)
+        factors = np.where(is_minor & (lower > ALIKE * factors), lower, factors)
         moved = _differ(factors, self._anchor)
         self._anchor[moved] = factors[moved]
         self._steady_s = (self._steady_s + took_s * (~links.unsettled | (self.told == 0))) * ~moved

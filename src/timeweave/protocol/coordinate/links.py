@@ -52,7 +52,6 @@ class Links:
         self._parallels = parallels
         self._is_only_port = ~switches.is_trunk & (parallels.others(np.ones(count)) == 0)
         self.minor = np.zeros(count, bool)  # deep, and far slower than its parallels together
-        self._was_lifted = np.zeros(count, bool)  # to its other direction, since it became slow
         self._dispensable = np.zeros(count, bool)  # some of its parallels deliver
         self._held_out = np.zeros(count)  # the share of its allowance that deals leave unused
         self._peak_s = np.zeros(count)  # of its frames' usual wait, since it has been busy
@@ -251,7 +250,6 @@ class Links:
         visible = self._learn_healing(own_s, use, seen)
         self._learn_slowness(waits, patience_s, size, seen)
         self._refine_minor(waits, use)
-        self._lift_to_opposites()
         self._press_bundles(use * (frames > 0), patience_s)
         if len(undone := self.slump.undo(self.rate)):
             self._crawled_s[undone] = np.inf
@@ -304,23 +302,18 @@ class Links:
         most = np.maximum(rate, self._opposite_rate(links))
         self._set_rates(links, np.minimum(found, most))
 
-    def _lift_to_opposites(self) -> None:
-        """A minor link is tried once at its other direction's rate, if that is a little higher.
-
-        Too high an estimate makes a queue, which mends it. Too low a one would stay for seconds.
-        """
-        self._was_lifted &= self._slow
-        untried = self.minor & opposite(self.minor) & (self.blame.level == 0) & ~self._was_lifted
-        other = self._opposite_rate(links := np.flatnonzero(untried))
-        is_near = (self.rate[links] < (1 - tuning.EXACT) * other) & (self.rate[links] > other / 2)
-        self._was_lifted[links[is_near]] = True
-        self._set_rates(links[is_near], other[is_near])
-
     def _lower_opposites(self, fallen: np.ndarray) -> None:
         """Their other directions fall with them, if those have queues and were nearly as slow."""
         links = (fallen ^ 1)[(self.minor & (self.blame.level > 0))[fallen ^ 1]]
         share = self._opposite_rate(links) / self.rate[links]
         self._set_rates(links, self.rate[links] * np.where((share > 0.5) & (share < 1), share, 1))
+
+    def _raise_opposites(self, links: np.ndarray, before: np.ndarray) -> None:
+        """And they rise with them if they were as slow, since no queue mends too low a rate."""
+        was_alike = abs(self._opposite_rate(links) / before - 1) < tuning.LASTING_CHANGE
+        has_risen = self.rate[links] * (1 - tuning.EXACT) > before
+        others = (links ^ 1)[was_alike & has_risen & self.minor[links ^ 1]]
+        self._set_rates(others, self._opposite_rate(others))
 
     def _opposite_rate(self, links: np.ndarray) -> np.ndarray:
         """What each would have if it were as slow as its cable's other direction; else 0."""
@@ -461,6 +454,7 @@ class Links:
         self._quick.note_falls(links[falls & (found < tuning.SLOW * rate)], ~self._slow)
         self._set_rates(links, np.where(falls, found, kept))
         self._lower_opposites(links[self.rate[links] < (1 - tuning.EXACT) * rate])
+        self._raise_opposites(links, rate)
         fallen = links[falls]
         self._throughput.rounds[fallen] = worst[0][falls] * self._deep[fallen]
         # One frame may only have been long in a queue, and must not bring all the others back.
