@@ -50,7 +50,7 @@ and the controllers were told twice. We moved the faults by some tens of millise
 |---|---|---|
 | None | 4 of 14. In two, the first estimate was a quarter too low | |
 | Tell the steadier direction's estimate for both | 3 of those 14 | Lost, and not committed: an estimate that gets no evidence is the steadiest |
-| Try the lower direction once at the other's rate, when its queue has gone | 3 of those 14, and 9 of 28 | Lost, in LOSTCOMMIT: the controllers heard later, which failed a test of priorities |
+| Try the lower direction once at the other's rate, when its queue has gone | 3 of those 14, and 9 of 28 | Lost, in 780d8f77: the controllers heard later, which failed a test of priorities |
 | When one direction is measured higher, raise the other with it if they were alike | 4 of those 14, and 9 of 28. In most, one direction was told too high | Kept |
 | That, and tell the lower estimate for both if it is over 0.6 of the higher, where 0.8 was needed | 2 of those 14, and 5 of 28 | Kept. A minor cable that really is so uneven is planned at its lower rate |
 
