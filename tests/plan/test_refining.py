@@ -16,6 +16,7 @@ from timeweave.model.mix_file import decode_mix, encode_mix
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.plan import api
 from timeweave.plan.joint.whole import plan_whole
+from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.options import Options
 from timeweave.verify import verify
 from timeweave.verify.mix import verify_mix
@@ -84,3 +85,13 @@ def test_small_buffers_get_smaller_pieces_and_the_flat_schedule_is_valid_too():
     assert verdict.ratio < 1.02
     held = [verify(expanded(it)).relay_peak_bytes for it in plan.schedules]
     assert np.all(held) and sum(held) <= 96 << 10
+
+
+@pytest.mark.parametrize("collective", COLLECTIVES)
+def test_short_calls_between_near_sites_take_no_detour_through_a_far_one(collective):
+    hosts = tuple(Host(f"h{n}") for n in range(12))
+    links = [Link(f"h{n}", f"s{n // 4}", 100, 1) for n in range(12)]
+    links += [Link("s0", "s1", 100, 1000), *(Link(it, "s2", 100, 20_000) for it in ("s0", "s1"))]
+    topology = Topology(hosts, tuple(links), tuple(Switch(f"s{n}") for n in range(3)))
+    calls = (call(topology, collective, own) for own in ((0, 1, 4, 5), (2, 3, 6, 7)))
+    assert plan_mix(mix_of(*(replace(it, size=1 << 20) for it in calls)))[1].ratio < 1.2

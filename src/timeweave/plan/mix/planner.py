@@ -6,12 +6,15 @@ from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
 
+import numpy as np
+
 from timeweave.errors import InputError
 from timeweave.model.documents import naming, require
 from timeweave.model.limits import MAX_SENDS
 from timeweave.model.mix import Mix, MixSchedule
 from timeweave.plan import api
 from timeweave.plan.build import empty_schedule, finish_s
+from timeweave.plan.joint.planner import busy_times_s
 from timeweave.plan.joint.whole import plan_whole
 from timeweave.plan.memory import require_memory
 from timeweave.plan.mix.shares import plan_on_shares
@@ -20,8 +23,9 @@ from timeweave.plan.periodic import may_repeat
 from timeweave.verify.mix import MixVerdict, verify_mix
 
 # Planning each call on its share takes about a second for every 10,000 calls x links. So where no
-# period may repeat, it is tried in a job of up to so many of those, if the ratio is above this.
+# period may repeat, or latency matters, it is tried in a job of up to so many, above this ratio.
 RIVALLED = (100_000, 1.008), (400_000, 1.02)
+DELAYED = 1.1  # latency matters if a plan takes so many times what its busiest link needs
 # About what must follow the search, for each of those and each send. It matters only to a deadline.
 CLOSING_S_PER_CALL_LINK, CLOSING_S_PER_SEND = 1e-7, 5e-6
 
@@ -39,7 +43,9 @@ def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, 
         return plan, verify_mix(plan)
     verdict = verify_mix(joint)
     has_rival = any(links <= most and verdict.ratio > ratio for most, ratio in RIVALLED)
-    if not has_rival or may_repeat(mix.workloads[0], options) or options.expired():
+    if not has_rival or options.expired():
+        return joint, verdict
+    if may_repeat(mix.workloads[0], options) and not _is_delayed(joint, verdict):
         return joint, verdict
     try:
         rival = plan_on_shares(mix, options, may_give_up=True)
@@ -48,6 +54,13 @@ def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, 
     best = min(joint, rival, key=_finish_s)
     priced = (replace(best, price=plan.price) for plan in (joint, rival))
     return min(((plan, verify_mix(plan)) for plan in priced), key=lambda found: found[1].ratio)
+
+
+def _is_delayed(plan: MixSchedule, verdict: MixVerdict) -> bool:
+    """Joint paths are chosen by the links' rates alone, so they may take long detours."""
+    load = sum((each.link_bytes for each in plan.schedules), np.zeros(len(plan.mix.rate)))
+    busy_s = float(busy_times_s(plan.mix.workloads[0], load).max())
+    return verdict.finish_s > DELAYED * max(busy_s, verdict.bound_s)
 
 
 def _finish_s(plan: MixSchedule) -> float:
