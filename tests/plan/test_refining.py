@@ -10,6 +10,7 @@ from tests.graphs import COLLECTIVES, KINDS, random_workload
 from tests.plan.test_joint import call
 from tests.verify.test_joint_bound import mix_of
 from timeweave.errors import InputError
+from timeweave.model.experts import Experts
 from timeweave.model.flat import expanded
 from timeweave.model.mix import MixSchedule
 from timeweave.model.mix_file import decode_mix, encode_mix
@@ -95,3 +96,10 @@ def test_short_calls_between_near_sites_take_no_detour_through_a_far_one(collect
     topology = Topology(hosts, tuple(links), tuple(Switch(f"s{n}") for n in range(3)))
     calls = (call(topology, collective, own) for own in ((0, 1, 4, 5), (2, 3, 6, 7)))
     assert plan_mix(mix_of(*(replace(it, size=1 << 20) for it in calls)))[1].ratio < 1.2
+
+
+def test_a_dispatch_that_would_gain_by_gateways_on_its_share_gets_a_valid_schedule():
+    job, experts = random_workload(0, "buildings", max_hosts=8), Experts(64, 4, 4096, 16)
+    job = replace(job, collective="all-to-all", matrix=None, varying=True)
+    job = replace(job, experts=experts, size=experts.size(sum(job.ranks)))
+    assert plan_mix(mix_of(job), Options(chunks=2))[1].ratio >= 1

@@ -19,6 +19,7 @@ import numpy as np
 
 from timeweave.errors import InputError
 from timeweave.model.documents import naming, require
+from timeweave.model.experts import Rule
 from timeweave.model.limits import MIN_GBPS
 from timeweave.model.mix import Mix, MixSchedule
 from timeweave.model.part import Part
@@ -142,4 +143,6 @@ def _on_share(workload: Workload, rate: np.ndarray, room: np.ndarray) -> Workloa
         for host, size in zip(topology.hosts, room.tolist(), strict=True)
     )
     share = replace(topology.with_rates(np.where(unused, topology.rate, rate)), hosts=hosts)
+    if workload.experts:  # the shares are for the bytes of these domains, so no others are tried
+        workload = replace(workload, rule=Rule(workload.domains))
     return replace(workload, topology=share, avoid_links=tuple(np.flatnonzero(unused).tolist()))
