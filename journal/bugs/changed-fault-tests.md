@@ -44,3 +44,9 @@ a partition failed the short run by chance. A missing label is caught as before,
 A second reader, another model, found it looser than the manual. It accepts that wait of 1 s with no submitted job, or while controllers answer, and
 for a call of up to twice the threshold of a short one. Tightening it is still to do. That reader accepted the tests that were put back, and noted
 that their overlapping pauses last 23 s in all, where 27 s are promised.
+
+## A kill that no longer fell in the copy
+
+`test_a_host_dies_while_the_state_is_copied` kills a host once 85% of the state's size has arrived. Its state was one repeated number, which packing made about half as large.
+So the copy had ended before the kill, and the test waited for later steps' bytes, until it once timed out. Its state is now noise, and it asserts that the new rank is not back at the kill.
+Its sizes, shares and limits are unchanged.

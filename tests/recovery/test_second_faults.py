@@ -66,9 +66,8 @@ def test_a_rank_dies_in_the_new_ranks_first_broadcast_in_a_subgroup(tmp_path):
 
 
 def has_a_state_of(rank, elements):
-    train(
-        rank, applied=lambda _: rank.say("back" if rank.has_restarted else "up"), elements=elements
-    )
+    word = "back" if rank.has_restarted else "up"
+    train(rank, applied=lambda _: rank.say(word), elements=elements, is_noisy=True)
 
 
 @pytest.mark.parametrize(
@@ -83,6 +82,7 @@ def test_a_host_dies_while_the_state_is_copied(tmp_path, hosts, restarted, kille
         scene.reboot(host := f"h{restarted}")
         due_bytes = scene.received_bytes(host) + share * 8 * elements
         eventually(lambda: scene.received_bytes(host) > due_bytes, 120)
+        assert not (tmp_path / f"back{restarted}").exists(), "the copy has ended already"
         scene.fault("kill-host", host=f"h{killed}")
         scene.get(f"back{restarted}")
         assert_one_state(scene, [n for n in range(hosts) if n != killed])
