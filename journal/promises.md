@@ -373,3 +373,5 @@ There were 128 faults and 6,189 steps, with no wrong answer and no hang. The slo
 
 Both are open. The load may explain them, but that was not shown. A restart that the driver does not hold back gets no allowance, since its time is the system's own.
 Seed 55102 also shows a gap: `harmless_faults_complete` sees only recorded calls, so it missed the false alarm inside `run`'s own handover.
+
+At f4d44c31, on idle cores, we repeated the options of seeds 55101 to 55104, with 70 faults in all and a slowdown of 1,000. There was no violation, and going on took at most 4.3 s. These runs are shorter, so they do not clear the two findings above.

@@ -21,6 +21,7 @@ from tests.client.ranks import Job, everywhere, run_checked, star, succeed
 from tests.waiting import eventually
 from timeweave import CollectiveError
 from timeweave.model.faults import Fault
+from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 from timeweave.testbed import api
 
 pytestmark = [
@@ -119,6 +120,7 @@ def test_every_query_has_data_and_only_the_slow_links_alert_fires(tmp_path):
         # Each step puts two blocks on a host's link, which has 100 Gb/s over the slowdown.
         wire_s = 10 * 2 * 4 * BLOCK / (100e9 / 8 / 1000)
         busy = 'timeweave_link_busy_seconds_total{name="h0->switch"}'
+        time.sleep(2 * HEARTBEAT_EVERY_S)  # this comes from the coordinator, and not the root
         assert 0.5 * wire_s < eventually(lambda: query(busy))[0] < 1.2 * wire_s
         assert query("timeweave_job_step_seconds_sum")[0] > 0.5 * wire_s
         assert query('timeweave_job_lost_seconds_total{cause="failure"}') == [0]
