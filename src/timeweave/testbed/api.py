@@ -53,12 +53,14 @@ def up(
     mtus: Mapping[str, int] | None = None,
     told: Topology | None = None,
     detach: bool = False,
+    tls: bool = False,
 ) -> Testbed:
     """Start a testbed, and block until every agent has registered.
 
     It stops when this process ends, unless `detach`. With no controllers it is only the network.
     Unless `shaped`, nothing is slowed down. `quirks` are among `quirks.QUIRKS`, and `mtus` lowers
     that of some nodes' cables. The controllers get `told`, if given, in place of the true topology.
+    With `tls`, the controllers are reached over TLS, as in a real deployment.
     Raises CannotShape if the machine lacks what shaped links need.
     """
     topology = topology if isinstance(topology, Topology) else load_topology(topology)
@@ -102,6 +104,7 @@ def up(
         list(quirks),
         dict(mtus or {}),
         _document(told or topology),
+        tls,
     )
     _mark_as_ours(bed.folder)
     ours, theirs = socket.socketpair()

@@ -291,7 +291,7 @@ class Cluster:
         else:
             ports = free_ports(LOOPBACK, len(names), CONTROLLER_PORTS)
             addresses = [f"{LOOPBACK}:{port}" for port in ports]
-        StateDir.create(self.folder, addresses)
+        StateDir.create(self.folder, addresses, settings.tls)
         seed, disks = self.folder / "testbed" / "topology.json", self.folder / "testbed" / "disks"
         shutil.rmtree(disks, ignore_errors=True)
         disks.mkdir(parents=True)

@@ -37,6 +37,7 @@ class Settings(msgspec.Struct):
     quirks: list[str]
     mtus: dict[str, int]  # by node, for each of its cables
     told: msgspec.Raw  # the topology that the controllers start with
+    tls: bool = False
 
 
 class Description(msgspec.Struct):
