@@ -1,7 +1,11 @@
-"""Cached kernels must not outlive a change to anything that was compiled into them."""
+"""Kernels compile on every Python, and their cache outlives no change to what they hold."""
 
+import ast
 import subprocess
 import sys
+from pathlib import Path
+
+import timeweave
 
 CALLER = """
 from timeweave.kernel import kernel
@@ -34,3 +38,22 @@ def test_a_change_in_another_file_recompiles_and_no_change_does_not(tmp_path):
     assert result_and_hits(1, 10) == (10, 1)
     assert result_and_hits(2, 10) == (20, 0)
     assert result_and_hits(2, 30) == (60, 0)
+
+
+def test_no_kernel_unpacks_into_a_tuple():
+    """Python builds `(*a, *b)` as a list. Numba undoes that on 3.11, but not on 3.15."""
+    kernels = [
+        node
+        for path in Path(timeweave.__file__).parent.rglob("*.py")
+        for node in ast.parse(path.read_text()).body
+        if isinstance(node, ast.FunctionDef)
+        and {"kernel", "inner"} & set(map(ast.unparse, node.decorator_list))
+    ]
+    unpacking = {
+        kernel.name
+        for kernel in kernels
+        for node in ast.walk(kernel)
+        if isinstance(node, ast.Tuple) and any(isinstance(item, ast.Starred) for item in node.elts)
+    }
+    assert kernels
+    assert not unpacking

@@ -56,7 +56,8 @@ def _new_policy(network: Network) -> _Policy:
 def _search(network: Network, costs: Costs, target: int, soft: bool, policy: _Policy) -> int:
     """Fill in the policy. Returns the number of choices, which are listed nearest first."""
     value, first_choice, next_choice, choice_arc, share, heap, position = policy
-    arcs_into, arc_tail, arc_cost, through = network.arcs_into, network.arc_tail, *costs[:2]
+    arcs_into, arc_tail = network.arcs_into, network.arc_tail
+    arc_cost, through = costs[:2]
     for node in range(len(value)):
         value[node], first_choice[node], position[node] = np.inf, -1, _UNSEEN
     value[target], heap[0] = 0.0, target

@@ -138,7 +138,7 @@ def _improve(
                 break
             spare = _first_empty(grains)
             moved = _move(call, off, on, grains[strand], spare >= 0, pairs, flow, prices)
-            for own in (*off, *on):
+            for own in off + on:
                 if own >= 0:
                     _appraise(call, own, ways, flow, prices, turn)
             work += 64
@@ -148,7 +148,7 @@ def _improve(
                 grains[spare], grains[strand] = grains[strand] - moved, moved
                 for other in range(count):
                     trees[spare * count + other] = parent[other]
-            for step, own in enumerate((*off, *on)):
+            for step, own in enumerate(off + on):
                 if own >= 0:
                     parent[own // count] = own % count if step >= len(off) else -1
             is_measured = False
@@ -251,7 +251,7 @@ def _move(
 def _list_changes(call: _Call, off: Hops, on: Hops, flow: Flow, prices: Prices) -> None:
     """Fill `call.rows`. A link that is left twice and taken once counts as left once."""
     left, taken, lefts, takens = call.rows[0], call.rows[1], 0, 0
-    for step, own in enumerate((*off, *on)):
+    for step, own in enumerate(off + on):
         if own < 0:
             continue
         pair, leaves = call.first_pair + own, step < len(off)
