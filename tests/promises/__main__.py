@@ -26,6 +26,7 @@ def main() -> None:
 @click.argument("folder", type=click.Path(file_okay=False, path_type=Path))
 @click.option("--hosts", type=click.IntRange(8), default=driver.Settings.hosts)
 @click.option("--faults", type=click.IntRange(1), default=driver.Settings.faults, help="At least.")
+@click.option("--limit-s", default=driver.Settings.limit_s, help="Begin no episode after this.")
 @click.option("--seed", type=click.IntRange(0), default=driver.Settings.seed)
 @click.option(
     "--skip", type=click.IntRange(0), default=0, help="Episodes; the first 16 are in order."
@@ -51,12 +52,16 @@ def main() -> None:
 @click.option("--directed", is_flag=True, help="Aim the faults at the timeouts and quorums.")
 @click.option("--edges", is_flag=True, help="Aim them at verdicts, reforms and restarts.")
 @click.option("--processes", is_flag=True, help="Hit agents and ranks, each without the other.")
+@click.option("--fabric", is_flag=True, help="Kill switches and racks. Spares then fill a rack.")
 @click.option("--subgroups", is_flag=True, help="Steps under `run` also gather in subgroups.")
 @click.option("--messages", is_flag=True, help="Ranks also send and receive, beside their calls.")
 @click.option("--siblings", is_flag=True, help="Add a job of two groups that share hosts.")
 @click.option("--local", is_flag=True, help="Add a PyTorch job inside one host, and hit its ranks.")
 @click.option("--gateways", is_flag=True, help="Hosts without ranks join the racks, copy and sum.")
 @click.option("--ecmp", is_flag=True, help="The switches hash.")
+@click.option("--pods", is_flag=True, help="Three tiers of switches.")
+@click.option("--tls", is_flag=True, help="The controllers speak TLS.")
+@click.option("--full-hosts", type=click.IntRange(0), default=0, help="So many have eight ranks.")
 @click.option("--spare", is_flag=True, help="Jobs under `run` are sharded, and have a spare.")
 @click.option("--packing", is_flag=True, help="Larger calls, of floats that pack among noise.")
 @click.option(

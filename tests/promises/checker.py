@@ -55,6 +55,13 @@ def summary(histories: Sequence[History]) -> str:
     applied = [each for history in histories for each in history.all(record.Applied)]
     done = sum(len({(a.group, a.state.step) for a in h.all(record.Applied)}) for h in histories)
 
+    missed = sum(each.missed for history in histories for each in history.all(record.Injected))
+    in_calls = sum(
+        any(isinstance(began, record.Called) and began.at < o.start < end for began, end in h.waits)
+        for h in histories
+        for o in h.outages
+    )
+
     def count(kind: type[record.Event]) -> int:
         return sum(len(history.all(kind)) for history in histories)
 
@@ -64,6 +71,7 @@ def summary(histories: Sequence[History]) -> str:
     return "\n".join(
         [
             f"{faults.total()} faults: {listed(faults)}",
+            f"{missed} found no process to hit, and {in_calls} began inside a call",
             f"{len(steps)} steps in {len(generations)} generations, "
             f"on {len(versions)} versions; calls: {listed(calls)}",
             f"calls that raised: {listed(hit)}; {messages} messages received, "

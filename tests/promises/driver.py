@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.clusters import leaf_spine, torus
+from benchmarks.fabrics import pods
 from tests.promises import episodes, record
 from tests.promises.elastic import DUE_FILE, HOLD_FILE
 from tests.promises.episodes import LOCAL_HOST, LOCAL_RANKS, Blow, Episodes, ProcessFault, RankFault
@@ -32,6 +33,7 @@ ROOT = Path(__file__).parents[2]
 HOLD_LIMIT_S = 65.0  # longer than any promise, so that undoing a fault never hides a broken one
 SETTLE_LIMIT_S = 90.0
 TORCH_HOSTS = 3
+FULL_RANKS = 8
 STEPS_A_FAULT = 4  # of `run`. A job that gets ahead of this makes its steps longer
 SPARE_STEPS = 40  # more than it can get ahead
 INTRUDING_S = 4.0  # in which a launch reforms, and would admit a process that waits
@@ -44,6 +46,7 @@ REFORMING = ("run", "shrink")  # the programs that outlive an error
 class Settings:
     hosts: int = 16
     faults: int = 50
+    limit_s: float = math.inf  # after which no episode begins, though faults are left
     seed: int = 1
     skip: int = 0  # episodes; every seed's first ones are of the same kinds
     brief_s: float = 4.0  # the longest that a fault lasts, unless it is held
@@ -57,12 +60,16 @@ class Settings:
     directed: bool = False
     edges: bool = False
     processes: bool = False
+    fabric: bool = False
     subgroups: bool = False
     messages: bool = False
     siblings: bool = False
     local: bool = False
     gateways: bool = False
     ecmp: bool = False
+    pods: bool = False
+    tls: bool = False
+    full_hosts: int = 0  # so many have eight ranks
     packing: bool = False
     spare: bool = False
     silence_s: float = record.SILENCE_S
@@ -93,12 +100,17 @@ def wiring(settings: Settings) -> Topology:
     whole = torus(side) if settings.torus else leaf_spine(settings.hosts // side, side, 2)
     if settings.gateways:
         whole = _behind_gateways(settings.hosts // side, side)
+    if settings.pods:
+        count = 2 if settings.hosts <= 64 else 4
+        whole = pods(count, settings.hosts // side // count, side, spines=2, cores=2)
     if side < 2 or sum(host.ranks > 0 for host in whole.hosts) != settings.hosts:
         raise InputError(f"{settings.hosts} hosts cannot be wired in equal racks or a square")
 
     def ranks(number: int) -> int:
         if settings.local and number == LOCAL_HOST:
             return LOCAL_RANKS
+        if settings.full_hosts and number % (settings.hosts // settings.full_hosts) == 0:
+            return FULL_RANKS
         return 2 if settings.hosts <= 32 and number % 3 == 1 and not settings.spare else 1
 
     hosts = (
@@ -161,13 +173,16 @@ class Job:
 
 
 class Driver:
-    def __init__(self, bed: api.Testbed, folder: Path, settings: Settings) -> None:
+    def __init__(
+        self, bed: api.Testbed, folder: Path, settings: Settings, last_episode_at: float
+    ) -> None:
         self._bed, self._folder, self._settings = bed, folder, settings
         self._write, self._reader = record.Writer(folder, "driver"), record.Reader(folder)
         hosts = [host for host in bed.topology.hosts if host.ranks]
+        self._last_episode_at = last_episode_at
+        spares = settings.spare * (len(episodes.racks(bed.topology)[-1]) if settings.fabric else 1)
         self._jobs = [
-            Job(f"job{n}", hosts[n :: settings.jobs], spares=int(settings.spare))
-            for n in range(settings.jobs)
+            Job(f"job{n}", hosts[n :: settings.jobs], spares=spares) for n in range(settings.jobs)
         ]
         jobs = {job.name: job.hosts for job in self._jobs}
         self._publisher = Publisher(bed.folder, folder, jobs, settings.seed, settings.burst)
@@ -198,6 +213,8 @@ class Driver:
             self._publisher.start()
             drawn, injected = itertools.islice(self._draw(), self._settings.skip, None), 0
             while settled and injected < self._settings.faults:
+                if time.time() > self._last_episode_at:
+                    break
                 blows = next(drawn)
                 if sum(blow.fault.controller is not None for blow in blows) > 1:
                     self._settle(len(OPENING))  # with no controller, a first call could get no plan
@@ -256,7 +273,9 @@ class Driver:
     def _draw(self) -> Episodes:
         given = self._settings
         decks = (
+            (given.spare and given.fabric, episodes.SPARE_RACK_DECK),
             (given.spare, episodes.SPARE_DECK),
+            (given.fabric, episodes.FABRIC_DECK),
             (given.directed, episodes.DIRECTED_DECK),
             (given.edges, episodes.EDGES_DECK),
             (given.processes, episodes.PROCESSES_DECK),
@@ -384,7 +403,7 @@ class Driver:
         number, pid = -1 - len(self._remedies), job.launch.pids().get(fault.rank)
         self._remedies[number] = lambda: _signal(pid, signal.SIGCONT)
         details = {"kind": fault.kind, "group": job.group, "rank": fault.rank}
-        self._write(record.Injected(number, details, []))
+        self._write(record.Injected(number, details, [], not _runs(pid)))
         _signal(pid, signal.SIGKILL if fault.kind == "kill-rank" else signal.SIGSTOP)
         return number
 
@@ -407,7 +426,8 @@ class Driver:
                 self._bed.fault(Fault("restart-agent", host=fault.host))
 
         self._remedies[number] = remedy
-        self._write(record.Injected(number, {"kind": fault.kind, "host": fault.host}, victims))
+        details = {"kind": fault.kind, "host": fault.host}
+        self._write(record.Injected(number, details, victims, not any(map(_runs, pids))))
         for pid in pids:
             _signal(pid, SIGNALS[verb])
         return number
@@ -441,7 +461,7 @@ class Driver:
 
     @staticmethod
     def _has_exited(job: Job) -> bool:
-        return not any(Path(f"/proc/{pid}").exists() for pid in job.launch.pids().values())
+        return not any(map(_runs, job.launch.pids().values()))
 
     def _wait(self, done: Callable[[], bool], limit_s: float) -> bool:
         """Meanwhile follow the record, and undo the faults whose time is up."""
@@ -489,6 +509,10 @@ class Driver:
                     job.broken = job.program not in REFORMING
 
 
+def _runs(pid: int | None) -> bool:
+    return Path(f"/proc/{pid}").exists()
+
+
 def _signal(pid: int | None, number: int) -> None:
     if pid:
         with suppress(ProcessLookupError):  # an earlier fault has ended its job
@@ -501,11 +525,13 @@ def run(settings: Settings, folder: Path) -> None:
     if any(folder.glob("*.jsonl")):
         raise InputError(f"{folder} already holds a record")
     workers = 2 if settings.hosts <= 64 else None
+    last_episode_at = time.time() + settings.limit_s
     with api.up(
         wiring(settings),
         folder / "state",
         controllers=settings.controllers,
         slowdown=settings.slowdown,
         workers=workers,
+        tls=settings.tls,
     ) as bed:
-        Driver(bed, folder.absolute(), settings).run()
+        Driver(bed, folder.absolute(), settings, last_episode_at).run()

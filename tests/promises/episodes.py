@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import random
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
@@ -148,6 +149,34 @@ SPARE_DECK = (
     "kill links links",
 )
 
+# Whole switches and racks are lost, and cables flap or drop packets.
+FABRIC_DECK = (
+    "switch links",
+    "rack",
+    "switch kill",
+    "switch switch controller",
+    "flap lossy",
+    "rack controller",
+    "switch restart pause",
+    "rack switch",
+    "switch switch switch",
+    "flap kill",
+    "rack restart",
+    "switch freeze lossy",
+)
+
+# The same for a sharded job that has a rack of spares, and so can lose one rack at a time.
+SPARE_RACK_DECK = (
+    "rack",
+    "switch kill",
+    "rack controller",
+    "switch switch",
+    "freeze flap",
+    "rack switch",
+    "reboot lossy",
+    "rack restart",
+)
+
 # An agent is lost and its ranks live on, or the reverse.
 PROCESSES_DECK = (
     "kill-process",
@@ -186,6 +215,14 @@ PROCESSES_DECK = (
 )
 STAGGERS_S = (1.9, 2.9, 14.9, 17.9, 19.0, 19.9, 22.9)
 LONGEST_HARMLESS_S = 14.5
+
+
+def racks(topology: Topology) -> list[tuple[str, ...]]:
+    """Hosts are in one rack if they are plugged into the same switches."""
+    found = defaultdict(list)
+    for host in topology.hosts:
+        found[frozenset(k.head for k in topology.links if k.tail == host.name)].append(host.name)
+    return [tuple(hosts) for hosts in found.values()]
 
 
 class Episodes:
@@ -430,6 +467,36 @@ class Episodes:
         else:
             fault = Fault("slow-host", host=self._random.choice(self._hosts), factor=factor)
         return [self._blow(fault, self._random.choice([None, self._brief_s()]))]
+
+    def _spared(self, faults: list[Fault]) -> Fault:
+        """One of these that hits no host twice, and leaves the other hosts a way to each other."""
+        for fault in self._random.sample(faults, len(faults)):
+            cables = {self._topology.links[number] for number in fault.cables(self._topology)}
+            down, cut = self._down | {*fault.hosts}, self._cut | cables
+            is_new = cut != self._cut and self._down.isdisjoint(fault.hosts)
+            if is_new and self._connected(down, cut):
+                self._down, self._cut = down, cut
+                return fault
+        raise ValueError(f"this topology cannot bear another {faults[0].kind}")
+
+    def _switch(self) -> list[Blow]:
+        fault = self._spared([Fault("kill-switch", switch=s.name) for s in self._topology.switches])
+        return [self._blow(fault, self._random.choice([None, None, self._brief_s()]))]
+
+    def _rack(self) -> list[Blow]:
+        fault = self._spared([Fault("kill-rack", hosts=hosts) for hosts in racks(self._topology)])
+        return [self._blow(fault, self._random.choice([None, None, self._brief_s()]), *fault.hosts)]
+
+    def _bad_cable(self, kind: str, **how: float) -> list[Blow]:
+        faults = [Fault(kind, tail=k.tail, head=k.head, **how) for k in self._topology.links]
+        return [self._blow(self._spared(faults), self._random.choice([None, 2 * self._brief_s()]))]
+
+    def _flap(self) -> list[Blow]:
+        down_s, up_s = self._random.uniform(0.1, 2), self._random.uniform(0.1, 2)
+        return self._bad_cable("flap-link", down_s=down_s, up_s=up_s)
+
+    def _lossy(self) -> list[Blow]:
+        return self._bad_cable("lossy-link", loss=self._random.uniform(0.01, 0.2))
 
     def _control_partition(self) -> list[Blow]:
         host = self._random.choice([self._hosts[0], *self._hosts[:: len(self._hosts) // 4]])

@@ -27,7 +27,7 @@ class Outage:
 
     @property
     def on_links(self) -> bool:
-        return self.kind in ("cut-link", "degrade-link", "slow-host")
+        return self.kind in ("slow-host", "kill-switch") or self.kind.endswith("-link")
 
     @property
     def on_controller(self) -> bool:

@@ -16,6 +16,7 @@ SHORT_PAUSE_SHARE = 0.75  # of the limit on silence
 ROOT_SILENCE_SHARE = 1.15
 SILENCE_STRETCH_S = 4.75  # for a listener that is held up, and a rank that was just admitted
 PAUSES = ("pause-host", "pause-rank", "pause-agent", "pause-process")
+SHORT_CALL_BYTES = 256 << 10  # planned for under 1.5 s, at any slowdown up to the default
 HANG_LIMIT_S = 60.0  # 30 s for the other ranks to arrive, and 30 s to run
 
 
@@ -76,6 +77,20 @@ def culprit_named(history: History) -> Iterator[str]:
                 break
 
 
+def run_names_culprit(history: History) -> Iterator[str]:
+    """So is `on_failure`, which also hears of the calls that `run` makes for itself."""
+    settles = [settled.at for settled in history.all(record.Settled)]
+    seen = set()
+    for told in (event for event in history.all(record.Joining) if event.failure):
+        since = max((at for at in settles if at < told.at), default=-inf)
+        recent = [outage for outage in history.outages if outage.overlaps(since, told.at)]
+        hit = {host for o in recent for host in (*o.victims, *o.hides_controllers_from)}
+        key = told.group, since
+        if told.host not in hit and not _names(told.failure, hit) and key not in seen:
+            seen.add(key)
+            yield f"{told.group}, rank {told.rank}: heard of none of {sorted(hit)} ({told.failure})"
+
+
 def rank_named(history: History) -> Iterator[str]:
     """Where only one rank is lost, the others are told which."""
     for generation in history.generations.values():
@@ -112,10 +127,30 @@ def reported_in_time(history: History) -> Iterator[str]:
     limits_s = {}
     if history.silence_s < record.SILENCE_S:
         short_s = ROOT_SILENCE_SHARE * history.silence_s + SILENCE_STRETCH_S
-        limits_s = dict.fromkeys(("pause-host", "partition"), short_s)
+        limits_s = dict.fromkeys(("pause-host", "partition", "kill-rack"), short_s)
     for waited_s, kind, who in report_times(history):
         if waited_s > limits_s.get(kind, REPORT_LIMIT_S):
             yield f"{who}: still waiting {waited_s:.1f} s after a {kind}"
+
+
+def short_calls_end(history: History) -> Iterator[str]:
+    """Whatever happens, in 30 s from when all ranks have made it and the calls ahead have ended."""
+    for generation in history.generations.values():
+        ahead_at: dict[int, float] = {}  # by rank
+        for _, step in sorted(generation.steps.items()):
+            made_at = max(call.called.at for call in step.calls.values())
+            is_short = step.kind not in ("dispatch", "combine") and all(
+                call.called.size <= SHORT_CALL_BYTES for call in step.calls.values()
+            )
+            for rank, call in step.calls.items():
+                if not call.ended:
+                    continue
+                start, end = max(made_at, ahead_at.get(rank, -inf)), call.ended.at
+                ahead_at[rank] = end
+                if is_short and len(step.calls) == len(generation.members):
+                    taken_s = end - history.woken_at(call.called, start, end)
+                    if taken_s > REPORT_LIMIT_S:
+                        yield f"{call}: is short, and ended after {taken_s:.1f} s"
 
 
 def _is_spare(history: History, who: record.RankEvent, at: float) -> bool:
@@ -254,8 +289,10 @@ def run_is_whole(history: History) -> Iterator[str]:
 CHECKS = (
     harmless_faults_complete,
     culprit_named,
+    run_names_culprit,
     rank_named,
     reported_in_time,
+    short_calls_end,
     no_hang,
     survivors_go_on,
     healthy_ranks_stay,

@@ -204,6 +204,7 @@ class Injected(Event):
     number: int
     fault: dict[str, Any]
     victims: list[str]  # the hosts that it kills, freezes or cuts off from the links
+    missed: bool = False  # the processes that it was aimed at had already ended
 
 
 class Undone(Event):

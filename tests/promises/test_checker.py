@@ -384,6 +384,11 @@ DOCTORED = [
     ("fallbacks_labelled", on_old_plan("pair", SURVIVORS, 2, fallback=True)),
     ("fallbacks_labelled", on_old_plan("whole", ALL, 4, fallback=True)),
     ("fallbacks_labelled", borrows_for("9 float32")),
+    ("short_calls_end", delay(3, 30)),
+    (
+        "run_names_culprit",
+        add(record.Joining("h1 is dead", group="g", rank=0, host="h0", pid=7, at=8)),
+    ),
     ("no_hang", delay(3, 61)),
     ("no_hang", delay(9, 61)),
     ("survivors_go_on", delay(9, 7)),
