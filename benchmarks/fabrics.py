@@ -13,6 +13,7 @@ from itertools import combinations, product
 from pathlib import Path
 
 import click
+import msgspec
 
 from benchmarks.clusters import MIB, with_wear
 from timeweave.model.topology import Host, Link, Switch, Topology
@@ -48,13 +49,15 @@ def pods(count: int, racks: int, servers: int, spines: int, cores: int) -> Topol
     return _fabric(hosts, links)
 
 
-def rails(units: int, servers: int, ports: int, spines: int, thinning: float = 2) -> Topology:
+def rails(
+    units: int, servers: int, ports: int, spines: int, thinning: float = 2, gbps: float = 400
+) -> Topology:
     """A server's k-th port goes to its unit's k-th leaf, and every leaf to every spine."""
-    hosts, links, up_gbps = [], [], 400 * servers / thinning / spines
+    hosts, links, up_gbps = [], [], gbps * servers / thinning / spines
     for unit in range(units):
         hosts += [f"u{unit}s{slot}" for slot in range(servers)]
         for leaf in (f"u{unit}rail{k}" for k in range(ports)):
-            links += [Link(host, leaf, 400, 2) for host in hosts[-servers:]]
+            links += [Link(host, leaf, gbps, 2) for host in hosts[-servers:]]
             links += [Link(leaf, f"spine{k}", up_gbps, 3) for k in range(spines)]
     return _fabric(hosts, links)
 
@@ -87,13 +90,20 @@ def dragonfly(groups: int, routers: int, servers: int) -> Topology:
     return _fabric(hosts, links)
 
 
-def training(topology: Topology, replicas: int, every: int = 1, gathers: bool = False) -> Json:
+def training(
+    topology: Topology,
+    replicas: int,
+    every: int = 1,
+    gathers: bool = False,
+    tokens_bytes: int = 128 * MIB,
+    gradients_bytes: int = 256 * MIB,
+) -> Json:
     """Expert groups of 8 hosts, beside the sums of their gradients, and perhaps their weights."""
     hosts = [host.name for host in topology.hosts[::every]]
-    experts = {"name": "experts", "collective": "all-to-all", "size": 128 * MIB, "hosts": hosts}
+    experts = {"name": "experts", "collective": "all-to-all", "size": tokens_bytes, "hosts": hosts}
     experts |= {"hosts_per_group": 8, "skew": 0.6, "token_bytes": 8192}
-    sums = {"name": "gradients", "collective": "reduce-scatter", "size": 256 * MIB, "hosts": hosts}
-    sums |= {"hosts_per_group": replicas, "stride": len(hosts) // replicas}
+    sums = {"name": "gradients", "collective": "reduce-scatter", "size": gradients_bytes}
+    sums |= {"hosts": hosts, "hosts_per_group": replicas, "stride": len(hosts) // replicas}
     weights = sums | {"name": "weights", "collective": "all-gather"}
     return {"groups": [experts, sums, *[weights] * gathers]}
 
@@ -115,6 +125,11 @@ JOBS: dict[str, tuple[Callable[[], Topology], Callable[[Topology], Json]]] = {
 }
 
 
+def write(topology: Topology, job: Json, folder: Path) -> None:
+    save_topology(topology, folder / "topology.json")
+    (folder / "workload.json").write_text(json.dumps(msgspec.to_builtins(job)) + "\n")
+
+
 @click.command(help=__doc__)
 @click.argument("out", type=click.Path(file_okay=False, path_type=Path))
 @click.argument("names", nargs=-1, type=click.Choice(list(JOBS)), metavar="[NAME...]")
@@ -123,8 +138,7 @@ def main(out: Path, names: tuple[str, ...], seed: int) -> None:
     for name in names or JOBS:
         shape, job = JOBS[name]
         topology = with_wear(shape(), seed)
-        save_topology(topology, out / name / "topology.json")
-        (out / name / "workload.json").write_text(json.dumps(job(topology)) + "\n")
+        write(topology, job(topology), out / name)
 
 
 if __name__ == "__main__":

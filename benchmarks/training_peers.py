@@ -8,7 +8,8 @@ Timeweave is not told so, and must find it during the warm-up.
 
 The peers are given every advantage. They are told their best pace, and the weighted ones the true
 rates. Except for Gloo, they move the gradients round a ring with no waiting and no sums. With real
-bytes every step has the same counts, so that a peer's pace can suit them.
+bytes every step has the same counts, so that a peer's pace can suit them. Open MPI runs if it is
+installed, with the best of its algorithms.
 """
 
 from __future__ import annotations
@@ -26,10 +27,11 @@ from benchmarks.outcome import require_ok
 from benchmarks.rings import blind_demand
 from benchmarks.simulated import Scene, simulate
 from benchmarks.simulated.scene import BLIND_SENDERS
-from timeweave.bench.baselines import WINDOWED
+from timeweave.bench.baselines import WINDOWED, mpi_library
 from timeweave.bench.mixes import whole_job
 from timeweave.bench.results import Result
 from timeweave.bench.run import Bench, check_fits, run
+from timeweave.bench.tensors import PAYLOADS
 from timeweave.model.mix import Mix
 from timeweave.model.topology import Topology
 from timeweave.model.units import parse_size
@@ -37,7 +39,7 @@ from timeweave.model.workload import Workload
 from timeweave.testbed import api
 
 CLUSTERS = {"healthy": (), "slow": (clusters.with_degraded_uplink,)}
-REAL_SENDERS = ("timeweave", *WINDOWED, "gloo")
+REAL_SENDERS = ("timeweave", *WINDOWED, "gloo", "mpi")
 SIMULATED_SENDERS = ("timeweave", *BLIND_SENDERS)
 REAL = replace(CASES["training"], racks=4, servers=4, spines=2, slowdown=20, size=8 << 20)
 SIMULATED = replace(CASES["training"], slowdown=1, size=128 << 20)
@@ -59,16 +61,16 @@ def as_all_to_all(mix: Mix) -> Workload:
 
 def with_real_bytes(case: Case, told: Topology, senders: Sequence[str]) -> Iterator[Result]:
     mix = mix_of(case).at(0)
-    groups = Bench(whole_job(mix), case.steps, case.warm_up_steps, mix=mix)
+    groups = Bench(whole_job(mix), case.steps, case.warm_up_steps, dtype=case.dtype, mix=mix)
     check_fits(groups)
     with (
         tempfile.TemporaryDirectory() as folder,
         api.up(mix.topology, folder, slowdown=case.slowdown, told=told) as bed,
     ):
         for sender in senders:
-            bed.weigh_ecmp(sender == "gloo")
+            bed.weigh_ecmp(sender in ("gloo", "mpi"))
             if sender == "timeweave":
-                yield run(bed, groups)
+                yield run(bed, replace(groups, payload=case.payload))
             elif sender == "gloo":
                 yield run(bed, replace(groups, warm_up_steps=1), sender)
             else:
@@ -118,6 +120,8 @@ def cells(result: Result, ours: Result | None, own_bound: bool) -> list[str]:
 @click.option("--servers", type=click.IntRange(2), help="In a rack. Hosts come in sixteens.")
 @click.option("--slowdown", type=click.FloatRange(0, min_open=True))
 @click.option("--size", help="The tokens of one rank. Its gradients are eight times as large.")
+@click.option("--payload", type=click.Choice(PAYLOADS), help="Timeweave's, as for `bench`.")
+@click.option("--dtype", type=click.Choice(["bfloat16"]), help="In place of FP8 and float32.")
 @click.option("--steps", default=5, type=click.IntRange(1))
 @click.option("--warm-up-steps", default=4, type=click.IntRange(1), help="Timeweave's.")
 def main(
@@ -126,6 +130,9 @@ def main(
     known = SIMULATED_SENDERS if simulates else REAL_SENDERS
     if unknown := [each for each in senders if each.rstrip("-0123456789") not in known]:
         raise click.BadParameter(f"{unknown[0]} is none of {', '.join(known)}")
+    if simulates and (options["payload"] or options["dtype"]):
+        raise click.UsageError("--payload and --dtype need real bytes")
+    senders = senders or tuple(each for each in known if each != "mpi" or mpi_library())
     options["size"] = size and parse_size(size)
     given = {key: value for key, value in options.items() if value}
     case = replace(SIMULATED if simulates else REAL, **given)
@@ -134,7 +141,7 @@ def main(
     every = []
     for name in names:
         ours = None
-        for result in measure(replace(case, changes=CLUSTERS[name]), told, senders or known):
+        for result in measure(replace(case, changes=CLUSTERS[name]), told, senders):
             every.append(result)
             ours = result if result.sender == "timeweave" else ours
             row = cells(result, ours, own_bound=simulates or result is ours)

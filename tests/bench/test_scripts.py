@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 from click.testing import CliRunner
 
-from benchmarks import cases, real_bytes
+from benchmarks import cases, outages, real_bytes
 from timeweave.bench.results import StepResult, summarise
 from timeweave.model.faults import Fault
 from timeweave.model.mix import Mix
@@ -36,6 +36,13 @@ def test_every_case_can_be_written_and_read_as_a_workload(tmp_path):
     for name, case in cases.CASES.items():
         assert isinstance(load_calls(tmp_path / name), Mix) == bool(case.groups)
         assert load_run(tmp_path / name).steps == case.steps
+
+
+@pytest.mark.parametrize("name", ["small-pods", "small-rails", "small-sites"])
+def test_a_small_outage_is_a_workload_whose_faults_all_happen(tmp_path, name):
+    assert CliRunner().invoke(outages.main, [str(tmp_path), name]).exit_code == 0
+    run = load_run(tmp_path / name)
+    assert max(fault.until_step or fault.at_step for fault in run.faults) < run.steps
 
 
 def test_steps_count_as_hit_or_settled_by_the_changes_before_them():
