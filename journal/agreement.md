@@ -87,5 +87,5 @@ its steps then failed after 58 s for lack of acknowledgements. It was taken out 
 | Up to 64 hosts, and planned for under 50 round trips | 3 | 2 |
 | Any other, or one at which the version changes | 5 | 3 |
 
-A lost vote costs 2 ms and a few round trips. [Benchmarks](../docs/benchmarks.md#the-agreement) has the costs, and
+A lost vote costs 2 ms and a few round trips. [Benchmarks](earlier-figures.md#the-agreement) has the costs, and
 `protocol/agree/__init__.py` the rules.

@@ -1,6 +1,6 @@
 # Where the figures come from
 
-One machine cannot run every benchmark on one commit in a day. [The page of figures](../docs/benchmarks.md) marks those from earlier commits with †.
+One machine cannot run every benchmark on one commit in a day. [The earlier page of figures](earlier-figures.md) marks those from earlier commits with †.
 This entry says which, and keeps the comparisons with earlier releases.
 
 | Figures | Commit |

@@ -30,4 +30,4 @@ were not timed apart.
 
 With the same bytes at slowdown 3000, so that the agents have processor time to spare, `small-torus-gather` later took 1.04 and both tangles 1.12.
 
-Today's figures are in [the benchmarks](../docs/benchmarks.md#other-collectives-relays-and-groups). A plan cannot know how many agents share a core, so its prediction is for one that has its own.
+Later figures are among [the benchmarks](earlier-figures.md#other-collectives-relays-and-groups). A plan cannot know how many agents share a core, so its prediction is for one that has its own.

@@ -3,7 +3,7 @@
 Figures are from `python -m benchmarks.one_agent`, as step time over the time that the pace allows, and as the agent's
 core-seconds for each GB that it sends while it receives as much. "Busy" is five cores for the host and four for its peers, on a
 machine whose other cores were full. "Quiet" is ten and six of an idle one. The same code costs from 1.06 to 1.40 core-s a GB from one
-minute to the next, so a smaller difference in a single run is only a hint. docs/benchmarks.md has the final figures.
+minute to the next, so a smaller difference in a single run is only a hint. [The earlier figures](earlier-figures.md) have the results.
 
 ## The problem
 

@@ -62,7 +62,7 @@ connections, and costs each host 1.5 ms.
 
 What remained was the pace. The loop kept the usual link's queue at four frames, and among 64 full
 links the longest queue was then near overflow. So with many full links it now sends no faster
-than their rates, unless nearly all are calm. `docs/benchmarks.md` has the result.
+than their rates, unless nearly all are calm. [The earlier figures](earlier-figures.md) have the result.
 
 On 16 cores the loop at first rated links down to 1% and failed a step, since acting on delays
 costs more processor still. Hence the rule that it learns nothing then.

@@ -39,7 +39,7 @@ quarter the links and TCP, and a sixth Python.
 
 ## Where it disagrees
 
-[The table](../docs/benchmarks.md#the-simulator) agrees within 3% where cores are idle and steps are long. With queues of 128 KiB it is too kind, so we read the
+[The table](earlier-figures.md#the-simulator) agrees within 3% where cores are idle and steps are long. With queues of 128 KiB it is too kind, so we read the
 kernel's counters, on a busy machine. A step had:
 
 | | Drops | Packets resent | Of those, needless | Tail probes | Timeouts |

@@ -145,7 +145,7 @@ Until then the manual tells operators to leave the margin.
 
 ## The new control of links
 
-Machines of 2 cores, and a topology that states the caps in full. [The figures](../docs/benchmarks.md#separate-machines) are from one
+Machines of 2 cores, and a topology that states the caps in full. [The figures](earlier-figures.md#separate-machines) are from one
 session of each size. To save time at 256, the bound was taken as the slow ports' bytes over their rate, which is what the benchmark
 computed at 32.
 

@@ -144,7 +144,7 @@ A host sends at most 50 probes a second, within Linux's default limits on answer
 it learns in its `--cache` folder, and checks a known port every 4 s in case the hash has changed.
 
 A switch may answer from the incoming port, the outgoing one, or a single address. Only the first tells parallel links apart,
-and it is [quickest to learn](../docs/benchmarks.md#learning-routes).
+and it is [quickest to learn](earlier-figures.md#learning-routes).
 
 Addresses are matched to switches by the address plan, or by the topology's `from_address`, `to_address` and `address`,
 which `survey` writes. Others are matched in order, the lowest to the topology's first, and links may then be reported under
@@ -158,5 +158,5 @@ handshake wins; a few others race too, to find links that have healed. A host th
 An unanswered datagram is repeated from another source port.
 
 Where switches ignore ports, no new connection changes a route. Late frames then go by another host of the group on the receiver's
-switch, whose address may hash better, if that host's port has room. This [beats a blind sender](../docs/benchmarks.md#real-switches), but not steering.
+switch, whose address may hash better, if that host's port has room. This [beats a blind sender](earlier-figures.md#real-switches), but not steering.
 A dead link there fails steps until the switches stop using it.

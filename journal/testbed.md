@@ -96,7 +96,7 @@ nothing running when they stop, crash or lose their folder.
 |---|---|
 | Rate | A token bucket on each direction, which counts headers: TCP gets 99.3% of it. It lets 2 ms through at once, but at least two frames and at most 128 KiB |
 | Queues | Drop-tail: `--queue-bytes` on a switch's link, 1,000 frames on a host's port |
-| Latency | Each packet waits once for its whole route's latency, and [longer on a busy machine](../docs/benchmarks.md#the-testbed). If no path exceeds 0.25 ms, nothing waits |
+| Latency | Each packet waits once for its whole route's latency, and [longer on a busy machine](earlier-figures.md#the-testbed). If no path exceeds 0.25 ms, nothing waits |
 | Order | At fast rates a flow's packets now and then pass each other |
 | Routes | As in [networks.md](../docs/networks.md) |
 | Probes | Answered within Linux's default limits |
