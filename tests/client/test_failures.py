@@ -250,7 +250,7 @@ def test_a_killed_rank_is_reported_at_once(bed):
 SLOW_STEP = r"""
 import os, numpy as np, timeweave
 with timeweave.connect() as group:
-    out, data = np.zeros(3 << 18), np.zeros(3 << 18)
+    out, data = np.zeros(3 << 18), np.frombuffer(bytearray(os.urandom(24 << 18)))  # won't pack
     group.all_to_all(out, data)
     os.write(1, b"ready\n")
     try:

@@ -206,8 +206,9 @@ def test_a_message_that_is_moving_is_not_late(tmp_path):
     """Each takes about 2 s. The receive is from any rank, and the last is a request."""
 
     def work(group):
+        data = np.random.default_rng(0).integers(256, size=5_000_000, dtype=np.uint8)  # won't pack
         group.barrier()
-        group.arrival_timeout_s, data = 1.0, np.ones(5_000_000, np.uint8)
+        group.arrival_timeout_s = 1.0
         for _ in range(4):
             group.recv(data) if group.rank else group.send(data, 1)
         if group.rank:
