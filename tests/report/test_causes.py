@@ -7,10 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.meter import two_racks
-from timeweave.control.api.why import dead_switches
+from timeweave.control.api.why import dead_switches, healed_links
 from timeweave.control.groups.slowness import Slowness
+from timeweave.control.state.twins import twins_of
+from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.remote.telemetry import SlowStep, Why
-from timeweave.report.why import causes
+from timeweave.report.why import causes, describe
 
 STEP = SlowStep("job", "", 1, "", "v", 10, 2.0, 1.0, "h0", 0, 0, 0, "h0", 0, {})
 
@@ -24,6 +26,10 @@ STEP = SlowStep("job", "", 1, "", "v", 10, 2.0, 1.0, "h0", 0, 0, 0, "h0", 0, {})
         (
             {"slow_links": {"h0->s": 0.0}, "unplanned": ["h0->s"], "flapping": {"h0->s": 3}},
             "held up by the flapping link h0->s",
+        ),
+        (
+            {"slow_links": {"l->s": 0.2}, "unplanned": ["l->s"], "twins": {"l->s": ["s->m"]}},
+            "the link l->s at 20% (or else s->m)",
         ),
         ({"shared_ports": ["h1"]}, "one interface for several ports of h1"),
         ({"bonds": {"h0->s": 2}}, "bonds such as h0->s, whose 2 cables"),
@@ -80,3 +86,57 @@ def test_a_link_flaps_from_its_second_death_and_few_lost_packets_are_no_news():
     assert (why(0.001).flapping, why(0.001).losses) == ({}, {})
     slowness.note_dead(["h0->s"])
     assert (why(0.03).flapping, why(0.02).losses) == ({"h0->s": 2}, {"h0": 0.03})
+
+
+@pytest.mark.parametrize(
+    ("stalls", "words"),
+    [
+        ({"h0": 0.9}, "the host h0 stood still"),
+        ({"h0": 0.1, "h1": 0.9}, "rank 0 on h0 called last"),
+    ],
+)
+def test_a_rank_is_not_blamed_for_the_time_that_its_host_was_frozen(stalls, words):
+    assert [it.words for it in causes(Why(replace(STEP, late_s=1.0), 0, stalls))] == [words]
+
+
+@pytest.mark.parametrize(
+    ("leaves", "in_use", "twins"),
+    [
+        ("AB", "AB", {"A->S": ["S->B"], "T->A": ["B->T"]}),
+        ("AB", "", {"A->S": ["S->B"], "T->A": ["B->T"]}),
+        ("ABC", "AC", {"A->S": ["S->C"], "T->A": ["C->T"]}),
+        ("ABC", "ABC", {}),
+        ("ABC", "", {}),
+    ],
+)
+def test_links_that_carry_the_same_frames_are_named_together(leaves, in_use, twins):
+    ports = [Link(f"{leaf}{i}", leaf, 1) for leaf in leaves for i in range(2)]
+    links = *ports, *(Link(leaf, spine, 1) for leaf in leaves for spine in "ST")
+    hosts, switches = (Host(port.tail) for port in ports), map(Switch, leaves + "ST")
+    topology = Topology(tuple(hosts), links, tuple(switches))
+    claim = np.array([2 * i for i, link in enumerate(links) if link.tail[0] in in_use], int)
+    assert twins_of(topology, ["A->S", "T->A", "A0->A", "gone->S"], [claim]) == twins
+
+
+def test_a_link_has_healed_once_neither_the_latest_step_nor_the_controllers_rate_it_slow():
+    struck = replace(STEP, slow_links={"a": 0.1, "b": 0.5, "c": 0.5})
+    latest = replace(STEP, step=2, committed_s=30, took_s=1.0, slow_links={"b": 0.5})
+    slowness, counters = Slowness(), Mock(lost_share=0, stalls=[], slow_steps=[struck, latest])
+    slowness.hear(Mock(counters=counters, now_s=30))
+    (why,) = slowness.why("job", None)
+    why.slow_links, why.unplanned = struck.slow_links | {"planned for": 0.5}, ["a"]
+    why.healed = healed_links(why, rated_slow={"c"})
+    assert [line.strip() for line in describe(why).splitlines()[1:]] == [
+        "1.00 s  its data was held up by the link a at 10%, which has since healed",
+        "slow links: b at 50%, c at 50%",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("yielded_s", "costs_s"), [(0.95, [0.95]), (3, [1]), (0.75, [0.75, 0.25])], ids=str
+)
+def test_time_that_was_given_to_a_higher_priority_is_not_put_down_to_the_network(
+    yielded_s, costs_s
+):
+    found = causes(Why(replace(STEP, yielded_s=yielded_s), 0, {}))
+    assert "higher priority" in found[0].words and [it.cost_s for it in found] == costs_s

@@ -1,5 +1,8 @@
 """Who is blamed for a wait, from reports that are written out here."""
 
+from unittest.mock import Mock
+
+import pytest
 from msgspec.structs import replace
 
 from timeweave.cli.jobs import jobs_table
@@ -51,6 +54,27 @@ def test_a_step_that_all_have_called_waits_for_its_schedule_or_data_once_it_is_o
     assert said(waiting(0, pair), waiting(1, pair)) == ["a schedule"]
     assert said(waiting(0, pair, 9, 1, held=True), waiting(1, pair, 9, 1)) == ["data to reach h1"]
     assert said(waiting(0, pair, 9, 8), waiting(1, pair, 9, 8)) == []
+
+
+@pytest.mark.parametrize(
+    ("others", "words"),
+    [
+        ((), "for word from h1: frozen, dead or cut off"),
+        ((2,), "for rank 2 on h2 to call, and for word from h1: frozen, dead or cut off"),
+    ],
+)
+def test_a_silent_host_is_not_said_to_have_made_no_call(others, words, monkeypatch):
+    def hear(at_s, host, *calls):
+        monkeypatch.setattr(gathered, "time", Mock(monotonic=lambda: at_s))
+        agent = Registration(host, 1, "127.0.0.1", 1)
+        telemetry.hear(Heartbeat(agent, Counters(), open_calls=list(calls)))
+
+    telemetry = gathered.Telemetry()
+    hear(0, "h1")
+    hear(5, "h2")
+    hear(5, *waiting(0, group(0, 1, *others)))
+    (wait,) = telemetry.waits({})
+    assert describe_wait(wait).endswith(f"9 s {words}")
 
 
 def test_one_host_at_a_time_is_asked_for_the_members_of_a_group_that_no_root_has_reported():

@@ -12,10 +12,11 @@ from timeweave.cli.jobs import jobs_table
 from timeweave.cli.options import PATH
 from timeweave.cli.service import Service, on_service
 from timeweave.errors import Unavailable
+from timeweave.model.hostlist import compress
 from timeweave.remote import admin
 from timeweave.remote.obstacles import advice
 from timeweave.remote.release import RELEASE
-from timeweave.report.why import NAMED, NOTABLE_S, NOTABLE_SHARE, describe_wait, duration
+from timeweave.report.why import NAMED, NOTABLE_S, NOTABLE_SHARE, describe_wait, duration, or_else
 
 
 @click.group()
@@ -66,7 +67,9 @@ def drain(service: Service, target: str, undo: bool) -> None:
 
 
 def _rate_of(link: admin.MeasuredLink) -> str:
-    return f"{link.name} at {link.measured_gbps / link.file_gbps:.0%} of {link.file_gbps:g} Gb/s"
+    share = link.measured_gbps / link.file_gbps
+    age = "" if link.rated_s_ago is None else f" as rated {link.rated_s_ago:,.0f} s ago"
+    return f"{link.name} at {share:.0%} of {link.file_gbps:g} Gb/s{age}"
 
 
 def _notable(ranks: list[admin.LateRank]) -> list[admin.LateRank]:
@@ -110,11 +113,13 @@ def status(service: Service) -> None:
         other = "" if known else f", on {_release(health.release)}"
         lines.append(f"controller {index} at {address}: {role}{other}")
     lines.append(f"hosts: {sum(h.state == 'live' for h in now.hosts)} live of {len(now.hosts)}")
+    slow = [(k.name, _rate_of(k)) for k in now.links if k.measured_gbps < k.file_gbps]
+    slow += [(name, f"{name} lately at {left:.0%}") for name, left in now.slowing_links.items()]
     listed = {
         "silent": [host.name for host in now.hosts if host.state == "silent"],
         "drained": now.drained_nodes + now.drained_links,
-        "slow links": [_rate_of(k) for k in now.links if k.measured_gbps < k.file_gbps]
-        + [f"{name} lately at {left:.0%}" for name, left in now.slowing_links.items()],
+        "spares": [f"{compress(hosts)} for {job}" for job, hosts in now.spares.items()],
+        "slow links": [words + or_else(now.twins.get(name, [])) for name, words in slow],
         "faster links": [_rate_of(k) for k in now.links if k.measured_gbps > k.file_gbps],
         **{f"agents on {_release(it)}": on for it, on in now.releases.items() if it != RELEASE},
         "revoked": now.revoked,

@@ -27,6 +27,7 @@ from timeweave.agent import ipc
 from timeweave.client.agent_socket import SILENCE_S, AgentSocket, NoAgent, decode
 from timeweave.client.bell import Bell
 from timeweave.client.deadline import OVERRUN, Deadline
+from timeweave.client.family import Family
 from timeweave.client.hazards import Hazards
 from timeweave.client.joining import GREETING_S, Admission, Seat
 from timeweave.client.ledger import Ledger, OpenCall
@@ -108,10 +109,15 @@ class _Ended(Exception):
 
 class Channel:
     def __init__(
-        self, agent: AgentSocket, seat: Seat, hazards: Hazards, parent: Channel | None = None
+        self,
+        agent: AgentSocket,
+        seat: Seat,
+        hazards: Hazards,
+        family: Family,
+        parent: Channel | None = None,
     ) -> None:
         self.agent, self.seat, self.hazards, self._parent = agent, seat, hazards, parent
-        self.ledger = Ledger(seat.membership.committed_step)
+        self.ledger, self._family = Ledger(seat.membership.committed_step), family
         self.programs = Programs(seat.membership.size, seat.ranks)
         self.phase = RUNNING
         self.failure: str | None = None  # from FAILING on
@@ -154,7 +160,7 @@ class Channel:
 
     def check(self) -> None:
         if reason := self.failure or self._wishes.reason:
-            raise CollectiveError(f"{reason} (the group is broken until reform())")
+            raise self._family.broken(reason)
         self.check_process()
 
     def check_process(self) -> None:
@@ -731,7 +737,8 @@ class Channel:
                 on_failure()
             self.ledger.fail(calls, bool(verdict and verdict.certain), agent_let_go)
         finally:
-            for call, error in zip(calls, self.ledger.errors(calls, reason), strict=True):
+            errors = self.ledger.errors(calls, reason, self._family.in_doubt)
+            for call, error in zip(calls, errors, strict=True):
                 call.pending.outcome = error
             self._bell.ring()
             for call in calls:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from timeweave.client.descendants import Descendants
 from timeweave.client.errors_met import Errors
-from timeweave.errors import InputError
+from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 
 
 class Family:
@@ -16,6 +16,15 @@ class Family:
         self.refusal = "apply() must be local: make this call in compute()"  # for a call meanwhile
         self.is_setting_up = False  # as while applying, but it may make subgroups
         self.closed_after: str | None = None  # the failure of a call in a group that is now closed
+
+    def broken(self, reason: str) -> CollectiveError:
+        """For a call on a group that has already failed."""
+        until = "" if self.is_under_run else " until reform()"
+        return CollectiveError(f"{reason} (the group is broken{until})")
+
+    def in_doubt(self, reason: str, advice: str) -> OutcomeUnknown:
+        """`run` settles the doubt itself, so its program is given no advice."""
+        return OutcomeUnknown(reason if self.is_under_run else f"{reason}; {advice}")
 
     def check_call(self) -> None:
         if self.is_applying:

@@ -237,7 +237,7 @@ class Group:
         self.members, self.ranks = seat.members, seat.ranks
         self.hosts = tuple(member.host for member in seat.first.members for _ in member.ranks)
         self.size, self.rank = len(self.members), self.ranks[0]
-        self._channel: Channel = Channel(agent, seat, self._hazards, parent)
+        self._channel: Channel = Channel(agent, seat, self._hazards, self._family, parent)
         names = tuple(lineage(self._request.group))
         self._channel.ledger.met = ErrorsMet(names, self._family.errors)
         if names[1:] and self.can_reform:

@@ -19,7 +19,7 @@ from __future__ import annotations
 
 import contextlib
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from math import inf
 from typing import Any
 
@@ -204,10 +204,13 @@ class Ledger:
         for call in self.unknown:
             call.left_as = None if call.delivered else call.digests()
 
-    def errors(self, calls: list[OpenCall], reason: str) -> Iterator[CollectiveError]:
-        unsettled = f"{reason}; the result is here, and reform() will say whether it counts"
+    def errors(
+        self, calls: list[OpenCall], reason: str, in_doubt: Callable[[str, str], OutcomeUnknown]
+    ) -> Iterator[CollectiveError]:
+        advice = "the result is here, and reform() will say whether it counts"
         for call in calls:
-            error = OutcomeUnknown(unsettled) if call in self.unknown else CollectiveError(reason)
+            is_unknown = call in self.unknown
+            error = in_doubt(reason, advice) if is_unknown else CollectiveError(reason)
             yield error.with_fields(self.cause)
 
     @property

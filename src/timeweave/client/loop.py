@@ -53,6 +53,10 @@ Update = TypeVar("Update")
 MAX_FAILURES = 20  # in a row with no step between, which no passing fault explains
 RETRY_S = 0.1  # before asking again to join, or whether a missing rank has come
 ANNOUNCE_S = 10.0  # for telling the controllers of the end, which may need a new leader
+AWAITING = (
+    "the job lacks %s, and waits up to %.0f s for a spare, "
+    "or for a replacement with TIMEWEAVE_LAUNCH_ID=%s"
+)
 
 log = logging.getLogger(__name__)
 
@@ -173,7 +177,7 @@ def joined(
 
 def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch: bool) -> T:
     """Ask until it is refused for good, or its launch has shown no life for `timeout_s`."""
-    due_s = time.monotonic() + timeout_s if has_launch else -inf
+    due_s, told = time.monotonic() + timeout_s if has_launch else -inf, ""
     while True:
         joiner.answer = Answer()
         try:
@@ -185,6 +189,8 @@ def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch:
                 due_s = time.monotonic() + timeout_s
             if joiner.answer.final or isinstance(error, Deserted) or time.monotonic() > due_s:
                 raise
+            if has_launch and not joiner.answer.left_out and str(error) != told:
+                log.warning("the job cannot go on yet: %s", told := str(error))
         time.sleep(RETRY_S)
 
 
@@ -266,17 +272,20 @@ class Loop:
 
     def await_ranks(self) -> None:
         """Rule 7. Returns once the launch has all of its ranks, or has ended."""
-        until_s = time.monotonic() + self._rejoin_timeout_s
+        until_s, told = time.monotonic() + self._rejoin_timeout_s, ""
         while self._lacks_ranks and not self._has_ended:
+            missing = name_ranks(set(range(self.group._identity.size)) - set(self.group.members))
+            if missing != told and self.group.rank == 0:
+                left_s = max(until_s - time.monotonic(), 0)
+                log.warning(AWAITING, told := missing, left_s, self.group.launch_id)
             try:
                 somebody_waits = self._look_out(until_s)
             except CollectiveError as error:
                 self.fail(error)
                 continue
             if not somebody_waits:
-                missing = set(range(self.group._identity.size)).difference(self.group.members)
                 raise CollectiveError(
-                    f"the state is sharded, and no spare or replacement took {name_ranks(missing)} "
+                    f"the state is sharded, and no spare or replacement took {missing} "
                     f"within {self._rejoin_timeout_s:g} s"
                 )
             self._next_generation(None)

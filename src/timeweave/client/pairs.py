@@ -125,7 +125,7 @@ class Pairs:
         if reason := self.failure or self._group_failure or self._met_failure:
             poison(arrays if incoming else [], [])
             self._follow_group()
-            raise CollectiveError(f"{reason} (the group is broken until reform())")
+            raise group._family.broken(reason)
         transfer = Transfer(self, arrays[0], peer, int(tag), incoming)
         self.numbered = max(self.numbered, transfer.number)
         self._hand_over(lambda: self._post(transfer), even_if_failed=True)
@@ -424,7 +424,8 @@ class Pairs:
             transfer = route.queue.popleft()
         self._fail(failure)
         self._doubts[message] = transfer
-        self.end(transfer, OutcomeUnknown(f"{failure.reason}; reform() will say whether it counts"))
+        advice = "reform() will say whether it counts"
+        self.end(transfer, self.group._family.in_doubt(failure.reason, advice))
 
     def _receive_for(self, source: int, tag: int) -> Transfer | None:
         return next((each for each in self._receives if each.answers(source, tag)), None)

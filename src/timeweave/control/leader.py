@@ -25,6 +25,7 @@ from timeweave.control.state.changes import Change, Changes
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.renaming import follow_cables
 from timeweave.control.state.revocations import Revocations
+from timeweave.control.state.twins import twins_of
 from timeweave.control.storage.files import Lost, name_of
 from timeweave.control.workers.pool import Pool
 from timeweave.control.workers.slices import Slices
@@ -160,16 +161,19 @@ class Leader:
         under_way = {need.demand for solve in solving for need in solve.needs}
         closed = np.flatnonzero(cluster.closed_links(())).tolist()  # which steps take for dead
         measured = set(map(topology.link_name, (*cluster.measured, *closed)))
+        met = self.telemetry.slowness.slow_links()
+        slowing = {name: left for name, left in met.items() if name not in measured}
+        slow = [
+            admin.SlowLink(link, topology.link_name(link), factor)
+            for link, factor in cluster.measured.items()
+            if factor < 1
+        ]
         return admin.Status(
             self._index,
             cluster.settings.revision,
             cluster.topology.wiring,
             cluster.hosts(),
-            [
-                admin.SlowLink(link, cluster.topology.link_name(link), factor)
-                for link, factor in cluster.measured.items()
-                if factor < 1
-            ],
+            slow,
             cluster.drained_cables(),
             jobs,
             versions=len({plan.version for plan in self.catalog.plans.values()}),
@@ -181,21 +185,30 @@ class Leader:
                 self._pool.lanes,
             ),
             links=[
-                admin.MeasuredLink(link, topology.link_name(link), gbps[link], gbps[link] * factor)
+                admin.MeasuredLink(
+                    link,
+                    topology.link_name(link),
+                    gbps[link],
+                    gbps[link] * factor,
+                    cluster.rated_s_ago(link),
+                )
                 for link, factor in cluster.measured.items()
             ],
             late_ranks=self.telemetry.late_ranks(),
             waits=self.telemetry.waits(self.catalog.groups),
-            slowing_links={
-                name: left
-                for name, left in self.telemetry.slowness.slow_links().items()
-                if name not in measured
-            },
+            slowing_links=slowing,
             obstacles=self.telemetry.obstacles(cluster.heard_hosts()),
             releases=self.telemetry.releases(cluster.heard_hosts()),
             revoked=sorted(self.revocations.names),
             drained_nodes=list(cluster.settings.drained_nodes),
+            spares=self.rendezvous.spares(),
+            twins=self.twins([*(link.name for link in slow), *slowing]),
         )
+
+    def twins(self, links: list[str]) -> dict[str, list[str]]:
+        """For each of these links, those that the running jobs' traffic cannot tell from it."""
+        needs = self.planning.assignments.needs.values()
+        return twins_of(self.cluster.topology, links, (it.links for it in needs if it.groups))
 
     def _check_jobs_fit(self, topology: Topology) -> None:
         try:

@@ -156,6 +156,7 @@ class MeasuredLink(msgspec.Struct):
     name: str
     file_gbps: float
     measured_gbps: float
+    rated_s_ago: float | None = None  # a rate stands until enough traffic shows another
 
 
 class LateRank(msgspec.Struct):
@@ -195,3 +196,5 @@ class Status(msgspec.Struct):
     waits: list[Wait] = []
     revoked: list[str] = []  # names
     drained_nodes: list[str] = []  # hosts and switches, even those that the topology lacks
+    spares: dict[str, list[str]] = {}  # by job, the hosts that wait as spares
+    twins: dict[str, list[str]] = {}  # by slow link, others of which one may be slow in its place

@@ -237,6 +237,7 @@ class LaunchInfo(msgspec.Struct, frozen=True):
     size: int  # as it was launched
     missing: tuple[int, ...]  # the rank ids that its latest generation lacks
     ended: bool  # as `run` says; other launches never do
+    spares: tuple[str, ...] = ()  # the hosts that wait as its spares now
 
 
 class Abandoned(NamedTuple):

@@ -73,6 +73,7 @@ class SlowStep(msgspec.Struct):
     group_id: int = 0
     held_up: HeldUp | None = None
     saved_share: float = 0.0  # by packing, of what the root sent over the busiest links
+    yielded_s: float = 0.0  # for which the root held it back for calls of a higher priority
 
 
 class OpenCall(msgspec.Struct):
@@ -87,7 +88,9 @@ class OpenCall(msgspec.Struct):
     held: bool  # the host has its result
 
 
-Awaited = Literal["ranks", "ranks in other calls", "a schedule", "data", "the commit"]
+Awaited = Literal[
+    "ranks", "ranks in other calls", "a schedule", "data", "the commit", "silent hosts"
+]
 
 
 class Wait(msgspec.Struct):
@@ -101,6 +104,7 @@ class Wait(msgspec.Struct):
     waits_for: Awaited = "ranks"
     ranks: list[int] = []  # the rank ids that have not called
     hosts: list[str] = []  # theirs, or those that lack data
+    silent: list[str] = []  # its hosts whose heartbeats are overdue
 
 
 class Stall(msgspec.Struct):
@@ -214,4 +218,6 @@ class Why(msgspec.Struct):
     long_link: tuple[str, float] | None = None  # the longest that it needs, and its round trip
     flapping: dict[str, int] = {}  # the links that died more than once near it, and how often
     losses: dict[str, float] = {}  # by host, the share of its packets that were lost meanwhile
+    twins: dict[str, list[str]] = {}  # by slow link, others of which one may be slow in its place
+    healed: list[str] = []  # those of `slow_links` that are no longer slow
     earlier: Why | None = None  # the step of `step.held_up`

@@ -26,13 +26,21 @@ def duration(seconds: float) -> str:
     return f"{seconds:,.2f} s" if seconds >= 1 else f"{seconds * 1e3:.3g} ms"
 
 
+def or_else(twins: list[str]) -> str:
+    """What follows the name of a slow link that cannot be told from these."""
+    return f" (or else {' or '.join(twins)})" if twins else ""
+
+
 def causes(why: Why) -> list[Cause]:
     """The costliest first."""
     step, held_s = why.step, why.step.held_up.for_s if why.step.held_up else 0.0
     rank = f"rank {step.late_rank} on {step.late_host}"
+    stood_still = why.stalls.get(step.late_host, 0.0) > (step.late_s - held_s) / 2
+    late = f"the host {step.late_host} stood still" if stood_still else f"{rank} called last"
     own = [
-        (step.late_s - held_s, f"{rank} called last"),
+        (step.late_s - held_s, late),
         (step.planning_s, "it waited for a schedule, as the first call of its kind"),
+        (_yielded_s(step), "it gave way to its job's calls of a higher priority"),
         (_overrun_s(step), _slow_data(why)),
     ]
     if why.bottleneck:
@@ -66,11 +74,15 @@ def describe(why: Why) -> str:
 
 def describe_wait(wait: Wait) -> str:
     absent = f"{name_ranks(wait.ranks)} on {_few(wait.hosts)} to call"
+    silent = f"word from {_few(wait.silent)}: frozen, dead or cut off"
     whom = {
         "ranks": absent,
         "ranks in other calls": f"{absent}, with a call open elsewhere: is the order the same?",
         "data": f"data to reach {_few(wait.hosts)}",
+        "silent hosts": silent,
     }.get(wait.waits_for, wait.waits_for)
+    if wait.silent and wait.ranks:
+        whom += f", and for {silent}"
     call = f" ({wait.call})" if wait.call else ""
     return (
         f"waiting now: the job {wait.job!r}, in step {wait.step}{call} of {wait.members}, "
@@ -89,7 +101,7 @@ def _circumstances(why: Why) -> list[str]:
         "dead switches": why.dead_switches,
         "flapping links": [f"{name} died {count} times" for name, count in why.flapping.items()],
         "hosts that lost packets": _losses(why),
-        "slow links": _rates(why, list(why.slow_links)),
+        "slow links": _rates(why, [name for name in why.slow_links if name not in why.healed]),
         "jobs that share its links": why.rivals,
     }
     lines = [f"{title}: {_few(names)}" for title, names in listed.items() if names]
@@ -99,6 +111,15 @@ def _circumstances(why: Why) -> list[str]:
 
 
 def _overrun_s(step: SlowStep) -> float:
+    """What is left for the network and the hosts to explain."""
+    return _beyond_plan_s(step) - _yielded_s(step)
+
+
+def _yielded_s(step: SlowStep) -> float:
+    return min(step.yielded_s, max(_beyond_plan_s(step), 0.0))
+
+
+def _beyond_plan_s(step: SlowStep) -> float:
     return step.took_s - step.late_s - step.planning_s - step.planned_s
 
 
@@ -145,7 +166,7 @@ def _culprit(why: Why, links: list[str]) -> str:
         if name.startswith(f"{switch}->") or name.endswith(f"->{switch}"):
             return f"the dead switch {switch}"
     if name in why.flapping:
-        return f"the flapping link {name}"
+        return f"the flapping link {name}{or_else(why.twins.get(name, []))}"
     bond = f", a bond whose {why.bonds[name]} cables {UNEVEN}" if name in why.bonds else ""
     return f"the link {_rates(why, [name])[0]}{bond if why.slow_links[name] else ''}"
 
@@ -157,7 +178,12 @@ def _losses(why: Why) -> list[str]:
 
 def _rates(why: Why, names: list[str]) -> list[str]:
     links = sorted(((name, why.slow_links[name]) for name in names), key=lambda link: link[1])
-    return [f"{name} at {factor:.0%}" if factor else f"{name} dead" for name, factor in links]
+    return [
+        (f"{name} at {factor:.0%}" if factor else f"{name} dead")
+        + or_else(why.twins.get(name, []))
+        + ", which has since healed" * (name in why.healed)
+        for name, factor in links
+    ]
 
 
 def _few(names: list[str]) -> str:

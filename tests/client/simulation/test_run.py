@@ -119,6 +119,26 @@ def test_a_step_that_raised_and_counts_is_applied_before_a_replacement_gets_the_
     assert [rank for rank, its, _ in sorted(launch.applied) if its == step] == [0, 1]
 
 
+def test_no_error_tells_the_program_to_reform():
+    def compute(group, state):
+        computed.add(state.step)
+        try:
+            return add_up(group, state)
+        except CollectiveError as error:
+            errors.append(error)
+            with pytest.raises(CollectiveError) as later:
+                group.send(np.ones(1), (group.rank + 1) % 3)
+            errors.append(later.value)
+            return add_up(group, state)
+
+    computed, errors = set(), []
+    with staged(3) as stage, commit_heard_only_by(stage, [], lambda: 3 in computed):
+        Launch(stage, steps=5, compute=compute, on_failure=errors.append).start().one_state()
+    assert any(isinstance(error, timeweave.OutcomeUnknown) for error in errors)
+    assert any(str(error).endswith("(the group is broken)") for error in errors)
+    assert [error for error in errors if "reform" in str(error)] == []
+
+
 def test_a_minority_applies_a_step_that_only_lost_ranks_can_have_heard_of():
     with staged(3) as stage:
         launch = Launch(stage, min_size=1)

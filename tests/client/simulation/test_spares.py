@@ -25,6 +25,17 @@ def test_a_spare_takes_a_lost_hosts_ranks(kind, victim, per_host):
         assert job.present == tuple("h4" if host == victim else host for host in before)
 
 
+def test_the_controllers_list_the_hosts_that_wait_as_spares():
+    def listed():
+        return list(job.cluster.term.rendezvous.spares().values())
+
+    with sharded(spares=2) as job:
+        assert listed() == [["h4", "h5"]]
+        strike(job, "kill", "h1")
+        job.make_steps(3)
+        assert listed() == [["h5"]]
+
+
 def lose_a_host_before_its_copy_has_arrived(**options):
     with sharded(**options) as job:
         job.at_next("copy", lambda: strike(job, "kill", "h2"))
@@ -145,13 +156,17 @@ def test_a_host_that_comes_back_is_the_next_spare(kind):
         assert job.present == ("h0", "h4", "h1", "h3")
 
 
-def test_with_no_spare_a_sharded_job_waits_for_the_host_and_then_gives_up():
+def test_with_no_spare_a_sharded_job_waits_for_the_host_and_then_gives_up(caplog):
     with sharded(spares=0, rejoin_timeout_s=20) as job:
         strike(job, "kill", "h1", for_s=10)
         job.make_steps(3)
         strike(job, "kill", "h2")
         for end in job.ends():
             assert type(end) is CollectiveError and "took rank 2 within 20 s" in str(end)
+    said = [words for words in caplog.messages if words.startswith("the job lacks")]
+    assert [words.partition(", or for")[0] for words in said] == [
+        f"the job lacks rank {rank}, and waits up to 20 s for a spare" for rank in (1, 2)
+    ]
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -270,7 +270,7 @@ class TokenCalls:
         if not isinstance(handle, Handle):
             raise InputError(f"handle is a {type(handle).__name__}, not what dispatch returned")
         if handle.maker is not self:
-            raise InputError("the handle is stale: it is another group's, or from before reform()")
+            raise InputError("the handle is stale: it is another group's or generation's")
 
     def _lease_rows(self, counts: Sequence[int], like: np.ndarray) -> Arrays:
         flats = self._leases.take([count * like.shape[1] * like.itemsize for count in counts])

@@ -43,6 +43,16 @@ def _add_circumstances(why: Why, leader: Leader) -> None:
         why.fallback, why.rivals = plan.facts.fallback, _rivals(why, plan, leader)
     else:
         why.slow_links, why.unplanned = why.step.slow_links, list(why.step.slow_links)
+    cluster = leader.cluster
+    slow = {cluster.topology.link_name(link) for link, it in cluster.measured.items() if it < SLOW}
+    why.healed = healed_links(why, slow)
+    why.twins = leader.twins(sorted(why.slow_links, key=why.slow_links.__getitem__))
+
+
+def healed_links(why: Why, rated_slow: set[str]) -> list[str]:
+    """Those that are slow neither for the controllers nor in the group's latest step on record."""
+    still = rated_slow | why.step.slow_links.keys() - why.healed
+    return [name for name in why.slow_links if name not in still]
 
 
 def _add_bottleneck(why: Why, plan: Plan, leader: Leader) -> None:

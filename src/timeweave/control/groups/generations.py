@@ -337,7 +337,7 @@ def _reform(
     if lost := ranks_of(old.members) - returning:
         absent = f"{name_ranks(lost - present or lost)} did not come"
         if not _are_enough(old, members, present):
-            return Wait(f"{absent}, and fewer than half may not go on without reform(min_size=...)")
+            return Wait(f"{absent}, and fewer than half may go on only if min_size allows it")
         if quiet_s < _grace_s(old.silence_s, known, _share(old, present) > QUORUM):
             return Wait(absent)
         if lost.intersection(alive) and waited_s < max(join.patience_s for join in members):

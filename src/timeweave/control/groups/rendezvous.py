@@ -151,9 +151,18 @@ class Rendezvous:
                 record.launch_size,
                 tuple(sorted({*range(record.launch_size)} - ranks_of(record.membership.members))),
                 record.ended is not None,
+                tuple(self._meetings.get(record.membership.group, Meeting()).spare_hosts()),
             )
             for record in await self._archive.launches()
         ]
+
+    def spares(self) -> dict[str, list[str]]:
+        """By job, the hosts that wait as spares now."""
+        found: dict[str, list[str]] = {}
+        for meeting in self._meetings.values():
+            if meeting.record and (hosts := meeting.spare_hosts()):
+                found.setdefault(meeting.record.membership.job, []).extend(hosts)
+        return found
 
     def note_presence(self, presence: Presence) -> PresenceAnswer | list[Abandoned]:
         """Returns the generations in which its calls wait in vain, and whom it should try."""

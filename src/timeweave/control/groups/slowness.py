@@ -90,7 +90,11 @@ class Slowness:
         chain = [
             replace(it, slow_links=self._died_in(it) | _settled_links(it, known)) for it in chain
         ]
-        return list(map(self._explain, chain))
+        whys = list(map(self._explain, chain))
+        for why in whys:
+            latest = next(it for it in reversed(known.values()) if it.group_id == why.step.group_id)
+            why.healed = [name for name in why.step.slow_links if name not in latest.slow_links]
+        return whys
 
     def _explain(self, step: SlowStep) -> Why:
         why = Why(step, time.monotonic() - step.committed_s, self._stalls_in(step))

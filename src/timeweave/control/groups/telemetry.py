@@ -33,7 +33,7 @@ from timeweave.remote.telemetry import (
 )
 
 GATHER_S = 8.0  # two heartbeats and an upload
-STALE_S = 2 * HEARTBEAT_EVERY_S + 1
+OVERDUE_S, STALE_S = HEARTBEAT_EVERY_S + 1, 2 * HEARTBEAT_EVERY_S + 1
 MAX_TRACES = 2
 MAX_UPLOAD_BYTES, MAX_TRACE_BYTES = 16 << 20, 256 << 20
 
@@ -77,12 +77,14 @@ class Telemetry:
 
     def waits(self, groups: Mapping[str, Group], job: str = "") -> list[Wait]:
         whole = cache(partial(self.memberships.whole, groups=groups))
-        return find_waits(
+        calls = (
             (beat.agent.host, replace(call, membership=whole(call.membership)))
             for beat, _ in self._current()
             for call in beat.open_calls
             if job in ("", call.membership.job)
         )
+        due_s = time.monotonic() - OVERDUE_S
+        return find_waits(calls, {host for host, at_s in self._heard_s.items() if at_s < due_s})
 
     def late_ranks(self) -> list[LateRank]:
         """Those of running groups first, and the latest first. A rank stands once."""

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from cachetools import TTLCache
 from msgspec.structs import replace
@@ -55,26 +55,29 @@ def _size(membership: Membership) -> int:
     return 1 + membership.size + len(membership.members)
 
 
-def find_waits(calls: Iterable[tuple[str, OpenCall]]) -> list[Wait]:
-    """The longest first. A group that only waits for ranks which wait elsewhere is left out."""
+def find_waits(calls: Iterable[tuple[str, OpenCall]], silent: Container[str] = ()) -> list[Wait]:
+    """The longest first. A group that only waits for ranks which wait elsewhere is left out.
+
+    Nobody knows whether the ranks of `silent` hosts have called.
+    """
     launches: dict[tuple[str, str], dict[tuple[str, int, int], dict[str, OpenCall]]] = {}
     for host, call in calls:
         its = call.membership
         steps = launches.setdefault((its.job, launch_name(its.group)), defaultdict(dict))
         steps[its.group, its.generation, call.step][host] = call
-    waits = [wait for steps in launches.values() for wait in _of_launch(list(steps.values()))]
+    waits = [it for steps in launches.values() for it in _of_launch([*steps.values()], silent)]
     return sorted(waits, key=lambda wait: -wait.waited_s)
 
 
-def _of_launch(steps: list[dict[str, OpenCall]]) -> list[Wait]:
+def _of_launch(steps: list[dict[str, OpenCall]], silent: Container[str]) -> list[Wait]:
     waiting = {rank for step in steps for call in step.values() for rank in call.ranks}
-    waits = [wait for step in steps if (wait := _wait_of(step, waiting))]
+    waits = [wait for step in steps if (wait := _wait_of(step, waiting, silent))]
     causes = [wait for wait in waits if wait.waits_for != "ranks in other calls"]
     # If there is none, and no younger wait may become one, the ranks wait for each other.
     return causes or (waits if len(waits) == len(steps) else [])
 
 
-def _wait_of(reports: Reports, waiting: set[int]) -> Wait | None:
+def _wait_of(reports: Reports, waiting: set[int], silent: Container[str]) -> Wait | None:
     longest = max(reports.values(), key=lambda call: call.waited_s)
     due_s = STUCK_S + STUCK_STEPS * (longest.planned_s or 0)
     if longest.waited_s < due_s or not longest.membership.members:
@@ -82,9 +85,13 @@ def _wait_of(reports: Reports, waiting: set[int]) -> Wait | None:
     membership, came = longest.membership, {r for call in reports.values() for r in call.ranks}
     title = max(call.call for call in reports.values())
     wait = Wait(membership.job, name_members(membership), longest.step, title, longest.waited_s)
-    absent = {r: m.host for m in membership.members for r in m.ranks if r not in came}
-    if absent:
-        free = {rank: host for rank, host in absent.items() if rank not in waiting}
+    wait.silent = [member.host for member in membership.members if member.host in silent]
+    heard = (member for member in membership.members if member.host not in silent)
+    absent = {rank: it.host for it in heard for rank in it.ranks if rank not in came}
+    free = {rank: host for rank, host in absent.items() if rank not in waiting}
+    if wait.silent and not free:
+        wait.waits_for = "silent hosts"
+    elif absent:
         wait.waits_for = "ranks" if free else "ranks in other calls"
         wait.ranks, wait.hosts = list(free or absent), [*dict.fromkeys((free or absent).values())]
     elif all(call.planned_s is None for call in reports.values()):

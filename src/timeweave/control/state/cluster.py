@@ -55,6 +55,7 @@ class ClusterState:
         self._heard_s: dict[str, float] = {}
         self._contact_s: dict[str, float] = {}  # when each agent's latest silence ended
         self._all_heard_s = -np.inf  # since when every live agent has been, if that is known
+        self._rated_s: dict[NamedLink, float] = {}  # when each link's factor last changed
         self._silent: set[str] = set()
         self._lost: set[str] = set()  # silent at once, until they are heard
         self.epoch = 0  # grows with any change to the topology, drains, factors or live agents
@@ -232,9 +233,15 @@ class ClusterState:
                 changes[self.link_names[link]] = factor
         if changes:
             self._set_factors(changes)
+            self._rated_s.update(dict.fromkeys(changes, time.monotonic()))
             lowest = sorted(changes.items(), key=lambda change: change[1])[:LOGGED_LINKS]
             named = {f"{tail}->{head}": factor for (tail, head, _), factor in lowest}
             log.info("links reported", extra={"links": len(changes), "factors": named})
+
+    def rated_s_ago(self, link: int) -> float | None:
+        """None if an earlier leader was told of its rate."""
+        at_s = self._rated_s.get(self.link_names[link])
+        return None if at_s is None else round(time.monotonic() - at_s, 3)
 
     def ports(self, hosts: Iterable[int]) -> np.ndarray:
         """For each link, whether it starts or ends at one of these nodes."""

@@ -336,7 +336,7 @@ class Root:
         """For `status` and `why`, after the orders, and after this host's own ranks have heard."""
         timeline = Timeline(step.votes, step.called_s, step.held_s, step.planning_s, own.planned_s)
         if self.phase is not ENDED:
-            self._stopwatch.committed(record, timeline, own.saving)
+            self._stopwatch.committed(record, timeline, own)
 
     def _count(self, source: int, step: int) -> None:
         """A host has confirmed a step, perhaps one of whose votes the root has missed some."""

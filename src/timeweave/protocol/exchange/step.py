@@ -109,6 +109,10 @@ class Step:
         return self._saving
 
     @property
+    def yielded_s(self) -> float:
+        return self._sending.yielded_s(self._sender.now())
+
+    @property
     def load(self) -> bytes:
         """This host's part of each link's bytes."""
         return self._sending.dealer.load

@@ -43,6 +43,7 @@ class Sending:
         self._least_speed, self._most_speed, self._gave_way_s = least_speed, inf, -inf
         self.advised_hold: Hold | None = None  # these two are for precedence.py
         self.owed_speed = 0.0
+        self._yielded_s = 0.0  # the time that holds had cost it by `_gave_way_s`
         self._held = 0.0  # how far advice has put the timetable back, in all
         self.whole, self._reports, self.is_advised = False, True, False
         self.confirmed = brief
@@ -79,11 +80,17 @@ class Sending:
     def may_be_held(self) -> bool:
         return self._most_speed < inf or self.advised_hold is not None
 
+    def yielded_s(self, now: float) -> float:
+        """The time that it has lost to steps of a higher priority. Only `why` uses this."""
+        if self._most_speed >= self._speed or self._gave_way_s == -inf:
+            return self._yielded_s
+        return self._yielded_s + (now - self._gave_way_s) * (1 - self._most_speed / self._speed)
+
     def hold(self, speed: float, now: float) -> None:
         """Go no faster than this, for a higher step's sake, unless it is owed more."""
         speed = max(speed * (speed >= tuning.HALT_BELOW * self._speed), self.owed_speed, STANDSTILL)
         if min(speed, self._most_speed) < self._speed:
-            self._gave_way_s = now
+            self._yielded_s, self._gave_way_s = self.yielded_s(now), now
         if speed != self._most_speed:
             self._most_speed = speed
             self.run.halt(speed == STANDSTILL)

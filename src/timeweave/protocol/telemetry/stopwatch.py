@@ -26,6 +26,16 @@ class Voted(Protocol):
     arrival: Arrival
 
 
+class OwnPart(Protocol):
+    """The step on the root's own host."""
+
+    @property
+    def saving(self) -> Saving: ...
+
+    @property
+    def yielded_s(self) -> float: ...
+
+
 class Timeline(NamedTuple):
     """By the hosts' positions, and on the root's clock."""
 
@@ -48,7 +58,7 @@ class Stopwatch:
     def _members(self) -> str:
         return name_members(self._roster.membership)
 
-    def committed(self, record: Record, step: Timeline, saving: Saving) -> None:
+    def committed(self, record: Record, step: Timeline, own: OwnPart) -> None:
         now, votes, recent = self._site.world.now(), step.votes, self._site.recent
         first_s, first = min(
             (at_s - votes[i].arrival.spread_us / 1e6, i) for i, at_s in step.called_s.items()
@@ -56,6 +66,7 @@ class Stopwatch:
         self._meter(record, step, now)
         if recent.is_slowest(self._roster.id, now, now - first_s - step.planned_s):
             slow = self._account(record, step, first, first_s, now)
+            saving, slow.yielded_s = own.saving, float(own.yielded_s)
             slow.saved_share = saving.saved_bytes / max(saving.packable_bytes, 1)
             recent.note_slowest(slow)
         if now > self._due_s:

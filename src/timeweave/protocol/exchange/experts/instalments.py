@@ -52,6 +52,10 @@ class Instalments:
         return Saving(*map(sum, zip(*(step.saving for step in self._steps), strict=True)))
 
     @property
+    def yielded_s(self) -> float:
+        return max(step.yielded_s for step in self._steps)
+
+    @property
     def load(self) -> bytes:
         """Each instalment's is scaled to the whole step, so this is their mean."""
         shares = self._shares[: len(self._steps)]
