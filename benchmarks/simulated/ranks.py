@@ -48,6 +48,9 @@ class Client:
         self.version, self.fallback, self.whole_s = version, fallback, self.host.network.now
         return True
 
+    def last_words(self) -> str:
+        return "has left"
+
     def decided(self, step: int) -> bool:
         return True
 

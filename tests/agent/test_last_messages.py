@@ -69,3 +69,17 @@ def test_so_is_one_that_shuts_only_its_reading_side():
         assert not connection.decided(0)
 
     assert first_reason(before)
+
+
+@pytest.mark.parametrize(
+    ("said", "words"), [([ipc.Abort("too slow")], "gave up: too slow"), ([], "has left")]
+)
+def test_a_step_that_finds_a_client_gone_learns_why_before_the_agent_has_read_it(said, words):
+    def before(client, connection):
+        for message in said:
+            client.send(msgspec.msgpack.encode(message))
+        client.shutdown(socket.SHUT_RDWR)
+        assert not connection.held(0, "v", False)
+        assert connection.last_words() == words
+
+    assert first_reason(before)[0].startswith(words)

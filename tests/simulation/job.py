@@ -303,6 +303,9 @@ class Client:
         step.holders.update(self.ranks)
         return not self.gone
 
+    def last_words(self) -> str:
+        return "has left"
+
     def decided(self, number: int) -> bool:
         self.job.require(number == self.number and self.holds, "a step committed out of turn")
         step = self.job.steps[number]

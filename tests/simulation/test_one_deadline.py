@@ -284,6 +284,12 @@ def test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing(
     assert not any(finish(job)) or job.network.now < slowed_s + 30
 
 
+@pytest.mark.xfail(strict=True, reason="it is spared in its first step, and its second crawls")
+@with_any_luck
+def test_a_call_that_slows_near_the_end_of_its_first_step_keeps_the_thirty_seconds():
+    test_a_call_of_two_steps_finishes_or_fails_within_thirty_seconds_of_slowing(0.9, 0.02)
+
+
 @pytest.mark.parametrize("seed", [None, 2, 6, 7])
 @pytest.mark.parametrize("victim", [0, 2])
 def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(victim, seed):

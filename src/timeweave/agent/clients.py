@@ -58,6 +58,10 @@ _inbox = memoryview(bytearray(ipc.MAX_MESSAGE_BYTES))  # of all connections, on 
 _TWO_DESCRIPTORS = socket.CMSG_LEN(8)
 
 
+def _gave_up(abort: ipc.Abort) -> str:
+    return f"gave up: {abort.reason[: ipc.MAX_REASON_LENGTH]}"
+
+
 class Connection:
     def __init__(self, sock: socket.socket, door: Door) -> None:
         self._socket, self._door, self._node = sock, door, door.node
@@ -98,6 +102,14 @@ class Connection:
 
     def decided(self, step: int) -> bool:
         return self._send(ipc.Decided(step))
+
+    def last_words(self) -> str:
+        """An agent that lags may try to tell it something before reading why it has gone."""
+        with contextlib.suppress(*BAD_REQUEST):
+            message = _decode(self._socket.recv(ipc.MAX_MESSAGE_BYTES, socket.MSG_PEEK))
+            if isinstance(message, ipc.Abort):
+                return _gave_up(message)
+        return "has left"
 
     def committed(self, step: int, saving: Saving = NO_SAVING) -> None:
         self._send(ipc.Committed(step, *saving))
@@ -339,8 +351,7 @@ class Connection:
             case ipc.Unshare():
                 self._memory.unshare(message.segment)
             case ipc.Abort() if self._member:
-                reason = f"gave up: {message.reason[: ipc.MAX_REASON_LENGTH]}"
-                blamed = self._known(message.unreachable)
+                reason, blamed = _gave_up(message), self._known(message.unreachable)
                 self._member.leave(self, reason, message.resumable, blamed, message.departure)
                 if not message.resumable:
                     self.departed = True

@@ -87,6 +87,9 @@ class Client(Protocol):
     def decided(self, step: int) -> bool:
         """The step has committed, but its call may not return yet. False as for `held`."""
 
+    def last_words(self) -> str:
+        """What a client that can no longer be told has done, such as "has left"."""
+
     def committed(self, step: int, saving: Saving) -> None: ...
 
     def failed(

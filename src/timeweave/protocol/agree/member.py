@@ -509,7 +509,7 @@ class Member:
         """False if one has gone, which breaks the group."""
         for client in self.callers.ranks:
             if not word(client):
-                self.leave(client, Verdict("has left", departure=Departure.EXITED))
+                self.leave(client, Verdict(client.last_words(), departure=Departure.EXITED))
                 return False
         return True
 
