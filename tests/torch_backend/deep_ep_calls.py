@@ -154,6 +154,23 @@ def check_that_outputs_in_flight_are_read_only_once_they_are_written():
     same(deep_ep.Buffer(world).get_dispatch_layout(row_ids, EXPERTS)[2][:LOCAL], b.counts.int())
 
 
+def check_that_a_bias_is_read_only_once_another_group_has_summed_it(is_async):
+    """As a shared expert's output is. Rank 2 joins that sum late, and has no bias itself."""
+    b, buffer, other = draw(3), deep_ep.Buffer(world), dist.new_group(timeout=MINUTE)
+    x, counts = b.x[b.own], torch.zeros(EXPERTS)
+    rows, *_, handle, _ = buffer.dispatch(x, num_tokens_per_expert=counts, topk_idx=b.ids[b.own])
+    shared = torch.ones_like(b.x)
+    if rank == 2:
+        event = buffer.combine(rows, handle, async_finish=True)[2]
+        time.sleep(0.3)
+        dist.all_reduce(shared, group=other)
+        event.current_stream_wait()
+        return
+    dist.all_reduce(shared, group=other, async_op=True)
+    sums = ended(buffer.combine(rows, handle, bias=shared[b.own], async_finish=is_async))[0]
+    same(sums, x * b.in_rank.sum(dim=1, keepdim=True) + size)
+
+
 def check_that_a_failed_combine_marks_its_sums():
     buffer, ids = deep_ep.ElasticBuffer(dist.new_group(timeout=MINUTE)), torch.arange(EXPERTS)[None]
     rows, _, _, handle, _ = buffer.dispatch(ids.float(), ids, num_experts=EXPERTS)
@@ -214,6 +231,7 @@ check_that_outputs_in_flight_are_read_only_once_they_are_written()
 check_that_a_failed_combine_marks_its_sums()
 check_that_a_combine_reads_weights_only_after_its_previous_event()
 for is_async in False, True:
+    check_that_a_bias_is_read_only_once_another_group_has_summed_it(is_async)
     check_mistake(r"is 99", is_async, topk_idx=torch.tensor([[99]]))
     check_mistake("do not match", is_async, num_experts=2 * EXPERTS)
 check_mistake("not what dispatch returned", topk_idx=None, handle=())

@@ -10,7 +10,6 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from enum import Enum
-from functools import partial
 from typing import Any
 
 import torch
@@ -153,8 +152,7 @@ def combine(
         check_tensors(bias=term)
         if (term.shape, term.dtype) != (sums.shape, sums.dtype):
             raise InputError(f"a bias must be {list(sums.shape)} of {sums.dtype}, like the sums")
-    call = sending.combining(runner, route, x, into=sums)
-    calls = [replace(call, finish=partial(_add, call.finish, terms))]
+    calls = [_adding(sending.combining(runner, route, x, into=sums), terms)]
     if weights is not None:
         if handle.do_expand:  # then they are read here, and not in the call's turn
             wait_until_written(weights)
@@ -200,8 +198,16 @@ def _make(runner: Runner, calls: list[Call], mode: Mode) -> tuple[Callable[[], A
     return started.wait, EventOverlap(EventHandle(started.work))
 
 
-def _add(finish: Callable[[Any], Tensor], terms: list[Tensor], result: Any) -> None:
-    sums = view(finish(result))
-    with StandardFloats():
-        for term in terms:
-            sums += view(term)
+def _adding(call: Call, terms: list[Tensor]) -> Call:
+    """The terms are among its inputs, so that it waits for any call that writes them."""
+
+    def finish(result: Any) -> None:
+        sums = view(call.finish(result))
+        with StandardFloats():
+            for term in terms:
+                sums += view(getattr(term, "elem", term))  # of a functional collective
+
+    def arguments(datas: Sequence[Tensor]) -> tuple[Any, ...]:
+        return call.arguments(datas[: len(call.datas)])
+
+    return replace(call, datas=call.datas + terms, arguments=arguments, finish=finish)
