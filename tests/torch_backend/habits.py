@@ -29,6 +29,9 @@ class Habit:
     def wrap(self, model):
         return model
 
+    def named(self):
+        return {name: it for name, it in vars(self).items() if not name.startswith("_")}
+
     def compute(self, number):
         self.model(torch.randn(3, 4).to(next(self.model.parameters()).dtype)).sum().backward()
 
@@ -149,9 +152,94 @@ class SharesABuffer(Habit):
         self.model[0].count += 1
 
 
+class ReplacesWhatItFirstShared(Habit):
+    def __init__(self):
+        super().__init__()
+        self._rate = torch.tensor(0.1)
+        self.optimizer = torch.optim.Adam(self.model.parameters(), self._rate)
+
+    wrap = SharesABuffer.wrap
+
+    def compute(self, number):
+        super().compute(number)
+        self.optimizer.param_groups[0]["lr"] = self._rate / (1 + number)
+        for index, layer in enumerate(self.model):
+            layer.count = layer.count + index
+
+
+class Checkpointed:
+    """As `torch.distributed.checkpoint` teaches, with one object for all that is saved."""
+
+    def __init__(self, **parts):
+        self.parts = parts
+
+    def state_dict(self):
+        return {name: it.state_dict() for name, it in self.parts.items()}
+
+    def load_state_dict(self, values):
+        for name, it in self.parts.items():
+            it.load_state_dict(values[name])
+
+
+class NamesOnlyAWrapper(Habit):
+    wrap = HasFinerMomentsThanWeights.wrap
+
+    def named(self):
+        return {"all": Checkpointed(**vars(self))}
+
+    def apply(self, number):
+        super().apply(number)
+        if number == 1:
+            self.model[1].eval()
+
+
+class KeepsItsOptimizersSettings(Habit):
+    def __init__(self):
+        super().__init__()
+        self._rate = torch.tensor(0.1)
+        self.optimizer = torch.optim.Adam(self.model.parameters(), self._rate)
+        self._settings = self.optimizer.param_groups[0]
+
+    def apply(self, number):
+        super().apply(number)
+        self._rate /= 2
+        self._settings["weight_decay"] += 0.1
+
+
+class ScalesClipsAndSchedules(Habit):
+    def __init__(self):
+        super().__init__()
+        self.scaler = torch.amp.GradScaler("cpu", growth_interval=3)
+        self.schedule = torch.optim.lr_scheduler.OneCycleLR(self.optimizer, 0.1, 2 * STEPS)
+
+    def compute(self, number):
+        self.scaler.scale(self.model(torch.randn(3, 4)).sum()).backward()
+        self.scaler.unscale_(self.optimizer)
+        nn.utils.clip_grad_norm_(self.model.parameters(), 1.0)
+
+    def apply(self, number):
+        self.scaler.step(self.optimizer)
+        self.scaler.update()
+        self.schedule.step()
+        self.optimizer.zero_grad()
+
+
+class EvaluatesAfterEachPass(Habit):
+    """So DDP does not broadcast its buffers as the next step begins."""
+
+    def wrap(self, model):
+        return AccumulatesUnderDdp.wrap(self, model.append(nn.BatchNorm1d(4)))
+
+    def compute(self, number):
+        super().compute(number)
+        with torch.no_grad():
+            self.model(torch.randn(3, 4))
+
+
 def train(fault, *details):
     """Prints a digest of what each habit's rank holds in the end. With no fault, it has no Job."""
-    job = None if fault == "none" else Job()
+    failures = []
+    job = None if fault == "none" else Job(on_failure=failures.append)
     if not job:
         dist.init_process_group("timeweave")
     kinds = Habit.__subclasses__() + Accumulates.__subclasses__()
@@ -166,7 +254,7 @@ def train(fault, *details):
         for habit in habits:
             habit.apply(number)
 
-    state = {f"{i} {name}": it for i, each in enumerate(habits) for name, it in vars(each).items()}
+    state = {f"{i} {key}": it for i, one in enumerate(habits) for key, it in one.named().items()}
     try:
         for number in () if job else range(STEPS):
             compute(number)
@@ -182,6 +270,7 @@ def train(fault, *details):
         assert LAUNCHED_AS < 2 and "has ended" in str(error)
         return
     assert LAUNCHED_AS > 1 or not job
+    assert not any("do not match" in str(each) for each in failures), failures
     for habit in habits:
         moments = [it for each in habit.optimizer.state.values() for it in each.values()]
         held = [*habit.model.state_dict().values(), *habit.model.buffers(), *moments]

@@ -62,7 +62,7 @@ def habits(bed, *words, spares=1) -> set[str]:
 @pytest.fixture(scope="module")
 def with_no_job(bed):
     found = habits(bed, "train", "none", spares=0)
-    assert len(found) == 12 * 4
+    assert len(found) == 17 * 4
     return found
 
 

@@ -24,7 +24,7 @@ from timeweave.client.torch.ddp import UsedParameters
 from timeweave.client.torch.restarting import restarter
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.saving import state_of
-from timeweave.client.torch.training import clear_gradients, forget_pass, layers_of
+from timeweave.client.torch.training import clear_gradients, forget_pass, layers_of, with_contents
 from timeweave.errors import CollectiveError, InputError
 
 OUTSIDE = "a spare could not repeat a call outside a step: make it inside `with step:`"
@@ -101,14 +101,14 @@ class Job:
             for layer, mode in modes.items():  # as on a spare
                 layer.training = mode
             for used in uses:
-                used.set([])
+                used.clear()
             with self._calling():
                 return restore()
 
         if self._loop:
             raise InputError("a Job makes its steps only once: put all epochs in one loop")
         named = {**(replicated or {}), **(sharded or {})}
-        objects = [named[name] for name in sorted(named, key=str)]
+        objects = with_contents([named[name] for name in sorted(named, key=str)])
         modes = {layer: layer.training for layer in layers_of(objects)}
         uses = [UsedParameters(it) for it in modes if isinstance(it, DistributedDataParallel)]
         state, family = state_of(replicated, sharded, shard_of, uses), self._group._family

@@ -48,15 +48,15 @@ def state_of(
     """Whatever a pass may change is each rank's own: buffers, modes, generators, gradients."""
     ways, objects = divide(replicated, sharded, shard_of), {**(replicated or {}), **(sharded or {})}
     entries = {way: [(it, _entry(it, objects[it])) for it in names] for way, names in ways.items()}
-    own = entries.setdefault(one_each, [])
+    own = entries[one_each] = entries.pop(one_each, [])  # so that it is loaded last
+    listed = training.with_contents([objects[name] for name in sorted(objects)])
     own += GLOBAL_GENERATORS.items()
     own += (("used parameters", Entry(each.get, each.set)) for each in uses)
-    for name, module in sorted(objects.items()):
-        if isinstance(module, nn.Module):
-            layers = training.Layers(module)
-            own.append((f"{name}.buffers", Entry(layers.get, layers.set)))
+    layers = (training.Layers(it) for it in listed if isinstance(it, nn.Module))
+    own += (("buffers", Entry(each.get, each.set)) for each in layers)
+    settings = map(training.Settings, training.plain_optimizers(listed))
+    own += (("settings", Entry(each.get, each.set)) for each in settings)
     # They come last, when a `state_dict` or its loading has made FSDP show its sharded parameters.
-    listed = [objects[name] for name in sorted(objects)]
     gradients = Entry(partial(training.gradients, listed), partial(training.set_gradients, listed))
     own.append(("gradients", gradients))
     state = State()
@@ -138,15 +138,13 @@ def _dtensor(local: Tensor, mesh: int, placements: Any, shape: torch.Size, strid
 def _entry(name: str, it: Any) -> Entry:
     if isinstance(it, nn.Module):
         parameters = partial(training.state_dict, it, of_parameters=True)
-        return Entry(parameters, partial(it.load_state_dict, strict=False))
-    if isinstance(it, torch.optim.Optimizer):
-        return Entry(it.state_dict, partial(training.load_optimizer, it))
+        return Entry(parameters, partial(training.load_parameters, name, it))
     if isinstance(it, Tensor):
         return Entry(it.detach, lambda value: it.detach().copy_(value))
     if isinstance(it, torch.Generator):
         return Entry(it.get_state, it.set_state)
     if hasattr(it, "state_dict") and hasattr(it, "load_state_dict"):
-        return Entry(it.state_dict, it.load_state_dict)
+        return Entry(it.state_dict, partial(training.load_exactly, it))
     raise InputError(
         f"state[{name!r}] is a {type(it).__name__}: it must be a tensor or a torch.Generator, "
         "or have state_dict() and load_state_dict()"

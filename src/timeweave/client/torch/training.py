@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Iterator
+from contextlib import ExitStack
 from typing import Any
 
 import torch
@@ -14,6 +16,29 @@ from torch.utils._pytree import tree_leaves
 
 from timeweave.errors import InputError
 
+MOST_SEARCHED = 1024  # items; a longer list or dict holds data, and not models
+
+
+def with_contents(objects: list[Any]) -> list[Any]:
+    """These, and all that they hold which has a `state_dict`, once each.
+
+    A wrapper of a model and its optimizer saves none of what a failed pass leaves in them.
+    """
+    found, seen, waiting = [], set(), deque(objects)
+    named = set(map(id, objects))
+    while waiting:
+        if id(it := waiting.popleft()) in seen:
+            continue
+        if id(it) in named or hasattr(type(it), "state_dict") or isinstance(it, nn.Parameter):
+            seen.add(id(it))
+            found.append(it)
+            if not isinstance(it, nn.Module | Tensor):
+                waiting += getattr(it, "__dict__", {}).values()
+        if isinstance(it, list | tuple | dict) and len(it) <= MOST_SEARCHED:
+            seen.add(id(it))
+            waiting += it.values() if isinstance(it, dict) else it
+    return found
+
 
 def state_dict(module: nn.Module, of_parameters: bool) -> dict[str, Any]:
     """Only its parameters, or only what is neither a parameter nor a buffer."""
@@ -22,6 +47,14 @@ def state_dict(module: nn.Module, of_parameters: bool) -> dict[str, Any]:
         if isinstance(value, nn.Parameter) != of_parameters or id(value) in buffers:
             del values[key]
     return values
+
+
+def load_parameters(name: str, module: nn.Module, values: dict[str, Any]) -> None:
+    if ignored := getattr(module.load_state_dict(values, strict=False), "unexpected_keys", ()):
+        raise InputError(
+            f"state[{name!r}] cannot be put back: its state_dict() gives {ignored[0]!r}, which its "
+            "load_state_dict() does not take"
+        )
 
 
 class Layers:
@@ -33,48 +66,92 @@ class Layers:
 
     def get(self) -> tuple[dict[str, Any], dict[str, Any]]:
         layers = {
-            name: (layer.training, dict(layer._buffers), sorted(layer._non_persistent_buffers_set))
+            name: (
+                layer.training,
+                dict(layer._buffers),
+                sorted(layer._non_persistent_buffers_set),
+                _unreplaced(self._given.get(layer, {}), layer._buffers),
+            )
             for name, layer in self._module.named_modules()
         }
         return state_dict(self._module, of_parameters=False), layers
 
     @torch.no_grad()
     def set(self, values: tuple[dict[str, Any], dict[str, Any]]) -> None:
-        """A buffer that the layer was given may be shared, so it is filled in place."""
         self._module.load_state_dict(values[0], strict=False)
         for name, layer in self._module.named_modules():
-            layer.training, buffers, unlisted = values[1][name]
+            layer.training, buffers, unlisted, unreplaced = values[1][name]
             layer._non_persistent_buffers_set.update(unlisted)
-            held, given = dict(layer._buffers), self._given.get(layer, {})
-            for key in held.keys() - buffers.keys():
+            for key in layer._buffers.keys() - buffers.keys():
                 delattr(layer, key)
-            for key, value in buffers.items():
-                old = held.get(key)
-                if old is given.get(key) and old is not None and _can_take(old, value):
-                    old.copy_(value)
-                else:
-                    layer._buffers[key] = value
+            layer._buffers.update(_in_given(buffers, self._given.get(layer, {}), unreplaced))
 
 
-def _can_take(old: Tensor, value: Tensor | None) -> bool:
-    is_alike = value is not None and (old.shape, old.dtype) == (value.shape, value.dtype)
+class Settings:
+    """Loading gives an optimizer new groups, but a program may set its rates through the old."""
+
+    def __init__(self, optimizer: Optimizer) -> None:
+        self._optimizer, self._groups = optimizer, optimizer.param_groups
+        self._given = [dict(group) for group in self._groups]
+
+    def get(self) -> list[list[str]]:
+        return list(map(_unreplaced, self._given, self._optimizer.param_groups))
+
+    @torch.no_grad()
+    def set(self, unreplaced: list[list[str]]) -> None:
+        """Once the optimizer has been loaded."""
+        loaded = self._optimizer.param_groups
+        values = list(map(_in_given, loaded, self._given, unreplaced))
+        for index, new in enumerate(values + list(map(dict, loaded[len(values) :]))):
+            if index == len(self._groups):
+                self._groups.append({})
+            self._groups[index].clear()
+            self._groups[index].update(new)
+        del self._groups[len(loaded) :]
+        self._optimizer.param_groups = self._groups
+
+
+def _unreplaced(given: dict[str, Any], held: dict[str, Any]) -> list[str]:
+    return [key for key, it in given.items() if isinstance(it, Tensor) and held.get(key) is it]
+
+
+def _in_given(values: dict[str, Any], given: dict[str, Any], keys: list[str]) -> dict[str, Any]:
+    """A tensor that the program gave may be shared, so if it was still in use it is filled."""
+    fitting = (key for key in keys if _can_take(given[key], values.get(key)))
+    return values | {key: given[key].copy_(values[key]) for key in fitting}
+
+
+def _can_take(old: Tensor, value: Any) -> bool:
+    is_alike = isinstance(value, Tensor) and (old.shape, old.dtype) == (value.shape, value.dtype)
     return is_alike and 0 not in old.stride()
 
 
-def load_optimizer(optimizer: Optimizer, values: dict[str, Any]) -> None:
-    """`load_state_dict` alone would round each moment to its parameter's dtype."""
-    groups = zip(optimizer.param_groups, values.get("param_groups", ()), strict=False)
-    saved = [
-        (parameter, dict(values.get("state", {}).get(index, {})))
-        for own, other in groups
-        for parameter, index in zip(own["params"], other["params"], strict=False)
-    ]
-    optimizer.load_state_dict(values)
-    for parameter, moments in saved:
+def load_exactly(it: Any, values: Any) -> None:
+    """An optimizer's `load_state_dict` alone would round each moment to its parameter's dtype."""
+    saved: list[tuple[Optimizer, Tensor, dict[str, Any]]] = []
+
+    def note(optimizer: Optimizer, given: dict[str, Any]) -> None:
+        for own, other in zip(optimizer.param_groups, given.get("param_groups", ()), strict=False):
+            for parameter, index in zip(own["params"], other["params"], strict=False):
+                saved.append((optimizer, parameter, dict(given.get("state", {}).get(index, {}))))
+
+    if isinstance(it, Optimizer):
+        note(it, values)
+    with ExitStack() as hooks:
+        for inner in plain_optimizers(with_contents([it])[1:]):
+            hooks.enter_context(inner.register_load_state_dict_pre_hook(note))
+        it.load_state_dict(values)
+    for optimizer, parameter, moments in saved:
         held = optimizer.state.get(parameter, {})
         for key in held.keys() & moments.keys():
             if _dtypes(held[key]) != _dtypes(moments[key]):
                 held[key] = moments[key]
+
+
+def plain_optimizers(objects: list[Any]) -> list[Optimizer]:
+    """Without the subclasses that only wrap another, and so skip `Optimizer.__init__`."""
+    own = {"param_groups", "_optimizer_load_state_dict_pre_hooks"}
+    return [it for it in objects if isinstance(it, Optimizer) and own <= vars(it).keys()]
 
 
 def _dtypes(value: Any) -> list[torch.dtype]:
@@ -122,7 +199,10 @@ def clear_gradients(objects: list[Any]) -> None:
 
 
 def forget_pass(objects: list[Any]) -> None:
-    """Drop what an interrupted forward or backward pass has left in FSDP and DDP."""
+    """Drop what an interrupted forward or backward pass has left in FSDP, DDP and scalers."""
+    for scaler in objects:
+        if isinstance(scaler, torch.amp.GradScaler) and scaler.is_enabled():
+            scaler._per_optimizer_states.clear()
     for layer in layers_of(objects):
         if isinstance(layer, FSDPModule):
             _reset_fsdp(layer)
