@@ -92,7 +92,11 @@ Each flow used to divide whole buffers among its own calls of one kind. So a lat
 | **Plan for the lesser of the even part and what is free** | It fits in whatever order versions are given. A late group is replanned once more |
 
 The leader also refuses any version that does not fit its ledger, which covers concurrent flows and returns to earlier versions. The ledger counts versions as they are given, so a
-group may run one more step on its larger one. Groups on the very same hosts count as one, and those that are solved alone are not counted.
+group may run one more step on its larger one. Groups on the very same hosts count as one.
+
+At first a group that was solved alone was not counted. Two reduce-scatters with hosts in common then had verified peaks of 7.3 and 5.4 MB, and buffers of 8.4 MB. Such a group now takes its even part at once,
+and keeps it when others leave. Planning it for what is free was not tried: that is often nothing, and a wide group would be solved twice. So the excess lasts until the others have been replanned.
+Its sums on hosts outside the group are still not counted. Nor is there a ledger in a job that is not planned jointly, where it would replan a group whenever another came.
 
 ## What is left
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace as changed
 
 from tests.control.test_groups import used_links
 from tests.control.test_joint_jobs import SIZE, SUMS, few_are_many, start  # noqa: F401
+from timeweave.control.planning import batches
 from timeweave.control.planning.rooms import Rooms
 from timeweave.control.state.records import Basis, Demand, Facts, pack_by_link, pack_sparse
 from timeweave.control.workers import tasks, worker
@@ -107,6 +108,23 @@ def test_groups_that_come_one_by_one_never_have_more_than_a_buffer_together(serv
         assert sum(claims).max() <= room
     assert {it[0] for it in claims if it.any()} == {room // 3}
     assert max(totals) == room  # which the first had, while it was alone
+
+
+@pytest.mark.parametrize("comes_first", [True, False])
+def test_a_group_that_is_solved_alone_gets_only_its_part(service, monkeypatch, comes_first):
+    monkeypatch.setattr(batches, "MOST_JOINT_HOSTS", 6)
+    room, hosts = 8 << 20, service.hosts
+    service.call("PUT", "/v1/topology", cramped(service.topology, room).to_json())
+    arrivals = [
+        (PlanKey("all-gather", SIZE), [hosts[at::4] for at in range(4)]),
+        (PlanKey("reduce-scatter", 32 * SIZE), [hosts[:3] + hosts[8:11]]),
+        (PlanKey("reduce-scatter", 32 * SIZE), [hosts[:8]]),
+    ]
+    for key, groups in arrivals[::-1] if comes_first else arrivals:
+        start(service, key, groups)
+        sums = [it for it in schedules(service) if it.workload.collective == "reduce-scatter"]
+    assert len(sums) == 2 and any(verify(it).relay_peak_bytes for it in sums)
+    assert sum(it.workload.topology.relay_buffer for it in sums).max() <= room
 
 
 def test_a_dispatch_has_no_gateway_whose_part_of_the_buffer_is_too_small(service):

@@ -165,15 +165,16 @@ class Assignments:
         if need.joint:
             shares = self.division.job_shares(need.job)
             return self._conditions(need.demand, shares, True, self.rooms_for(need))
-        return self._conditions(need.demand, *self.division.shares(need.job, need.demand.place))
+        shares, has_siblings = self.division.shares(need.job, need.demand.place)
+        return self._conditions(need.demand, shares, has_siblings, self.rooms_for(need))
 
     def rooms_for(self, need: Need) -> Offer | None:
-        if not holds_sums(need.demand):
+        if not (self.active[need.job].joint and holds_sums(need.demand)):
             return None
         topology = self._cluster.topology
         buffers = buffer_shares(topology, self.division.job_shares(need.job))
         own = buffers[[topology.index[host] for host in need.demand.hosts]]
-        return self.active[need.job].rooms.offer(need.demand, own.tolist())
+        return self.active[need.job].rooms.offer(need.demand, own.tolist(), not need.joint)
 
     def joint_bases(self, needs: list[Need]) -> dict[Need, Basis]:
         """One flow passes through no outsider, so all of its calls can have the same factors."""

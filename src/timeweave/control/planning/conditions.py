@@ -80,7 +80,7 @@ class Conditions:
     factors: np.ndarray
     shares: np.ndarray
     has_siblings: bool = False
-    rooms: Offer | None = None  # if it is planned jointly, and may hold sums
+    rooms: Offer | None = None  # if its job is planned jointly, and it may hold sums
 
     def basis(self) -> Basis:
         packed = pack_by_link(self.factors), pack_by_link(self.shares)

@@ -138,7 +138,8 @@ class Planning:
             if solve.batch:
                 work = self._solve_together(solve, self._batch(solve))
             else:
-                work = self._solve(solve, self.assignments.conditions(solve.need).basis())
+                now = self.assignments.conditions(solve.need)
+                work = self._solve(solve, now.basis(), now.rooms.safe if now.rooms else ())
             self._tasks[solve] = solves.create_task(work)
             self._tasks[solve].add_done_callback(partial(self._finish, solve))
         if obstacle := self.queue.in_the_way():
@@ -149,13 +150,13 @@ class Planning:
         self.queue.solving.remove(solve)
         self.poke()
 
-    async def _solve(self, solve: Solving, basis: Basis) -> None:
+    async def _solve(self, solve: Solving, basis: Basis, rooms: tuple[int, ...]) -> None:
         kind = "fallback" if solve.fallback else solve.priority.name.lower()
         fields = {"job": solve.need.job, "kind": kind, "hosts": len(solve.demand.hosts)}
         began_s = time.monotonic()
         log.debug("solving", extra=fields)
         try:
-            verified = await self._run_worker(solve, basis)
+            verified = await self._run_worker(solve, basis, rooms)
             self.queue.learn(solve, time.monotonic() - began_s)
             solve.working = False
             self.poke()
@@ -245,14 +246,16 @@ class Planning:
             self.assignments.reconsider(need)
         self.refresh()
 
-    async def _run_worker(self, solve: Solving, basis: Basis) -> tasks.Verified:
+    async def _run_worker(
+        self, solve: Solving, basis: Basis, rooms: tuple[int, ...]
+    ) -> tasks.Verified:
         # A solve that ran out of time gets longer on its next tries.
         limit_s = self._solve_limit_s * 2 ** min(solve.need.failures, 3)
         if solve.fallback:
             limit_s = max(limit_s, MIN_FALLBACK_LIMIT_S)
         thrifty = self.assignments.division.has_company(solve.need.job, solve.demand.place)
         task = tasks.Solve(
-            await self.problem(solve.demand, basis),
+            replace(await self.problem(solve.demand, basis), rooms=rooms),
             solve.fallback,
             solve.effort is Effort.HASTY,
             BUDGET_PART * limit_s,

@@ -190,7 +190,11 @@ def _buffer_shares(topology: Topology, shares: np.ndarray) -> np.ndarray:
 
 
 def with_buffer_shares(topology: Topology, shares: np.ndarray) -> Topology:
-    hosts, buffers = list(topology.hosts), buffer_shares(topology, shares)
+    return with_buffers(topology, buffer_shares(topology, shares))
+
+
+def with_buffers(topology: Topology, buffers: np.ndarray) -> Topology:
+    hosts = list(topology.hosts)
     divided = np.flatnonzero(buffers < topology.relay_buffer).tolist()
     for host in divided:
         hosts[host] = msgspec.structs.replace(hosts[host], relay_buffer_bytes=int(buffers[host]))

@@ -146,9 +146,8 @@ class Facts(msgspec.Struct, frozen=True, dict=True):
     # Only if it is part of a joint flow: what it sends on each link, and the most of that.
     packed_bytes: bytes = b""
     most_link_bytes: float = 0.0
-    rooms: tuple[
-        int, ...
-    ] = ()  # likewise: the relay buffer that it could take on each of its hosts
+    # Only if its job is planned jointly: the relay buffer that it could take on each of its hosts.
+    rooms: tuple[int, ...] = ()
 
     @property
     def taken_rooms(self) -> tuple[int, ...]:

@@ -12,8 +12,11 @@ from timeweave.model.schedule import Schedule
 from timeweave.verify import Verdict
 
 
-def facts_of(schedule: Schedule, verdict: Verdict, buffers: np.ndarray) -> Facts:
-    topology = schedule.workload.topology
+def facts_of(
+    schedule: Schedule, verdict: Verdict, buffers: np.ndarray, rooms: tuple[int, ...] = ()
+) -> Facts:
+    workload, topology = schedule.workload, schedule.workload.topology
+    sums_tokens = bool(rooms and workload.experts) and len(set(workload.domains)) < len(rooms)
     route_bytes, link_bytes = schedule.route_bytes, schedule.link_bytes
     used = link_bytes > 0
     entered = np.bincount(topology.head, used, len(topology.names))[: len(topology.hosts)] > 0
@@ -28,8 +31,9 @@ def facts_of(schedule: Schedule, verdict: Verdict, buffers: np.ndarray) -> Facts
         int(np.count_nonzero(route_bytes)),
         pack_roughly(link_bytes / np.where(used, topology.rate, 1)),
         pack_roughly(_prices(schedule) * schedule.workload.rate),
-        pack_sparse(buffers * entered * (verdict.relay_peak_bytes > 0)),
+        pack_sparse(buffers * entered * (verdict.relay_peak_bytes > 0 or sums_tokens)),
         pack_sparse(_relays(schedule)),
+        rooms=rooms,
     )
 
 
@@ -37,12 +41,11 @@ def joint_facts_of(
     schedule: Schedule, verdict: Verdict, buffers: np.ndarray, rooms: tuple[int, ...]
 ) -> Facts:
     """Its certificate holds only for its share, which a replan may move. So all its links count."""
-    facts, link_bytes = facts_of(schedule, verdict, buffers), schedule.link_bytes
+    facts, link_bytes = facts_of(schedule, verdict, buffers, rooms), schedule.link_bytes
     return msgspec.structs.replace(
         facts,
         packed_worth=facts.packed_load,
         packed_buffers=pack_sparse(buffers * (schedule.workload.topology.relay_buffer > 0)),
-        rooms=rooms,
         packed_bytes=pack_roughly(link_bytes),
         most_link_bytes=float(link_bytes.max()),
     )

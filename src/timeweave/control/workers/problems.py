@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from timeweave.control.planning.sharing import with_buffer_shares
+from timeweave.control.planning.sharing import with_buffer_shares, with_buffers
 from timeweave.control.state.demands import workload_of
 from timeweave.control.workers import tasks
 from timeweave.errors import InputError, InvalidSchedule
@@ -37,7 +37,7 @@ def on_enough(problem: tasks.Problem, find: Callable[[Workload], T]) -> T:
         try:
             return find(workload_for(problem, least))
         except (InputError, InvalidSchedule):
-            if (basis.shares[basis.factors > 0] >= 1).all():
+            if (basis.shares[basis.factors > 0] >= 1).all() and (least or not problem.rooms):
                 raise
             least = wider
     return find(workload_for(problem, least))
@@ -48,6 +48,10 @@ def workload_for(problem: tasks.Problem, least_share: float = 0.0) -> Workload:
     topology, basis = cluster_topology(problem.topology, problem.slowdown), problem.basis
     shares = np.maximum(basis.shares, least_share)
     topology = with_buffer_shares(topology, shares)
+    if problem.rooms and not least_share:
+        buffers = topology.relay_buffer.copy()
+        buffers[[topology.index[host] for host in problem.demand.hosts]] = problem.rooms
+        topology = with_buffers(topology, buffers)
     part = basis.factors * shares
     closed = part == 0
     if (part[~closed] != 1).any():

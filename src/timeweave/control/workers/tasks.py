@@ -19,6 +19,7 @@ class Problem(msgspec.Struct):
     basis: Basis
     demand: Demand
     matrix: bytes
+    rooms: tuple[int, ...] = ()  # if its job's groups divide the relay buffers: as in a Call
 
 
 class Solve(msgspec.Struct, tag=True):

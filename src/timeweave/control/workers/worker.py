@@ -67,7 +67,9 @@ def solve(task: tasks.Solve) -> tasks.Verified:
         schedule, verdict = on_enough(problem, lambda it: _plan(it, task, deadline, pack_ahead))
         # It is judged by the buffers of its own share, even if it had to be given more.
         topology = cluster_topology(problem.topology, problem.slowdown)
-        facts = facts_of(schedule, verdict, buffer_shares(topology, problem.basis.shares))
+        facts = facts_of(
+            schedule, verdict, buffer_shares(topology, problem.basis.shares), problem.rooms
+        )
     if problem.basis.no_relay:
         schedule = _unbarred(schedule, problem.demand)
     data, slices = ahead[schedule].result() if schedule in ahead else _packed(schedule, task.cut)
