@@ -15,6 +15,7 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 from timeweave.agent.sockets import accept_forever
 from timeweave.control.api import metrics
@@ -35,7 +36,9 @@ BUSY_TURN_S = 0.06  # after a longer one, the next has half as many
 BEHIND_CALLERS = 16  # so many waiting leave no room for a lone rank
 LONG_TURN_S = 0.1  # of the loop. A commit takes some ten turns, and must not miss its time
 MAX_WAIT_S = 0.5  # well within a caller's patience, which the handshake must fit too
-RETURNS_PER_S = 1000  # of callers that were sent away; about what one core gives handshakes to
+RETURNS_PER_S = 1000  # of callers that were sent away; what one core gives quick handshakes to
+LEAST_RETURNS_PER_S = 200  # however few it has just served, since it may only have stood still
+OVERBOOKING = 1.2  # a few more return than it can serve, so that it never waits for them
 MAX_LONE_RANKS = 512  # connected at once. Each asks every second: a sixth of a core in all
 LONE_HANDSHAKES_PER_S, LONE_BURST = 100, 256  # a fifth of a core, however soon they hang up
 FIRST_BYTES = 4096
@@ -52,17 +55,24 @@ class Appointments:
     def __init__(self) -> None:
         self._free_s = 0.0
 
-    def retry_s(self) -> float:
+    def retry_s(self, returns_per_s: float = RETURNS_PER_S) -> float:
         now_s = time.monotonic()
-        self._free_s = min(max(self._free_s, now_s) + 1 / RETURNS_PER_S, now_s + MAX_RETRY_S)
+        self._free_s = min(max(self._free_s, now_s) + 1 / returns_per_s, now_s + MAX_RETRY_S)
         return self._free_s - now_s
+
+
+class _Waiting(NamedTuple):
+    sock: socket.socket
+    since_s: float
+    admitted: int  # callers, in all, when it came
 
 
 class Admission:
     def __init__(self, serve: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None) -> None:
         self._serve, self._tls, self._loop = serve, tls, asyncio.get_running_loop()
         self._listeners: list[socket.socket] = []
-        self._waiting: deque[tuple[float, socket.socket]] = deque()  # and since when
+        self._waiting: deque[_Waiting] = deque()
+        self._admitted = 0
         self._room, self._turned_s = HANDSHAKES_A_TURN, 0.0
         self._turn: asyncio.Handle | None = None
         self._handshakes: set[asyncio.Task[asyncio.BaseTransport | None]] = set()
@@ -86,12 +96,12 @@ class Admission:
             self._loop.remove_reader(listener.fileno())
             listener.close()
         while self._waiting:
-            self._waiting.pop()[1].close()
+            self._waiting.pop().sock.close()
         for task in self._handshakes:
             task.cancel()
 
     def _queue(self, sock: socket.socket) -> None:
-        self._waiting.append((time.monotonic(), sock))
+        self._waiting.append(_Waiting(sock, time.monotonic(), self._admitted))
         if not self._turn:
             self._turn, self._turned_s = self._loop.call_soon(self._take_turn), time.monotonic()
 
@@ -99,14 +109,18 @@ class Admission:
         """Lone ranks give way while many others are waiting."""
         waiting, room, overdue_s = self._waiting, self._next_room(), time.monotonic() - MAX_WAIT_S
         self._lone_ranks = list(filter(_is_connected, self._lone_ranks))
-        while waiting and (room > 0 or waiting[0][0] < overdue_s):
-            sock = waiting.popleft()[1]
+        while waiting and (room > 0 or waiting[0].since_s < overdue_s):
+            sock, since_s, admitted = waiting.popleft()
             if (caller := _caller_of(sock)) is None:
                 sock.close()
-            elif (caller and room <= 0) or (caller == LONE_RANK and not self._take_lone_place()):
-                self._turn_away(sock, caller)
+            elif caller and room <= 0:
+                served_per_s = (self._admitted - admitted) / (time.monotonic() - since_s)
+                self._turn_away(sock, caller, max(OVERBOOKING * served_per_s, LEAST_RETURNS_PER_S))
+            elif caller == LONE_RANK and not self._take_lone_place():
+                self._turn_away(sock, caller, RETURNS_PER_S)
             else:
                 room -= 1
+                self._admitted += 1
                 self._handshakes.add(task := self._loop.create_task(self._shake_hands(sock)))
                 task.add_done_callback(self._handshakes.discard)
                 if caller == LONE_RANK:
@@ -139,9 +153,9 @@ class Admission:
         except OSError:
             return None
 
-    def _turn_away(self, sock: socket.socket, caller: str) -> None:
+    def _turn_away(self, sock: socket.socket, caller: str, returns_per_s: float) -> None:
         metrics.REQUESTS.labels("", TOO_MANY).inc()
-        retry_s = max(self._appointments[caller].retry_s(), MAX_WAIT_S)
+        retry_s = max(self._appointments[caller].retry_s(returns_per_s), MAX_WAIT_S)
         body = f'{{"error": "{CROWDED}"}}'
         refusal = (
             f"HTTP/1.1 {TOO_MANY} Too Many Requests\r\n{RETRY_HEADER}: {retry_s:.3f}\r\n"
