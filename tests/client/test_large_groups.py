@@ -74,3 +74,25 @@ def test_nothing_that_is_repeated_looks_at_every_rank(resuming, monkeypatch):
     monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: 1000.0))
     small, large = (asyncio.run(costs(size, resuming)) for size in (8, 1024))
     assert small == large
+
+
+@pytest.mark.parametrize(
+    ("floods", "rests"),
+    [(0, 1), (3, 4), (100, module.MOST_RESTS)],
+    ids=["calm", "brief", "endless"],
+)
+def test_a_flood_of_requests_puts_off_the_next_tick_and_is_no_stall(floods, rests, monkeypatch):
+    async def sleep(_):
+        clock.now_s += 0.5 * module.STALL_S
+        clock.rests += 1
+        for _ in range(module.FLOOD_REQUESTS - (clock.rests > floods)):
+            meeting.stir()
+
+    meeting = module.Meeting()
+    clock = SimpleNamespace(now_s=1000.0, rests=0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(module, "asyncio", SimpleNamespace(sleep=sleep))
+    meeting.tick(clock.now_s, module.STALL_S)
+    asyncio.run(module._rest(meeting))
+    meeting.tick(clock.now_s, module.STALL_S)
+    assert clock.rests == rests and not meeting.slow

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import re
 import socket
 import ssl
 import time
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -13,7 +15,7 @@ from aiohttp import web
 from benchmarks.service import new_state
 from timeweave.control.api import admission
 from timeweave.errors import Unavailable
-from timeweave.remote.connection import CROWDED, MAX_RETRY_S, Controllers
+from timeweave.remote.connection import CALLER, CROWDED, MAX_RETRY_S, Controllers
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
 
 both_ways = pytest.mark.parametrize("tls", [False, True], ids=["plain", "tls"])
@@ -67,7 +69,7 @@ def test_a_caller_who_has_left_gets_no_handshake(tmp_path, tls):
 def test_a_caller_who_is_turned_away_stays_away_for_as_long_as_it_is_told(
     tmp_path, tls, monkeypatch
 ):
-    def retry_s(_):
+    def retry_s(*_):
         told_s.append(time.monotonic())
         monkeypatch.setattr(admission, "HANDSHAKES_A_TURN", 1)
         return 0.3
@@ -127,3 +129,28 @@ def test_those_who_are_turned_away_together_come_back_apart():
     returns_s = [time.monotonic() + appointments.retry_s() for _ in range(4000)]
     assert returns_s[-1] - returns_s[0] > 3990 / admission.RETURNS_PER_S
     assert max(appointments.retry_s() for _ in range(100_000)) <= MAX_RETRY_S + 1e-6
+
+
+def test_callers_come_back_at_about_the_rate_that_has_just_been_served(monkeypatch):
+    async def run():
+        door, pairs = admission.Admission(asyncio.Protocol, None), []
+        with contextlib.ExitStack() as stack:
+            for _ in range(200):
+                pairs.append([stack.enter_context(end) for end in socket.socketpair()])
+                pairs[-1][0].sendall(CALLER.encode())
+                door._queue(pairs[-1][1])
+            for _ in range(12):
+                clock.now_s += admission.HANDSHAKES_A_TURN / 300
+                door._take_turn()
+            door.close()
+            return [
+                float(re.search(rb"Retry: (\S+)", near.recv(999))[1]) for near, _ in pairs[-21:]
+            ]
+
+    clock = SimpleNamespace(now_s=1000.0, monotonic=lambda: clock.now_s)
+    booked = admission.Appointments()
+    monkeypatch.setattr(admission, "time", clock)
+    booked.retry_s(returns_per_s=0.5)  # past the shortest wait that anybody is told
+    monkeypatch.setattr(admission, "Appointments", lambda: booked)
+    retries_s = asyncio.run(run())
+    assert 300 < 20 / (retries_s[-1] - retries_s[0]) < 400

@@ -83,7 +83,7 @@ class Meeting:
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
     stirred: Signal = field(default_factory=Signal)
-    has_news: bool = False  # a request that its last tick did not see
+    news: int = 0  # requests that its last tick did not see
     encoded: dict[object, bytes] = field(default_factory=dict)  # admissions, by how they differ
     last_delay: tuple[Answer, bytes] = (Answer(), b"{}")
     outlook: Outlook = CLEAR
@@ -290,8 +290,8 @@ class Meeting:
             self.listening_s = now
 
     def stir(self) -> None:
-        if not self.has_news:
-            self.has_news = True
+        self.news += 1
+        if self.news == 1:
             self.stirred.notify()
 
     def wait(self, waiting: Wait) -> None:

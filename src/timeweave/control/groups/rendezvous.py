@@ -73,6 +73,8 @@ from timeweave.remote.rendezvous import (
 
 MAX_MEETINGS = 8192
 TICK_S = 0.02
+FLOOD_REQUESTS = 256  # new ones in one rest between ticks, which is then taken again
+MOST_RESTS = 8  # in a row
 IDLE_RANK_S = 5e-5  # the same for each member, while only outsiders wait
 MEETING_S = 0.002  # for each one that is open, between two ticks of one to which nobody has come
 POLLS_PER_S = 500  # of resumptions, in all, beyond which they are answered less briskly
@@ -396,7 +398,7 @@ class Rendezvous:
         """Decide on a tick and not at each arrival, which would cost the square of their number."""
         try:
             while meeting.arrivals or meeting.signs or meeting.deciding.locked():
-                meeting.has_news = False
+                meeting.news = 0
                 try:
                     async with meeting.deciding:
                         await self._consider(group, meeting)
@@ -404,12 +406,12 @@ class Rendezvous:
                     meeting.waiting, meeting.revision = Wait(str(error)), None
                     await asyncio.sleep(10 * TICK_S)
                     meeting.listening_s = time.monotonic()
-                await asyncio.sleep(TICK_S + RANK_S * len(meeting.arrivals))
+                await _rest(meeting)
                 idle_s = MEETING_S * len(self._meetings)
                 if meeting.record and not meeting.has_members:
                     idle_s += IDLE_RANK_S * meeting.record.membership.size
                 if (idle_s := min(idle_s, POLL_S) - TICK_S) > 0:
-                    await meeting.stirred.until(lambda: meeting.has_news, idle_s)
+                    await meeting.stirred.until(lambda: meeting.news, idle_s)
                 meeting.forget_old(time.monotonic())
         finally:
             del self._meetings[group]
@@ -601,6 +603,16 @@ class Rendezvous:
         """A rank whose data links are cut still looks alive from here, but its parents know."""
         parents = (self._meetings.get(name) for name in lineage(group)[:-1])
         return [parent.blaming for parent in parents if parent and parent.blaming][:1]
+
+
+async def _rest(meeting: Meeting) -> None:
+    """A tick looks at every request, so while they pour in, it would only hold up the rest."""
+    for _ in range(MOST_RESTS):
+        news = meeting.news
+        await asyncio.sleep(TICK_S + RANK_S * len(meeting.arrivals))
+        if meeting.news < news + FLOOD_REQUESTS:
+            return
+        meeting.tick(time.monotonic(), STALL_S)  # it has been listening
 
 
 def _needs_reading(meeting: Meeting) -> bool:
