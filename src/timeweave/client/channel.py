@@ -41,7 +41,7 @@ from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
-from timeweave.remote.rendezvous import sendable, shorten
+from timeweave.remote.rendezvous import family_of, sendable, shorten
 from timeweave.signals import ignoring_system_errors
 
 TICK_S = 0.5  # how often the group's thread looks at an idle connection
@@ -53,6 +53,7 @@ OWN_AGENT_S = 1.5  # beyond a short limit on silence, since other hosts can give
 DOUBT_S = 4.0  # after a resumption, for which a failure may be another restart in disguise
 JUST_STEPPED_S = 5.0
 PARENT_READ_S = 0.1  # for a parent group's thread to read what has come
+OWN_VERDICT_S = 2.0  # for which a new subgroup goes on after its step of `run` has failed
 MAX_OPEN_CALLS = 64  # a further one waits, which bounds the scratch memory and the agent's queue
 FORKED = "a group cannot be used in a process forked from its own"
 
@@ -89,6 +90,7 @@ class _Wishes:
 
 class _Clocks:
     doubt_until_s = 0.0
+    failed_s = math.inf
     link_free_s = 0.0  # of the link inside the host
 
 
@@ -125,6 +127,7 @@ class Channel:
         self.departure = Departure.NONE
         self.fault_s = math.inf  # from FAILING on: when the trouble that led to it began
         self.failed_calls = 0
+        self.has_step_to_commit = False  # under `run`, which its failure then ends in subgroups too
         self.on_failure: Callable[[], object] | None = None  # it must not block
         self.on_resumed: Callable[[], object] | None = None  # nor must this
         self._attempt: Resumption | None = None  # while it is RESUMING
@@ -450,6 +453,8 @@ class Channel:
             self.agent.last_words = message.last_words or self.agent.last_words
             if deadline.note_beat(message):
                 self._give_up("gave no verdict in time")
+            elif launch := self._failed_launch(OWN_VERDICT_S):
+                self.begin_abort(f"aborted: {launch.failure}", launch.unreachable)
         elif message is None or type(message) is ipc.Failed:
             raise _Ended(message)
         deadline.silent_s = 0.0
@@ -588,6 +593,17 @@ class Channel:
     def _ancestors(self) -> list[Channel]:
         return [self._parent, *self._parent._ancestors()] if self._parent else []
 
+    def _failed_launch(self, for_s: float) -> Channel | None:
+        """The launch's own group, if that has failed in the step of `run` that made this subgroup.
+
+        A rank that died before it made the subgroup would be missed here only after its silence.
+        """
+        if not self.is_new_subgroup or family_of(self.seat.first.group):
+            return None
+        launch = self._ancestors()[-1]
+        is_due = launch.has_step_to_commit and time.monotonic() >= launch._clocks.failed_s + for_s
+        return launch if is_due else None
+
     def _is_outdated(self) -> bool:
         return any(each.seat.outdates(self.seat.membership) for each in self._ancestors())
 
@@ -725,9 +741,12 @@ class Channel:
             self.failed_calls += len(calls)
             self.unreachable = self.ledger.unreachable = verdict.unreachable if verdict else ()
             self.ledger.cause = self._cause(verdict)
+            if self.ledger.cause.kind == "aborted" and (launch := self._failed_launch(0)):
+                self.ledger.cause = launch.ledger.cause
             if verdict and not self._wishes.reason:
                 self.departure = verdict.departure
             self.failure = self.ledger.met.failure = reason = self._wishes.reason or reason
+            self._clocks.failed_s = time.monotonic()
             self._enter(FAILING)
             self.ledger.open.clear()
             self.ledger.unsent.clear()

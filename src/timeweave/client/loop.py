@@ -233,6 +233,7 @@ class Loop:
                 continue
             try:
                 if self._prepare():
+                    self.group._channel.has_step_to_commit = True
                     return True
             except CollectiveError as error:
                 self.fail(error)
@@ -252,7 +253,7 @@ class Loop:
         except CollectiveError as error:
             if self.fail(error) < (commit.step if commit else inf):
                 return False
-        self._failures = 0
+        self._failures, self.group._channel.has_step_to_commit = 0, False
         self.state.is_torn = self.group._family.is_applying = True
         return True
 
@@ -310,7 +311,7 @@ class Loop:
     def close(self) -> None:
         if self._lookout:
             self._lookout.close()
-        self._lookout = None
+        self._lookout, self.group._channel.has_step_to_commit = None, False
 
     def _prepare(self) -> bool:
         """False if the job has ended, or a process waits to be admitted."""
