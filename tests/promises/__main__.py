@@ -53,6 +53,7 @@ def main() -> None:
 @click.option("--edges", is_flag=True, help="Aim them at verdicts, reforms and restarts.")
 @click.option("--processes", is_flag=True, help="Hit agents and ranks, each without the other.")
 @click.option("--fabric", is_flag=True, help="Kill switches and racks. Spares then fill a rack.")
+@click.option("--large", is_flag=True, help="For hundreds of hosts: one launch, and fewer steps.")
 @click.option("--subgroups", is_flag=True, help="Steps under `run` also gather in subgroups.")
 @click.option("--messages", is_flag=True, help="Ranks also send and receive, beside their calls.")
 @click.option("--siblings", is_flag=True, help="Add a job of two groups that share hosts.")

@@ -36,6 +36,7 @@ TORCH_HOSTS = 3
 FULL_RANKS = 8
 STEPS_A_FAULT = 4  # of `run`. A job that gets ahead of this makes its steps longer
 SPARE_STEPS = 40  # more than it can get ahead
+LARGE_SPARE_STEPS = 20  # the same, where a call takes seconds
 INTRUDING_S = 4.0  # in which a launch reforms, and would admit a process that waits
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "stop": signal.SIGTERM}
 SUPERVISOR = "sh", "-c", 'while :; do "$@"; sleep 0.5; export TIMEWEAVE_RESTARTED=1; done', "sh"
@@ -61,6 +62,7 @@ class Settings:
     edges: bool = False
     processes: bool = False
     fabric: bool = False
+    large: bool = False  # also with fewer steps, and only the launch under `run`
     subgroups: bool = False
     messages: bool = False
     siblings: bool = False
@@ -186,11 +188,14 @@ class Driver:
         ]
         jobs = {job.name: job.hosts for job in self._jobs}
         self._publisher = Publisher(bed.folder, folder, jobs, settings.seed, settings.burst)
-        self._jobs += [Job(f"{name}.shrink", own, "shrink", name) for name, own in jobs.items()]
+        for name, own in () if settings.large else jobs.items():
+            self._jobs.append(Job(f"{name}.shrink", own, "shrink", name))
         first = self._jobs[0].hosts
         self._intruder = Job("intruder", [first[0], first[-1]], "intruder", "job0")
         self._intruded_at: dict[str, float] = {}  # by host
-        self._steps = STEPS_A_FAULT * settings.faults + SPARE_STEPS
+        self._steps_a_fault = 1 if settings.large else STEPS_A_FAULT
+        spare_steps = LARGE_SPARE_STEPS if settings.large else SPARE_STEPS
+        self._steps = self._steps_a_fault * settings.faults + spare_steps
         if settings.torch:
             self._jobs.append(Job("torch", hosts[:: len(hosts) // TORCH_HOSTS][:3], "torch"))
         if settings.local:
@@ -220,7 +225,7 @@ class Driver:
                     self._settle(len(OPENING))  # with no controller, a first call could get no plan
                 self._keep_intruding()
                 injected += len(blows)
-                self._set_due(STEPS_A_FAULT * min(injected, self._settings.faults))
+                self._set_due(self._steps_a_fault * min(injected, self._settings.faults))
                 self._episode(blows)
                 settled = self._settle(1)
             if settled:
@@ -275,6 +280,7 @@ class Driver:
         decks = (
             (given.spare and given.fabric, episodes.SPARE_RACK_DECK),
             (given.spare, episodes.SPARE_DECK),
+            (given.large, episodes.LARGE_DECK),
             (given.fabric, episodes.FABRIC_DECK),
             (given.directed, episodes.DIRECTED_DECK),
             (given.edges, episodes.EDGES_DECK),

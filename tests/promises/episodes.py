@@ -177,6 +177,15 @@ SPARE_RACK_DECK = (
     "rack restart",
 )
 
+# Hundreds of hosts on one machine take a minute for an episode, so each has many faults.
+LARGE_DECK = (
+    "kill controller links links",
+    "switch pause restart links control-partition",
+    "rack controller links links",
+    "kill freeze switch controller",
+    "kill kill blip links",
+)
+
 # An agent is lost and its ranks live on, or the reverse.
 PROCESSES_DECK = (
     "kill-process",
