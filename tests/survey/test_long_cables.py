@@ -28,7 +28,7 @@ class Windowed(Model):
         return [Delivery(min(share.bytes_per_s, limit), True) for share, limit in shares]
 
 
-@pytest.mark.parametrize(("racks", "answers"), [(1, None), (2, None), (2, "link")])
+@pytest.mark.parametrize(("racks", "answers"), [(1, None), (1, "link"), (2, None), (2, "link")])
 def test_an_unstated_latency_is_found_on_its_own_cables(racks, answers):
     truth = sites(2500, racks)
     found, report = Windowed(truth, answers).survey(sites(3, racks))
@@ -44,8 +44,10 @@ def test_a_window_is_not_taken_for_a_slow_cable():
     assert "windows" in note and "eS0:wS0" in note
 
 
-def test_from_scratch_only_the_long_cables_are_long():
-    found, _ = Windowed(sites(2500), "link").survey(None)
+@pytest.mark.parametrize("racks", [1, 2])
+def test_from_scratch_only_the_long_cables_are_long(racks):
+    found, _ = Windowed(truth := sites(2500, racks), "link").survey(None)
+    assert len(found.links) == len(truth.links)
     *short, one, other = sorted(link.latency_us for link in found.links)
     assert max(short) <= 3
     assert (one, other) == pytest.approx((2500, 2500), rel=0.01)

@@ -94,14 +94,29 @@ class Switches:
         for one, other in steps:
             after[sets[one]].add(sets[other])
             before[sets[other]].add(sets[one])
-        waiting: dict[object, list[Hashable]] = defaultdict(list)
-        for switch in dict.fromkeys(sets[address] for address in addresses):
-            ins, outs = frozenset(before[switch]), frozenset(after[switch])
-            if switch not in leaves and ins and outs and ins.isdisjoint(outs):
-                if waiting[outs, ins]:
-                    self._join(switch, waiting[outs, ins].pop(0))
-                else:
-                    waiting[ins, outs].append(switch)
+        halves = dict.fromkeys(
+            switch
+            for switch in (sets[address] for address in addresses)
+            if switch not in leaves and before[switch] and after[switch]
+            if before[switch].isdisjoint(after[switch])
+        )
+        # Between two sites, several such halves stand in a row.
+        follower = {
+            one: other
+            for one in halves
+            for other in after[one]
+            if other in halves and len(after[one]) == len(before[other]) == 1
+        }
+        waiting: dict[object, list[list[Hashable]]] = defaultdict(list)
+        for row in ([switch] for switch in halves if switch not in follower.values()):
+            while row[-1] in follower:
+                row.append(follower[row[-1]])
+            ins, outs = frozenset(before[row[0]]), frozenset(after[row[-1]])
+            if backs := waiting[outs, ins, len(row)]:
+                for half, back in zip(row, reversed(backs.pop(0)), strict=True):
+                    self._join(half, back)
+            else:
+                waiting[ins, outs, len(row)].append(row)
 
     def _match(
         self, addresses: list[str], ports: list[Port], steps: set[tuple[str, str]]
