@@ -27,6 +27,7 @@ from timeweave.client.experts.rows import Grouping, Packing, as_rows, contribute
 from timeweave.client.memory import locate
 from timeweave.client.pending import Pending, Receipt, joined
 from timeweave.client.programs import Compiler, TermStep, TokenStep, sum_order
+from timeweave.client.route import without_reform
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.documents import require
 from timeweave.model.routing import MAX_ROW_BYTES, ROUTED_AT, TokenKind
@@ -140,7 +141,7 @@ class TokenCalls:
             while not step.is_last:
                 step = advance(steps, step.request and start_step(self._calls, step.request).wait())
         except OutcomeUnknown as unknown:  # it does not matter, since no row has moved
-            raise CollectiveError(str(unknown).rpartition("; ")[0]) from None
+            raise CollectiveError(without_reform(str(unknown))).with_fields(unknown) from None
         finally:  # else an error would keep it, and its buffers, until a garbage collection
             steps.close()
         if channel.seat.identity.can_reform:
