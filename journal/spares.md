@@ -55,6 +55,20 @@ sender knows at once when a step opens. Cutting the copy into pieces in the clie
 - A run of random faults under the PyTorch example stood still at its fourteenth fault. Both idle hosts had been members, and a PyTorch process cannot change its rank.
   Such a process now starts again, as below.
 
+A model that wrote none of this then tried more of what trainers do, each beside a run with no `Job`. They are in `tests/torch_backend/habits.py` and `test_saving.py`.
+
+| Habit | What went wrong | Now |
+|---|---|---|
+| One wrapper with a `state_dict` holds the model and the optimizer | **Other weights, with no error.** A repeated step added to the failed pass's gradients | The named objects' attributes are searched for modules and optimizers |
+| The program keeps `param_groups[0]`, or a tensor as the rate | **Other weights, with no error.** Every start loads the state, and `load_state_dict` replaces both | The first dicts and tensors are filled again |
+| DDP with buffers evaluates at the end of a step | A spare broadcast the buffers and the others did not, so the step failed once more | That flag is in the state |
+| A shared buffer is later replaced; `unscale_` is inside the step; a hook renames parameters | By reading only: a spare would fill one tensor with several values; the repeat would raise; `strict=False` would load nothing | The image says which tensors were still the given ones; the scaler is reset; it is refused |
+| A pipeline's schedule is made before the loop | A spare's stages exchange shapes first, so the step fails 20 times | It is the program's duty to make them again, which gave the weights of a calm run |
+
+The same model ran random calls under `run` on 4 to 6 shaped hosts, for 280 steps in three launches, while ranks died and aborted at random. Six calls were in flight in two groups of different priorities:
+reductions and all-to-alls of changing types and sizes, and dispatches whose handles served FP8 rows and combines. Frames were packed, survivors ran on fallbacks, and one launch had shards and a spare.
+Every result, every kept buffer and every state was right. A fourth launch gave no verdict, since nothing restarted its dead ranks. No agent or link failed in these.
+
 ## A replaced PyTorch process
 
 | Option | Outcome |
