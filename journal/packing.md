@@ -105,6 +105,18 @@ counts bytes on the wire. Each figure is the median over the payload's bound, on
 - **Where latency sets the time, packing gains less:** 1.10 to 1.12 on `small-torus` and its all-gather at real speed, whose plain steps take over twice their bound.
 - **Tests that time a slowed step must send noise.** The simulated jobs' floats packed, so a step that was meant to be slowed to 35 s no longer was.
 
+## Each collective, with a real model's tensors
+
+| Data from a real model | How many times as fast a step is |
+|---|---|
+| All-to-all of bfloat16 activations or gradients | 1.46 |
+| All-to-all of float32; of FP8 (E4M3) | 1.18; 1.16 |
+| All-gather, `dispatch` and `combine` of bfloat16 | 1.46, 1.45 and 1.47 |
+| Reduce-scatter of bfloat16 gradients, whose sums travel as float32 | 1.37 |
+
+These are medians of four or five steps on a testbed of 8 servers and 64 ranks, slowed 100 to 200 times, with Pythia-160M's tensors in place of
+random bytes.
+
 ## On 32 idle cores with AVX2
 
 | Run | Result |

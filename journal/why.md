@@ -49,6 +49,20 @@ group the delay was booked as a late call. It was taken out, since only the coor
 Those trials also found that the testbed could jam a link for good as it slowed it, which looked like a frozen host. A lump of segments
 that was queued under the old token bucket did not fit the new one. Lumps are now split, and the queue drained, before the rate falls.
 
+## Four answers that misled
+
+A model that knew only the manual ran jobs on five hosts under two leaves, and was misled in four ways.
+
+| `why` said | The cause | Now |
+|---|---|---|
+| The other leaf's cable is slow | Every frame that crosses one cable crosses the other, so no estimate can tell them apart | The leader names both, wherever a switch has only two cables that running jobs use. The topology alone would miss a job on two of many leaves |
+| The network held up a call that gave way to a higher priority | All time beyond the plan counted as slow data | The root adds up the time for which it held the step back. Inferring that from other groups' steps would be a guess, since only each second's slowest is on record |
+| A healed link is slow | It showed the last minute's worst step, and the rates that its schedule was planned for | A link has healed if neither the controllers nor the group's latest step rate it slow |
+| A frozen host's rank has not called | No report of a call was taken for no call | A host whose heartbeat is a second overdue is called silent |
+
+Only the root's own holds are counted, so a step that gave way on other hosts alone still looks like slow data.
+All of these rest on the coordinator's estimates. With links slowed 3,000 times, an uplink at 10% was rated at 25% or 50%, and once as flapping.
+
 ## What is kept, and the order of causes
 
 - Late data is put down to the first that applies: an agent that stood still, a slow link, another job, or one host.
