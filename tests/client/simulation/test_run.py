@@ -374,7 +374,7 @@ def test_a_launch_that_lacks_a_rank_does_not_reform_while_nobody_waits():
     assert generations == {0, 1}
 
 
-def test_a_minority_gives_up_after_the_timeout():
+def test_a_minority_gives_up_after_the_timeout(caplog):
     with staged(3) as stage:
         launch = Launch(stage, rejoin_timeout_s=60).start()
         stage.kernel.run(2)
@@ -382,6 +382,8 @@ def test_a_minority_gives_up_after_the_timeout():
             stage.kill(rank, launch.scripts[rank])
         (error,) = launch.results(0, within_s=120)
     assert type(error) is CollectiveError and "fewer than half" in str(error)
+    said = [words for words in caplog.messages if words.startswith("the job cannot go on yet")]
+    assert len(said) == 1 and "ranks 1-2 did not come" in said[0] and "reform(" not in said[0]
 
 
 def test_a_rank_that_never_connects_is_named_after_the_arrival_timeout():
