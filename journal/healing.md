@@ -55,3 +55,9 @@ and the controllers were told twice. We moved the faults by some tens of millise
 | That, and tell the lower estimate for both if it is over 0.6 of the higher, where 0.8 was needed | 2 of those 14, and 5 of 28 | Kept. A minor cable that really is so uneven is planned at its lower rate |
 
 So the test passes on its own course, and still fails on about one in six of the others. Each costs one more solve. The last steps took 1.04 on those courses too.
+
+## With priorities, on two leaves (open)
+
+On a testbed of four hosts, an uplink at 10% was still rated so a minute after it had healed, in 3 of 5 runs. Steps took 690 ms in place of 505.
+I guessed that the 4% of room which an outranked call leaves takes up most of a probe, and removed that room while a slow link is probed. One of three runs
+still stayed at 11%, so the guess was wrong, and those three lines were not committed. In that run only the direction towards the leaf was rated slow. The simulator heals.

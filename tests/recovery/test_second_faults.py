@@ -65,13 +65,16 @@ def test_a_rank_dies_in_the_new_ranks_first_broadcast_in_a_subgroup(tmp_path):
         assert_one_state(scene, [0, 1, 3])
 
 
-def dies_before_it_makes_a_subgroup(rank, dying):
+def dies_before_it_makes_a_subgroup(rank, dying, call):
     def compute(group, state):
         if not group.generation:
             if rank.id == dying:
                 rank.each("calling", [n for n in range(3) if n != dying])
                 os.kill(os.getpid(), signal.SIGKILL)
-            pending = group.subgroup(range(3)).start.barrier()
+            if call == "barrier":
+                pending = group.subgroup(range(3)).start.barrier()
+            else:  # the first message between two ranks makes a subgroup too
+                pending = getattr(group, call)(np.zeros(100_000), dying)
             rank.say("calling")
             pending.wait()
         return add_up(group, state)
@@ -79,10 +82,14 @@ def dies_before_it_makes_a_subgroup(rank, dying):
     train(rank, compute, on_failure=lambda error: rank.say("error", [error.kind, *error.ranks]))
 
 
-@pytest.mark.parametrize("dying", [0, 2])
-def test_a_new_subgroup_does_not_wait_out_the_silence_of_a_rank_that_has_left(tmp_path, dying):
+@pytest.mark.parametrize(
+    ("dying", "call"), [(0, "barrier"), (2, "barrier"), (0, "irecv"), (2, "isend")]
+)
+def test_a_new_subgroup_does_not_wait_out_the_silence_of_a_rank_that_has_left(
+    tmp_path, dying, call
+):
     with star(tmp_path, 3) as scene:
-        scene.launch(dies_before_it_makes_a_subgroup, dying)
+        scene.launch(dies_before_it_makes_a_subgroup, dying, call)
         others = [n for n in range(3) if n != dying]
         assert scene.each("error", others) == [["left", dying]] * 2
         assert_one_state(scene, others)

@@ -41,7 +41,7 @@ from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
-from timeweave.remote.rendezvous import family_of, sendable, shorten
+from timeweave.remote.rendezvous import sendable, shorten
 from timeweave.signals import ignoring_system_errors
 
 TICK_S = 0.5  # how often the group's thread looks at an idle connection
@@ -598,7 +598,7 @@ class Channel:
 
         A rank that died before it made the subgroup would be missed here only after its silence.
         """
-        if not self.is_new_subgroup or family_of(self.seat.first.group):
+        if not self.is_new_subgroup:
             return None
         launch = self._ancestors()[-1]
         is_due = launch.has_step_to_commit and time.monotonic() >= launch._clocks.failed_s + for_s
