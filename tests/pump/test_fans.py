@@ -1,6 +1,7 @@
 """The connections that paths share where switches hash. Here a strand's last byte is its hash."""
 
 from collections import Counter
+from itertools import count
 
 import numpy as np
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from tests.pump.rig import Rig, noise, stream
 from timeweave.errors import TimeweaveError
 from timeweave.protocol.send.fans import FIRST_STRAND, STRANDS
-from timeweave.pump.tables import RECEIVE, SEND, Flags
+from timeweave.pump.tables import LANE_BYTES, RECEIVE, SEND, Flags
 
 FRAMES, FRAME_BYTES = 8, 4096
 
@@ -88,3 +89,37 @@ def test_only_known_paths_share_a_fan():
         for numbers in (host.path(1), 9), (9, 0), (-1, 0):
             with pytest.raises(TimeweaveError, match="fan"):
                 host.net.share_fan(*numbers, FIRST_STRAND)
+
+
+@pytest.mark.parametrize(
+    ("fans", "dead_leaves", "warned_leaves"),
+    [(8, [0], {0, 2}), (200, [0], {0}), (200, [0, 1], {0, 2})],
+    ids=["few fans", "one leaf", "two leaves"],
+)
+def test_a_host_with_many_fans_looks_for_dead_strands_only_where_it_has_cause(
+    fans, dead_leaves, warned_leaves
+):
+    """Some leaves lose frames. A new fan that is warned begins with several strands."""
+    with Rig(2, threads=0) as rig:
+        hashed, lanes = Hashed(rig, dead=()), []
+        net, rig.now_s = hashed.near.net, 100.0
+        rig.turn()
+        hashed.near.dial = lambda lane: (lanes.append(lane), hashed.dial(lane))
+
+        def new_fan(name, leaf):
+            path = net.add_path(1, [1], bytes([1, name]).ljust(LANE_BYTES, b"\0"), 0.0, 1e9)
+            net.share_fan(path, path, FIRST_STRAND, leaf)
+            return path
+
+        paths, steps = [new_fan(1 + leaf, leaf) for leaf in range(fans)], count()
+        for hashed.dead in set(), {0}:
+            for leaf in dead_leaves:
+                hashed.path = paths[leaf]
+                assert hashed.step(next(steps), 30, Flags.URGENT)
+        hashed.dead, warned = set(), set()
+        for leaf in 0, 2:
+            hashed.path, before = new_fan(250 + leaf, leaf), len(lanes)
+            hashed.step(next(steps), 1)
+            warned |= {leaf} if len(lanes) > before + 1 else set()
+            rig.linger()
+        assert warned == warned_leaves
