@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import itertools
 import re
 from collections.abc import Iterator
 from math import inf
@@ -134,25 +133,11 @@ def reported_in_time(history: History) -> Iterator[str]:
             yield f"{who}: still waiting {waited_s:.1f} s after a {kind}"
 
 
-def _noted_together(generation: Generation, rank: int, index: int, end: float) -> int:
-    """How many calls, from that one on, had to end before the rank could note its end."""
-    count = 1
-    for later in itertools.count(index + 1):
-        call = generation.steps[later].calls.get(rank) if later in generation.steps else None
-        if not call or call.called.at > end:
-            break
-        count = later - index if call.called.chained else count
-    return count
-
-
 def short_calls_end(history: History) -> Iterator[str]:
-    """Whatever happens, in 30 s from when all ranks have made it and the calls ahead have ended.
-
-    Starting a chained call blocks the rank, which then notes the ends of those before it together.
-    """
+    """Whatever happens, in 30 s from when all ranks have made it and the calls ahead have ended."""
     for generation in history.generations.values():
         ahead_at: dict[int, float] = {}  # by rank
-        for index, step in sorted(generation.steps.items()):
+        for _, step in sorted(generation.steps.items()):
             made_at = max(call.called.at for call in step.calls.values())
             is_short = step.kind not in ("dispatch", "combine") and all(
                 call.called.size <= SHORT_CALL_BYTES for call in step.calls.values()
@@ -160,11 +145,11 @@ def short_calls_end(history: History) -> Iterator[str]:
             for rank, call in step.calls.items():
                 if not call.ended:
                     continue
-                start, end = max(made_at, ahead_at.get(rank, -inf)), call.ended.at
-                ahead_at[rank] = end
+                start = max(made_at, ahead_at.get(rank, -inf))
+                end = ahead_at[rank] = call.ended.done_at or call.ended.at
                 if is_short and len(step.calls) == len(generation.members):
                     taken_s = end - history.woken_at(call.called, start, end)
-                    if taken_s > REPORT_LIMIT_S * _noted_together(generation, rank, index, end):
+                    if taken_s > REPORT_LIMIT_S:
                         yield f"{call}: is short, and ended after {taken_s:.1f} s"
 
 

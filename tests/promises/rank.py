@@ -87,6 +87,10 @@ class Flight:
     error: timeweave.CollectiveError | None = None
     ended_as: list[int] | None = None
     data_reused: bool = False  # as the next call's output
+    done_at: float | None = None
+
+    def note_done(self, _: object) -> None:
+        self.done_at = self.done_at or time.time()
 
     def hashes(self) -> list[int]:
         return [_hash(self.out), _hash(self.data) if self.keeps_data else 0]
@@ -320,6 +324,8 @@ class Rank:
         sent, floats = digests(data, in_counts), f"{len(data)} {data.dtype}" * order.floats
         details = order.root(group.size), max(out.nbytes, data.nbytes), chained, bool(order.head)
         self._note_call(group, order.kind, sent, out is data, floats, *details)
+        for earlier in self._flights if chained else ():  # its start waits for them
+            earlier.pending.add_done_callback(earlier.note_done)
         try:
             match order.kind:
                 case "varying":
@@ -355,6 +361,7 @@ class Rank:
             input_changed=flight.keeps_data and not np.array_equal(flight.data, flight.original),
             all_bits_set=bool((np.ascontiguousarray(flight.out).view(np.uint8) == 255).all()),
             rounded=_hash(flight.out[1::2]) if flight.out.dtype.kind == "f" else None,
+            done_at=flight.done_at,
             **details,
         )
 

@@ -85,6 +85,7 @@ class Ended(RankEvent):
     retry_accepted: bool = False  # a call after the error, before any reform, did not raise
     rounded: int | None = None  # a hash of the float sums whose terms are the same in every call
     saved_bytes: int = 0  # by packing, on its host
+    done_at: float | None = None  # where its rank may have been blocked in starting a later call
 
 
 class Sent(RankEvent):

@@ -39,6 +39,9 @@ class _Pending:
     def __init__(self, collective, arrays, *more) -> None:
         self._work = collective(*map(torch.from_numpy, arrays), *more, async_op=True)
 
+    def add_done_callback(self, callback):
+        self._work.get_future().add_done_callback(callback)
+
     def wait(self):
         self._work.wait()
         return self._work.receipts[0]
