@@ -58,7 +58,10 @@ def spares_take_places(history: History) -> Iterator[str]:
             yield f"{generation}: has the members {members}"
         elif later and later.number == generation.number + 1:
             places = zip(members, later.members, strict=False)
-            if any(old != new and new in members for old, new in places):
+            pids = {join.rank: join.pid for join in generation.joins}
+            anew = {join.rank for join in later.joins if pids.get(join.rank, join.pid) != join.pid}
+            stayed = set(members) - anew  # a process that was started again is a spare
+            if any(old != new and new in stayed for old, new in places):
                 yield f"{later}: turned {members} into {later.members}"
     for event in history.all(record.Began):
         place = history.generations[event.group, event.generation].members.index(event.rank)
@@ -150,9 +153,12 @@ def late_ranks_told(history: History) -> Iterator[str]:
         endings = (e for e in history.all(record.Ending) if e.group == each.group)
         if not any(ending.at < each.at for ending in endings):
             yield f"{_who(each)}: was told that a running job had ended ({each.error})"
+        ends = (e.at for e in history.all(record.Finished) if e.group == each.group)
+        spare_until = min(ends, default=-inf) if each.group in history.sharded else -inf
         for began, end in history.waits:
-            if end == each.at and end - began.at > liveness.REPORT_LIMIT_S:
-                yield f"{_who(each)}: was told only after {end - began.at:.0f} s"
+            waited_s = end - max(began.at, spare_until)
+            if end == each.at and waited_s > liveness.REPORT_LIMIT_S:
+                yield f"{_who(each)}: was told only after {waited_s:.0f} s"
 
 
 def second_launch_stays_out(history: History) -> Iterator[str]:
