@@ -34,6 +34,8 @@ def test_the_controllers_list_the_hosts_that_wait_as_spares():
         strike(job, "kill", "h1")
         job.make_steps(3)
         assert listed() == [["h5"]]
+        job.cluster.drained.add("h5")
+        assert listed() == []
 
 
 def lose_a_host_before_its_copy_has_arrived(**options):

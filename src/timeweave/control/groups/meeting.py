@@ -141,11 +141,11 @@ class Meeting:
             for each in [e for e in table.values() if e.last_s <= since_s or self.admits(e.join)]:
                 del table[each.join.ticket]
 
-    def spare_hosts(self) -> list[str]:
+    def spare_hosts(self, drained: Collection[str]) -> list[str]:
         """Those on which a process of the launch waits for ranks to take."""
         if not (record := self.record):
             return []
-        joins = (each.join for each in self.arrivals.values())
+        joins = (each.join for each in self.arrivals.values() if each.join.host not in drained)
         return sorted({join.host for join in joins if join.spares and record.may_admit(join)})
 
     def is_resuming_from(self, generation: int) -> bool:

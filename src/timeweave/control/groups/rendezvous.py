@@ -144,6 +144,7 @@ class Rendezvous:
 
     async def launches(self) -> list[LaunchInfo]:
         """The latest under each name, ending with the one that changed last."""
+        meetings, drained = self._meetings, self._drained()
         return [
             LaunchInfo(
                 record.membership.job,
@@ -153,7 +154,7 @@ class Rendezvous:
                 record.launch_size,
                 tuple(sorted({*range(record.launch_size)} - ranks_of(record.membership.members))),
                 record.ended is not None,
-                tuple(self._meetings.get(record.membership.group, Meeting()).spare_hosts()),
+                tuple(meetings.get(record.membership.group, Meeting()).spare_hosts(drained)),
             )
             for record in await self._archive.launches()
         ]
@@ -161,8 +162,9 @@ class Rendezvous:
     def spares(self) -> dict[str, list[str]]:
         """By job, the hosts that wait as spares now."""
         found: dict[str, list[str]] = {}
+        drained = self._drained()
         for meeting in self._meetings.values():
-            if meeting.record and (hosts := meeting.spare_hosts()):
+            if meeting.record and (hosts := meeting.spare_hosts(drained)):
                 found.setdefault(meeting.record.membership.job, []).extend(hosts)
         return found
 
