@@ -164,3 +164,12 @@ def test_a_rank_that_is_only_late_is_named_at_the_arrival_timeout():
     job.network.run(9)
     assert all(client.failed_s > 7 for client in job.clients)
     assert {client.cause for client in job.clients} == {Cause("late", (5,), ("r1s1",))}
+
+
+@pytest.mark.parametrize(("silence_s", "waits"), [(1, False), (20, True)])
+def test_a_stopping_agent_waits_for_a_silent_root_only_until_the_group_has_failed(silence_s, waits):
+    job = stepping(0, silence_s)
+    job.hosts[0].pause()
+    job.hosts[3].node.retire("it is restarting")
+    job.network.run(job.network.now + 3)
+    assert job.clients[3].group.awaits_root == waits

@@ -192,7 +192,11 @@ class Group:
     @property
     def awaits_root(self) -> bool:
         """Whether the other hosts would take this one's exit for a death."""
-        return not (self.verdict or self.root or self.member.told)
+        if self.verdict or self.root or self.member.told:
+            return False
+        # Once this host has failed the group for its root's silence, nothing is left to resume.
+        fault = self.member.fault if self.member.state is State.ENDED else None
+        return not fault or fault.resumable or self.context.roster.hosts[0] not in fault.blamed
 
     # For its parts
 
