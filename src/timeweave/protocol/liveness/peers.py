@@ -89,7 +89,7 @@ class Peer:
         self._pinging = self._doubted = False
         self._warned: set[Tempo] = set()  # whose watchers have been told of the present silence
         self._wait_s = inf  # for the latest ping's answer
-        self._ping = Timer(peers.clock, self._on_ping_timer)
+        self._ping, self._has_listened = Timer(peers.clock, self._on_ping_timer), False
         self._reassurance, self._reassured_s = Timer(peers.clock, self._send_reassurance), -inf
 
     @property
@@ -125,10 +125,17 @@ class Peer:
     def patience_s(self, silence_s: float, since_s: float) -> float:
         """How long a silence from then on may last, in a group with that limit.
 
-        A way must have time to carry answers, and this agent to hear them.
+        A way must have time to carry answers, and this agent to hear them. Whatever overloads a
+        wide group's members holds up their root far longer, since it answers them all.
         """
         way_s = timing.ROUND_TRIPS * (self.gap_s + self.search.trip.round_trip_s)
-        return min(max(silence_s, way_s) + self._peers.clock.stood_still_s(since_s), SILENCE_S)
+        most_s = timing.OVERLOAD_S if self._rooted and self._is_crowded else timing.STALL_S
+        late_s = self._peers.clock.stood_still_s(since_s, most_s)
+        return min(max(silence_s, way_s) + late_s, SILENCE_S)
+
+    @property
+    def _is_crowded(self) -> bool:
+        return self._host_count > timing.MANY_HOSTS
 
     def beware(self) -> None:
         """A message to or from it has been lost."""
@@ -164,7 +171,7 @@ class Peer:
         if not self._doubted and self._now() > self._pinged_s + self.gap_s:
             self._pinging = True
             self._wait_s = timing.URGENT_PING_WAIT_S / 2 + self.round_trip_s
-            self._on_ping_timer()
+            self._send_pings()
 
     def reassure(self) -> None:
         """A doubt is over, which must be known before another fault can make it last.
@@ -214,7 +221,8 @@ class Peer:
         self.gap_s = gap_s if gap_s > timing.LEAST_GAP_S else 0.0
 
     def _rest(self, since_s: float) -> None:
-        self._pinging, self._doubted, self._wait_s = False, False, inf
+        self._pinging = self._doubted = self._has_listened = False
+        self._wait_s = inf
         self._peers.unanswering.discard(self)
         self._ping.set(max(since_s + self._interval_s - self._now(), 0))
 
@@ -276,6 +284,15 @@ class Peer:
             watcher.on_doubt()
 
     def _on_ping_timer(self) -> None:
+        """A late agent first reads what has come, or a root would search for ways to everybody."""
+        is_late = self._is_crowded and self._peers.clock.late_s > timing.HICCUP_S
+        self._has_listened = is_late and not self._has_listened
+        if self._has_listened:
+            self._ping.set(min(self._peers.clock.late_s, self._tempos.briskest.ping_wait_s))
+        else:
+            self._send_pings()
+
+    def _send_pings(self) -> None:
         peers, now = self._peers, self._now()
         if self._pinging:
             self._note_unanswered(now)

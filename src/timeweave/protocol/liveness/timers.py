@@ -15,16 +15,17 @@ class Clock:
     def __init__(self, world: World) -> None:
         self.now, self.after = world.now, world.after
         self.woke_s = -inf  # from its latest stall
+        self.late_s = 0.0  # of the timer that ran last
         self._waking_s = timing.WAKING_S
         self._hiccups = deque([(-inf, 0.0)], timing.HICCUPS)  # when each ended, and its length
 
-    def stood_still_s(self, since_s: float) -> float:
-        """For how long this agent is known to have been unable to listen, up to STALL_S.
+    def stood_still_s(self, since_s: float, most_s: float = timing.STALL_S) -> float:
+        """For how long this agent is known to have been unable to listen, up to `most_s`.
 
         One that is always late does listen meanwhile, and `attentive` allows for a longer stall.
         """
         each_s = (min(for_s, end_s - since_s) for end_s, for_s in self._hiccups if end_s > since_s)
-        return min(sum(each_s), timing.STALL_S)
+        return min(sum(each_s), most_s)
 
     @property
     def attentive(self) -> bool:
@@ -34,6 +35,7 @@ class Clock:
     def note_wake(self, planned_s: float) -> None:
         """An agent that keeps stalling must not put off every deadline for ever."""
         now = self.now()
+        self.late_s = now - planned_s
         if (late_s := now - max(planned_s, self._hiccups[-1][0])) > timing.HICCUP_S:
             self._hiccups.append((now, late_s))
         if now > max(planned_s, self.woke_s) + timing.STALL_S:

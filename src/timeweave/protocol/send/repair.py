@@ -26,6 +26,7 @@ from timeweave.protocol.send.bypasses import SILENCE_S
 from timeweave.protocol.send.choices import Choices
 from timeweave.protocol.send.hails import Hails
 from timeweave.protocol.send.mute_peers import MutePeers, without_hosts
+from timeweave.protocol.send.overload import Overload
 from timeweave.protocol.send.paths import Paths
 from timeweave.protocol.send.sending import Sending
 from timeweave.protocol.slices import Path
@@ -94,6 +95,7 @@ class Repair:
         self._overdue_s = 0.0
         self._hails = Hails(paths, scouts)
         self._mute = MutePeers(paths.fabric, self._crossed_s)
+        self.overload = Overload()
         self._damaged_s = -inf  # when a frame or an answer last was
         self._salt = paths.me
         # The paths that a step's latest look had no time for.
@@ -125,7 +127,8 @@ class Repair:
         self._owing, self._overdue_s = set(frames["path"][lost == 0].tolist()), overdue_s
         for peer in sending.dealer.peers[frames["row"][lost == Loss.NO_ROOM]].tolist():
             sending.refused_s[peer] = now
-        late = frames[(lost > 0) | (frames["age_s"] > tuning.STALL_S) | bool(dead)]
+        least_age_s = self.overload.least_age_s(sending, now)
+        late = frames[(lost > 0) | (frames["age_s"] > least_age_s) | bool(dead)]
         if unseen is not None:
             late = late[np.isin(late["path"], unseen)]
         late = self._mute.in_turn(late, sending.dealer, now)

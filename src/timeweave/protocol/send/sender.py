@@ -193,10 +193,12 @@ class Sender:
         unseen = self._repair.unseen
         if not self._finishing and any(s.dealer.unfinished or s in unseen for s in self._open):
             self._finishing = True
-            self._world.after(tuning.TURN_GAP_S, self._finish)
+            due_s = self.now() + tuning.TURN_GAP_S
+            self._world.after(tuning.TURN_GAP_S, partial(self._finish, due_s))
 
-    def _finish(self) -> None:
+    def _finish(self, due_s: float) -> None:
         self._finishing = False
+        self._repair.overload.note_wake(due_s, self.now())
         self._effort.begin_turn()
         if any(sending.dealer.unfinished for sending in self._open):
             self._reroute()
@@ -256,6 +258,7 @@ class Sender:
         usual_s, longest_s = summary.usual_trip_s, summary.longest_trip_s
         stall_s = max(now - alarm_s - tuning.JITTER_S, 0)
         self._repair.hear(usual_s, longest_s, now)
+        self._repair.overload.note_wake(alarm_s, now)
         self._moved_s = now if usual_s else max(self._moved_s, self._newest_s)
         self._effort.begin_turn()
         overdue = [self._repair.look(sending, self.shunned, now) for sending in steered]
