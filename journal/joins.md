@@ -89,6 +89,32 @@ overrule an operator's policy. So it must bear slow handshakes.
 |---|---|
 | 16 | With three controllers on one core and 4,096 agents, the lead changed hands twice in 70 s |
 | 2, and agents dial the followers within 3 s in place of 20 | The lead stayed for the 100 s that it ran, though the agents had not all started. But on 32 cores none of three runs ended within 70 s, where two of three had |
-| **Up to 16, halved after each turn of over 60 ms; only a new agent dials the followers so soon** | See below. It was not run with 4,096 agents |
+| **Up to 16, halved after each turn of over 60 ms; only a new agent dials the followers so soon** | See below |
 
 With 1,024 agents and the three controllers on one core, one run each, a failover just after the start took 3.6 s for 7.3. The start took 19 s for 9, as the followers' handshakes now share its core.
+
+## A reform that kept itself waiting
+
+One run of `benchmarks.crowd` at 9262a8ae took 30 s to start, 2.2 s to connect and 5.8 s to reform, where an earlier one had taken 20, 0.9 and 3.5.
+The admission rules were suspected of all three. For the reform that was a wrong guess: a reform makes no handshake.
+
+**The reform.** A profile put 46% of the leader's time in the meeting's ticks. Each looks at all 16,384 requests, for 0.3 s, and the rest between two was 0.18 s. So ticks held up the requests that they
+waited for, those outlasted their 2 s and were sent again, and a slightly slower machine took much longer. The rest is now repeated, up to eight times, while 256 new requests come in each.
+
+| Rests in a row, at most | Reform | Leader's processor time | Messages with joins |
+|---|---|---|---|
+| 1, as before | 7.0 s | 6.3 s | 5,575 |
+| 3 | 4.4 s | 3.7 s | 4,332 |
+| **8** | 3.6 s | 2.5 s | 4,191 |
+
+Those are single runs on five cores, one of them the leader's, without TLS. Making a tick cheaper was not tried, since its cost is spread over some twenty passes.
+
+**The start.** Callers that were turned away came back at 1,000 a second, and a core gives about 250 of these handshakes. Each vain return costs the caller a new key, too. They now come back at 1.2 times the
+rate that was served while the caller waited. With TLS on five cores, the start then took 38 s, with one leader and 3,970 refusals. The run before it had not ended after 120 s, and its leader had lost the lead six times.
+But in that run the followers shared their cores with the agents, so the gain is not all this change's.
+
+With both changes, two runs on 32 cores started in 23.0 and 21.7 s, connected in 1.2 and 1.3 s, and reformed in 3.2 s. They were not timed by turns with the old code.
+Handshakes are 57% of the leader's time in a start. A real agent makes two with the leader, and a scripted one makes one, so 4,096 real agents would take about half as long again.
+
+**The idle leader** still takes 19 to 21% of a core. A heartbeat costs about 0.12 ms: 28% in the kernel, 14% in TLS and uvloop, and the rest in Python, where no function but the answer's write has over 7%. Without TLS it took 11 to 13%, where it took 17% with it.
+So tuning cannot reach a tenth. A longer interval was not tried, since the limits of a reform and of a restart are derived from it.
