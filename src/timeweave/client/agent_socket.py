@@ -62,6 +62,7 @@ class AgentSocket:
         self.host = host
         self.inbox: deque[bytes] = deque()  # packets yet to be acted on; an empty one is the end
         self.last_words = ""  # the agent's, if it stops with no verdict
+        self._is_stopping = False  # as it has said to a greeting
         self._secret = state.token("ipc")
         self._shared: dict[int, weakref.ref[MemoryFile]] = {}
         self._freed: list[int] = []
@@ -138,6 +139,7 @@ class AgentSocket:
                 break
         if isinstance(answer, ipc.Failed):
             if answer.resumable:
+                self._is_stopping = True
                 return None
             raise CollectiveError(f"the agent of host {self.host} refused: {answer.reason}")
         if not isinstance(answer, ipc.Welcome):
@@ -145,6 +147,16 @@ class AgentSocket:
         if answer.protocol != ipc.PROTOCOL:
             raise CollectiveError(ipc.protocol_mismatch(self.host, answer.protocol, ipc.PROTOCOL))
         return answer
+
+    def ended_unannounced(self) -> bool:
+        """One that stops in order first tells every rank that is joining. This drops its words."""
+        try:
+            while (unread := self.receive(0)) is not None:
+                self._is_stopping |= isinstance(unread, ipc.Failed)
+        except EOFError as error:
+            raise_if_handlers(error)
+            return not self._is_stopping
+        return False
 
     def attach(self, attachment: ipc.Attach) -> None:
         self._share_pulse()

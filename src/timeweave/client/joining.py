@@ -140,7 +140,7 @@ class Joiner:
                 if left_s <= 0:
                     break
                 if welcome is None and not self._attempt[0]:
-                    agent.close()
+                    self._leave(agent, request)
                     agent = None
             raise self._refusal(request, answer, time.monotonic() - start_s)
         except BaseException:
@@ -192,6 +192,12 @@ class Joiner:
             return Answer()
         finally:
             self._asker.rest()
+
+    def _leave(self, agent: AgentSocket, request: Join) -> None:
+        is_noted = self.crash_notice and self.crash_notice.generation == request.generation
+        if request.generation >= 0 and not is_noted and agent.ended_unannounced():
+            self.crash_notice = replace(_without_lists(request), orphaned=True, stranded=True)
+        agent.close()
 
     def _wait_without_agent(self, request: Join) -> Answer | None:
         if time.monotonic() < self._away_until_s:

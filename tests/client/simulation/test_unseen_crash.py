@@ -52,3 +52,31 @@ def test_a_subgroup_that_took_the_crash_for_a_restart_stops_waiting(seed, monkey
     monkeypatch.setattr(channel.Channel, "_is_due_to_restart", lambda it, _: it.is_new_subgroup)
     with staged(3, seed) as stage:
         assert stage.results(stage.launch(work, range(3))[:2], SOON_S) == [(0, 1)] * 2
+
+
+def await_a_leader_in_a_reform(stage):
+    """Rank 4 has had its error and has asked to reform, and no controller has heard that."""
+    programs = reforms_after_an_exit(stage)
+    stage.cluster.term.die()
+    programs.pop(1).die()
+    stage.kernel.run(0.3)
+    return programs
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_crash_while_its_rank_waits_to_reform_is_not_taken_for_a_pause(seed):
+    with staged(5, seed) as stage:
+        programs = await_a_leader_in_a_reform(stage)
+        stage.cluster.agents["h4"].die()
+        stage.cluster.elect()
+        assert stage.results(programs[:3], SOON_S) == [(0, 2, 3)] * 3
+
+
+@pytest.mark.parametrize("leaderless_s", [1, 4, 9])
+def test_an_orderly_restart_at_that_moment_is_not_taken_for_a_crash(leaderless_s):
+    with staged(5) as stage:
+        programs = await_a_leader_in_a_reform(stage)
+        stage.cluster.restart_agent("h4", away_s=12)
+        stage.kernel.run(leaderless_s)
+        stage.cluster.elect()
+        assert stage.results(programs) == [(0, 2, 3, 4)] * 4

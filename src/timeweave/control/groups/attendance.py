@@ -129,6 +129,7 @@ class Attendance:
                 alive.update(set(self._holders(record, member, is_calm)) - troubled)
             if is_calm and not self._deaths.has_ended(member.incarnation, for_s=0):
                 is_unheard = may_be_unheard and self._sightings.heard_s(member.host) < since_s
+                is_unheard |= self._deaths.is_newly_replaced(member.host, member.incarnation)
                 if is_unheard or (is_planned and quiet_s < PAUSE_S):
                     alive.update(member.ranks)
             if is_new:

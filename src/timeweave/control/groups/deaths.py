@@ -157,6 +157,11 @@ class Deaths:
             if latest[0] != incarnation and max(closed_s, latest[1]) < due_s
         )
 
+    def is_newly_replaced(self, host: str, incarnation: int) -> bool:
+        """Then its ranks may have yet to find the next agent."""
+        latest, since_s = self._latest.get(host, (incarnation, 0.0))
+        return latest != incarnation and time.monotonic() < since_s + GRACE_S
+
     def is_restarting(self, host: str) -> bool:
         """Then nobody can say whether its ranks are alive."""
         return time.monotonic() < self._away.get(host, -inf)
