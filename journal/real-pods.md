@@ -69,7 +69,7 @@ These ran at 4df3eb18 on 32 cores of their own, by `python -m benchmarks.real_by
 
 On 256 hosts, settled healthy steps took 1.12 and the struck one 1.29. But two of the next three took 2.1 and 2.8. The run kept 25 cores busy, and TCP repeated 130,000 packets a step, though queues dropped 200.
 During the last run the machine's host withheld a quarter of all processor time. Its first step then failed twice after 28 s, naming the root as silent, and passed at the third try.
-Neither has been diagnosed. We guess that hosts which are short of processor time take lateness for dead connections, and dial more. These changes may have made that worse.
+Neither was diagnosed then. We guessed that hosts which are short of processor time take lateness for dead connections, and dial more. [Later counts](leaf-doubts.md) bore that out for a cut.
 
 ## What is left
 
