@@ -36,6 +36,10 @@ The next good step came 4.7, 3.9 and 3.9 s after a kill just after the start, 2.
 It still takes 3.9 s, where a later one takes 2.5 s. The reform ends after 1.6 s in both. A large group asks for its direct schedule only after its first own, so these survivors have no all-to-all to go on with,
 and wait for the planner. Asking for it sooner was not tried: it would delay every large job's first step, to gain a second in a loss during its first seconds.
 
-## A limit that remains
+## Limits that remain
 
 The root answers eight pings from each host in every `silence_s`, at about 0.2 ms each. By that arithmetic, which no run has checked, 2,048 hosts fill its core at a limit of about 3 s.
+
+A root that cannot keep up does not recover. With 512 agents on five cores a first barrier took 9 s. With 768 it failed at the default limit, in three runs with these changes and three without, by turns.
+The root had a seventh of a core, a third to a half of all datagrams were dropped, and in five runs no plan was ever begun. The likely cause, which no profile has checked, is that the root reads up to 8,192 datagrams
+in each turn of its loop, so that its own ranks and its requests wait for many seconds.
