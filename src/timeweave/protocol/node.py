@@ -265,3 +265,5 @@ class Node:
             }
             self._busy = now_s, busy
         return self._busy[1].get(client.name, "")
+
+import timeweave.protocol.tracing

@@ -191,6 +191,7 @@ static void sweep(Pump *pump, const Task *task, double now_s) {
     Fan *fan = task_path(task)->fan;
     bool was_answering = !fan->silent_s;
     if (!fan->heard_s && task->run->net->fans.doubt_s) fan->count = (uint8_t)fmax(fan->count, WARY_STRANDS);
+    trace(pump, 'S', task, fan->count);
     fan->swept_s = now_s;
     if (!ask(pump, task, WARY_STRANDS - 1, now_s) && was_answering) fan->widen_s = now_s;
 }
@@ -235,6 +236,7 @@ static void widen(Pump *pump, const Task *task, double now_s) {
     bool is_late = silent_s >= wait_s;
     bool is_host_late = has_delivered(pump, fan);
     int others = 0;
+    trace(pump, is_host_late ? 'w' : 'W', task, fan->count);
     fan->widen_s = now_s + fmax(WIDEN_TRIPS * recent_trip_s(task), BACK_OFF * silent_s);
     for (int place = 0; place < fan->count; place++) {
         double asked_s = fan->strands[place].asked_s;
@@ -294,6 +296,7 @@ bool fan_holds(Pump *pump, Task *task) {
     if (goes_ahead && weights_peek(task, now_s) >= 0) return false;
     await_answer(task, now_s);
     task->is_held = true, task->stage = BLOCKED, task->queued_s = net->fans.held_s = now_s;
+    trace(pump, 'H', task, fan->count);
     list_put(&net->fans.held, &task->line);
     return true;
 }
@@ -432,6 +435,7 @@ static double look_at_held(Pump *pump, Fans *fans, double now_s) {
         double until_s = task->queued_s + HELD_PATIENCES * patience_s(pump, task);
         if (now_s >= until_s || is_ready(task, now_s)) {
             task->gave_up = now_s >= until_s;
+            trace(pump, task->gave_up ? 'G' : 'U', task, fan->count);
             send_offer(pump, task);
             continue;
         }
@@ -470,6 +474,7 @@ static double look_at_sent(Pump *pump, Task *task, double now_s) {
             if (now_s < net->fans.beaten_s + long_trip_s(task) || waited_s >= wait_s) doubt(pump, net, now_s);
             net->fans.beaten_s = now_s;
         }
+        trace(pump, 'B', task, net->fans.doubt_s == now_s);
         net->fans.caution += CAUTION;
         bool was_deep = is_deep(task);
         uint64_t old = task->connection->handle;

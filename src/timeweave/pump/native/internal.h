@@ -574,3 +574,4 @@ void take_back(Pump *pump);
 void help(Pump *pump);
 void look(Pump *pump);
 void add_threads(Pump *pump, int count);
+void trace(Pump *pump, char kind, const Task *task, double x);

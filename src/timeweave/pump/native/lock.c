@@ -32,3 +32,16 @@ void wait_unlocked(Pump *pump, pthread_cond_t *condition, double until_s) {
     else pthread_cond_wait(condition, &pump->lock);
     __atomic_store_n(&pump->locked, true, __ATOMIC_RELAXED);
 }
+
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+void trace(Pump *pump, char kind, const Task *task, double x) {
+    static FILE *file; static int tried;
+    if (!tried++ && getenv("TW_TRACE")) { char name[300]; snprintf(name, 300, "%s/c%d", getenv("TW_TRACE"), getpid()); file = fopen(name, "w"); }
+    tried = 1;
+    if (!file || (task->run->start.flags & TINY)) return;
+    const Run *r = task->run;
+    fprintf(file, "%.4f %c %d %d %d %d %d %d %d %.4f\n", clock_s(pump), kind, (int)(r->start.group % 1000), (int)r->start.step, (int)r->start.source, (int)(task - r->tasks), (int)row_of(task)->peer, task->path, (int)task->attempts, x);
+    if (kind == 'A' && r->progress.unacknowledged <= 1) fflush(file);
+}

@@ -77,6 +77,7 @@ void send_launch(Pump *pump, Task *task, int number, Connection *shared) {
         list_put(&run->unanswered, &task->unanswered); /* only once: others may be walking it */
     }
     task->connection = fans_out ? fan_take(pump, task, task->queued_s) : shared ? shared : connection_to(pump, path->lanes);
+    trace(pump, 'L', task, (double)(task->connection->handle % 100000));
     list_put(&task->connection->sends, &task->line);
     charge(task, 1);
     connection_review(pump, task->connection);
@@ -91,6 +92,7 @@ void send_offer(Pump *pump, Task *task) {
         list_remove(&task->line);
         return;
     }
+    if (task->stage == WAITING) trace(pump, 'O', task, row_of(task)->length);
     task->wire_bytes = code_expected_bytes(task);
     if (tie_follows(task) || sheaf_takes(pump, task) || fan_holds(pump, task)) return;
     int closed, number = path_choose(task, clock_s(pump), &closed);
@@ -212,6 +214,7 @@ double send_look(Pump *pump, Run *run, double now_s) {
 }
 
 void send_miss(Pump *pump, Task *task, int cause) {
+    trace(pump, 'M', task, cause);
     task->stage = MISSED;
     task->lost = cause;
     send_withdraw(pump, task);
@@ -221,6 +224,7 @@ void send_miss(Pump *pump, Task *task, int cause) {
 
 static void acknowledge(Pump *pump, Task *task) {
     const Row *row = row_of(task);
+    trace(pump, 'A', task, 0);
     list_remove(&task->unanswered);
     send_withdraw(pump, task);
     if (row->partial >= 0) {
@@ -516,6 +520,7 @@ void pump_resend(Pump *pump, Run *run, const int32_t *rows, const int32_t *paths
         uint64_t old = task->stage == FLYING && fan_is_deep(task, path_of(task)) ? task->connection->handle : 0;
         int number = task->path;
         send_withdraw(pump, task);
+        trace(pump, 'R', task, task->is_held);
         task->own = paths[i];
         if (task->is_held) task->path = paths[i];
         task->pinned = true;

@@ -1,0 +1,27 @@
+
+import os, numpy as np
+if D := os.environ.get("TW_TRACE"):
+    from timeweave.protocol.coordinate.coordinator import Coordinator as C
+    from timeweave.protocol.send.sender import Sender as S
+    def out(t, *a):
+        with open(D + "/py", "a") as f: f.write(f"{t:.4f} " + " ".join(map(str, a)) + "\n")
+    def wrap(k, name):
+        def deco(f):
+            old = getattr(k, name)
+            def new(self, *a, **kw):
+                r = old(self, *a, **kw); f(self, r, *a); return r
+            setattr(k, name, new)
+        return deco
+    @wrap(C, "_common_advice")
+    def _(c, r, hosts, dealing, now):
+        L = c.links; n = lambda k: c.fabric.topology.link_name(int(c._bundles.first[k])).replace(" ", "")
+        use = c._offered / L.nominal; fl = c._traffic.flows; fl = fl[fl["paced"]]
+        ks = list(dict.fromkeys([*np.flatnonzero(L.factors < .97)[:6], *np.flatnonzero(L.drain > .02)[:4], use.argmax()]))
+        out(now, "ROUND", c._me, hosts, f"r{c.round_s:.2f}", "v", fl["speed"].round(2)[:12], "p", fl["position"].round(2)[:12], *(f"{n(k)}:f{L.factors[k]:.2f},u{use[k]:.2f},d{L.drain[k]:.2f},q{L._queues.wait_s[k]:.2f}" for k in ks), "told", (c._beliefs.told != 1).sum())
+    np.set_printoptions(linewidth=999)
+    @wrap(S, "add")
+    def _(s, r, g, planned, *a):
+        out(s.now(), "ADD", s.paths.me, g.flow.party.roster.id % 1000, g.step, g.dealer.choices.part.summary.version[:6], g.dealer.choices.part.summary.collective, f"{planned:.2f} v{g.speed:.2f}")
+    @wrap(S, "remove")
+    def _(s, r, g):
+        if r: out(s.now(), "END", s.paths.me, g.flow.party.roster.id % 1000, g.step, len(s.shunned), len(s.paths.suspects.struck))
