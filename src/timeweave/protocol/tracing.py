@@ -25,3 +25,23 @@ if D := os.environ.get("TW_TRACE"):
     @wrap(S, "remove")
     def _(s, r, g):
         if r: out(s.now(), "END", s.paths.me, g.flow.party.roster.id % 1000, g.step, len(s.shunned), len(s.paths.suspects.struck))
+    import socket, struct, time
+    from timeweave.protocol.loop import Loop
+    @wrap(Loop, "open_lanes")
+    def _(l, r, part): out(l._world.now(), "OPEN", part.summary.version[:6])
+    from timeweave.protocol.coordinate.beliefs import Beliefs
+    @wrap(Beliefs, "news")
+    def _(b, r, t):
+        if r: out(time.monotonic(), "TELL", len(r), min(r.values()))
+    @wrap(S, "remove")
+    def _(s, r, g):
+        if not r or s.paths.me % 16 != 5 or g.brief: return
+        t = np.zeros(4, int)
+        for fd in os.listdir("/proc/self/fd"):
+            try:
+                k = socket.socket(fileno=int(fd))
+                try: i = k.getsockopt(6, socket.TCP_INFO, 232)
+                finally: k.detach()
+                t += (1, *struct.unpack_from("I", i, 100), *struct.unpack_from("QQ", i, 200))
+            except OSError: pass
+        out(s.now(), "TCP", s.paths.me, g.flow.party.roster.id % 1000, g.step, *t)
