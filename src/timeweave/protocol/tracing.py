@@ -15,7 +15,7 @@ if D := os.environ.get("TW_TRACE"):
     @wrap(C, "_common_advice")
     def _(c, r, hosts, dealing, now):
         L = c.links; n = lambda k: c.fabric.topology.link_name(int(c._bundles.first[k])).replace(" ", "")
-        use = c._offered / L.nominal; fl = c._traffic.flows; fl = fl[fl["paced"]]
+        use = c._offered / L.nominal; fl = c._traffic.flows; fl = {k: fl[k][fl["paced"]] for k in ("speed", "position")}
         ks = list(dict.fromkeys([*np.flatnonzero(L.factors < .97)[:6], *np.flatnonzero(L.drain > .02)[:4], use.argmax()]))
         out(now, "ROUND", c._me, hosts, f"r{c.round_s:.2f}", "v", fl["speed"].round(2)[:12], "p", fl["position"].round(2)[:12], *(f"{n(k)}:f{L.factors[k]:.2f},u{use[k]:.2f},d{L.drain[k]:.2f},q{L._queues.wait_s[k]:.2f}" for k in ks), "told", (c._beliefs.told != 1).sum())
     np.set_printoptions(linewidth=999)
