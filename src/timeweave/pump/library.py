@@ -132,7 +132,7 @@ _SIGNATURES = {
     "pull": (c_int64, P, c_uint64, P, c_int64),
     "net": (P, P, c_int, c_int, P),
     "net_ports": (None, P, P, c_char_p, c_int),
-    "net_fan": (c_int, P, P, c_int, c_int, c_int),
+    "net_fan": (c_int, P, P, c_int, c_int, c_int, c_int),
     "net_blind": (None, P, P, c_int),
     "net_twins": (c_int, P, P, c_char_p, c_int),
     "net_sheaf": (c_int, P, P, c_int, c_int, c_int),

@@ -238,9 +238,10 @@ class Net(_Handle):
         if not native.pump_net_twins(self.pump.address, self.address, packed, len(numbers)):
             raise TimeweaveError("only distinct paths along the same links can be twins, and once")
 
-    def share_fan(self, number: int, like: int, first_stripe: int) -> None:
+    def share_fan(self, number: int, like: int, first_stripe: int, leaf: int = 0) -> None:
         """Two paths leave by the same connections while the net is blind. They may be one path."""
-        if not native.pump_net_fan(self.pump.address, self.address, number, like, first_stripe):
+        net = self.pump.address, self.address
+        if not native.pump_net_fan(*net, number, like, first_stripe, leaf):
             raise TimeweaveError("only known paths can share a fan")
 
     def set_blind(self, is_blind: bool) -> None:

@@ -37,6 +37,6 @@ class Fans:
         stripe = FIRST_STRAND + lane[-1] % FANNED_STRIPES * STRANDS
         own = number, lane[:-1] + bytes([stripe])
         like, strand = self._firsts.setdefault((leg[0], leg[-1], stripe), own)
-        self._net.share_fan(number, like, stripe)
+        self._net.share_fan(number, like, stripe, self._fabric.table.tail[leg[-1]])
         self._from_port.setdefault(leg[0], strand)
         return strand

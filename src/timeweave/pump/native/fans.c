@@ -6,12 +6,14 @@
  *
  * A *ping* is a bare header that the far end returns. It waits in the queues that a frame would. Where
  * links are deep, a pair's frames are too few to compare its strands, so pings go ahead of a step's
- * first. They go everywhere after some strand has died. A frame waits for its strand's answer, outside
- * the windows. A frame that is late *races* pings on the other strands, and goes again if one is far quicker.
+ * first. They go everywhere after some strand has died, or only towards its leaf if a host has very many
+ * fans and no others have trouble. A frame waits for its strand's answer, outside the windows.
+ * A frame that is late *races* pings on the other strands, and goes again if one is far quicker.
  */
 #include "fans.h"
 
 #include <errno.h>
+#include <stdlib.h>
 
 #define AHEAD_TRIPS 0.5     /* long ones. Earlier pings are stale, and later ones hold frames up */
 #define FRESH_TRIPS 2       /* for which an answer shows that its strand works */
@@ -110,7 +112,13 @@ bool fan_is_deep(const Task *task, const Path *path) {
 }
 
 static bool is_deep(const Task *task) { return fan_is_deep(task, task_path(task)); }
-static bool is_in_doubt(const Net *net, double at_s) { return at_s < net->fans.doubt_s + DOUBT_S; }
+
+static double doubt_s(const Task *task) {
+    const Fans *fans = &task->run->net->fans;
+    return fmax(fans->doubt_s, task_path(task)->fan->leaf == fans->doubted_leaf ? fans->leaf_doubt_s : 0);
+}
+
+static bool is_in_doubt(const Task *task, double at_s) { return at_s < doubt_s(task) + DOUBT_S; }
 static bool is_ending(const Run *run) { return run->due_count == run->program->send_count; }
 
 static double quiet_trip_s(const Task *task) {
@@ -190,7 +198,7 @@ static bool ask(Pump *pump, const Task *task, int rivals, double now_s) {
 static void sweep(Pump *pump, const Task *task, double now_s) {
     Fan *fan = task_path(task)->fan;
     bool was_answering = !fan->silent_s;
-    if (!fan->heard_s && task->run->net->fans.doubt_s) fan->count = (uint8_t)fmax(fan->count, WARY_STRANDS);
+    if (!fan->heard_s && doubt_s(task)) fan->count = (uint8_t)fmax(fan->count, WARY_STRANDS);
     trace(pump, 'S', task, fan->count);
     fan->swept_s = now_s;
     if (!ask(pump, task, WARY_STRANDS - 1, now_s) && was_answering) fan->widen_s = now_s;
@@ -206,7 +214,7 @@ static void scout(Pump *pump, const Task *task, double now_s) {
 static bool needs_scouts(const Task *task) {
     const Fan *fan = task_path(task)->fan;
     if (!fan || task->run->start.route.spares) return false;
-    if (!fan->heard_s || is_in_doubt(task->run->net, fan->scouted_s)) return true;
+    if (!fan->heard_s || is_in_doubt(task, fan->scouted_s)) return true;
     for (const Strand *strand = fan->strands; strand < fan->strands + fan->count; strand++)
         if (strand->delay_s > JAM_FRAMES * fan_frame_s(task) && !strand->asked_s) return true;
     return fan->count > 1 && fan->scouted_run != task->run->serial;
@@ -214,7 +222,7 @@ static bool needs_scouts(const Task *task) {
 
 static bool needs_sweep(const Task *task) {
     const Fan *fan = task_path(task)->fan;
-    return fan && fan->swept_s < task->run->net->fans.doubt_s;
+    return fan && fan->swept_s < doubt_s(task);
 }
 
 /* Then its host is late, and no other strand would be answered sooner. */
@@ -245,7 +253,7 @@ static void widen(Pump *pump, const Task *task, double now_s) {
         if (is_hopeless && place != fan->latest && !is_in_use(pump, connection_of(pump, fan->strands[place].handle))) redial(pump, net, number, place, ECANCELED, now_s);
         else ping(pump, net, number, place, now_s);
     }
-    int more = is_host_late ? 0 : is_late ? STRANDS : is_deep(task) ? WARY_STRANDS - !is_in_doubt(net, now_s) - others : !others && fan->count < WORKING_STRANDS;
+    int more = is_host_late ? 0 : is_late ? STRANDS : is_deep(task) ? WARY_STRANDS - !is_in_doubt(task, now_s) - others : !others && fan->count < WORKING_STRANDS;
     while (more-- > 0 && fan->count < STRANDS) ping(pump, net, number, fan->count++, now_s);
 }
 
@@ -292,7 +300,7 @@ bool fan_holds(Pump *pump, Task *task) {
     /* A step's first frames will meet no queue, and the links are idle until they leave. */
     bool is_first = now_s > net->links[task_path(task)->links[0]]->crossed_s + patience_s(pump, task);
     /* A far path's link would idle for as long, and then get all of those frames at once. */
-    bool goes_ahead = is_first || (fan_is_far(task) && !is_in_doubt(net, now_s));
+    bool goes_ahead = is_first || (fan_is_far(task) && !is_in_doubt(task, now_s));
     if (goes_ahead && weights_peek(task, now_s) >= 0) return false;
     await_answer(task, now_s);
     task->is_held = true, task->stage = BLOCKED, task->queued_s = net->fans.held_s = now_s;
@@ -319,9 +327,16 @@ static void sweep_again(Pump *pump) {
     EACH(node, &pump->runs) OWNER(node, Run, in_pump)->swept_count = OWNER(node, Run, in_pump)->due_count;
 }
 
-static void doubt(Pump *pump, Net *net, double now_s) {
-    if (now_s < net->fans.doubt_s + DOUBT_GAP_S) return;
-    net->fans.doubt_s = now_s;
+/* After a frame for this leaf has lost a race. One leaf's dead link costs every host some frames, and
+ * if each then pinged very many fans, they would all be late.
+ */
+static void doubt(Pump *pump, Fans *fans, int leaf, bool is_sure, double now_s) {
+    if (leaf != fans->beaten_leaf) fans->elsewhere_s = fans->beaten_s;
+    fans->beaten_leaf = leaf, fans->beaten_s = now_s;
+    if (!is_sure || now_s < fans->doubt_s + DOUBT_GAP_S) return;
+    if (getenv("TW_OLD") || fans->newest->number < MANY_FANS || (fans->elsewhere_s && now_s < fans->elsewhere_s + DOUBT_GAP_S)) fans->doubt_s = now_s;
+    else if (leaf == fans->doubted_leaf && now_s < fans->leaf_doubt_s + DOUBT_GAP_S) return;
+    else fans->doubted_leaf = leaf, fans->leaf_doubt_s = now_s;
     sweep_again(pump);
 }
 
@@ -470,10 +485,8 @@ static double look_at_sent(Pump *pump, Task *task, double now_s) {
     bool is_beaten = fan->heard_s > since_s && task->stage != BUSY && waited_s >= losing_s;
     if (is_beaten) fan->strands[place].is_beaten = true;
     if (is_beaten && (has_rival || weights_peek(task, now_s) >= 0)) {
-        if (!is_ending(task->run) || waited_s >= wait_s) {
-            if (now_s < net->fans.beaten_s + long_trip_s(task) || waited_s >= wait_s) doubt(pump, net, now_s);
-            net->fans.beaten_s = now_s;
-        }
+        bool is_sure = now_s < net->fans.beaten_s + long_trip_s(task) || waited_s >= wait_s;
+        if (!is_ending(task->run) || waited_s >= wait_s) doubt(pump, &net->fans, fan->leaf, is_sure, now_s);
         trace(pump, 'B', task, net->fans.doubt_s == now_s);
         net->fans.caution += CAUTION;
         bool was_deep = is_deep(task);
@@ -530,9 +543,9 @@ int fans_unanswered(Run *run, double now_s, Unanswered *frames, int most) {
 
 /* Making */
 
-static Fan *new_fan(Net *net, const Path *path, int first_stripe) {
+static Fan *new_fan(Net *net, const Path *path, int first_stripe, int leaf) {
     Fan *fan = zeroed(sizeof(Fan));
-    *fan = (Fan){.older = net->fans.newest, .count = 1, .strands[0].weight = 1};
+    *fan = (Fan){.older = net->fans.newest, .leaf = leaf, .count = 1, .strands[0].weight = 1};
     fan->trips = &net->fans.trips[LESSER(path->link_count, HOP_CLASSES - 1)];
     memcpy(fan->lane, path->lanes, LANE_BYTES);
     fan->lane[LANE_BYTES - 1] = (uint8_t)first_stripe;
@@ -543,10 +556,10 @@ static Fan *new_fan(Net *net, const Path *path, int first_stripe) {
     return net->fans.newest = fan;
 }
 
-int pump_net_fan(Pump *pump, Net *net, int number, int like, int first_stripe) {
+int pump_net_fan(Pump *pump, Net *net, int number, int like, int first_stripe, int leaf) {
     lock(pump);
     bool fit = number >= 0 && number < net->path_count && like >= 0 && like < net->path_count;
-    if (fit && !net->paths[like]->fan) net->paths[like]->fan = new_fan(net, net->paths[like], first_stripe);
+    if (fit && !net->paths[like]->fan) net->paths[like]->fan = new_fan(net, net->paths[like], first_stripe, leaf);
     if (fit && !net->paths[number]->fan) net->paths[number]->fan = net->paths[like]->fan;
     unlock(pump);
     return fit;

@@ -20,6 +20,7 @@ typedef struct {
 struct Fan {
     Fan *older;
     int number; /* of those that are older */
+    int leaf;   /* the last switch on its way */
     Trips *trips;
     uint8_t lane[LANE_BYTES]; /* of its first strand. The others' last bytes follow on */
     uint8_t count;

@@ -185,7 +185,10 @@ typedef struct {
     Trips trips[HOP_CLASSES]; /* by their paths' links, since longer paths have other queues */
     double caution;     /* grows with the share of frames that go again */
     double beaten_s;    /* when a frame last lost a race */
-    double doubt_s;     /* when a strand was found dead, or alive again */
+    double elsewhere_s; /* and one for another leaf than that frame's */
+    double doubt_s;     /* when a dead strand put all fans in doubt */
+    double leaf_doubt_s; /* or only those to one leaf */
+    int beaten_leaf, doubted_leaf;
     double retry_s;     /* when a dead one may next be dialled */
     int retries;        /* and how many may be before that */
 } Fans;
