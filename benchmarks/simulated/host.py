@@ -29,6 +29,7 @@ class Host:
         self._controller, self._state, self._native = controller, network.state, network.native
         random = network.random
         self._epoch_s, self._drift = random.uniform(0, 1e4), random.gauss(1, 1e-5)
+        self._epoch_s = 1000.0
         self.incarnation, self.pump = random.getrandbits(53), Pump(7, threads=0)
         self.logged: list[tuple[float, str, dict]] = []
         self._native.sim_host(index, self.pump.address, self._epoch_s, self._drift)

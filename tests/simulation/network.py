@@ -244,6 +244,7 @@ class Host:
     def __init__(self, network: Network, index: int) -> None:
         self.network, self.index, self.name = network, index, network.topology.names[index]
         self._epoch_s, self._drift = network.random.uniform(0, 1e5), network.random.gauss(1, 1e-4)
+        self._epoch_s = 1000.0
         self._backlog: list | None = None
         self.node: Node | None = None
         self._frozen = False

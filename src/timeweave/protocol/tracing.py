@@ -35,7 +35,7 @@ if D := os.environ.get("TW_TRACE"):
         if r: out(time.monotonic(), "TELL", len(r), min(r.values()))
     @wrap(S, "remove")
     def _(s, r, g):
-        if not r or s.paths.me % 16 != 5 or g.brief: return
+        if os.environ.get("SIM") or not r or s.paths.me % 16 != 5 or g.brief: return
         t = np.zeros(4, int)
         for fd in os.listdir("/proc/self/fd"):
             try:
@@ -45,3 +45,12 @@ if D := os.environ.get("TW_TRACE"):
                 t += (1, *struct.unpack_from("I", i, 100), *struct.unpack_from("QQ", i, 200))
             except OSError: pass
         out(s.now(), "TCP", s.paths.me, g.flow.party.roster.id % 1000, g.step, *t)
+    from timeweave.protocol.agree.versions import Versions
+    @wrap(Versions, "want")
+    def _(v, r, key, size):
+        if r: out(time.monotonic(), "WANT", v._roster.id % 1000, key, time.time() % 60)
+    from timeweave.protocol.send.repair import Repair
+    @wrap(Repair, "_resend")
+    def _(s, r, g, frames, number, now):
+        n = lambda k: "-".join(s._fabric.topology.names[s._fabric.table.head[x]] for x in s._paths.paths[k])
+        out(now, "RES", g.flow.party.roster.id % 1000, g.step, f"p{frames[0].path}", n(frames[0].path), f"p{number}", n(number), len(frames), f"unh{frames[0].unheard_s:.1f} lost{frames[0].lost}", len(s._suspects.dead))

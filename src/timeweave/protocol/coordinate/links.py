@@ -26,6 +26,9 @@ from timeweave.protocol.coordinate.slump import Slump
 from timeweave.protocol.coordinate.switches import Switches
 from timeweave.protocol.coordinate.throughput import Throughput
 
+import os
+F=os.environ.get('F')
+if F: tuning.BUNDLE_FALL=0.5
 
 class Links:
     """Rates count frames and their headers, and leave room for acknowledgements."""
@@ -456,6 +459,9 @@ class Links:
         self._lower_opposites(links[self.rate[links] < (1 - tuning.EXACT) * rate])
         self._raise_opposites(links, rate)
         fallen = links[falls]
+        if F:
+            o = fallen[self._is_bundle[fallen] & (self.factors[fallen] < 0.7)] ^ 1
+            self._set_rates(o, np.minimum(self.rate[o], self.factors[o ^ 1] * self.nominal[o]))
         self._throughput.rounds[fallen] = worst[0][falls] * self._deep[fallen]
         # One frame may only have been long in a queue, and must not bring all the others back.
         self.dead[links[falls | ~blame.busy[links]]] = False

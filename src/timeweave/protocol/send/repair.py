@@ -45,6 +45,8 @@ LOSSY_ROUND_TRIPS = 1.5  # after which a frame is then taken for lost
 DAMAGE_TIMEOUTS = 6  # in a row, which damage on a way of several relays can explain
 CUT_ROUND_TRIPS = 8  # a path that has worked within so many is not left for breaking
 
+import os
+X = float(os.environ.get('X', 0))
 
 class Frame(NamedTuple):
     """As UNANSWERED."""
@@ -376,6 +378,8 @@ class Repair:
         own = penalty(path, penalties)
         if not own:
             return number
+        if self._paths.bundled and frame.unheard_s < -X and not self._fabric.describe(path).relays and len(path) > 2 and not any(k in slow for k in path):
+            return number
         choices, peer = sending.dealer.choices, int(sending.dealer.peers[frame.row])
         if not choices.outsiders.isdisjoint(self._fabric.describe(path).relays):
             within = self._within(choices, peer, self._salt, penalties)
@@ -393,6 +397,9 @@ class Repair:
                 other, left_s, lambda more: find(add_prices(penalties, more))
             )
             other = other if self._suspects.are_convicted(quick) else quick
+        if self._paths.bundled and frame.unheard_s < X and self._fabric.describe(other).relays:
+            if not self._fabric.describe(path).relays and len(path) > 2 and not any(k in slow for k in path):
+                return number
         price = penalty(other, penalties)
         better = other != path and (price < own or (or_equal and price == own))
         return self._paths.bypasses.instead(self._paths.number(other)) if better else number

@@ -198,7 +198,7 @@ static bool ask(Pump *pump, const Task *task, int rivals, double now_s) {
 static void sweep(Pump *pump, const Task *task, double now_s) {
     Fan *fan = task_path(task)->fan;
     bool was_answering = !fan->silent_s;
-    if (!fan->heard_s && doubt_s(task)) fan->count = (uint8_t)fmax(fan->count, WARY_STRANDS);
+    if (!fan->heard_s && doubt_s(task)) fan->count = (uint8_t)fmax(fan->count, getenv("C") && fan_is_far(task) && is_in_doubt(task, now_s) ? STRANDS : WARY_STRANDS);
     trace(pump, 'S', task, fan->count);
     fan->swept_s = now_s;
     if (!ask(pump, task, WARY_STRANDS - 1, now_s) && was_answering) fan->widen_s = now_s;
@@ -253,7 +253,7 @@ static void widen(Pump *pump, const Task *task, double now_s) {
         if (is_hopeless && place != fan->latest && !is_in_use(pump, connection_of(pump, fan->strands[place].handle))) redial(pump, net, number, place, ECANCELED, now_s);
         else ping(pump, net, number, place, now_s);
     }
-    int more = is_host_late ? 0 : is_late ? STRANDS : is_deep(task) ? WARY_STRANDS - !is_in_doubt(task, now_s) - others : !others && fan->count < WORKING_STRANDS;
+    int more = is_host_late ? 0 : is_late || (getenv("C") && fan_is_far(task) && is_in_doubt(task, now_s)) ? STRANDS : is_deep(task) ? WARY_STRANDS - !is_in_doubt(task, now_s) - others : !others && fan->count < WORKING_STRANDS;
     while (more-- > 0 && fan->count < STRANDS) ping(pump, net, number, fan->count++, now_s);
 }
 
