@@ -20,6 +20,7 @@ import numpy as np
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import pack, unpack
 from timeweave.protocol.send.choices import Choices, Table
+from timeweave.protocol.send.windows import Limits
 from timeweave.pump.pump import Route
 from timeweave.pump.tables import HEADER_BYTES
 
@@ -114,8 +115,7 @@ class Dealer:
                 told[list(slow)] = True
                 links = np.flatnonzero(told & (added != 0))
                 self.moved = pack(links, added[links])
-                shares = shares.copy()
-                shares[: len(added)] += np.maximum(added, 0) * haste / self.paced.span_s
+                shares, windows = self._widened(shares, windows, added * haste)
             if choices.paths.bundled and neighbours.changes:
                 tied = self._ties is not None and self._ties["leader"] >= 0
                 numbers = np.where(tied, numbers, neighbours.apply(numbers, choices, slow))
@@ -128,6 +128,19 @@ class Dealer:
             most_turn_s = tuning.MOST_TURN * self.paced.span_s / haste
             self._route = Route(numbers, shares, windows, spares, most_turn_s)
         return self._route
+
+    def _widened(self, shares: np.ndarray, windows: np.ndarray, added: np.ndarray) -> Limits:
+        """Frames that are dealt to a link bring their share of its rate.
+
+        If they outnumber the planned ones, as on a link that has healed, they also bring their
+        share of its queue. Elsewhere that would be taken from the link's other senders.
+        """
+        more, whole = np.zeros_like(shares), self.choices.fabric.topology.rate.clip(1)
+        more[: len(added)] = np.maximum(added, 0) / self.paced.span_s
+        queue_s = np.minimum(tuning.QUEUE_BYTES / whole, tuning.QUEUE_S)
+        windows, far_more = windows.copy(), more * (more > shares)
+        windows[: len(added)] += np.minimum(far_more[: len(added)], whole) * queue_s
+        return shares + more, windows
 
     def reset(self) -> None:
         self._weights = self._basis = None
