@@ -1,4 +1,4 @@
-/* What loops.h needs, with AVX2. It closes up eight bytes at a time, by table. */
+/* What loops.h needs, with AVX2. It closes up and opens out eight bytes at a time, by table. */
 #include "blocks.h"
 
 #ifdef __x86_64__
@@ -12,12 +12,14 @@ typedef uint32_t Mask;
 
 enum { HALVES_APART = 0xD8 }; /* swaps the middle quarters: shuffles of bytes stay within a half */
 
-static uint8_t closing[256][8]; /* a shuffle for each mask */
+static uint8_t closing[256][8], opening[256][8]; /* a shuffle for each mask */
 
 __attribute__((constructor)) static void fill_shuffles(void) {
     for (int mask = 0; mask < 256; mask++) {
-        for (uint8_t i = 0, count = 0; i < 8; i++)
+        for (uint8_t i = 0, count = 0; i < 8; i++) {
+            opening[mask][i] = mask >> i & 1 ? count : 0x80;
             if (mask >> i & 1) closing[mask][count++] = i;
+        }
     }
 }
 
@@ -47,16 +49,14 @@ TARGET INLINE void close_up(Vector x, Mask mask, uint8_t *to) {
     }
 }
 
-/* A marked byte's source is how many are marked before it in its half. Those are summed by doubling. */
-TARGET INLINE Vector open_out(Vector x, Mask mask, Vector marks, const uint8_t *from) {
-    const int64_t none = -1, eighth = 0x0707070707070707;
-    __m256i sums = (__m256i)marks; /* each counts -1 */
-    sums = _mm256_add_epi8(sums, _mm256_slli_epi64(sums, 8));
-    sums = _mm256_add_epi8(sums, _mm256_slli_epi64(sums, 16));
-    sums = _mm256_add_epi8(sums, _mm256_slli_epi64(sums, 32));
-    sums = _mm256_add_epi8(sums, _mm256_shuffle_epi8(sums, _mm256_set_epi64x(eighth, none, eighth, none)));
-    __m256i halves = _mm256_loadu2_m128i((const void *)(from + marked(mask & 0xFFFF)), (const void *)from);
-    return x | ((Vector)_mm256_shuffle_epi8(halves, ~sums) & marks);
+TARGET INLINE Vector open_out(Vector x, Mask mask, const uint8_t *from) {
+    __m128i parts[4];
+#pragma GCC unroll 4
+    for (int i = 0; i < 4; i++, mask >>= 8) {
+        parts[i] = _mm_shuffle_epi8(eight(from), eight(opening[mask & 0xFF]));
+        from += __builtin_popcount(mask & 0xFF);
+    }
+    return x | (Vector)_mm256_set_m128i(_mm_unpacklo_epi64(parts[2], parts[3]), _mm_unpacklo_epi64(parts[0], parts[1]));
 }
 
 TARGET INLINE void unzip(Vector *pair) {

@@ -25,8 +25,7 @@ TARGET INLINE void close_up(Vector x, Mask mask, uint8_t *to) {
     _mm512_storeu_si512(to, _mm512_mask_compress_epi8((__m512i)x, mask, (__m512i)x));
 }
 
-TARGET INLINE Vector open_out(Vector x, Mask mask, Vector marks, const uint8_t *from) {
-    (void)marks;
+TARGET INLINE Vector open_out(Vector x, Mask mask, const uint8_t *from) {
     return (Vector)_mm512_mask_expand_epi8((__m512i)x, mask, _mm512_loadu_si512(from));
 }
 

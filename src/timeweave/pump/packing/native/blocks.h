@@ -75,8 +75,8 @@ typedef struct {
 
 /* Counts are multiples of GROUP. Others may be read and written up to a GROUP past their end. */
 typedef struct {
-    uint8_t (*find_scale)(const Block *block, const uint8_t *elements, size_t span); /* its mean exponent */
-    /* Both set `other_counts` to what the records call for. The first also finds a scaled block's scales. */
+    void (*find_scales)(Block *block, const uint8_t *elements); /* each span's mean exponent */
+    /* Both set `other_counts` to what the records call for. */
     void (*write_records)(Block *block, const uint8_t *elements, uint8_t *records);
     void (*read_records)(Block *block, const uint8_t *records, uint8_t *elements);
     /* Both return how many others there are. `peel` leaves them at the start of `symbols`. */
@@ -86,7 +86,7 @@ typedef struct {
 
 extern const Loops PORTABLE_LOOPS, AVX2_LOOPS, AVX512_LOOPS;
 
-/* Sets a new block's plans, and whether it is scaled, from a sample. False if the exponents look like noise: then no plane has levels. */
+/* Sets a new block's plans and scales from a sample. False if the exponents look like noise: then no plane has levels. */
 bool plan_block(const Loops *loops, Block *block, const uint8_t *elements);
 
 INLINE size_t span_count(const Block *block) { return (block->count + SPAN - 1) / SPAN; }

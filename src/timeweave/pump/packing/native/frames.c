@@ -126,14 +126,12 @@ static bool get_others(const Packer *packer, Cursor *code, Block *block, size_t 
 
 static bool put_block(const Packer *packer, Cursor *code, Block *block, const uint8_t *elements) {
     size_t width = LAYOUTS[block->kind].width;
-    uint8_t *scales = put(code, &block->scaled, 1) ? take(code, block->scaled * span_count(block)) : NULL;
-    if (!scales) return false;
+    if (!put(code, &block->scaled, 1) || !put(code, block->scales, block->scaled * span_count(block))) return false;
     for (size_t p = 0; p < width; p++)
         if (!put_plan(code, &block->plans[p])) return false;
     uint8_t *records = take_records(code, block);
     if (!records) return false;
     packer->loops->write_records(block, elements, records);
-    memcpy(scales, block->scales, block->scaled * span_count(block));
     for (size_t p = 0; p < width; p++) {
         const Plan *plan = &block->plans[p];
         if (plan->level_count && !put_others(packer, code, plan, block->others[p], block->other_counts[p])) return false;

@@ -6,7 +6,7 @@
  *     marked(mask)              how many bytes the mask marks
  *     filled(mask)              0xFF in those bytes, and 0 in the rest
  *     close_up(x, mask, to)     writes those bytes side by side, and then up to a Vector of rubbish
- *     open_out(x, mask, marks, from)  the reverse, into bytes of x that are 0; `marks` is filled(mask)
+ *     open_out(x, mask, from)   the reverse, into bytes of x that are 0
  *     unzip(pair), zip(pair)    two vectors to their even and their odd bytes, and back
  */
 
@@ -56,7 +56,7 @@ STEP Vector unpeel_vector(Peeler *peeler, const uint8_t *words) {
     Mask others = (Mask)~(first | second);
     Vector a = filled(first), b = filled(second), *symbols = peeler->symbols;
     Vector x = (a & symbols[0]) ^ (b & symbols[1]) ^ (a & b & (symbols[0] ^ symbols[1] ^ symbols[2]));
-    x = open_out(x, others, ~(a | b), peeler->others);
+    x = open_out(x, others, peeler->others);
     peeler->others += marked(others);
     return x;
 }
@@ -136,23 +136,11 @@ STEP Vector read_plane(Plane *plane, const uint8_t *record, size_t lane) {
     return noise | unpeel_vector(&plane->peeler, words);
 }
 
-STEP uint8_t mean_exponent(Layout layout, const uint8_t *elements, size_t count) {
-    uint16_t sum = 0;
-    for (size_t i = 0; i < count; i++) sum = (uint16_t)(sum + exponent_of(layout, elements + i * layout.width));
-    return (uint8_t)(sum / count);
-}
-
-/* Of the span that begins here. The last of a block may be short. */
-STEP uint8_t scale_of(Layout layout, const uint8_t *elements, size_t left) {
-    return left < SPAN ? mean_exponent(layout, elements, left) : mean_exponent(layout, elements, SPAN);
-}
-
 /* One pass over the elements, so that the work hides memory's latency. */
 STEP void pass(Layout layout, bool writes, Block *block, uint8_t *elements, uint8_t *record) {
     Plane planes[MOST_PLANES];
     size_t record_bytes = open_planes(layout, block, planes);
     for (size_t i = 0, count = block->count; i < count; i += GROUP, record += record_bytes) {
-        if (writes && layout.shifts && !(i % SPAN) && block->scaled) block->scales[i / SPAN] = scale_of(layout, elements, count - i);
         uint8_t scale = block->scales[i / SPAN];
         EACH_PLANE(p) __builtin_prefetch((const void *)((uintptr_t)elements + PREFETCH_BYTES + p * GROUP));
         EACH_LANE(lane) {
@@ -172,10 +160,20 @@ STEP void pass(Layout layout, bool writes, Block *block, uint8_t *elements, uint
     EACH_PLANE(p) block->other_counts[p] = (size_t)(planes[p].peeler.others - block->others[p]);
 }
 
-TARGET static uint8_t find_scale(const Block *block, const uint8_t *elements, size_t span) {
-    size_t first = span * SPAN;
-    FOR_KIND(block->kind, if (layout.shifts) return scale_of(layout, elements + first * layout.width, block->count - first));
-    return 0;
+STEP uint8_t mean_exponent(Layout layout, const uint8_t *elements, size_t count) {
+    uint16_t sum = 0;
+    for (size_t i = 0; i < count; i++) sum = (uint16_t)(sum + exponent_of(layout, elements + i * layout.width));
+    return (uint8_t)(sum / count);
+}
+
+STEP void find_means(Layout layout, Block *block, const uint8_t *elements) {
+    size_t spans = block->count / SPAN, rest = block->count % SPAN;
+    for (size_t i = 0; i < spans; i++, elements += SPAN * layout.width) block->scales[i] = mean_exponent(layout, elements, SPAN);
+    if (rest) block->scales[spans] = mean_exponent(layout, elements, rest);
+}
+
+TARGET static void find_scales(Block *block, const uint8_t *elements) {
+    FOR_KIND(block->kind, if (layout.shifts) find_means(layout, block, elements));
 }
 
 TARGET static void write_records(Block *block, const uint8_t *elements, uint8_t *records) {
@@ -186,4 +184,4 @@ TARGET static void read_records(Block *block, const uint8_t *records, uint8_t *e
     FOR_KIND(block->kind, pass(layout, false, block, elements, (uint8_t *)records));
 }
 
-const Loops LOOPS = {find_scale, write_records, read_records, peel, unpeel};
+const Loops LOOPS = {find_scales, write_records, read_records, peel, unpeel};

@@ -91,14 +91,16 @@ static bool scales_differ(const uint8_t *exponents) {
 
 /* Keeps scales only if the sample then takes fewer than `bits`. Scattered zeros, for one, make it take more. */
 static void try_scales(const Loops *loops, Block *block, const uint8_t *elements, uint8_t *exponents, size_t bits, Plan *plan) {
+    loops->find_scales(block, elements);
     for (uint32_t i = 0; i < PIECES; i++) {
-        uint8_t scale = loops->find_scale(block, elements, place_of(i, block->count) / SPAN);
+        uint8_t scale = block->scales[place_of(i, block->count) / SPAN];
         for (size_t k = 0; k < PIECE_ELEMENTS; k++, exponents++) *exponents = (uint8_t)(*exponents - scale);
     }
     uint16_t counts[256];
     Plan tried;
     block->scaled = tally(exponents - DRAWS, counts) && cheapest(counts, 0, block->count, &tried) + 8 * DRAWS / SPAN < bits;
     if (block->scaled) *plan = tried;
+    else memset(block->scales, 0, sizeof block->scales);
 }
 
 /* A sum's mantissa is noise down to some bit and zeros below it. This finds where to draw the line. */

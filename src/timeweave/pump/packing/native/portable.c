@@ -44,8 +44,7 @@ INLINE void close_up(Vector x, Mask mask, uint8_t *to) {
     }
 }
 
-INLINE Vector open_out(Vector x, Mask mask, Vector marks, const uint8_t *from) {
-    (void)marks;
+INLINE Vector open_out(Vector x, Mask mask, const uint8_t *from) {
     uint64_t halves[2] = {0};
     for (int half = 0; half < 2; half++) {
         const uint8_t *places = marked_before[mask >> 8 * half & 0xFF];
