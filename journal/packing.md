@@ -115,6 +115,31 @@ counts bytes on the wire. Each figure is the median over the payload's bound, on
 | `real_bytes larchmont`, slowed 1,500 times, FP8 | Median 0.91 of 8 steps, and 1.07 of the packed bound. The first two took 1.32 and 1.44 |
 | `real_bytes reduce-64-bfloat16`, noise and then gradients | 1.02 and 0.97. The plain step already kept 23 cores busy |
 
+## The main job, with real bytes
+
+These are `real_bytes` cases with `--payload activations` or `gradients` on 32 cores, one run each. They needed [the mended first steps](first-steps.md#the-same-with-real-bytes).
+
+| Case | Median over the payload's bound | Over the packed bound | First step, over the packed bound |
+|---|---|---|---|
+| `larchmont`, 7 steps | 0.731 | 1.077 | 1.17 |
+| The same, slowed 1,500 times | 0.734 | 1.081 | 1.19 |
+| `reduce-64-bfloat16`, slowed 600 times; noise took 1.028 | 0.643 | 1.007 | 1.07 |
+
+The sums first took 1.0 to 1.9 of the payload's bound. I blamed the lack of processor time, and then that deep sums pack less than shallow ones. A log of each host's ratio showed one host at 0.96 among others at 0.65.
+Frames that left in one write with a trial still had the old kind of float, and put it back if they packed at all. That host's links then set the pace. Now only the trial's frame sets the kind.
+In a pump's test, the gain went from 1.11 to over 1.55. [Steps in which links change](healing.md) have their own entry.
+
+A packed frame's checksum is now taken after the codec has read it. `one_agent member` then took 1.21 of the faster pace at 2.06 core-seconds a GB, against 1.33 and 2.26. Those are single runs, and it still does not keep up.
+
+Two changes to the codec lost, and commit CODEC has them. Each cell is encoding and decoding with AVX2 on a Zen 3, in core-seconds a GB, as the medians of 30 turns that alternated.
+Runs that did not alternate had shown a gain of a sixth, which was noise.
+
+| Change | bfloat16 gradients | FP8 |
+|---|---|---|
+| None | 0.240, 0.149 | 0.272, 0.250 |
+| Scales are found in the main pass, which prefetches | 0.244, 0.150 | 0.274, 0.260 |
+| And bytes are opened out by prefix sums, with no table | 0.243, 0.153 | 0.274, 0.283 |
+
 ## Frames of 128 KiB
 
 Of one agent's processor time, 71% is the kernel's, for each frame, and no function of ours has over 6%. Frames of 128 KiB took it from 1.06 to 0.81 core-seconds a GB,
@@ -126,4 +151,16 @@ in one run each on two cores at half speed. But they overfill queues, so frames 
 | 64, 1 MiB | 1.03 | 1.03 | | |
 | 64, 256 KiB | 1.10 | 1.22 | 1.08 | 1.17 |
 
-Not tried: plans that give each scarce link fewer senders, as 64 hosts have; and phases that interleave the edges which have equal numbers of frames.
+On 32 idle cores, such frames took `one_agent member` from 1.58 to 1.26 core-seconds a GB, and packed it then kept up, at 1.011 of its pace. So I tried to make room for them. The timetable of 256 hosts
+itself queues 7 to 12 frames at a full link. Evening out the phases on every full link made that 5 to 8, and frames of 32 KiB for pairs that are split made it 3 to 5.
+That was not the cause of the losses. These are single simulated runs, of a trial that was not committed:
+
+| 256 hosts | Healthy | An uplink slows, and the next two steps | It heals | Healthy, with queues of 256 KiB |
+|---|---|---|---|---|
+| 64 KiB | 1.03 | 1.26, 1.03, 1.04 | 1.11 | 1.12 |
+| 64 KiB, even phases | 1.03 | 1.23, 1.03, 1.04 | 1.09 | 1.15 |
+| 128 KiB, even phases | 1.16 | 1.13, 1.12, 1.21 | 1.20 | 1.29 |
+
+With the old phases, 128 KiB took 1.12 when all hosts called at once, and 1.16 with a lead of one frame. Frames of 96 KiB took 1.08.
+
+Not tried: plans that give each scarce link fewer senders, as 64 hosts have; and writing two frames at once while nothing is lost.
