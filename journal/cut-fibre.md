@@ -33,4 +33,4 @@ These ran on a shortened timeline: a cut in step 3, healing in step 7, and a fla
 | That, and a bundle may halve at once, in both directions | 1.53 | 1.81, 2.38, 2.06, 2.01 |
 
 Dialling all strands looked best, but real bytes did not confirm it. On four nearly full cores at a slowdown of 2,500, its worst steps took 2.14 and 3.04, against 2.23, 2.62 and 2.11.
-It deserves a trial on idle cores. All four are switches on the branch `trial/cut-fibre`.
+It deserves a trial on idle cores. All four are switches in commit d35198a9.

@@ -20,7 +20,7 @@ The plan avoids that link, so a host's window on it is one frame. I tried wideni
 |---|---|---|
 | As planned | 1.40, 1.15, 1.50 | Kept for now |
 | Widened on every link that gains frames | 1.16, 1.14, 1.16 | A job beside another then took 2.23 times as long as alone, where a test allows 2.2 |
-| Widened only where a host's frames more than double | 1.41, 1.14 | No clear gain. It is on the branch `trial/dealt-windows` |
+| Widened only where a host's frames more than double | 1.41, 1.14 | No clear gain. Commit 84b96775 has it |
 
 With all windows widened, it made no difference to call no link jammed while it delivers 70% of its rate. That rule was not tried alone, and should be.
 
