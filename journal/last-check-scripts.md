@@ -93,7 +93,32 @@ found that agent, and a healthy rank was left out. Ranks now get 2.5 s for that.
 **Still open.** If a rank dies before it has made a new route or subgroup, a first message or call there fails only after 20 s of silence, and the others' reform waits for that.
 It is within the promised 30 s, and `first_message_cascade` takes the same 19 s on 0.4.0. 694f6782 ends that wait for subgroups under `run`, but not for messages.
 
-## Not run here
+## After the last fixes
 
-- `every_rank_connects` and the two trials with herds of 256 and 1,024 hosts, which belong to the check at scale.
-- The scripts' controls, but for one.
+At 6294ebd3, the recorder's seed 1 ran with the mended port, and found nothing in 59 faults, 1,938 calls and 7,093 messages. It was stopped after 241 s of 300, to free the machine.
+Its timing differs from run to run, so that does not show that the open wait is gone. Eight scripts on groups were right there too.
+
+These ran at f53da6b7, the final source, on six cores that other runs shared and that were full.
+
+| What | Result |
+|---|---|
+| The 127 scripts that need no port | The same 125 were right, and the same two differed |
+| The ports of 9 of the other 16: all of `slow.py`, and the five copies | All passed. The other seven ports are part of CI |
+| 7 of the 22 variants | All were right |
+| The bond, one subnet and the ceiling, with noise | 1.14 and 1.08 times the bound, and 0.99 of the ceiling |
+| Deterministic sums | No bit changed in 43 rounds |
+| The fixed regression | Going on took 3.9 s |
+
+The other 15 variants, the runs without packing and the recorder were not repeated there.
+
+## At scale, and not run
+
+Other models ran these, and reported the results.
+
+| Case | Commit | Result |
+|---|---|---|
+| A herd of 1,024 hosts connects and makes a barrier | f53da6b7 | Right in one run on 32 cores, with a barrier of 8.6 s. At about 720a400b on five cores, 512 hosts passed, and 768 and 1,024 failed with a starved root |
+| A herd of 256 hosts with late peers, on five cores | About 720a400b | Right, though its all-reduce took 19.8 s |
+| `every_rank_connects` | About 720a400b | Right with 64 hosts. With 256, only its port `benchmarks.launching` ran, and passed three times of three on 32 cores |
+
+Only one script's control was run.
