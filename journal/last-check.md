@@ -48,7 +48,7 @@ tests/promises/last_check.sh out/last 77000 large
 
 The script has every option. The seven small runs went side by side for ten minutes, each on three to six cores, at a slowdown of 500. Each has one launch under `run` and one that
 reforms by itself, and both call without a break. An operator submits and rolls back schedules meanwhile. In one sample 26 of the 32 cores were busy.
-Other work shared cores with seeds 77006 and 77007, and those cores were full. The large run had the machine to itself for four minutes, and kept about 70% of it busy.
+Other work shared cores with seeds 77006 and 77007, and those cores were full. The large run took four minutes. Other work kept six cores full then too, and about 70% of the machine was busy.
 
 | Seed | Faults aimed at | With | Faults | Steps | Longest wait for an error | Longest to go on | Findings |
 |---|---|---|---|---|---|---|---|

@@ -304,7 +304,6 @@ class Driver:
         settled = self._settle(len(OPENING))
         for job in twins:
             self._stop(job)
-            self._follow()
             self._jobs.remove(job)
         return settled
 
@@ -362,6 +361,7 @@ class Driver:
             job.launch.kill()
             job.launch.wait()
             job.launch = None
+            self._follow()  # its last receipts may name a version that has yet to be fetched
 
     def _episode(self, blows: list[Blow]) -> None:
         held = []
