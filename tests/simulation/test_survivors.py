@@ -14,7 +14,7 @@ from tests.simulation.job import Controller, Job, Version
 from tests.simulation.network import Network
 from tests.simulation.test_promises import finish, star
 from timeweave.errors import InvalidSchedule
-from timeweave.model.membership import Member, Membership
+from timeweave.model.membership import Departure, Member, Membership
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
 from timeweave.protocol.advice import Steering
@@ -201,3 +201,17 @@ def test_a_short_kind_that_begins_while_the_new_direct_schedule_is_fetched_moves
     assert "all-to-all 64" in versions.table.borrowed
     versions.activate(versions.table.revision, replace=True)
     assert (versions.in_use, versions.table.borrowed) == (["new"], [])
+
+
+def test_the_old_direct_schedule_is_still_labelled_after_a_reform_that_loses_nobody():
+    whole = has_stepped(on_a_star())
+    whole.hosts[-1].kill()
+    shrunk = without_its_last_rank(whole, lambda _: 4)
+    shrunk.lingers = True
+    assert labels(shrunk) == [("direct", True)] * 2
+    for client in shrunk.clients:
+        client.group.leave(client, "reforms", departure=Departure.EXITED)
+    shrunk.network.run(shrunk.network.now + 0.3)
+    membership = changed(shrunk.membership, generation=shrunk.membership.generation + 1)
+    again = Job(shrunk.network, 2, lambda _: 4, membership=membership, workload=shrunk.workload)
+    assert labels(again) == [("direct", True)] * 2

@@ -23,6 +23,7 @@ class Schedules(NamedTuple):
 
     direct: str = ""
     own: tuple[Summary, ...] = ()
+    outdated: frozenset[str] = frozenset()  # others, which are fallbacks if it inherits them
 
 
 NONE = Schedules()
@@ -58,12 +59,13 @@ class Predecessors:
         if family_of(group.group):
             return NONE
         found = list(self._find(group))
+        larger = [each for old, each in found if old.size > group.size]
+        outdated = frozenset(each.direct for each in larger)
         if not found or found[0][0].size == group.size:
-            return NONE
-        found = [(old, each) for old, each in found if old.size > group.size]
-        direct = next((each.direct for _, each in found if each.direct), "")
-        own = {summary.version: summary for _, each in found for summary in each.own}
-        return Schedules(direct, tuple(own.values()))
+            return Schedules(outdated=outdated)
+        direct = next((each.direct for each in larger if each.direct), "")
+        own = {summary.version: summary for each in larger for summary in each.own}
+        return Schedules(direct, tuple(own.values()), outdated)
 
     def _find(self, group: Membership) -> Iterable[tuple[Membership, Schedules]]:
         """Its earlier generations, and subgroups of which the launch has kept just its ranks."""

@@ -109,7 +109,7 @@ class Versions:
     ) -> None:
         """`inherited` is from `bequest`, and `old` are those from before it lost ranks."""
         self._old = old.own
-        self._outdated = {old.direct, *(summary.version for summary in old.own)}
+        self._outdated = {old.direct, *old.outdated, *(summary.version for summary in old.own)}
         inherited = inherited or _stand_in_for_direct(old, roster)
         self._roster, self._slices = roster, slices
         self.table = Table()
