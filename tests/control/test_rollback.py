@@ -132,6 +132,20 @@ def test_the_leader_never_collects_that_by_itself(service, monkeypatch):
     assert service.command("schedule", "rollback", "train")["version"] == made[1]
 
 
+def test_a_rollback_makes_an_old_version_the_last_to_be_collected(service, monkeypatch):
+    def kept():
+        return {entry["version"] for entry in service.command("schedule", "list")}
+
+    monkeypatch.setattr(leader, "TRIM_EVERY_S", 1.0)
+    old, newer = (service.submit("train", size=count * SIZE).version for count in (1, 2))
+    service.command("schedule", "rollback", "train", old)
+    for count in 3, 4:
+        service.submit("train", size=count * SIZE)
+    monkeypatch.setattr(versions, "KEPT_ACKNOWLEDGED", (2, 1 << 30))  # the previous, and one more
+    eventually(lambda: not {old, newer} <= kept(), timeout_s=60)
+    assert kept() & {old, newer} == {old}
+
+
 def test_only_the_pinned_one_of_a_jobs_schedules_is_listed_as_pinned(service):
     service.command("schedule", "rollback", service.submit("train", size=SIZE).version)
     service.root("train", service.hosts[:2], PlanKey("all-gather", SIZE)).next_version()

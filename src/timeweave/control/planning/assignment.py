@@ -214,7 +214,9 @@ class Assignments:
         record = self._catalog.jobs[job]
         history = (*(old for old in record.history if old != plan.version), plan.version)
         had, company = self._catalog.plans.get(record.plan), record.company
-        self._catalog.plans[plan.key] = replace(plan, acknowledged=True)
+        self._catalog.plans[plan.key] = replace(
+            plan, acknowledged=True, given_at=self._catalog.stamp()
+        )
         self._catalog.jobs[job] = replace(
             record,
             answered_weight=record.weight,

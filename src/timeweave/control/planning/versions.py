@@ -51,8 +51,11 @@ class Versions:
         in_use, doomed = self._in_use(), []
         previous = self._previous()
         told = {plan.version for plan in self._catalog.plans.values() if plan.acknowledged}
+        plans = self._catalog.plans.values()
+        by_use = sorted(plans, key=lambda it: max(it.published_at, it.given_at), reverse=True)
+        newest_first = {plan.version: plan for plan in by_use}
         for acknowledged, (count, room_bytes) in ((True, KEPT_ACKNOWLEDGED), (False, KEPT_REPLANS)):
-            for version, plan in reversed(self._by_version().items()):
+            for version, plan in newest_first.items():
                 if version not in in_use and (version in told) == acknowledged:
                     count, room_bytes = count - 1, room_bytes - plan.size_bytes
                     if min(count, room_bytes) < 0 and version not in previous:

@@ -204,6 +204,7 @@ class Plan(msgspec.Struct, frozen=True, dict=True):
     verified_on: str = ""  # with no basis: the topology's file, unless an earlier release wrote it
     # The file whose names its `avoid_links` have kept, if the next topology left them in doubt.
     named_on: str = ""
+    given_at: float = 0.0  # when it last answered a request, or was pinned
 
     @property
     def topology(self) -> str:
