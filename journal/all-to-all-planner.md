@@ -1,7 +1,7 @@
 # Choosing the all-to-all planner
 
 Times here come from a shared 32-core machine that was often overloaded, mostly from single runs. They
-show sizes of effects; `docs/benchmarks.md` has the figures to quote.
+show sizes of effects; [a later table](earlier-figures.md#planning) has the figures to quote.
 
 ## Why TE-CCL stops scaling
 

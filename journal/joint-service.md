@@ -1,7 +1,7 @@
 # One flow in the service
 
 Figures are from `python -m benchmarks.service_jobs` on 4 cores of a busy machine, single runs, unless they say otherwise. The stand-ins for
-the roots share those cores. [The benchmarks](../docs/benchmarks.md) have the final figures.
+the roots share those cores. [The benchmarks](earlier-figures.md#starting-a-large-job) have later figures.
 
 ## The problem
 

@@ -28,7 +28,7 @@ Shards are compared by section and not by array. A table of 1,000 arrays from 16
 The rules in this section were replaced: see [priorities](priorities.md).
 
 Eight hosts in two racks send 8 MiB each in a step, in one or four all-to-alls, and sleep as long as those take. The copy alone takes 0.34 s, which is 80 to 90% of the idle time.
-These are single runs on four busy cores. [Benchmarks](../docs/benchmarks.md) has the final figures.
+These are single runs on four busy cores. [The earlier figures](earlier-figures.md#a-lost-host) have them beside other losses.
 
 | Design | One call | Four calls |
 |---|---|---|
