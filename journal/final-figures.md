@@ -1,6 +1,6 @@
 # The final figures of 0.5.0
 
-These are the results behind [the page of figures](../docs/benchmarks.md), of commit f53da6b7, in the order in which they ran. No run of that commit is left out.
+These are the results behind [the page of figures](../docs/benchmarks.md), of commit f53da6b7. Every run of that commit is here or on the page.
 The machine was virtual, with 32 cores (AMD EPYC, Zen 3) and Linux 6.18. "Stolen" is the share of its busy time that its host gave to other tenants.
 
 ## The main job
@@ -56,6 +56,30 @@ first_token two-racks --steps 6, ms
   dispatch 40.1 (183.5), counts 13.0 (15.0), routing 33.3 (177.5), agent 7.4 (7.9)
   combine 10.1 (10.8), agent 8.2 (8.6), sum 29.8 (38.0)
 ```
+
+## Small cases, side by side
+
+These ran at once on separate cores, with at most 1.2% stolen. The page has the results of planning, the service, spares, overlap and the coordinator.
+Time ran out before `sites-training` was planned, and before `service_jobs wide`. The long links took exactly what the next section gives.
+Here is every step of the three outages, with the warm-ups in brackets:
+
+```text
+small-pods (1.32)
+  1.22 1.17 1.16 1.17 1.18 1.16 1.14 1.15 1.22 1.15 1.14 1.16 1.16 1.16 1.17 1.16 1.17 1.18 1.28 1.19 1.17 1.18
+  1.16 1.21 1.28 1.18 1.34 1.27 1.14 1.31 1.15 1.13 1.17 1.15 1.26 1.22 1.11 1.11 1.12 1.12 1.13 1.13 1.11 1.14
+  1.31 1.21 1.18 1.20 1.20 1.19 1.18 1.19 1.18 1.19 1.48 1.49 1.32 1.23 1.32 1.28 1.26 1.31 1.24 1.35
+small-rails (1.95 1.26)
+  1.16 1.09 1.09 1.10 1.11 1.08 1.10 1.05 1.00 1.11 1.08 1.08 1.13 1.14 1.10 1.05 1.11 1.11 1.04 1.10 1.08 1.08
+  1.12 1.08 1.05 1.10 1.17 1.07 1.07 1.12 1.12 1.11 1.08 1.18 1.17 1.17 1.05 1.16 1.11 1.08 1.03 1.09 1.09 1.12
+  1.11 1.10 1.05 1.09 1.09 1.11 1.02 1.13 1.09 1.08 1.08 1.16 1.10 1.11 1.11 1.06 1.10 1.06 1.09 1.03
+small-sites (4.14)
+  1.68 1.51 1.42 1.40 1.11 1.23 1.20 1.29 1.28 1.29 1.94 1.99 1.41 1.44 1.61 1.32 1.43 1.76 1.54 1.47 1.26 1.33
+  1.27 1.27 1.73 1.50 1.14 1.39 1.34 1.42 1.47 1.37 1.85 1.29 1.43 1.25 1.06 1.66 1.43 1.09 1.47 1.69 1.37 1.45
+  1.31 1.23 1.65 1.58 1.45 1.28 1.16 1.26 1.15 1.17
+```
+
+The first step of `small-sites` is slower than 0.4.0's 2.41. Two cells of the planning table are slightly worse than the earlier ones, which were the worst of three runs on another machine:
+`larchmont-bridged` reaches 1.0040 against 1.0038, and `cramped-bridged` takes 6.37 s against 6.3.
 
 ## Simulated, just before
 
