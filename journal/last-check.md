@@ -7,13 +7,14 @@ The tester here is a model that wrote none of the product's code. It listed the 
 while a testbed broke under them, and judged the records with a program that imports nothing of the product. No seed was run twice.
 
 On f53da6b7, 479 faults struck clusters of 8 hosts, and 21 struck one of 256. No answer was wrong, no state was split, nothing hung, and the slowest error took 28.5 s.
-The large run had no violation. **Six of the seven small runs had some**, which come to [seven findings](#findings). All seven are open.
+The large run had no violation. **Six of the seven small runs had some**, which come to [seven findings](#findings). Findings 1, 2 and 7 were then mended, and the other four are open.
+[A shorter repeat](#the-repeat) on bd00bbce had 152 faults and no wrong answer, but going on once took 31.4 s.
 
 ## What is promised, and how it is checked
 
 The checks are functions in `tests/promises`. *Kept* means that no final record broke the promise.
 
-| From | Promise | Check | On the final code |
+| From | Promise | Check | On f53da6b7 |
 |---|---|---|---|
 | Brief | A result is byte-exact, with each contribution once | `exact`, `waits_for_all` | Kept |
 | Brief | No partial data: success anywhere is success everywhere, and a failed output cannot pass for a result | `complete_everywhere`, `buffers` | Kept |
@@ -89,7 +90,7 @@ The small runs had 142,897 calls that returned, 3,841 that failed and 488 with a
 
 ### Findings
 
-The causes come from reading the records, the logs and the code. None was confirmed by a fix. No check was changed after these runs.
+The causes come from reading the records, the logs and the code. No check was changed after these runs.
 
 1. **A fallback had no label** (seed 77004). A group of 11 ranks shrank to 8, and reformed again 0.4 s later. In that generation and the next 13, 21 calls ran on the direct schedule of the 11 ranks,
    and their receipts did not say `fallback`. The schedule was a verified one, and the results were exact. The second reform probably forgets that the schedule was borrowed.
@@ -102,7 +103,20 @@ The causes come from reading the records, the logs and the code. None was confir
 5. **A stopping agent held up a reform.** In seed 77002 it waited 16 s after its root's rack was lost, and two groups went on after 16.2 and 16.8 s. So 32302be1 does not cover every case. In seed 77004 a restart of 8 s made it 10.7 s.
 6. **A cut just after a kill was found only by its silence** (seed 77004), so the job went on 20.1 and 26.6 s after the kill's error. That misses the aim, and breaks no guarantee.
 7. **One version that ran was never fetched, and so not verified by us** (seed 77002). This is the recorder's fault. Its only receipts came 5 ms before the driver stopped that launch, and the driver ignores a stopped launch's last events.
-   The controllers still listed the version. `Driver._stop` should follow the record once more.
+   The controllers still listed the version. `Driver._stop` now follows the record once more.
+
+## The repeat
+
+132887eb mends finding 1, and bd00bbce mends finding 2. Four fresh seeds then ran side by side on bd00bbce, for six minutes. No answer was wrong, nothing hung, and the slowest error took 23.1 s.
+
+| Seed | Options | Faults | Steps | Longest to go on | Violations |
+|---|---|---|---|---|---|
+| 88002 | As 77002 | 51 | 1,718 | 4.3 s | With `silence_s=2`, a lost rack was reported after 7.1 s. The check allows 7.05 |
+| 88004 | As 77004 | 34 | 564 | **31.4 s** | That wait |
+| 88006 | As 77006, with bursts of 150 | 52 | 2,911 | **10.6 s** | That wait |
+| 88009 | As rehearsal 66006: 64 hosts on three tiers with ECMP, now on 20 cores | 15 | 239 | 6.8 s | None |
+
+Findings 1 and 2 did not come again, but that says little for their fixes. The first needs a rare timing. For the second, seed 88006 queued only 1,950 submits, and so may not have reached the cap.
 
 ## The rehearsals
 
@@ -113,7 +127,7 @@ Their options were like those of the final runs, with `--edges` in seed 66018. T
 |---|---|---|---|
 | 66004 | With `silence_s=4`, a rack that was lost during an agent's restart was reported after 9.7 s | The manual allows 9 s more there, and the check does not | The check stays stricter |
 | 66005 | Going on took 21.7 s after a rank was killed | One rank waited in a new subgroup that the dead rank had not made yet | 694f6782 mends it under `run`. Elsewhere the documented 20 s remain |
-| 66006 | On 64 hosts with three tiers and ECMP, **one dead leaf failed both launches** 45 s later, with calls of 38 KB | The cores were full. Healthy links were already rated at 3 to 9%, nearly every step had a new version, and the leaf was learned cable by cable | Open. 38ae1032 changes how such a group bears overload, but this case was not run again |
+| 66006 | On 64 hosts with three tiers and ECMP, **one dead leaf failed both launches** 45 s later, with calls of 38 KB | The cores were full. Healthy links were already rated at 3 to 9%, nearly every step had a new version, and the leaf was learned cable by cable | Open. That fabric passed [on 20 cores](#the-repeat), but was not run on seven again |
 | 66006 | Most ranks were then told only that a healthy rank had left | That rank gave up on its own clock, and its reason was not passed on | e84b35e8 is meant to mend it, but see finding 3 |
 | 66008 | On 128 hosts, going on took 10.6 and 11.8 s | On full cores, `run` needed 9 to 12 s from the error to its next `compute` | Open |
 | 66012, 66016 | With `silence_s=2`, going on took 15.6 to 17.5 s | An agent that got SIGTERM just after its root was lost waited 16 s for that root, and the reform waited for the agent | Partly mended by 32302be1. Seeds 66061 and 66074, which were picked to have that episode, took 4.5 and 8.4 s, but see finding 5 |
@@ -139,7 +153,7 @@ Another model read each change.
 ## What was not covered
 
 - The large run had 284 ranks and not 2,048, since only four hosts had eight. It had one launch, 72 steps and static routes on two tiers, with no PyTorch, spares or experts.
-- Three tiers with ECMP ran on the final code only with 8 hosts. The script's last part, with 64 hosts, was not run for lack of time.
+- Three tiers with ECMP ran with at most 64 hosts. The 256 hosts and PyTorch were not run again after the last two fixes.
 - Everything ran on one machine, with one clock and one disk. A killed controller loses no unsynced writes there.
 - The final runs had no `--edges`, tori, gateways, small relay buffers or groups inside one host.
 - Under PyTorch, only plain collectives on three hosts were recorded, and not `Job`, DDP or `shrink_group`.
