@@ -107,7 +107,7 @@ The causes come from reading the records, the logs and the code. No check was ch
 
 ## The repeat
 
-132887eb mends finding 1, and bd00bbce mends finding 2. Four fresh seeds then ran side by side on bd00bbce, for six minutes. No answer was wrong, nothing hung, and the slowest error took 23.1 s.
+132887eb mends finding 1, and bd00bbce mends finding 2. Four fresh seeds then ran side by side on bd00bbce, for six minutes. No answer was wrong, nothing hung, and the slowest error took 28 s. `reported_in_time` does not see `run`'s own calls after a reform, so other runs' times may be too low.
 
 | Seed | Options | Faults | Steps | Longest to go on | Violations |
 |---|---|---|---|---|---|
@@ -141,7 +141,7 @@ With 32 hosts on the same cores, that fabric passed 25 faults in seed 66009.
 
 ### Where the check itself was wrong
 
-Another model read each change.
+Another model read the last two changes. The first follows its proposal, but it did not read the final code.
 
 - `short_calls_end`, which is new, reported 40 s for a barrier. The rank was blocked in starting a later call on a shared buffer, and noted several ends at once. Our first repair allowed 30 s for each of those calls,
   and the reader showed that a real 40 s would then pass. As it proposed, a callback now stamps those ends, and the limit is 30 s again.
