@@ -56,4 +56,4 @@ def test_no_earlier_release_can_read_the_settings_once_this_one_has_led():
     (entry,) = asyncio.run(stored_settings())
     with pytest.raises(msgspec.ValidationError):
         msgspec.msgpack.decode(entry.value, type=ClusterSettings)
-    assert store.value("format") == b"3"  # 0.4.0 reads up to 2, and cannot unpack our plans
+    assert store.value("format") == b"4"  # 0.5.0 reads up to 3, and would lose our jobs
