@@ -45,3 +45,27 @@ def test_nor_is_one_that_closed_only_its_subgroup(leader_dies):
         if leader_dies:
             stage.cluster.kill_leader()
         assert stage.results(programs[:2]) == [True] * 2
+
+
+@pytest.mark.parametrize("leader_dies_s", [-1, 0.9])
+@pytest.mark.parametrize("restart_s", [0.25, 10])
+def test_nor_is_one_whose_leader_dies_as_it_closes(leader_dies_s, restart_s):
+    def lose_leader():
+        cluster.term.cut_off = True  # so that no write of its gets through
+        cluster.kill_leader()
+
+    def work(whole):
+        group = whole.subgroup(range(3))
+        group.barrier()
+        if group.rank == 2:
+            stage.sleep(5)
+            cluster.world.after(1 + leader_dies_s, lose_leader)
+            cluster.world.after(1 + restart_s, cluster.restart_agent, "h2", 1)
+            stage.sleep(1)
+            return whole.close()
+        stage.sleep(70 if group.rank else 30)
+        return bool(group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1)))
+
+    with staged(3) as stage:
+        programs, cluster = stage.launch(work, range(3), timeout_s=600), stage.cluster
+        assert stage.results(programs[:2]) == [True] * 2

@@ -42,7 +42,7 @@ LOOK_S = 0.5
 REPORT_S = 2.0
 URGENT_REPORT_S = 1.0  # while a reform may be counting its grace
 HEIR_HOLDS_S = 25.0  # its launch's name, though it has not come back to this agent
-MAX_FINISHED = 1024
+MAX_FINISHED = 512  # no more than the controllers keep of one launch
 UNUSED_GROUPS, UNUSED_S = 256, 60.0  # how many closed ones are listed, and for how long
 
 
@@ -92,7 +92,8 @@ class Reporter:
         self._disturbed: set[str] = set()  # launches
         self._exits: list[_Bequest] = []  # yet to be reported
         self._finished: deque[tuple[str, int]] = deque(maxlen=MAX_FINISHED)  # likewise
-        self._has_farewell = False  # of a launch's own messages, among those
+        self._has_farewell = False  # some of those cannot wait
+        self._finished_file = folder.with_name(f"{folder.name}-finished")
         self._farewells = Farewells(folder.with_name(f"{folder.name}-left"))
         self._unused: TTLCache[Holding, None] = TTLCache(UNUSED_GROUPS, UNUSED_S, time.monotonic)
         self._started_s = self._reported_s = -inf
@@ -109,6 +110,11 @@ class Reporter:
             for each in bequests:
                 if not each.beacon or each.beacon in ended:
                     self.note_exit(each.membership, each.ranks)
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            unsaved = self._finished_file.read_bytes()
+            self._finished_file.unlink()
+            self._finished += msgspec.msgpack.decode(unsaved, type=list[tuple[str, int]])
+            self._has_farewell = True
         for heir in self._heirs:
             processes.attach(heir, launch_of(heir.membership), heir.ranks)  # type: ignore[arg-type]
         self._look()
@@ -118,6 +124,10 @@ class Reporter:
         bequests = [_Bequest(heir.name, heir.membership, heir.ranks) for heir in self._heirs]
         bequests += self._exits
         self._farewells.bequeath()
+        if self._finished:
+            with contextlib.suppress(OSError):
+                self._folder.parent.mkdir(parents=True, exist_ok=True)
+                self._finished_file.write_bytes(msgspec.msgpack.encode(list(self._finished)))
         for each in self._clients:
             if each.beacon and each.membership and not each.departed:
                 with contextlib.suppress(OSError):
@@ -218,7 +228,6 @@ class Reporter:
             soundings, self._exits = self._soundings, []
             news = soundings.incarnation, soundings.look(), list(self._finished)
             report, self._has_farewell = Presence(self._host, seats, exits, *news), False
-            self._finished.clear()
             self._sending = asyncio.create_task(self._send(report))
         elif not seats:
             self._soundings.follow([])
@@ -243,9 +252,10 @@ class Reporter:
         try:
             answer = await self._line.call(Kind.PRESENCE, report, PresenceAnswer, 2 * REPORT_S)
         except (TimeweaveError, MemoryError, msgspec.DecodeError):
-            answer = PresenceAnswer()
-            self._finished.extendleft(report.finished[: MAX_FINISHED - len(self._finished)])
-            self._has_farewell |= any(family.count("/") == 1 for family, _ in report.finished)
+            answer = PresenceAnswer(unsaved=report.finished)
+        saved = set(report.finished).difference(answer.unsaved)
+        self._finished = deque((it for it in self._finished if it not in saved), MAX_FINISHED)
+        self._has_farewell |= bool(answer.unsaved)
         self._sending = None
         self._tell(answer)
 

@@ -24,6 +24,10 @@ MAX_CLOSED = 1024  # failed calls of closed groups, each of which keeps its buff
 CLOSED = object()  # in place of such a call's group
 
 
+class Uses(dict[OpenCall, object]):
+    """A process's calls, open or failed, each with its group."""
+
+
 class Hazards:
     """One connection's view, which its subgroups share."""
 
@@ -94,8 +98,8 @@ def _keep_only_buffers(call: OpenCall) -> None:
 
 
 @cache
-def own_calls() -> dict[OpenCall, object]:
-    return {}
+def own_calls() -> Uses:
+    return Uses()
 
 
 os.register_at_fork(after_in_child=own_calls.cache_clear)

@@ -126,6 +126,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     peeks: bool = False  # it only asks whether a replacement waits
     ends: int | None = None  # it only says that its launch finished, in this generation
     silence_s: Silence = SILENCE_S  # a generation takes the longest that its ranks ask for
+    lost_call: bool = False  # it has made one that does not count
     frozen: tuple[int, ...] = ()  # the rank ids that its agent blamed, on hosts that are well
     orphaned: bool = False  # it only says that it has outlived its agent
     parts: int = 0  # of its job's state, each of which some rank that goes on must hold
@@ -173,6 +174,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     contact_s: float | None = None  # since a resumption's hosts were known to reach each other
     cut_off: tuple[str, ...] = ()  # those that do not reach the rest now
     fallback: bool = False  # the step from which it resumes was one
+    lost_call: bool = False  # some rank said so to the reform that admitted the ticket
     restarting: bool = False  # answers an `inquiry`
     launch_id: str = ""  # in an admission to a whole launch: what a replacement must show
     is_first: bool = False  # that admission is to the launch's first generation
@@ -251,6 +253,7 @@ class Abandoned(NamedTuple):
 class PresenceAnswer(msgspec.Struct, frozen=True):
     abandoned: list[Abandoned] = []
     anchors: list[Anchor] = []  # to keep trying, for resumptions that wait
+    unsaved: list[tuple[str, int]] = []  # of those `finished`: say them again
 
 
 def launch_name(group: str) -> str:

@@ -91,10 +91,11 @@ class Archive:
         entry = await self._store.get(FAREWELLS_PREFIX + launch)
         return entry.value if entry else None
 
-    async def write_farewells(self, launch: str, value: bytes) -> None:
-        """Only beside a record, with which they go."""
-        if await self._store.get(PREFIX + launch):
-            await self._store.commit({FAREWELLS_PREFIX + launch: value}, self._fence)
+    async def write_farewells(self, launch: str, value: bytes) -> bool:
+        """Only beside a record, with which they go. False if this leader has been deposed."""
+        if not await self._store.get(PREFIX + launch):
+            return True
+        return bool(await self._store.commit({FAREWELLS_PREFIX + launch: value}, self._fence))
 
     async def note_new_record(self) -> None:
         """Now and then, keep only the latest records.

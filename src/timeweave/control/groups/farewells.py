@@ -2,6 +2,7 @@
 
 A receive from any rank may ask long afterwards, when that rank's agent and the leader that heard it
 are both gone. So the word is stored, a launch's in one key, which goes with the launch's record.
+An agent repeats it until it hears that it has been stored.
 """
 
 from __future__ import annotations
@@ -37,10 +38,19 @@ class Farewells:
         for family, rank in finished:
             if len(family.encode()) > MAX_NAME_LENGTH or not 0 <= rank < MAX_RANKS:
                 continue
-            if (launch := launch_name(family)) not in self._unsaved:
+            if rank in self._known.get(launch := launch_name(family), {}).get(family, ()):
+                continue
+            if launch not in self._unsaved:
                 launches.append(launch)
             self._unsaved.setdefault(launch, {}).setdefault(family, set()).add(rank)
         return launches
+
+    def unsaved(self, noted: Iterable[tuple[str, int]]) -> list[tuple[str, int]]:
+        return [
+            (family, rank)
+            for family, rank in noted
+            if rank in self._unsaved.get(launch_name(family), {}).get(family, ())
+        ]
 
     async def among(self, family: str, ranks: frozenset[int]) -> frozenset[int]:
         stored = await self._read(launch := launch_name(family))
@@ -52,15 +62,15 @@ class Farewells:
         while unsaved := self._unsaved[launch]:
             await asyncio.sleep(GATHER_S)
             with contextlib.suppress(TimeweaveError):
-                families = await self._read(launch)
-                batch, self._unsaved[launch] = unsaved, {}
+                families = dict(await self._read(launch))
+                batch = {family: set(ranks) for family, ranks in unsaved.items()}
                 for family, ranks in batch.items():
                     families[family] = families.pop(family, set()) | ranks
                 _trim(families)
-                try:
-                    await self._archive.write_farewells(launch, msgspec.msgpack.encode(families))
-                except TimeweaveError:
-                    self.note((family, rank) for family, its in batch.items() for rank in its)
+                if await self._archive.write_farewells(launch, msgspec.msgpack.encode(families)):
+                    self._known[launch] = families
+                    rest = ((it, ranks - batch.get(it, set())) for it, ranks in unsaved.items())
+                    self._unsaved[launch] = {family: ranks for family, ranks in rest if ranks}
         del self._unsaved[launch]
 
     async def _read(self, launch: str) -> Families:

@@ -88,6 +88,7 @@ class Record(msgspec.Struct, frozen=True):
     departure: Departure = Departure.NONE  # if it is `broken` only since a rank has gone
     begun: tuple[int, ...] | None = ()  # subgroups that some rank had made before it resumed
     fallback: bool = False  # the step from which it resumed was one
+    lost_call: bool = False  # as a rank said to the reform that formed it
     last_step: int | None = None  # that counts, if a parent's reform has settled that
     launch_id: str = ""  # empty in a subgroup's record, and in those of earlier releases
     first_generation: int = 0  # of the present launch
@@ -425,6 +426,7 @@ def _next(
         resumptions=record.resumptions,
         counted=counted,
         owed=owed,
+        lost_call=any(join.lost_call for join in arrivals),
         unheard=unheard,
         entered=record.entered | dict.fromkeys(present - stayed, generation),
         replaced=record.replaced | dict.fromkeys(new, generation - record.resumptions),

@@ -200,6 +200,7 @@ class Meeting:
                 messages=record.counted,
                 begun=record.begun,
                 fallback=record.fallback,
+                lost_call=record.lost_call,
                 subgroup_steps=record.subgroup_steps,
                 launch_id=record.launch_id,
                 is_first=record.membership.generation == record.first_generation,

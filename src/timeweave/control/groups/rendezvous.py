@@ -176,9 +176,10 @@ class Rendezvous:
             self.deaths.note_exit(presence.host, seat)
         for launch in self._farewells.note(presence.finished):
             self._start(self._farewells.save(launch))
+        unsaved = self._farewells.unsaved(presence.finished)
         disturbed = [seat for seat in presence.seats if seat.ended or seat.troubled]
         if not (disturbed or presence.host in self._vigils):
-            return PresenceAnswer() if presence.incarnation is not None else []
+            return PresenceAnswer(unsaved=unsaved) if presence.incarnation is not None else []
         waiting = {(seat.group, seat.generation) for seat in disturbed if not seat.ended}
         abandoned = [
             Abandoned(group, generation, meeting.broken)
@@ -192,7 +193,7 @@ class Rendezvous:
         anchors = [each.hear(presence, now) for each in self._vigils_on(presence.host)]
         ended = sorted({seat.group for seat in disturbed if seat.ended})
         anchors += (each.muster.hear(presence) for each in map(self._meetings.get, ended) if each)
-        return PresenceAnswer(abandoned, merged(filter(None, anchors)))
+        return PresenceAnswer(abandoned, merged(filter(None, anchors)), unsaved)
 
     def _vigils_on(self, host: str) -> list[Vigil]:
         meetings = {group: self._meetings.get(group) for group in self._vigils.pop(host, ())}
