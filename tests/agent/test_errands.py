@@ -105,7 +105,7 @@ def test_another_topology_is_fetched_though_a_restore_has_used_its_revision_agai
     async def run():
         errands, refreshed = errands_calling(None), asyncio.Event()
 
-        async def beat(_):
+        async def beat():
             return msgspec.convert(
                 {"traces": [], "cluster_revision": 1, "file": "new"}, HeartbeatAnswer
             )

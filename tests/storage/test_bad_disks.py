@@ -109,6 +109,20 @@ def test_damaged_aged_swapped_and_restored_disks_lose_nothing(running, tmp_path)
         assert [running.call(index, "get", key) for key in ("undone", "job")] == [None, None]
 
 
+def test_two_disks_from_before_a_restore_return_together_and_undo_nothing(running, tmp_path):
+    backup = keep(running, 0, tmp_path / "backup")
+    running.publish(0, "undone", b"1")
+    assert running.fetch(1, "undone") and running.fetch(2, "undone")
+    old = {index: keep(running, index, tmp_path / f"before{index}") for index in (1, 2)}
+    power_cycle(running, {0: backup, 1: None, 2: None})
+    running.publish(0, "since", b"2")
+    assert running.fetch(0, "since")
+    power_cycle(running, old)
+    eventually(lambda: "began after" in running.call(1, "status")["detail"])
+    power_cycle(running, dict.fromkeys(old))
+    assert running.fetch(1, "since") == b"2"
+
+
 def test_a_leader_whose_disk_hangs_is_replaced_and_holds_up_no_recovery(running, tmp_path):
     shim, flags = tmp_path / "hang.so", [tmp_path / f"hang{index}" for index in running.all]
     compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim]

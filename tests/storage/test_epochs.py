@@ -11,7 +11,7 @@ from tests.storage.test_bad_disks import keep, power_cycle
 from timeweave.control.storage.opening import open_storage
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import EPOCH_KEY
-from timeweave.errors import Unavailable
+from timeweave.errors import InputError, Unavailable
 from timeweave.remote.statedir import StateDir
 
 
@@ -87,6 +87,19 @@ def test_a_full_disk_at_the_start_hides_no_restore(start, tmp_path, monkeypatch)
     copied_back(tmp_path / "data", tmp_path / "backup")
     monkeypatch.setattr(SqliteStore, "_commit", refuse)
     assert start(on_open=monkeypatch.undo) != first
+
+
+def test_a_lone_controller_takes_another_clusters_data_only_if_told_to(tmp_path):
+    async def use(state, adopt=False):
+        async with open_storage(state, 0, tmp_path / "data", adopt=adopt) as storage:
+            return await storage.store.revision()
+
+    own, other = (StateDir.create(tmp_path / name, ["127.0.0.1:7400"]) for name in "ab")
+    first = asyncio.run(use(own))
+    with pytest.raises(InputError, match="another cluster"):
+        asyncio.run(use(other))
+    assert asyncio.run(use(own.rekey().rekey())) == first + 1
+    assert asyncio.run(use(other, adopt=True)) < asyncio.run(use(other))
 
 
 @pytest.mark.cluster

@@ -54,6 +54,14 @@ def test_a_clone_that_went_its_own_way_is_outvoted():
     assert choice(after(MONDAY, 99), later(MONDAY, 12), later(MONDAY, 11)) == 1
 
 
+def test_most_disks_from_before_a_restore_do_not_outrank_it():
+    restored = replace(RESTORED, founded_at=3.0)
+    for old in replace(FRIDAY, founded_at=2.0), later(MONDAY, 99):
+        with pytest.raises(Unavailable, match=r"controllers \[0\] hold a history that began after"):
+            choice(restored, old, old)
+        assert choice(old, restored, restored) == 1
+
+
 def test_of_equal_copies_with_no_checksum_the_odd_one_is_passed_over():
     assert choice(*(Copy(Position((), 7), digest=digest) for digest in (1, 2, 2))) == 1
 

@@ -204,7 +204,7 @@ class Connection:
             self._door.ask(replace(request, failure=""), attach)  # it has not given up
 
     def end_if_revoked(self) -> None:
-        if refusal := revoked(self._token, self._door.revocations):
+        if refusal := revoked(self._token, self._door.witness.revocations):
             self._refuse(InputError(refusal))
 
     def silent_s(self) -> float:
@@ -386,7 +386,7 @@ class Connection:
             raise InputError(ipc.protocol_mismatch(site.host, ipc.PROTOCOL, hello.protocol))
         if (owner := self._door.holder(hello.secret)) is None:
             raise InputError("the client does not know the cluster's secret")
-        if refusal := revoked(hello.secret, self._door.revocations):
+        if refusal := revoked(hello.secret, self._door.witness.revocations):
             raise InputError(refusal)
         self._owner, self._token = owner, hello.secret
         self._stranger_timer.cancel()
@@ -487,3 +487,4 @@ class Connection:
             if attach.clocks.away_s:
                 self.resumed_s = time.monotonic()
             self._door.reporter.attached(membership.group, attach.ranks)
+            self._door.witness.note_entry(membership)

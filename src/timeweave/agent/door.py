@@ -22,12 +22,13 @@ from timeweave.agent.presence import Reporter
 from timeweave.agent.relay import Relay
 from timeweave.agent.sockets import accept_forever
 from timeweave.agent.sounding import Soundings
+from timeweave.agent.witness import Witness
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.model.membership import Membership
 from timeweave.protocol.agree.limits import RETIRE_WAIT_S
 from timeweave.protocol.node import Node
 from timeweave.remote.connection import MAX_PAUSE_S, Refused, read_answer
-from timeweave.remote.credentials import Revocations, revoked
+from timeweave.remote.credentials import revoked
 from timeweave.remote.quota import Quota
 from timeweave.remote.rendezvous import POLL_S, Join
 from timeweave.remote.statedir import AGENT_SOCKETS, StateDir
@@ -64,7 +65,7 @@ class Door:
     def __init__(self, state: StateDir, host: str, cache: Path, line: Line) -> None:
         self._host = host
         self.holder = partial(state.holder, "ipc")
-        self.revocations: Revocations = {}
+        self.witness = Witness(cache / f"witness-{state.key(f'witness {host}').hex()[:16]}")
         self.seats = Quota(int(SEATS_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]))
         self.connections: set[Connection] = set()
         heirs = cache / f"clients-{state.key(f'clients of {host}').hex()[:16]}"
@@ -108,8 +109,7 @@ class Door:
         """A client has been told to resume."""
         self._interrupted_s = time.monotonic()
 
-    def revoke(self, revocations: Revocations) -> None:
-        self.revocations = revocations
+    def end_revoked(self) -> None:
         for connection in list(self.connections):
             connection.end_if_revoked()
 
@@ -137,7 +137,7 @@ class Door:
         """Empty for the administrator's."""
         if (owner := self.holder(secret)) is None:
             raise Refused("the secret is missing, or is not this cluster's", 401)
-        if refusal := revoked(secret, self.revocations):
+        if refusal := revoked(secret, self.witness.revocations):
             raise Refused(refusal, 403)
         return owner and secret
 

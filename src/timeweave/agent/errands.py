@@ -18,6 +18,7 @@ from timeweave.agent.line import Line
 from timeweave.agent.packet_loss import PacketLoss
 from timeweave.agent.surveyor import Surveyor
 from timeweave.agent.threads import crew
+from timeweave.agent.witness import Witness
 from timeweave.errors import TimeweaveError
 from timeweave.model.membership import Membership
 from timeweave.protocol.fabric import Fabric
@@ -28,7 +29,6 @@ from timeweave.pump.pump import Lane
 from timeweave.remote.addressing import check_neighbour_table
 from timeweave.remote.admin import DEFAULT_JOB
 from timeweave.remote.connection import Controllers, Refused
-from timeweave.remote.credentials import Revocations
 from timeweave.remote.line import Kind
 from timeweave.remote.locations import Locations
 from timeweave.remote.messages import (
@@ -87,14 +87,21 @@ async def _despite_shortage(errand: Callable[[], Coroutine[None, None, None]]) -
 class Errands:
     node: Node
 
-    def __init__(self, controllers: Controllers, line: Line, registration: Registration) -> None:
+    def __init__(
+        self,
+        controllers: Controllers,
+        line: Line,
+        registration: Registration,
+        witness: Witness | None = None,
+    ) -> None:
+        self._witness = witness or Witness()
         self._controllers, self._registration = controllers, registration
         self._line, self._stopping = line, False
         self.directory = Directory(registration.port)
         self.on_locations: Callable[[Locations], None] = lambda newest: None
         self.obstacles: Callable[[], list[Obstacle]] = list
         self.holdings: Callable[[], list[Holding]] = list
-        self.on_revocations: Callable[[Revocations], None] = lambda revocations: None
+        self.on_revocations: Callable[[], None] = lambda: None
         self._cluster: Cluster | None = None
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._reports: dict[str, dict[int, float]] = {}  # unsent, by wiring
@@ -129,13 +136,14 @@ class Errands:
     def start(self, node: Node) -> None:
         self.node = node
         self._keep_running("heartbeat", self._beat)
+        self._keep_running("witness", self._witness.keep_saving)
         self._keep_running("stalls", self._watch_for_stalls)
 
     async def take_leave(self) -> None:
         """Tell the leader, or it would take this agent's end for a death."""
         self._stopping = True
         with contextlib.suppress(TimeweaveError, TimeoutError):
-            await asyncio.wait_for(self._send_heartbeat(""), LEAVE_S)
+            await asyncio.wait_for(self._send_heartbeat(), LEAVE_S)
 
     async def prepare(self, membership: Membership) -> None:
         """Make sure that every member can be addressed."""
@@ -287,38 +295,38 @@ class Errands:
                 if is_stale():
                     await self._refresh()
 
-    async def _send_heartbeat(self, revoked: str) -> HeartbeatAnswer:
+    async def _send_heartbeat(self) -> HeartbeatAnswer:
         site = self.node.site
         now_s = site.world.now()
         calls = open_calls(self.node.groups.values(), now_s)
         groups = (group.context.roster.membership.group for group in self.node.groups.values())
         launches = sorted(set(map(launch_name, groups)))
-        details = self.obstacles(), RELEASE, revoked, calls, self._stopping, launches
+        details = self.obstacles(), RELEASE, "", calls, self._stopping, launches
         counters = site.recent.report(now_s)
         counters.lost_share = self._packet_loss.take()
         beat = Heartbeat(self._registration, counters, now_s, *details, self.holdings())
+        self._witness.fill_in(beat)
         return await self._line.call(Kind.HEARTBEAT, beat, HeartbeatAnswer, CALL_TIMEOUT_S)
 
     async def _beat(self) -> None:
-        revoked = ""
         while True:
             try:
-                answer = await self._send_heartbeat(revoked)
+                answer = await self._send_heartbeat()
+                is_due = self._witness.hear(answer)
+                if answer.revoked:
+                    self.on_revocations()
                 await self._catch_up(answer.cluster_revision, file=answer.file)
             except TimeweaveError as error:
                 await self._pause(error)
                 await asyncio.sleep(HEARTBEAT_EVERY_S * isinstance(error, Refused))
             else:
-                if answer.revoked:
-                    revoked, revocations = answer.revoked
-                    self.on_revocations(revocations)
                 if answer.survey:
                     self._survey()
                 if answer.unknown:
                     self._keep_running("members", partial(self._tell_members, answer.unknown))
                 for request in answer.traces:
                     self._keep_running(request.id, partial(self._upload_trace, request))
-                await self._line.until_next_heartbeat()
+                await (self._witness.until_saved() if is_due else self._line.until_next_heartbeat())
 
     async def _watch_for_stalls(self) -> None:
         """Only this agent can tell afterwards that it stood still, and not its links."""

@@ -101,7 +101,7 @@ async def _serve(
     tcp, udp = _bind(listen, port)
     incarnation, key = secrets.randbits(53), state.key("data")[:32]
     registration = Registration(host, incarnation, advertise, tcp.getsockname()[1])
-    errands = Errands(controllers, line, registration)
+    errands = Errands(controllers, line, registration, door.witness)
     seed = int.from_bytes(state.key("checksum")[:8])
     pump, packets = Pump(seed, min(cores(), PUMP_THREADS)), Packets(udp)
     port_book = cache / f"ports-{state.key(f'port book {host}').hex()[:16]}"
@@ -110,7 +110,7 @@ async def _serve(
     dialer.is_paused = lambda: errands.surveyor.busy
     errands.surveyor.shares_a_port = dialer.check_ports
     errands.on_locations, errands.obstacles = dialer.use, dialer.obstacles
-    errands.on_revocations, errands.holdings = door.revoke, door.reporter.holdings
+    errands.on_revocations, errands.holdings = door.end_revoked, door.reporter.holdings
     transport.on_survey = errands.surveyor.on_connection
     packets.listen(lambda data, _: errands.surveyor.hears(data))  # a survey may come first
     fabric = await errands.join()

@@ -96,6 +96,7 @@ def init(controllers: tuple[str, ...], state_dir: Path) -> None:
 @click.option(
     "--solve-memory", default="8GiB", show_default=True, help="Memory at which a solve is ended."
 )
+@click.option("--adopt", is_flag=True, help="Let a lone one go on from another cluster's --data.")
 def controller(
     state_dir: Path,
     index: int,
@@ -108,6 +109,7 @@ def controller(
     workers: int | None,
     solve_limit_s: float,
     solve_memory: str,
+    adopt: bool,
 ) -> None:
     """Run one controller, until SIGTERM or Ctrl-C."""
     import asyncio
@@ -133,6 +135,7 @@ def controller(
         workers or min(cores(), MAX_DEFAULT_WORKERS),
         solve_limit_s,
         parse_size(solve_memory),
+        adopt=adopt,
     )
 
     async def run() -> None:

@@ -53,7 +53,13 @@ def revoke(service: Service, name: str) -> None:
     A later grant under the same name works.
     """
     answer = service.call("POST", "/v1/revocations", admin.Revoke(name, now_us()))
-    service.state.note_revocation(name, answer.pop("up_to", now_us()))
+    is_noted = service.state.note_revocation(name, answer.pop("up_to", now_us()))
+    if not (answer.pop("copies", 0) or is_noted):
+        raise TimeweaveError(
+            f"{name} is revoked, but the restore of an earlier backup would undo that: no agent "
+            f"has saved it, and neither the leader's folder nor {service.state.path} took a note. "
+            "Run this again once an agent is running"
+        )
     service.show(answer, f"revoked so far: every grant to {name}")
 
 

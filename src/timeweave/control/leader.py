@@ -13,6 +13,7 @@ from timeweave.control.groups.rendezvous import Rendezvous
 from timeweave.control.groups.running import Groups
 from timeweave.control.groups.surveys import Surveys
 from timeweave.control.groups.telemetry import Telemetry
+from timeweave.control.groups.witnesses import Witnesses
 from timeweave.control.planning.jobs import Jobs
 from timeweave.control.planning.loop import Planning
 from timeweave.control.planning.orders import Orders
@@ -60,6 +61,9 @@ class Leader:
         self.jobs = Jobs(catalog, cluster, planning, pool)
         self.orders = Orders(cluster, groups, planning)
         self.versions = Versions(catalog, groups, planning)
+        self.witnesses = Witnesses(
+            catalog.store, catalog.write, catalog.agents.keys, lambda: len(cluster.topology.hosts)
+        )
         self.rendezvous = Rendezvous(
             catalog.store,
             groups.running,
@@ -84,6 +88,7 @@ class Leader:
             await self.catalog.blobs.put(text)
             await self.cluster.load()
         await self.revocations.load()
+        await self.witnesses.load()
         if not self.cluster.settings.wirings:
             self.cluster.change(**seed.settings)
             if seed.topology:
@@ -98,6 +103,7 @@ class Leader:
                 for _ in range(round(TRIM_EVERY_S / CONFIRM_EVERY_S)):
                     await asyncio.sleep(CONFIRM_EVERY_S)
                     await self.catalog.settle()
+                    await self.witnesses.refresh()
                     self.planning.assignments.replace_lost()
                 self.changes.forget_old()
                 await self.versions.trim()

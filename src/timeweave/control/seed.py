@@ -9,8 +9,8 @@ from typing import Any
 
 import msgspec
 
-from timeweave.control.storage.disk import write_durably
 from timeweave.model.topology import Topology
+from timeweave.remote.durable import write_durably
 
 
 class _Flags(msgspec.Struct, omit_defaults=True):

@@ -35,6 +35,11 @@ def next_revocation(last: int) -> int:
     return max(last + 1, _PAST_ALL_DATES + now_us())
 
 
+def later_than(known: Revocations, noted: Revocations) -> dict[str, int]:
+    """Those of `noted` that void more than is known."""
+    return {name: number for name, number in noted.items() if number > known.get(name, 0)}
+
+
 def check_name(name: str) -> None:
     if not NAME.fullmatch(name):
         raise InputError(

@@ -12,7 +12,7 @@ import re
 import secrets
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Literal
 
@@ -20,10 +20,12 @@ import msgspec
 
 from timeweave.errors import InputError
 from timeweave.remote import credentials
+from timeweave.remote.durable import give_to_owner, make_folder, sync_folder, write_durably
 
 MIN_SECRET_LENGTH = 32
 AGENT_SOCKETS = "agents"
 REVOCATIONS = "revocations"
+IDENTITIES = "identities"
 
 
 class _Settings(msgspec.Struct):
@@ -58,18 +60,8 @@ def _derive(secret: bytes, purpose: str) -> bytes:
     return hmac.digest(secret, purpose.encode(), "sha256")
 
 
-def _write_private(path: Path, data: bytes) -> None:
-    """Whole or not at all. What root writes belongs to the folder's owner, who must read it."""
-    partial, folder = path.with_name(f".{path.name}.partial"), path.parent.stat()
-    partial.unlink(missing_ok=True)
-    with open(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        if not os.geteuid() and folder.st_uid:
-            with suppress(OSError):  # as where the owner is unknown to this user namespace
-                os.fchown(file.fileno(), folder.st_uid, folder.st_gid)
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    partial.replace(path)
+def _identity(secret: bytes) -> str:
+    return _derive(secret, "identity").hex()[:16]
 
 
 class StateDir:
@@ -105,32 +97,35 @@ class StateDir:
         controllers: Sequence[str],
         tls: bool = False,
         sockets: bool = True,
+        former: Sequence[str] = (),
     ) -> StateDir:
         """Write a folder with a new secret, replacing any that is there.
 
         `sockets` says that the controllers share this machine, and that commands reach them
-        through Unix sockets in the folder, which work across network namespaces.
+        through Unix sockets in the folder, which work across network namespaces. `former` are the
+        identities of the cluster's earlier secrets.
         """
         hosts = [split_address(address)[0] for address in controllers]
         settings = _Settings(1, list(controllers), tls, sockets)
-        files = {"secret": secrets.token_hex(32).encode() + b"\n"}
+        secret = secrets.token_hex(32).encode()
+        identities = "".join(f"{each}\n" for each in (*former, _identity(secret)))
+        files = {IDENTITIES: identities.encode(), "secret": secret + b"\n"}
         if tls:
             from timeweave.remote.certificates import make_certificates
 
             files["ca.pem"], files["cert.pem"], files["key.pem"] = make_certificates(hosts)
         files["cluster.json"] = msgspec.json.format(msgspec.json.encode(settings)) + b"\n"
-        Path(path).mkdir(0o700, parents=True, exist_ok=True)
+        make_folder(Path(path))
         for name, data in files.items():
-            _write_private(Path(path, name), data)
+            write_durably(Path(path, name), data)
         state = cls(path)
         for scope in ("api", "metrics"):  # for tools that cannot derive them, such as curl
-            _write_private(Path(path, f"{scope}-token"), state.key(scope).hex().encode())
+            write_durably(Path(path, f"{scope}-token"), state.key(scope).hex().encode())
         return state
 
     def rekey(self) -> StateDir:
         """Nothing in the controllers' stores depends on the secret."""
-        self.key("api")  # refuses a granted folder
-        return self.create(self.path, self.controllers, self.tls, self.sockets)
+        return self.create(self.path, self.controllers, self.tls, self.sockets, self.identities())
 
     def address_of(self, index: int) -> tuple[str, int]:
         """A controller's host and port."""
@@ -150,14 +145,19 @@ class StateDir:
             )
         return {}
 
-    def note_revocation(self, name: str, number: int) -> None:
-        """If the folder can be written. The controllers' store is what makes it hold."""
+    def note_revocation(self, name: str, number: int) -> bool:
+        """Returns whether it is on the disk. The folder may be read-only."""
         file = self.path / REVOCATIONS
-        with suppress(OSError):
-            if not file.exists():
-                _write_private(file, b"")
-            with file.open("a") as notes:
+        try:
+            with open(file, "a", opener=partial(os.open, mode=0o600)) as notes:
+                give_to_owner(notes.fileno(), self.path)
                 notes.write(f"{self.identity} {name} {number}\n")
+                notes.flush()
+                os.fsync(notes.fileno())
+            sync_folder(self.path)
+        except OSError:
+            return False
+        return True
 
     def grant(
         self, name: str, path: str | os.PathLike[str], launch: str = "", revoked_up_to: int = 0
@@ -172,13 +172,14 @@ class StateDir:
         folder = Path(path)
         if folder.exists() and any(folder.iterdir()):
             raise InputError(f"{folder} is not empty; choose another folder")
-        folder.mkdir(0o700, parents=True, exist_ok=True)
+        make_folder(folder)
         for file in ("cluster.json", *["ca.pem"] * self.tls):
-            _write_private(folder / file, (self.path / file).read_bytes())
-        _write_private(folder / "credential", msgspec.json.encode(credential) + b"\n")
+            write_durably(folder / file, (self.path / file).read_bytes())
+        write_durably(folder / "credential", msgspec.json.encode(credential) + b"\n")
         controllers = range(len(self.controllers) * self.sockets)
         for file in (AGENT_SOCKETS, *(f"controller-{index}.sock" for index in controllers)):
             (folder / file).symlink_to(self.path / file)
+        sync_folder(folder)
         return StateDir(folder)
 
     def key(self, purpose: str) -> bytes:
@@ -202,7 +203,15 @@ class StateDir:
     @property
     def identity(self) -> str:
         """Tells this secret from any other, and reveals nothing of it."""
-        return self.key("identity").hex()[:16]
+        self.key("identity")  # refuses a granted folder
+        return _identity(self._secret)
+
+    def identities(self) -> list[str]:
+        """Of this secret, and of those that `rekey` has replaced."""
+        listed = []
+        with suppress(FileNotFoundError):
+            listed = (self.path / IDENTITIES).read_text("utf-8-sig", "replace").split()
+        return list(dict.fromkeys([*listed, self.identity]))
 
     @property
     def authorization(self) -> str:

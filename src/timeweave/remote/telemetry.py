@@ -11,6 +11,7 @@ from timeweave.model.membership import Membership
 from timeweave.remote.messages import Registration
 from timeweave.remote.obstacles import Obstacle
 from timeweave.remote.rendezvous import Holding, name_ranks
+from timeweave.remote.testimony import Mark, Testimony
 from timeweave.remote.usage import Usage
 
 HEARTBEAT_EVERY_S = 3.0
@@ -143,6 +144,9 @@ class Heartbeat(msgspec.Struct):
     stopping: bool = False  # in order, so the end of this connection is no death
     launches: list[str] = []  # that have a group on its host
     holdings: list[Holding] = []
+    mark: Mark | None = None  # the latest that it was given. Releases up to 0.5 remember none
+    testimony: Testimony | None = None  # at its start, when asked, or if it knows more revocations
+    saved: str = ""  # the tag of the revocations that are on its disk
 
 
 class TraceRequest(msgspec.Struct):
@@ -157,6 +161,9 @@ class HeartbeatAnswer(msgspec.Struct):
     revoked: tuple[str, dict[str, int]] | None = None  # a new tag, and its revocations
     file: str = ""  # as the cluster's
     unknown: list[Membership] = []  # of its open calls: POST these whole to /v1/groups/members
+    asks: bool = False  # for its testimony
+    mark: Mark | None = None  # once it has testified
+    judged: dict[str, int] = {}  # the generations of its testimony, which it may now forget
 
 
 class HostStep(msgspec.Struct):

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import asyncio
+from collections.abc import Coroutine, Sequence
 from functools import lru_cache
 
 import zstandard
 
+from timeweave.control.groups.requests import read_join
 from timeweave.control.leader import Leader
 from timeweave.errors import TimeweaveError
 from timeweave.remote.connection import Refused, refusal_of
@@ -14,6 +16,7 @@ from timeweave.remote.credentials import named_in, revoked
 from timeweave.remote.line import OK, Joins, Replies, Reply
 from timeweave.remote.messages import Registration
 from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
+from timeweave.remote.testimony import Testimony
 
 KEPT_ANSWERS = 256  # compressed, for the other hosts that get the same one
 
@@ -29,12 +32,12 @@ def watch(
 
 def hear_heartbeat(
     leader: Leader, connection: asyncio.Task, heartbeat: Heartbeat
-) -> tuple[HeartbeatAnswer, bool]:
-    """Returns the answer, and whether the catalog must settle before it is sent."""
+) -> HeartbeatAnswer | Coroutine[None, None, HeartbeatAnswer]:
+    """Most are answered at once, with no task of their own."""
     agent, cluster = heartbeat.agent, leader.cluster
     watch(leader, connection, agent, heartbeat.stopping)
     if cluster.is_replaced(agent):  # it was held up on its way
-        return HeartbeatAnswer([], False, cluster.settings.revision), False
+        return HeartbeatAnswer([], False, cluster.settings.revision)
     if must_settle := cluster.register(agent):
         leader.planning.poke()
     leader.groups.note_launches(agent.host, heartbeat.launches)
@@ -43,15 +46,53 @@ def hear_heartbeat(
     answer = HeartbeatAnswer(traces, leader.surveys.running, cluster.settings.revision)
     answer.file = cluster.file
     answer.unknown = leader.telemetry.memberships.ask(heartbeat.open_calls, leader.catalog.groups)
-    if (revocations := leader.revocations).names and heartbeat.revoked != revocations.tag:
-        answer.revoked, must_settle = (revocations.tag, dict(revocations.names)), True
-    return answer, must_settle
+    if heartbeat.testimony:
+        return _hear_testimony(leader, heartbeat, heartbeat.testimony, answer)
+    if heartbeat.mark and not leader.witnesses.knows(heartbeat.mark):
+        answer.asks = True
+    else:
+        must_settle |= _note_heard(leader, heartbeat, answer)
+    return _once_settled(leader, answer) if must_settle else answer
+
+
+async def _hear_testimony(
+    leader: Leader, heartbeat: Heartbeat, testimony: Testimony, answer: HeartbeatAnswer
+) -> HeartbeatAnswer:
+    leader.revocations.merge(testimony.revoked)
+    await leader.witnesses.judge(heartbeat.agent.host, testimony)
+    answer.judged = testimony.generations
+    _note_heard(leader, heartbeat, answer)
+    return await _once_settled(leader, answer)
+
+
+def _note_heard(leader: Leader, heartbeat: Heartbeat, answer: HeartbeatAnswer) -> bool:
+    """Returns whether the catalog must settle before the answer is sent."""
+    revocations, answer.mark = leader.revocations, leader.witnesses.mark
+    revocations.hear(heartbeat)
+    if heartbeat.revoked != revocations.tag:
+        answer.revoked = revocations.tag, dict(revocations.names)
+    return leader.witnesses.note_heard(heartbeat.agent.host) or bool(answer.revoked)
+
+
+async def _once_settled(leader: Leader, answer: HeartbeatAnswer) -> HeartbeatAnswer:
+    await leader.catalog.settle()
+    return answer
+
+
+async def check_grant(leader: Leader, token: str, joins: Sequence[bytes] = ()) -> None:
+    """After a start the hosts are heard first, but not for ranks that their agents have let run."""
+    owner = named_in(token)
+    if owner and not leader.witnesses.is_over() and not revoked(token, leader.revocations.names):
+        are_running = joins and all(read_join(each, owner).generation >= 0 for each in joins)
+        if not are_running:
+            await leader.witnesses.until_over()
+    if refusal := revoked(token, leader.revocations.names):
+        raise Refused(refusal, 403)
 
 
 async def hear_joins(leader: Leader, joins: Joins) -> Replies:
     """The agent has checked their credential, but may have yet to hear that it is revoked."""
-    if refusal := revoked(joins.token, leader.revocations.names):
-        raise Refused(refusal, 403)
+    await check_grant(leader, joins.token, joins.requests)
     outcomes = await leader.rendezvous.join_all(joins.requests, named_in(joins.token), joins.hold_s)
     if not all(isinstance(each, bytes) for each in outcomes):
         await leader.catalog.settle()  # a deposed leader's refusal may be out of date

@@ -12,7 +12,7 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from timeweave.control.api.agents import hear_heartbeat, watch
+from timeweave.control.api.agents import check_grant, hear_heartbeat, watch
 from timeweave.control.api.why import explain
 from timeweave.control.groups.telemetry import MAX_UPLOAD_BYTES
 from timeweave.control.leader import Leader
@@ -112,10 +112,8 @@ async def register_agent(leader: Leader, request: web.Request) -> object:
 async def hear_agent(leader: Leader, request: web.Request) -> object:
     """From an agent of the release before lines, during an upgrade."""
     heartbeat = await _body(request, telemetry.Heartbeat)
-    answer, must_settle = hear_heartbeat(leader, request.task, heartbeat)
-    if must_settle:
-        await leader.catalog.settle()
-    return answer
+    answer = hear_heartbeat(leader, request.task, heartbeat)
+    return answer if isinstance(answer, telemetry.HeartbeatAnswer) else await answer
 
 
 @endpoint("POST", "/v1/groups/members", settles=False)
@@ -177,7 +175,9 @@ async def get_topology(leader: Leader, request: web.Request) -> object:
 async def join_group(leader: Leader, request: web.Request) -> object:
     """From a rank whose agent is gone or silent. All others ask through its line."""
     owner = named_in(token_of(request))
-    return msgspec.Raw(await leader.rendezvous.join(await _read(request), owner, request.task))
+    body = await _read(request)
+    await check_grant(leader, token_of(request), [body])
+    return msgspec.Raw(await leader.rendezvous.join(body, owner, request.task))
 
 
 @endpoint("GET", rendezvous.LAUNCHES_PATH, settles=False)
@@ -248,13 +248,15 @@ async def merge_revocations(leader: Leader, request: web.Request) -> object:
     return {}
 
 
-@endpoint("POST", "/v1/revocations")
+@endpoint("POST", "/v1/revocations", resumes=True)
 async def revoke(leader: Leader, request: web.Request) -> object:
     name, revocations = (await _body(request, admin.Revoke)).name, leader.revocations
-    answer = CHANGE.get().once("", lambda: {"revoked": name, "up_to": revocations.revoke(name)})
+    if (change := CHANGE.get()).outcome is None:
+        answer = change.once("", lambda: {"revoked": name, "up_to": revocations.revoke(name)})
+    else:
+        answer = msgspec.json.decode(change.outcome)
     await leader.catalog.settle()
-    await revocations.note(name)
-    return answer
+    return answer | {"copies": await revocations.spread(name)}
 
 
 @endpoint("GET", "/v1/jobs", for_launches=True)

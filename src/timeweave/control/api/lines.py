@@ -24,7 +24,7 @@ from timeweave.remote.connection import HEARTBEAT_S, refusal_of
 from timeweave.remote.line import LINE_PATH, OK, STILL_AT_WORK, Frame, Frames, Joins, Kind
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
 from timeweave.remote.rendezvous import Presence
-from timeweave.remote.telemetry import Heartbeat
+from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
 
 log = logging.getLogger(__name__)
 
@@ -142,19 +142,15 @@ class _Line(asyncio.Protocol):
             raise InputError(f"bad request of kind {request.code}: {error}") from None
         if request.code == Kind.HEARTBEAT:
             self._note_caller()
-            answer, must_settle = hear_heartbeat(self._leader, self._connection, body)
-            if must_settle:
-                self._answer_later(request, self._once_settled(answer))
-            else:
+            answer = hear_heartbeat(self._leader, self._connection, body)
+            if isinstance(answer, HeartbeatAnswer):
                 self._answer(request, OK, _encode(answer))
+            else:
+                self._answer_later(request, answer)
         elif request.code == Kind.PRESENCE:
             self._answer(request, OK, _encode(self._leader.rendezvous.note_presence(body)))
         else:
             self._answer_later(request, hear_joins(self._leader, body))
-
-    async def _once_settled(self, answer: object) -> object:
-        await self._leader.catalog.settle()
-        return answer
 
     @staticmethod
     async def _fail(error: Exception) -> object:

@@ -22,6 +22,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 from timeweave.control.api import metrics
 from timeweave.control.api.admission import BACKLOG, Admission, Appointments, is_overloaded
+from timeweave.control.api.agents import check_grant
 from timeweave.control.api.endpoints import CHANGE, ENDPOINTS, Endpoint, token_of
 from timeweave.control.api.lines import Lines
 from timeweave.control.controller import Controller
@@ -51,9 +52,9 @@ from timeweave.remote.connection import (
     has_hung_up,
     status_of,
 )
-from timeweave.remote.credentials import revoked
 from timeweave.remote.line import LINE_PATH
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER
+from timeweave.remote.rendezvous import PATH as JOIN_PATH
 from timeweave.remote.statedir import StateDir, is_loopback, split_address
 
 log = logging.getLogger(__name__)
@@ -72,6 +73,7 @@ class Config:
     solve_limit_s: float = 120.0
     solve_limit_bytes: int = 8 << 30
     worker_command: Sequence[str] = WORKER_COMMAND
+    adopt: bool = False  # another cluster's data
 
 
 class _Overloaded(Refused):
@@ -204,8 +206,8 @@ class _Api:
     async def _as_leader(self, entry: Endpoint, request: web.Request) -> web.Response:
         async with self._controller.leading(request.remote or "") as leader:
             try:
-                if refusal := revoked(token_of(request), leader.revocations.names):
-                    raise Refused(refusal, 403)
+                if entry.path != JOIN_PATH:  # which looks at its request first
+                    await check_grant(leader, token_of(request))
                 answer = await _answer(entry, leader, request)
             except TimeweaveError:
                 await leader.catalog.settle()  # a deposed leader's refusal may be out of date
@@ -275,7 +277,7 @@ async def serve(config: Config) -> None:
         tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         tls.load_cert_chain(state.cert_file, state.key_file)
     async with contextlib.AsyncExitStack() as stack:
-        opening = open_storage(state, config.index, config.data, host)
+        opening = open_storage(state, config.index, config.data, host, config.adopt)
         storage = await stack.enter_async_context(opening)
         pool = Pool(config.workers, config.solve_limit_bytes, config.worker_command)
         stack.push_async_callback(pool.close)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable
 
 import msgspec
@@ -14,14 +15,16 @@ from timeweave.control.storage.store import NOTED_PREFIX, Store
 from timeweave.errors import TimeweaveError
 from timeweave.model.documents import require
 from timeweave.remote.connection import SILENCE_S, Controllers
-from timeweave.remote.credentials import check_name, next_revocation
+from timeweave.remote.credentials import check_name, later_than, next_revocation
 from timeweave.remote.messages import digest
 from timeweave.remote.statedir import StateDir
+from timeweave.remote.telemetry import HEARTBEAT_EVERY_S, Heartbeat
 
 log = logging.getLogger(__name__)
 
 MAX_NAMES = 8192  # they are one record, which must fit in one of etcd's requests
 RETRY_S = 0.2
+SPREAD_S = 1.5 * HEARTBEAT_EVERY_S  # in which every agent that is well has saved one
 
 
 async def remind_leader(state: StateDir, has_leader: Callable[[], bool]) -> None:
@@ -44,7 +47,9 @@ class Revocations:
         settings = cluster.settings
         # A new secret voids all grants, so the list then starts afresh.
         self.names = dict(settings.revoked) if settings.revoked_under == self._secret_hash else {}
-        self.tag = digest(tuple(self.names.items()))
+        self.tag = digest(tuple(self.names.items())) if self.names else ""
+        self._serials = {self.tag: 0}  # of this term's tags
+        self._saved: dict[str, int] = {}  # by host, the serial of what is on its disk
 
     async def load(self) -> None:
         """A store that was restored from a backup lacks the later ones, but the folder has them."""
@@ -57,7 +62,7 @@ class Revocations:
             self.merge(msgspec.msgpack.decode(noted.value, type=dict[str, int]))
 
     def merge(self, noted: dict[str, int]) -> None:
-        if later := {name: at for name, at in noted.items() if at > self.names.get(name, 0)}:
+        if later := later_than(self.names, noted):
             for name, number in later.items():
                 check_name(name)
                 require(number < 1 << 63, f"{number} is not a grant's number")
@@ -72,10 +77,23 @@ class Revocations:
         log.info("revoked", extra={"credential": name})
         return names[name]
 
-    async def note(self, name: str) -> None:
-        if self._state:
-            await asyncio.to_thread(self._state.note_revocation, name, self.names[name])
+    def hear(self, heartbeat: Heartbeat) -> None:
+        self._saved[heartbeat.agent.host] = self._serials.get(heartbeat.saved, -1)
+
+    async def spread(self, name: str) -> int:
+        """Copy a revocation to where a restore does not reach. Returns to how many places."""
+        state, cluster, serial = self._state, self._cluster, self._serials[self.tag]
+        due_s = time.monotonic() + SPREAD_S
+        noted = False
+        if state:
+            noted = await asyncio.to_thread(state.note_revocation, name, self.names[name])
+        lacking = [host.name for host in cluster.topology.hosts if cluster.is_live(host.name)]
+        while lacking and time.monotonic() < due_s:
+            await asyncio.sleep(RETRY_S)
+            lacking = [host for host in lacking if self._saved.get(host, -1) < serial]
+        return noted + sum(saved >= serial for saved in self._saved.values())
 
     def _store(self, names: dict[str, int]) -> None:
         self._cluster.change(revoked=tuple(names.items()), revoked_under=self._secret_hash)
         self.names, self.tag = names, digest(self._cluster.settings.revoked)
+        self._serials[self.tag] = len(self._serials)

@@ -9,7 +9,8 @@ import secrets
 import shutil
 from pathlib import Path
 
-from timeweave.control.storage.disk import FILES_FOLDER, PARTIAL_SUFFIX, make_folder, sync_folder
+from timeweave.control.storage.disk import FILES_FOLDER
+from timeweave.remote.durable import PARTIAL_SUFFIX, make_folder, sync_folder
 
 log = logging.getLogger(__name__)
 

@@ -1,19 +1,17 @@
-"""Writes that survive power loss."""
+"""A controller's data folder: who may use it, and whether its disk answers."""
 
 from __future__ import annotations
 
 import fcntl
-import os
-import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from timeweave.errors import InputError
+from timeweave.remote.durable import make_folder
 
 FILES_FOLDER = "blobs"
-PARTIAL_SUFFIX = ".partial"
 STALL_S = 5.0
 SLOWEST_BYTES_PER_S = 2e6  # of a disk, or of the way to another controller's
 
@@ -36,36 +34,6 @@ class Watchdog:
             yield
         finally:
             del self._due_s[call]
-
-
-def sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def make_folder(folder: Path) -> None:
-    """Create a private folder, and its parents, for good."""
-    if not folder.is_dir():
-        make_folder(folder.parent)
-        folder.mkdir(mode=0o700, exist_ok=True)
-        sync_folder(folder.parent)
-
-
-def write_durably(path: Path, data: bytes) -> None:
-    """After a crash, `path` has all of `data` or what it had before. Only its owner may read it."""
-    descriptor, partial = tempfile.mkstemp(PARTIAL_SUFFIX, dir=path.parent)
-    try:
-        with os.fdopen(descriptor, "wb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(file.fileno())
-        os.replace(partial, path)
-    finally:
-        Path(partial).unlink(missing_ok=True)
-    sync_folder(path.parent)
 
 
 @contextmanager

@@ -12,9 +12,10 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Protocol, TypeVar
 
-from timeweave.control.storage.disk import PARTIAL_SUFFIX, Watchdog, make_folder, write_durably
+from timeweave.control.storage.disk import Watchdog
 from timeweave.errors import InputError, Unavailable
 from timeweave.model.schedule_file import version_of
+from timeweave.remote.durable import PARTIAL_SUFFIX, make_folder, write_durably
 
 T = TypeVar("T")
 

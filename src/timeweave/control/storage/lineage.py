@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from timeweave.errors import Unavailable
 
 LINEAGE_KEY = "lineage"
+FOUNDED_KEY = "founded"  # the latest era that several controllers began, and its date
 KEPT_ERAS = 128  # a disk that has missed more is taken for a stranger's
 
 
@@ -45,11 +46,15 @@ class Position(msgspec.Struct, frozen=True):
         """With a new era, which begins here."""
         return (*self.lineage[1 - KEPT_ERAS :], Era(secrets.token_hex(8), self.revision, cluster))
 
+    def includes(self, token: str, revision: int) -> bool:
+        """Whether it has seen that era's commits up to this one."""
+        tokens = ["", *(era.token for era in self.lineage)]
+        ends = [*(era.after for era in self.lineage), self.revision]
+        return revision <= dict(zip(tokens, ends, strict=True)).get(token, -1)
+
     def leads_to(self, other: Position) -> bool:
         """Whether the other has seen every commit that this one has."""
-        tokens = ["", *(era.token for era in other.lineage)]
-        ends = [*(era.after for era in other.lineage), other.revision]
-        return self.revision <= dict(zip(tokens, ends, strict=True)).get(self.token, -1)
+        return other.includes(self.token, self.revision)
 
     def in_line_with(self, other: Position) -> bool:
         return self.leads_to(other) or other.leads_to(self)
@@ -66,6 +71,8 @@ class Copy(msgspec.Struct, frozen=True):
     rows: frozenset[tuple[int, int]] = frozenset()  # if it has no lineage: revisions and hashes
     revoked: dict[str, int] = {}  # as noted in its controller's folder, which outlives a restore
     is_original: bool = False  # see `origin`
+    founded_at: float = 0.0  # the Unix time at which its era began, if it knows
+    now: float = 0.0  # on its controller's clock
 
     @property
     def view(self) -> Position:
@@ -135,4 +142,31 @@ def in_force(copies: Mapping[int, Copy], cluster: str) -> int:
         )
     # Earlier releases kept no checksums, so their equal copies can only vouch for each other.
     alike = Counter(filled[index].digest for index in best)
-    return max(best, key=lambda index: alike[filled[index].digest])
+    chosen = max(best, key=lambda index: alike[filled[index].digest])
+    _check_not_superseded(filled[chosen], filled)
+    return chosen
+
+
+def _check_not_superseded(chosen: Copy, copies: Mapping[int, Copy]) -> None:
+    """Most disks may be from before a restore. Dates never choose a copy, but they can bar one."""
+    clusters = {era.cluster for era in chosen.position.lineage[-1:]}
+    later = [
+        index
+        for index, copy in copies.items()
+        if copy.founded_at > chosen.founded_at
+        and copy.position.lineage[-1].cluster in clusters
+        and not copy.position.in_line_with(chosen.position)
+        and not chosen.position.includes(copy.position.token, 0)
+    ]
+    if later:
+        raise Unavailable(
+            f"the disks of controllers {later} hold a history that began after that of most "
+            "disks, as when disks from before a restore return: keep the right one's --data, and "
+            "empty the others"
+        )
+
+
+def founding_date(founded: bytes | None, position: Position) -> float:
+    """An earlier release leaves the date of the era before."""
+    token, date = msgspec.msgpack.decode(founded, type=tuple[str, float]) if founded else ("", 0.0)
+    return date if token == position.token else 0.0

@@ -13,13 +13,15 @@ from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.storage.blobs import Blobs
 from timeweave.control.storage.disk import FILES_FOLDER, exclusive
 from timeweave.control.storage.files import LocalDisk
-from timeweave.control.storage.lineage import LINEAGE_KEY
+from timeweave.control.storage.lineage import FOUNDED_KEY, LINEAGE_KEY
 from timeweave.control.storage.origin import Origin
 from timeweave.control.storage.replicated.store import open_replica
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import FORMAT_KEY, Store, new_epoch, why_unreadable
-from timeweave.errors import TimeweaveError, Unavailable
+from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.remote.statedir import StateDir
+
+OWNED_KEY = "owned"  # a lone controller that knows its former secrets has used the store
 
 
 @dataclass(frozen=True)
@@ -30,12 +32,12 @@ class Storage:
 
 @asynccontextmanager
 async def open_storage(
-    state: StateDir, index: int, data: Path, listen: str | None = None
+    state: StateDir, index: int, data: Path, listen: str | None = None, adopt: bool = False
 ) -> AsyncIterator[Storage]:
     """Enters at once. Calls raise Unavailable until `store.status()` says ready.
 
     One of several controllers also listens, under mutual TLS, on the two ports after its own, at
-    `listen` or else its own address.
+    `listen` or else its own address. A lone one takes another cluster's data only with `adopt`.
     """
     state.address_of(index)  # refuses an index that the cluster lacks
     count = len(state.controllers)
@@ -43,6 +45,8 @@ async def open_storage(
         stack.enter_context(exclusive(data))
         local = SqliteStore(data / "store.sqlite", has_peers=count > 1)
         stack.callback(local.close)
+        if count == 1 and not adopt:
+            _check_is_own(local, state, data)
         disk = LocalDisk(data / FILES_FOLDER, local.watchdog)
         origin = Origin(data, state.path, index)
         origin.check_store(local.describe().position)
@@ -58,17 +62,28 @@ async def open_storage(
         yield Storage(store, blobs)
 
 
+def _check_is_own(store: SqliteStore, state: StateDir, data: Path) -> None:
+    """The `rekey` of releases up to 0.5 kept no list of former secrets, so their stores pass."""
+    eras = store.describe().position.lineage
+    is_marked = store.value(OWNED_KEY) or store.value(FOUNDED_KEY)
+    if is_marked and eras and eras[-1].cluster not in state.identities():
+        raise InputError(
+            f"{data} holds the data of another cluster than that of {state.path}: correct --data "
+            "or --dir, or pass --adopt once to take that data over"
+        )
+
+
 async def _begin_alone(store: SqliteStore, cluster: str, origin: Origin) -> None:
     """Each start is an era, so that this disk's backups can be told apart if the cluster grows."""
     if refusal := why_unreadable(store.value(FORMAT_KEY)):
         raise TimeweaveError(refusal)
     position = store.describe().position
-    epoch = {} if origin.is_original(position) else new_epoch()
+    changes = {LINEAGE_KEY: msgspec.msgpack.encode(position.continued(cluster)), OWNED_KEY: b"1"}
+    if not origin.is_original(position):
+        changes |= new_epoch()
     try:
-        await store.commit(
-            {LINEAGE_KEY: msgspec.msgpack.encode(position.continued(cluster))} | epoch
-        )
+        await store.commit(changes)
     except Unavailable:  # on a full disk it can still give agents their schedules
-        store.unsaved = epoch
+        store.unsaved = changes
     else:
         origin.renew(store.describe().position)

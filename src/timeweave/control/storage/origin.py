@@ -11,9 +11,9 @@ import contextlib
 import os
 from pathlib import Path
 
-from timeweave.control.storage.disk import sync_folder, write_durably
 from timeweave.control.storage.lineage import Position
 from timeweave.control.storage.sealed_file import HighWater
+from timeweave.remote.durable import sync_folder, write_durably
 
 
 class Origin:

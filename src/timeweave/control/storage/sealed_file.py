@@ -19,9 +19,9 @@ from pathlib import Path
 import msgspec
 import xxhash
 
-from timeweave.control.storage.disk import sync_folder
 from timeweave.control.storage.store import Entry
 from timeweave.errors import TimeweaveError
+from timeweave.remote.durable import sync_folder
 
 _TABLES = (
     "CREATE TABLE entries (key TEXT PRIMARY KEY, value BLOB, revision INTEGER)",

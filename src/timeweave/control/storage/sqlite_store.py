@@ -20,7 +20,14 @@ import msgspec
 
 from timeweave.control.storage import aside
 from timeweave.control.storage.disk import Watchdog
-from timeweave.control.storage.lineage import LINEAGE_KEY, Copy, Lineage, Position
+from timeweave.control.storage.lineage import (
+    FOUNDED_KEY,
+    LINEAGE_KEY,
+    Copy,
+    Lineage,
+    Position,
+    founding_date,
+)
 from timeweave.control.storage.sealed_file import (
     ClosedMark,
     Contents,
@@ -119,13 +126,15 @@ class SqliteStore(Store):
         with self._lock:
             head, lineage = self._contents.head, self._contents.entries.get(LINEAGE_KEY)
             unproven = [] if lineage else list(self._contents.entries.values())
+        position = Position.of(lineage.value if lineage else None, head.revision)
         return Copy(
-            Position.of(lineage.value if lineage else None, head.revision),
+            position,
             Position.of(head.promise, 0).lineage,
             head.digest,
             self._damaged and not head.revision,
             bool(self._orphans),
             frozenset((entry.revision, digest_of([entry])) for entry in unproven),
+            founded_at=founding_date(self.value(FOUNDED_KEY), position),
         )
 
     async def copy(self, revision: int, entries: list[Entry], deleted: list[str] | None) -> None:

@@ -12,9 +12,9 @@ from pathlib import Path
 import msgspec
 
 from timeweave.control.lifetimes import Work, race, stop
-from timeweave.control.storage.disk import STALL_S, write_durably
+from timeweave.control.storage.disk import STALL_S
 from timeweave.control.storage.files import Fetcher
-from timeweave.control.storage.lineage import LINEAGE_KEY, Copy, Position
+from timeweave.control.storage.lineage import FOUNDED_KEY, LINEAGE_KEY, Copy, Position
 from timeweave.control.storage.origin import Origin
 from timeweave.control.storage.replicated import admission, recovery
 from timeweave.control.storage.replicated.admission import (
@@ -49,6 +49,7 @@ from timeweave.control.storage.store import (
     why_unreadable,
 )
 from timeweave.errors import Unavailable
+from timeweave.remote.durable import write_durably
 from timeweave.remote.statedir import StateDir
 
 log = logging.getLogger(__name__)
@@ -159,7 +160,9 @@ class Member:
         copy, is_original = self._mirror.describe(), False
         if not self._mirror.watchdog.stalled:
             is_original = await asyncio.to_thread(self._origin.is_original, copy.position)
-        return msgspec.structs.replace(copy, revoked=revoked, is_original=is_original)
+        return msgspec.structs.replace(
+            copy, revoked=revoked, is_original=is_original, now=time.time()
+        )
 
     async def promise(self, order: Order) -> bool:
         self._check_waiting(order)
@@ -281,6 +284,7 @@ class Member:
             raise Unavailable("the copy to found from has changed")
         lineage = order.lineage or records.position.continued(self._cluster)
         values = records.values | {LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
+        values[FOUNDED_KEY] = msgspec.msgpack.encode((lineage[-1].token, order.date))
         if order.is_restore:
             values |= new_epoch()
         if order.revoked:

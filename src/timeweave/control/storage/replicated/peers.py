@@ -96,6 +96,7 @@ class Order(msgspec.Struct, frozen=True):
     position: Position | None = None  # of that copy
     revoked: dict[str, int] = {}  # what any controller has noted
     is_restore: bool = False  # that copy may lack commits that were acknowledged
+    date: float = 0.0  # by the median of the controllers' clocks
 
 
 class Records(msgspec.Struct, frozen=True):

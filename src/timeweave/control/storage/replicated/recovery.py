@@ -17,6 +17,7 @@ import asyncio
 import contextlib
 import logging
 import ssl
+import statistics
 import time
 from collections.abc import Collection, Sequence
 
@@ -86,7 +87,8 @@ async def recover(
         lineage = position.continued(cluster)
         # Every commit is on a majority of the disks, and so on one of any majority of originals.
         originals = sum(c.is_original and c.position.leads_to(position) for c in copies.values())
-        terms = lineage, source, position, noted, 2 * originals <= len(peers) + lost
+        date = statistics.median([copy.now for copy in described.values() if copy.now] or [0.0])
+        terms = lineage, source, position, noted, 2 * originals <= len(peers) + lost, date
         orders = {r.index: Order(r.life, generation, *terms) for r in final}
         answers = await asyncio.gather(*(_promise(peer, orders[peer.index]) for peer in peers))
         able = [peer for peer, has_room in zip(peers, answers, strict=True) if has_room]

@@ -1,0 +1,101 @@
+"""Remembers revocations and generations on this host, where no restore of a controller reaches."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+from pathlib import Path
+
+import msgspec
+
+from timeweave.agent.threads import crew
+from timeweave.model.membership import Membership
+from timeweave.remote.credentials import Revocations, later_than
+from timeweave.remote.durable import make_folder, write_durably
+from timeweave.remote.rendezvous import family_of
+from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
+from timeweave.remote.testimony import MAX_GENERATIONS, Testimony
+
+log = logging.getLogger(__name__)
+
+RETRY_S = 3.0
+SAVED_WITHIN_S = 0.5  # for which a heartbeat waits, so that it can confirm a revocation
+
+
+class Witness:
+    def __init__(self, file: Path | None = None) -> None:
+        self._file, self._known = file, Testimony()
+        if file:
+            with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeError):
+                self._known = msgspec.msgpack.decode(file.read_bytes(), type=Testimony)
+        self._tag = self._saved_tag = ""  # of the leader's revocations
+        self._must_testify, self._has_file = True, self._known != Testimony()
+        self._changed, self._saved = asyncio.Event(), asyncio.Event()
+
+    @property
+    def revocations(self) -> Revocations:
+        return self._known.revoked
+
+    def note_entry(self, its: Membership) -> None:
+        if its.generation > 0 and not family_of(its.group):
+            generations = self._known.generations
+            generations.pop(its.group, None)
+            generations[its.group] = its.generation
+            if len(generations) > MAX_GENERATIONS:
+                del generations[next(iter(generations))]
+            self._changed.set()
+
+    def fill_in(self, beat: Heartbeat) -> None:
+        beat.mark, beat.revoked, beat.saved = self._known.mark, self._tag, self._saved_tag
+        beat.testimony = self._known if self._must_testify else None
+
+    def hear(self, answer: HeartbeatAnswer) -> bool:
+        """Returns whether the next heartbeat is due at once."""
+        known, has_testified, self._must_testify = self._known, self._must_testify, answer.asks
+        if mark := answer.mark:
+            if mark.era != known.mark.era:
+                known.mark = mark
+                if self._has_file:
+                    self._changed.set()
+            elif has_testified or mark.revision > known.mark.revision:
+                known.mark = mark
+        for group, generation in answer.judged.items():
+            if known.generations.get(group) == generation:
+                del known.generations[group]
+                self._changed.set()
+        if answer.revoked:
+            self._tag, listed = answer.revoked
+            self._must_testify |= bool(later_than(listed, known.revoked))
+            known.revoked |= later_than(known.revoked, listed)
+            self._saved.clear()
+            self._changed.set()
+        return self._must_testify or bool(answer.revoked)
+
+    async def until_saved(self) -> None:
+        if self._saved_tag != self._tag:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._saved.wait(), SAVED_WITHIN_S)
+
+    async def keep_saving(self) -> None:
+        has_warned = False
+        while self._file:
+            await self._changed.wait()
+            tag, data = self._tag, msgspec.msgpack.encode(self._known)
+            self._changed.clear()
+            try:
+                await crew.run(_save, self._file, data)
+            except (OSError, MemoryError) as error:
+                if not has_warned:
+                    log.warning("cannot write to its cache", extra={"cause": str(error)})
+                has_warned = True
+                self._changed.set()
+                await asyncio.sleep(RETRY_S)
+            else:
+                self._saved_tag, self._has_file = tag, True
+                self._saved.set()
+
+
+def _save(file: Path, data: bytes) -> None:
+    make_folder(file.parent)
+    write_durably(file, data)

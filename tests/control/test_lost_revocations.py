@@ -1,0 +1,90 @@
+"""A revoked grant stays so, though the controllers' disks go back to before the revocation."""
+
+import os
+import shutil
+
+import pytest
+from click.testing import CliRunner
+
+from benchmarks.clusters import leaf_spine
+from benchmarks.service import LocalService
+from tests.control.conftest import ScriptedService
+from tests.control.test_restarts import admits, command, copy_of
+from timeweave.cli import main
+from timeweave.errors import Unavailable
+from timeweave.remote.statedir import REVOCATIONS, StateDir
+
+
+def bar_notes(state):
+    """As in a read-only folder, even for root."""
+    (state.path / REVOCATIONS).mkdir()
+
+
+def restore(backup, data):
+    shutil.rmtree(data)
+    shutil.copytree(backup, data)
+
+
+@pytest.mark.cluster
+def test_the_hosts_remember_a_revocation_through_a_power_cut_and_a_restore(tmp_path, monkeypatch):
+    monkeypatch.setenv("CACHE_DIRECTORY", str(tmp_path / "cache"))
+    service = LocalService(tmp_path, leaf_spine(1, 2, 1), "--workers=1")
+    ann, bob = (service.state.grant(name, tmp_path / name) for name in ("ann", "bob"))
+    bar_notes(service.state)
+    with service, service.agents(["r0s0"]):
+        pass
+    backup = shutil.copytree(tmp_path / "data-0", tmp_path / "backup")
+    with service, service.agents(["r0s0"]):
+        command(service.state, "revoke", "bob")
+    restore(backup, tmp_path / "data-0")
+    with service:
+        with pytest.raises(Unavailable):
+            admits(bob, timeout_s=6)
+        with service.agents(["r0s0"]):
+            assert (admits(bob), admits(ann)) == (False, True)
+
+
+def test_revoke_fails_if_only_the_store_has_it_and_any_command_repeats_its_note(tmp_path):
+    service = ScriptedService(tmp_path)
+    bob, own = (
+        service.state.grant("bob", tmp_path / "bob"),
+        copy_of(service.state, tmp_path / "own"),
+    )
+    bar_notes(service.state)
+    with service.running():
+        pass
+    backup = shutil.copytree(tmp_path / "data", tmp_path / "backup")
+    with service.running():
+        result = CliRunner().invoke(main, ["revoke", "bob", "--dir", service.state.path])
+        assert result.exit_code == 1 and "would undo that" in result.output and not admits(bob)
+        command(own, "revoke", "bob")
+    restore(backup, tmp_path / "data")
+    with service.running():
+        command(own, "job", "list")
+        assert not admits(bob)
+
+
+def test_what_a_command_writes_to_a_folder_is_synced_with_its_name(tmp_path, monkeypatch):
+    def fsync(descriptor):
+        path = f"/proc/self/fd/{descriptor}"
+        synced[os.fstat(descriptor).st_ino] = contents(path)
+
+    def contents(path):
+        if os.path.isdir(path):
+            return sorted((each.name, each.inode()) for each in os.scandir(path))
+        return os.path.getsize(path)
+
+    def check():
+        for path in tmp_path, *tmp_path.rglob("*"):
+            assert path.is_symlink() or synced.get(path.stat().st_ino) == contents(path), path
+
+    synced = {}
+    monkeypatch.setattr(os, "fsync", fsync)
+    state = StateDir.create(tmp_path / "new/state", ["127.0.0.1:7400"])
+    check()
+    state = state.rekey()
+    check()
+    state.grant("ann", tmp_path / "ann")
+    for number in 1, 2:
+        assert state.note_revocation("ann", number)
+        check()
