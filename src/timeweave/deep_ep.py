@@ -6,6 +6,7 @@ After `install()`, a trainer's `import deep_ep` finds this module.
 from __future__ import annotations
 
 import sys
+from typing import NoReturn
 
 import torch
 
@@ -14,6 +15,7 @@ from timeweave.client.torch.deep_ep.buffer import Buffer, Config
 from timeweave.client.torch.deep_ep.elastic import ElasticBuffer
 from timeweave.client.torch.deep_ep.events import EventHandle, EventOverlap
 from timeweave.client.torch.deep_ep.exchange import EPHandle
+from timeweave.client.torch.deep_ep.unbuilt import UnbuiltName
 from timeweave.errors import InputError
 
 __all__ = [
@@ -31,6 +33,10 @@ __path__ = _package.__path__  # trainers also import `deep_ep.utils`
 
 EPBuffer = ElasticBuffer
 topk_idx_t = torch.int64
+
+
+def __getattr__(name: str) -> NoReturn:
+    raise UnbuiltName(name)
 
 
 def install() -> None:

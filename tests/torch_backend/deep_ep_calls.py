@@ -110,7 +110,7 @@ def check_second_version(b, is_async, is_deferred, do_expand):
     aligned = (b.counts + b.counts % 2).int()
     assert handle.num_recv_tokens_per_expert_list == aligned.tolist() and handle.num_sms == 8
     assert totals.tolist() == (b.counts + 1).tolist() and not rows.requires_grad
-    same(ended(buffer.dispatch(x, handle=handle, **options))[0], rows)
+    same(ended(buffer.dispatch(x, handle=handle, do_expand=do_expand, **options))[0], rows)
     sums, weight_sums = ended(buffer.combine(rows, handle, weights, **options))
     if not do_expand:
         same(handle.psum_num_recv_tokens_per_expert, aligned.cumsum(0).int())
@@ -145,7 +145,9 @@ def check_that_outputs_in_flight_are_read_only_once_they_are_written():
     x, ids, weights = b.x[b.own], b.ids[b.own], b.weights[b.own]
     handle = buffer.dispatch(x, ids, weights, num_experts=EXPERTS, do_expand=True)[3]
     time.sleep(0.2 * bool(rank))
-    rows, _, row_weights, _, _ = buffer.dispatch(x, None, 3 * weights, handle=handle, **options)
+    rows, _, row_weights, _, _ = buffer.dispatch(
+        x, None, 3 * weights, handle=handle, do_expand=True, **options
+    )
     same(ended(buffer.combine(rows, handle, row_weights, **options))[1], 3 * weights * (ids >= 0))
 
     handle = buffer.dispatch(x, ids, num_experts=EXPERTS)[3]
@@ -157,7 +159,7 @@ def check_that_outputs_in_flight_are_read_only_once_they_are_written():
 def check_that_a_bias_is_read_only_once_another_group_has_summed_it(is_async):
     """As a shared expert's output is. Rank 2 joins that sum late, and has no bias itself."""
     b, buffer, other = draw(3), deep_ep.Buffer(world), dist.new_group(timeout=MINUTE)
-    x, counts = b.x[b.own], torch.zeros(EXPERTS)
+    x, counts = b.x[b.own], buffer.get_dispatch_layout(b.ids[b.own], EXPERTS)[2]
     rows, *_, handle, _ = buffer.dispatch(x, num_tokens_per_expert=counts, topk_idx=b.ids[b.own])
     shared = torch.ones_like(b.x)
     if rank == 2:
@@ -215,7 +217,7 @@ def check_that_a_combine_reads_weights_only_after_its_previous_event():
     handle = buffer.dispatch(x, ids, weights, num_experts=EXPERTS, do_expand=True)[3]
     time.sleep(0.5 * (rank == 2))  # so that the others' dispatch cannot have ended
     rows, _, sent, _, event = buffer.dispatch(
-        x, topk_weights=weights + 1, handle=handle, async_with_compute_stream=True
+        x, topk_weights=weights + 1, handle=handle, do_expand=True, async_with_compute_stream=True
     )
     _, sums, _ = buffer.combine(rows, handle, topk_weights=sent, previous_event=event)
     assert torch.equal(sums, (weights + 1) * (ids >= 0))

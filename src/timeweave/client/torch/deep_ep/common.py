@@ -3,27 +3,20 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Callable, Iterator
-from typing import Any, NoReturn
+from collections.abc import Iterator
 
 import torch.distributed as dist
 
 from timeweave.client.torch.deep_ep.events import EventHandle, EventOverlap
+from timeweave.client.torch.deep_ep.unbuilt import without
 from timeweave.client.torch.experts.sending import runner_of
 from timeweave.errors import InputError
 
 Event = EventHandle | EventOverlap | None
 
 
-def unbuilt(what: str) -> Callable[..., NoReturn]:
-    def refuse(*_: Any, **__: Any) -> NoReturn:
-        raise NotImplementedError(
-            f"timeweave.deep_ep does not have DeepEP's {what}: it has dispatch and combine"
-        )
-
-    return refuse
-
-
+@without("get_comm_stream", "CUDA")
+@without("runtime")
 class BufferBase:
     """It reserves nothing, since a call takes any number of tokens. Making one waits for nobody."""
 
@@ -34,8 +27,6 @@ class BufferBase:
 
     def destroy(self) -> None:
         """The process group owns all memory, and frees it when it is destroyed."""
-
-    get_comm_stream = unbuilt("CUDA streams")
 
     @contextlib.contextmanager
     def _calling(self, previous_event: Event) -> Iterator[None]:

@@ -1,4 +1,4 @@
-"""The dispatch and the combine of both of DeepEP's buffers, in DeepEP's terms.
+"""The handle and the dispatch of both of DeepEP's buffers, in DeepEP's terms.
 
 There, an expert's id on the rank that has it counts from 0, and a row's weights for other ranks'
 experts are 0. A call that goes on in the background returns its tensors at once, and fills them
@@ -19,13 +19,13 @@ from torch import Tensor
 from timeweave.client.experts.arguments import read_alignment, read_ids, read_placement
 from timeweave.client.experts.handle import Handle
 from timeweave.client.torch.deep_ep.events import EventHandle, EventOverlap
+from timeweave.client.torch.deep_ep.unbuilt import without
 from timeweave.client.torch.experts import sending
 from timeweave.client.torch.experts.sending import Call, Received, Routing, Started, check_tensors
 from timeweave.client.torch.order import wait_until_written
 from timeweave.client.torch.runner import Runner
 from timeweave.client.torch.tensors import view
 from timeweave.errors import InputError
-from timeweave.protocol.sums import StandardFloats
 
 
 class Mode(Enum):
@@ -34,11 +34,16 @@ class Mode(Enum):
     DEFERRED = "it returns at once, and its event gives the results"
 
 
+@without(
+    """psum_num_recv_tokens_per_scaleup_rank recv_src_metadata dst_buffer_slot_idx
+    token_metadata_at_forward channel_linked_list deterministic_sort"""
+)
 class EPHandle:
     """One dispatch's routing. It serves any number of combines and further dispatches."""
 
     num_recv_tokens: int  # a token that chose several of this rank's experts counts once
     num_unaligned_recv_tokens_per_expert: Tensor
+    _is_foreign: Tensor  # for each received id: whether it names no expert of this rank
 
     def __init__(self, routing: Routing, alignment: int) -> None:
         self.topk_idx, self.num_experts = routing.ids, routing.num_experts
@@ -73,10 +78,16 @@ class EPHandle:
         self.num_recv_tokens, self.num_unaligned_recv_tokens_per_expert = tokens, counts
 
 
+def values_of(tensor: Tensor) -> Tensor:
+    """For reading outside any call."""
+    wait_until_written(tensor)
+    return sending.plain(tensor)
+
+
 def count_tokens(topk_idx: Tensor, num_experts: int, size: int) -> tuple[Tensor, Tensor]:
     """How many tokens chose each expert, and whether each token goes to each rank."""
     check_tensors(topk_idx=topk_idx)
-    wait_until_written(topk_idx)
+    topk_idx = values_of(topk_idx)
     table = read_placement(num_experts, None, size)
     read_ids(view(topk_idx), [len(topk_idx)], table.count)
     ids = topk_idx.long()
@@ -106,7 +117,7 @@ def dispatch(
 ) -> tuple[Callable[[], tuple[Any, Tensor | None, Tensor | None]], EventOverlap]:
     """With no `routing`, it follows the handle's. Returns what gives the rows, ids and weights."""
     runner = sending.runner_of(group)
-    route = routing or _route_of(handle)
+    route = routing or route_of(handle)
     x, scales = x if isinstance(x, tuple) else (x, None)
     given = {"rows": x, "weights": weights, "scales": scales}
     check_tensors(x=x, **sending.given(topk_weights=weights, scales=scales))
@@ -123,12 +134,15 @@ def dispatch(
         if routing and not into:
             handle._note_counts(got.handle.row_counts[0], got.handle.expert_counts)
         ids = view(got.ids)
+        if routing:
+            handle.topk_idx = sending.plain(routing.ids).clone()
+            handle._is_foreign = torch.from_numpy(ids < 0)
         if got.weights is not None:
             view(got.weights)[ids < 0] = 0
         ids[ids >= 0] -= runner.rank * handle.num_experts // runner.group.size
         return sending.given(rows=got.rows, scales=got.scales, ids=got.ids, weights=got.weights)
 
-    results, event = _make(runner, [replace(call, finish=finish)], mode)
+    results, event = make(runner, [replace(call, finish=finish)], mode)
     if routing and event.event:
         handle._event = event.event
 
@@ -140,29 +154,7 @@ def dispatch(
     return outputs, event
 
 
-def combine(
-    runner: Runner, handle: EPHandle, x: Tensor, weights: Tensor | None, bias: Any, mode: Mode
-) -> tuple[tuple[Tensor, Tensor | None], EventOverlap]:
-    """The sums of the rows, with any bias, and those of the weights. Nothing is multiplied."""
-    route = _route_of(handle)
-    check_tensors(x=x, **sending.given(topk_weights=weights))
-    sums, weight_sums = x.new_empty(route.token_counts[0], *x.shape[1:]), None
-    terms = [each for each in (bias if isinstance(bias, tuple) else [bias]) if each is not None]
-    for term in terms:
-        check_tensors(bias=term)
-        if (term.shape, term.dtype) != (sums.shape, sums.dtype):
-            raise InputError(f"a bias must be {list(sums.shape)} of {sums.dtype}, like the sums")
-    calls = [_adding(sending.combining(runner, route, x, into=sums), terms)]
-    if weights is not None:
-        if handle.do_expand:  # then they are read here, and not in the call's turn
-            wait_until_written(weights)
-        weights = sending.by_choice(route, weights)
-        weight_sums = weights.new_empty(len(sums), *weights.shape[1:])
-        calls.append(sending.combining(runner, route, weights, purpose="weights", into=weight_sums))
-    return (sums, weight_sums), _make(runner, calls, mode)[1]
-
-
-def _route_of(handle: Any) -> Handle:
+def route_of(handle: Any) -> Handle:
     """A program may pass a handle on before it has waited for the dispatch."""
     if not isinstance(handle, EPHandle):
         raise InputError(f"handle is a {type(handle).__name__}, not what dispatch returned")
@@ -190,24 +182,9 @@ def _allocate(handle: EPHandle, inputs: dict[str, Tensor]) -> dict[str, Tensor]:
     return outputs
 
 
-def _make(runner: Runner, calls: list[Call], mode: Mode) -> tuple[Callable[[], Any], EventOverlap]:
+def make(runner: Runner, calls: list[Call], mode: Mode) -> tuple[Callable[[], Any], EventOverlap]:
     if mode is Mode.BLOCKING:
         results = [sending.run(runner, call) for call in calls]
         return lambda: results, EventOverlap()
     started = Started(runner, calls)
     return started.wait, EventOverlap(EventHandle(started.work))
-
-
-def _adding(call: Call, terms: list[Tensor]) -> Call:
-    """The terms are among its inputs, so that it waits for any call that writes them."""
-
-    def finish(result: Any) -> None:
-        sums = view(call.finish(result))
-        with StandardFloats():
-            for term in terms:
-                sums += view(getattr(term, "elem", term))  # of a functional collective
-
-    def arguments(datas: Sequence[Tensor]) -> tuple[Any, ...]:
-        return call.arguments(datas[: len(call.datas)])
-
-    return replace(call, datas=call.datas + terms, arguments=arguments, finish=finish)

@@ -13,7 +13,7 @@ from timeweave.client.experts.arguments import read_alignment, read_placement
 from timeweave.client.torch.experts import in_flight, operators, patches
 from timeweave.client.torch.experts.gradients import ANCHOR, RECORDING, flags_for
 from timeweave.client.torch.experts.in_flight import TokenWork
-from timeweave.client.torch.experts.keys import Route, find
+from timeweave.client.torch.experts.keys import Route, find, link_of
 from timeweave.client.torch.experts.ordering import kept
 from timeweave.client.torch.experts.sending import Routing, check_tensors, given, runner_of
 from timeweave.client.torch.experts.tracing import (
@@ -137,6 +137,7 @@ def _dispatch(
 def _combine(results: Tensor, route: Route, weights: Tensor | None, wide: bool) -> Tensor:
     eager, link = not is_traced(), route.link
     if eager:
+        link = link_of(route)
         with find(route.key).runner.refusing():
             check_tensors(results=results, **given(weights=weights))
     if leaves_graph(asks := must_ask(results, weights)):
@@ -182,7 +183,7 @@ def _start_dispatch(
             flags = flags_for(x, weights) if torch.is_grad_enabled() else 0
             route = Routing(ids, *where, flags)
         else:
-            _check_handle(route := handle, ids, placement, by_expert, alignment)
+            _check_handle(route := handle, ids, num_experts, placement, by_expert, alignment)
         return in_flight.dispatch(runner, route, x, weights, scales)
 
 
@@ -205,11 +206,15 @@ def _read_layout(
     return table.count, ranks, bool(by_expert), alignment
 
 
-def _check_handle(route: Any, ids: Any, placement: Any, by_expert: bool, alignment: Any) -> None:
+def _check_handle(
+    route: Any, ids: Any, num_experts: Any, placement: Any, by_expert: bool, alignment: Any
+) -> None:
     if not isinstance(route, Route):
         raise InputError(f"handle is a {type(route).__name__}, not the route of a dispatch")
     differs = by_expert > route.handle.by_expert or alignment not in (1, route.handle.alignment)
+    differs |= num_experts not in (None, route.handle.placement.count)
     if differs or ids is not None or placement is not None:
         raise InputError(
-            "a handle fixes expert_ids, placement, by_expert and expert_alignment: give none"
+            "a handle fixes expert_ids, num_experts, placement, by_expert and expert_alignment: "
+            "give none"
         )

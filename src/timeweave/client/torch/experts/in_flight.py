@@ -16,7 +16,14 @@ from torch import Tensor
 
 from timeweave.client.torch.experts import gradients
 from timeweave.client.torch.experts.gradients import ANCHOR, BY_WEIGHTS, BY_X, RECORDING, new_link
-from timeweave.client.torch.experts.keys import Dispatched, Route, count_rows, find, make_key
+from timeweave.client.torch.experts.keys import (
+    Dispatched,
+    Route,
+    count_rows,
+    find,
+    link_of,
+    make_key,
+)
 from timeweave.client.torch.experts.sending import (
     Call,
     Poll,
@@ -187,7 +194,7 @@ def _trains(*inputs: Tensor | None) -> bool:
 
 def _anchored(route: Route | None) -> Tensor:
     """What puts a call in this rank's graph, after the route's dispatch."""
-    return route.link if route and route.link.requires_grad else ANCHOR
+    return link if route and (link := link_of(route)).requires_grad else ANCHOR
 
 
 def _nothing() -> Tensor:

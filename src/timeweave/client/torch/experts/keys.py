@@ -42,6 +42,15 @@ class Route(NamedTuple):
         return find(self.key).handle
 
 
+def link_of(route: Route) -> Tensor:
+    """It no longer leads to its dispatch once a backward pass has freed that."""
+    try:
+        getattr(route.link.grad_fn, "_raw_saved_tensors", None)  # this recomputes nothing
+    except RuntimeError:
+        return route.link.detach()
+    return route.link
+
+
 def count_rows(handle: Handle) -> Tensor:
     """For each of the rank's experts."""
     counts = handle.expert_counts

@@ -78,6 +78,11 @@ def given(**tensors: Any) -> dict[str, Any]:
     return {name: each for name, each in tensors.items() if each is not None}
 
 
+def plain(tensor: Tensor) -> Tensor:
+    """One whose memory has its values: no functional collective's wrapper, and no lazy view."""
+    return getattr(tensor, "elem", tensor).resolve_conj().resolve_neg()
+
+
 def by_choice(handle: Handle, weights: Tensor) -> Tensor:
     """Rows by expert have one weight each. To be summed, each goes in the column of its choice."""
     if not (handle.by_expert and (grouping := handle.groupings[0])):
@@ -169,7 +174,7 @@ class Poll:
 def run(runner: Runner, call: Call, poll: Poll | None = None) -> Any:
     def make(group: Group) -> Any:
         asking = poll and poll.start(group)
-        datas = [getattr(each, "elem", each) for each in call.datas]  # of a functional collective
+        datas = list(map(plain, call.datas))
         result = group._tokens.call(call.method, *call.arguments(datas))
         if asking:
             asking.wait()
