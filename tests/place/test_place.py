@@ -22,7 +22,7 @@ from benchmarks.placement import (
 from tests.verify.builders import random_workload
 from timeweave.cli import main
 from timeweave.model.hostlist import expand
-from timeweave.model.topology import Host, Link, Topology
+from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_run, load_workload
 from timeweave.plan.api import bound_s
@@ -158,3 +158,26 @@ def test_the_command_writes_a_workload_with_the_bound_that_it_prints(source, tmp
 def test_impossible_requests_are_refused(source, flags, message):
     result = invoke(source, *flags)
     assert result.exit_code == 1 and message in result.stderr
+
+
+def test_a_varying_matrix_is_judged_by_its_own_bytes():
+    topology = clusters.leaf_spine(racks=4, servers=4, spines=1)
+    ranks = topology.hosts[0].ranks
+    matrix = np.kron(np.eye(2, dtype=np.int64), np.full((4 * ranks,) * 2, 1 << 24))
+    job = Workload(topology, "all-to-all", tuple(range(8)), (ranks,) * 8, None, matrix, True)
+    before, after = place(job, range(16))
+    placed_s = bound_s(replace(job, hosts=after.workload.hosts))
+    assert before.bound_s == pytest.approx(bound_s(job), rel=0.01)
+    assert after.bound_s == pytest.approx(placed_s, rel=0.01) and placed_s <= 1.01 * before.bound_s
+
+
+@pytest.mark.parametrize("own", [(8, 9, 10), (0, 1, 2)])
+@pytest.mark.parametrize("old_ranks", [1, 2])
+def test_every_fabric_that_can_seat_the_job_is_searched(own, old_ranks):
+    hosts = tuple(Host(f"h{n}", ranks=old_ranks if n < 8 else 1) for n in range(12))
+    links = tuple(Link(f"h{n}", *(("old", 10) if n < 8 else ("new", 400))) for n in range(12))
+    topology = Topology(hosts, links, (Switch("old"), Switch("new")))
+    ranks = hosts[own[0]].ranks
+    before, after = place(Workload(topology, "all-to-all", own, (ranks,) * 3, 6 << 20), range(12))
+    assert before.workload.hosts == own
+    assert (min(after.workload.hosts) >= 8) == (ranks == 1)

@@ -24,6 +24,7 @@ from timeweave.plan.build import route_ends
 from timeweave.plan.joint import plan_jointly
 from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.mix.shares import plan_on_shares
+from timeweave.plan.mix.spacing import spaced
 from timeweave.plan.options import Options
 from timeweave.plan.trunks import trunks_among, trunks_between
 from timeweave.verify import verify
@@ -40,7 +41,8 @@ def call(topology, collective, hosts, shard_bytes=8 << 20, **more):
 
 def jointly(*workloads, **options):
     schedules, fill = plan_jointly(workloads, Options(**options))
-    plan = MixSchedule(mix_of(*workloads), tuple(schedules), (fill > 0.99) * 1.0)
+    mix = mix_of(*workloads).changed(**{"message_cost_s": 0} if options.get("streamed") else {})
+    plan = spaced(MixSchedule(mix, tuple(schedules), (fill > 0.99) * 1.0))
     return plan, verify_mix(plan)
 
 

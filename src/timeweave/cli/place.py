@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 import click
 
 from timeweave.cli.options import PATH, json_option, refuse_to_overwrite
+from timeweave.errors import InputError
 
 if TYPE_CHECKING:
     from timeweave.model.mix import Mix
@@ -158,9 +159,15 @@ def _job(
         else None
     )
     require(matrix is None or size is None, "give --size or --matrix, not both")
-    chosen = first_hosts(
-        topology, usable_hosts(blank, free), hosts, ranks if matrix is None else len(matrix)
-    )
+    parts = usable_hosts(blank, free)
+    for part in *parts, parts[0]:  # if none suits it, the error is about the largest
+        try:
+            chosen = first_hosts(topology, part, hosts, ranks if matrix is None else len(matrix))
+            break
+        except InputError as error:
+            refusal = error
+    else:
+        raise refusal
     counts = tuple(topology.hosts[host].ranks for host in chosen)
     with naming("--size"):
         size_bytes = DEFAULT_BLOCK_BYTES * sum(counts) if size is None else parse_size(size)

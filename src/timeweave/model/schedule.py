@@ -43,6 +43,11 @@ class Schedule:
     period_ps: int = 0
 
     @property
+    def send_source(self) -> np.ndarray:
+        ports = self.route_links[self.route_offsets[:-1]]
+        return self.workload.topology.tail[ports][self.send_route]
+
+    @property
     def route_bytes(self) -> np.ndarray:
         routes = len(self.route_offsets) - 1
         return np.bincount(self.send_route, self.chunk_bytes[self.send_chunk], routes)

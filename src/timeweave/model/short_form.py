@@ -12,7 +12,6 @@ import re
 from collections.abc import Callable, Iterator
 from functools import lru_cache
 from itertools import product
-from math import prod
 from typing import Any, Literal
 
 import msgspec
@@ -25,6 +24,8 @@ from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.topology_file import host_problem, link_problem, name_problem
 from timeweave.model.units import parse_size
 from timeweave.model.yaml_text import parse_yaml
+
+MAX_OVERRIDDEN = 4 * MAX_LINKS
 
 Entry = dict[str, Any]
 _DIRECTED_KEYS = {"back_gbps", "duplex", "from_address", "to_address"}
@@ -77,8 +78,11 @@ def expand_short_form(data: bytes) -> Topology:
     between: dict[frozenset[str], list[int]] = {}
     for index, link in enumerate(links):
         between.setdefault(frozenset((link.tail, link.head)), []).append(index)
+    named = 0
     for number, entry in enumerate(form.overrides or []):
         with naming(f"overrides[{number}]"):
+            named += sum(1 for _ in _pairs(entry, names))
+            require(named <= MAX_OVERRIDDEN, f"overrides name more than {MAX_OVERRIDDEN:,} pairs")
             _override(entry, links, between, names)
     return Topology(tuple(hosts), tuple(links), tuple(switches), form.routing)
 
@@ -166,11 +170,12 @@ def _override(
 def _rounds(loops: object) -> Iterator[dict[str, str]]:
     """Every combination of a `for` entry's values, the last variable varying fastest."""
     with naming("for"):
-        choices = {
-            variable: hostlist.expand(f"[{text if isinstance(text, str) else ','.join(text)}]")
-            for variable, text in convert(loops, dict[str, str | list[str]]).items()
-        }
-        require(prod(map(len, choices.values())) <= MAX_LINKS, f"more than {MAX_LINKS:,} rounds")
+        choices, count = {}, 1
+        for variable, text in convert(loops, dict[str, str | list[str]]).items():
+            listed = text if isinstance(text, str) else ",".join(text)
+            choices[variable] = hostlist.expand(f"[{listed}]")
+            count *= len(choices[variable])
+            require(count <= MAX_LINKS, f"more than {MAX_LINKS:,} rounds")
     return (dict(zip(choices, values, strict=True)) for values in product(*choices.values()))
 
 
@@ -204,6 +209,7 @@ def _evaluate(formula: ast.expr, values: dict[str, str]) -> int:
             if variable not in values:
                 raise unknown("variable", variable, values)
             require(values[variable].isdecimal(), f"{variable} is not a number")
+            require(len(values[variable]) <= 20, f"{variable} has more than 20 digits")
             return int(values[variable])
         case ast.BinOp(left, sign, right) if type(sign) in _OPERATORS:
             try:

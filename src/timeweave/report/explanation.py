@@ -173,7 +173,7 @@ def explain(schedule: Schedule, verdict: Verdict, measured: Measured | None = No
     if not verdict.sends:
         none, idle = np.zeros(0, np.int64), np.zeros((len(healthy), 1))
         return Explanation(schedule, verdict, "nothing", {}, none, idle, healthy, {}, [], None)
-    sender = topology.tail[schedule.route_links[schedule.route_offsets[:-1]]][schedule.send_route]
+    sender = schedule.send_source
     floors_s: dict[Limit, float] = {
         "links": transfer_bound(workload, schedule.certificate),
         "latency": flight_bound(workload),

@@ -36,6 +36,7 @@ class MixExplanation:
     kinds: list[Kind]
     bottleneck: np.ndarray  # the links that the bound rests on; none if it is a latency
     upgrades: list[Upgrade]
+    messages_s: float = 0.0  # that the busiest host needs to start its sends, if that is the limit
 
     def title(self) -> str:
         mix = self.mix
@@ -49,6 +50,9 @@ class MixExplanation:
             f"Together they take {format_time(verdict.finish_s)}, {verdict.ratio - 1:.2%} above "
             f"the lower bound of {format_time(verdict.bound_s)}."
         ]
+        if self.messages_s:
+            busy = f"one host needs {format_time(self.messages_s)} to start its sends"
+            return [*lines, f"The cost of messages limits them: {busy}."]
         if not len(self.bottleneck):
             return [*lines, "Latency limits them, so faster links would not lower the bound."]
         most = max(self.kinds, key=lambda kind: kind.bottleneck_s)
@@ -92,6 +96,10 @@ def explain_mix(plan: MixSchedule, verdict: MixVerdict) -> MixExplanation:
         finish_s = max(verdict.groups[call.name].finish_s for call in own.calls)
         collective = own.calls[0].workload.collective
         kinds.append(Kind(name, collective, len(own.calls), mix_bound_s(own), share_s, finish_s))
+    sends = np.bincount(np.concatenate([each.send_source for each in plan.schedules]), minlength=1)
+    messages_s = float(sends.max() - 1) * mix.calls[0].workload.message_cost_s
+    if messages_s > verdict.bound_s:
+        return MixExplanation(mix, verdict, kinds, np.zeros(0, np.int64), [], messages_s)
     if not verdict.sends or sum(kind.bottleneck_s for kind in kinds) < verdict.bound_s * (1 - 1e-9):
         return MixExplanation(mix, verdict, kinds, np.zeros(0, np.int64), [])
     price = plan.price * (mix.rate > 0)

@@ -1,7 +1,8 @@
 """Schedules for calls that run together.
 
 Each is verified alone, on its share of every link and relay buffer. If the shares add up to no more
-than the whole, they cannot get in each other's way.
+than the whole, and no host starts their sends too close together, they cannot get in each other's
+way.
 """
 
 from __future__ import annotations
@@ -15,9 +16,8 @@ from timeweave.model.mix import MixSchedule
 from timeweave.model.workload import Workload
 from timeweave.verify.columns import insist
 from timeweave.verify.joint_bound import joint_bound
+from timeweave.verify.shares import check_shares
 from timeweave.verify.verdict import Verdict, verify
-
-SHARE_SLACK = 1e-8  # for rounding; with a schedule's own slack it stays under a millionth
 
 
 @dataclass(frozen=True)
@@ -44,20 +44,31 @@ def verify_mix(plan: MixSchedule) -> MixVerdict:
         if not call.workload.moves_nothing:
             rate += workload.rate
             room += workload.topology.relay_buffer.astype(object)
-    if (over := rate > mix.rate * (1 + SHARE_SLACK)).any():
-        raise InvalidSchedule(
-            f"the shares of link {topology.link_name(int(over.argmax()))} exceed its rate"
-        )
-    if (over := room > topology.relay_buffer).any():
-        raise InvalidSchedule(
-            f"the shares of {topology.names[over.argmax()]} exceed its relay buffer"
-        )
+    check_shares(topology, mix.rate, rate, room)
+    _check_messages(plan)
     finish_s = max(verdict.finish_s for verdict in verdicts.values())
     bound_s = joint_bound(mix.workloads, plan.price)
     insist(bound_s > 0 or not mix.workloads, "the certificate proves no bound above zero")
     insist(bound_s <= finish_s * (1 + 1e-6), "the calls finish before their lower bound")
     sends = sum(verdict.sends for verdict in verdicts.values())
     return MixVerdict(finish_s, bound_s, finish_s / bound_s if bound_s else 1.0, sends, verdicts)
+
+
+def _check_messages(plan: MixSchedule) -> None:
+    cost_ps = max(call.workload.message_cost_ps for call in plan.mix.calls)
+    if not cost_ps:
+        return
+    cost, calls = f"the message cost of {cost_ps / 1e6:g} us", plan.schedules
+    insist(all(each.repeats == 1 for each in calls), f"a group repeats a period, despite {cost}")
+    start_ps = np.concatenate([each.send_start_ps for each in calls], dtype=np.int64)
+    sender = np.concatenate([each.send_source for each in calls])
+    order = np.lexsort((start_ps, sender))
+    if (soon := (np.diff(sender[order]) == 0) & (np.diff(start_ps[order]) < cost_ps)).any():
+        send = order[soon.argmax() + 1]
+        raise InvalidSchedule(
+            f"{plan.mix.topology.names[sender[send]]} starts two of its groups' sends closer "
+            f"together than {cost} (at {start_ps[send]:,} ps)"
+        )
 
 
 def _check_same_call(planned: Workload, asked: Workload) -> None:

@@ -11,6 +11,7 @@ import numpy as np
 
 from timeweave.machine import cores
 from timeweave.model.schedule import Schedule
+from timeweave.model.share import Share
 from timeweave.model.topology import PS_PER_S
 from timeweave.verify.bound import lower_bound
 from timeweave.verify.capacity import RATE_SLACK, check_capacity
@@ -19,6 +20,7 @@ from timeweave.verify.delivery import check_delivery
 from timeweave.verify.experts import check_pairs, check_rule, expected_bound
 from timeweave.verify.period import check_period, folded, held_by_folding
 from timeweave.verify.routes import check_routes
+from timeweave.verify.shares import check_shares
 from timeweave.verify.tiling import check_tiling
 from timeweave.verify.windows import cut_into_windows
 
@@ -56,6 +58,8 @@ def verify(schedule: Schedule) -> Verdict:
     schedule = checked_columns(schedule)
     check_period(schedule)
     workload, sends = schedule.workload, len(schedule.send_chunk)
+    if isinstance(share := workload.topology, Share):
+        check_shares(share.whole, share.whole.rate, workload.rate, share.relay_buffer)
     if workload.moves_nothing:
         insist(not sends, "there are sends but nothing to move")
         check_tiling(schedule)

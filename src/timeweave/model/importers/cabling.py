@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
@@ -13,7 +13,7 @@ from timeweave.model.documents import require
 from timeweave.model.importers.survey import Cable, Survey, brief, natural_order
 from timeweave.model.limits import MAX_LINKS
 
-Role = Literal["host", "switch", "other"]
+Role = Literal["host", "switch", "other", "fake"]
 
 # The front ports of Cumulus, SONiC, Arista, Cisco, Juniper and Dell switches.
 _SWITCH_PORT = re.compile(r"swp\d|ethernet ?\d|etp\d|et\d|eth ?\d+/|[a-z]{2}-\d+/|\w*gig\w* ?\d")
@@ -49,29 +49,39 @@ class Cabling:
     def survey(self, named_hosts: Collection[str]) -> Survey:
         require(self._cables, "it lists no cables")
         survey = Survey(notes=self.notes)
-        roles = self._roles(set(named_hosts))
-        _require_one_spelling(roles)
-        if left_out := _sorted(name for name, role in roles.items() if role == "other"):
-            self.notes.append(f"left out the management network: {brief(left_out)}")
-        survey.hosts = {name for name, role in roles.items() if role == "host"}
-        survey.switches = {name for name, role in roles.items() if role == "switch"}
-        loops = set()
-        for one, other, gbps in self._cables:
-            if one.device == other.device:
-                loops.add(one.device)
-            elif "other" not in (roles[one.device], roles[other.device]):
-                survey.cables.append(Cable(one.device, other.device, gbps))
-        if loops:
-            self.notes.append(f"left out cables from a device to itself: {brief(_sorted(loops))}")
-        survey.turn_upwards()
-        return survey
-
-    def _roles(self, named_hosts: set[str]) -> dict[str, Role]:
-        """What the user or the file states, and otherwise what the names of the ports show."""
         ports = defaultdict(set)
         for cable in self._cables:
             for port in cable[:2]:
                 ports[port.device].add(port.name.lower())
+        roles = self._roles(set(named_hosts), ports)
+        managed = self._management_ports(roles, ports)
+        roles |= dict.fromkeys(_management_switches(managed) - self.roles.keys(), "other")
+        _require_one_spelling(roles)
+        if left_out := _sorted(name for name, role in roles.items() if role == "other"):
+            self.notes.append(f"left out the management network: {brief(left_out)}")
+        if fakes := _sorted(name for name, role in roles.items() if role == "fake"):
+            self.notes.append(f"left out devices whose function is fake: {brief(fakes)}")
+        survey.hosts = {name for name, role in roles.items() if role == "host"}
+        survey.switches = {name for name, role in roles.items() if role == "switch"}
+        loops, in_band = set(), set()
+        for one, other, gbps in self._cables:
+            if one.device == other.device:
+                loops.add(one.device)
+            elif not {roles[one.device], roles[other.device]} <= {"host", "switch"}:
+                continue
+            elif one in managed or other in managed:
+                in_band.add(one.device if one in managed else other.device)
+            else:
+                survey.cables.append(Cable(one.device, other.device, gbps))
+        if loops:
+            self.notes.append(f"left out cables from a device to itself: {brief(_sorted(loops))}")
+        if in_band:
+            self.notes.append(f"left out the management ports of {brief(_sorted(in_band))}")
+        survey.turn_upwards()
+        return survey
+
+    def _roles(self, named_hosts: set[str], ports: dict[str, set[str]]) -> dict[str, Role]:
+        """What the user or the file states, and otherwise what the names of the ports show."""
         roles: dict[str, Role] = {}
         by_ports, unclear = [], []
         for device, names in ports.items():
@@ -93,18 +103,26 @@ class Cabling:
         if by_ports and not named_hosts:
             names_text = brief(_sorted(by_ports))
             self.notes.append(f"took these for hosts, by the names of their ports: {names_text}")
-        return roles | dict.fromkeys(self._management_switches(roles, ports), "other")
+        return roles
 
-    def _management_switches(self, roles: dict[str, Role], ports: dict[str, set[str]]) -> set[str]:
-        """Those that are cabled to another switch's management port."""
+    def _management_ports(
+        self, roles: dict[str, Role], ports: dict[str, set[str]]
+    ) -> dict[Port, str]:
+        """Those of switches, each with the other switch that it is cabled to."""
         return {
-            far.device
+            near: far.device
             for one, other, _ in self._cables
             for near, far in ((one, other), (other, one))
             if roles[near.device] == roles[far.device] == "switch"
             and _MANAGEMENT_PORT.fullmatch(near.name.lower())
             and any(map(_SWITCH_PORT.match, ports[near.device]))
         }
+
+
+def _management_switches(managed: dict[Port, str]) -> set[str]:
+    """Those that serve management ports. Their own may be plugged into a switch of the fabric."""
+    served = Counter(managed.values())
+    return {far for near, far in managed.items() if served[far] > served[near.device]}
 
 
 def _require_one_spelling(devices: Iterable[str]) -> None:

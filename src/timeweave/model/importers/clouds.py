@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -23,6 +23,7 @@ LABEL_FAMILIES = (
     [f"cloud.google.com/gce-topology-{tier}" for tier in ("block", "subblock")],
     [f"topology.kubernetes.io/{tier}" for tier in ("region", "zone", "rack")],
 )
+Place = tuple[str, ...]  # a node's value for each label of a family, or an empty one
 
 
 class _Instance(msgspec.Struct, rename="pascal"):
@@ -73,13 +74,36 @@ def read_kubernetes(document: Any, labels: Sequence[str]) -> Survey:
     family = next(filter(None, ([it for it in each if it in present] for each in families)), None)
     require(family, "no node has a known topology label; name yours with --labels")
     assert family
-    survey = _tree([(it.metadata.name, _values(it.metadata.labels, family)) for it in nodes.items])
+    given = [(it.metadata.name, _values(it.metadata.labels, family)) for it in nodes.items]
+    places = _completed({place for _, place in given})
+    survey = _tree([(name, [*filter(None, places[place])]) for name, place in given])
     survey.notes.append(f"the switches are the values of {', '.join(family)}")
+    odd = sorted(
+        (it for it in given if any(it[1]) > all(it[1])), key=lambda it: natural_order(it[0])
+    )
+    if names := [name for name, place in odd if all(places[place])]:
+        survey.notes.append(f"these lack a label, and got that of their neighbours: {brief(names)}")
+    if names := [name for name, place in odd if not all(places[place])]:
+        survey.notes.append(f"these lack a label, so that tier is skipped for them: {brief(names)}")
     return survey
 
 
-def _values(labels: Mapping[str, Any], family: Sequence[str]) -> list[str]:
-    return [str(labels[label]) for label in family if labels.get(label)]
+def _values(labels: Mapping[str, Any], family: Sequence[str]) -> Place:
+    return tuple(str(labels.get(label) or "") for label in family)
+
+
+def _completed(places: set[Place]) -> dict[Place, Place]:
+    """One that lacks only upper labels is the whole one that it matches, if there is just one."""
+    below = defaultdict(list)
+    for place in filter(all, places):
+        below[place[-1]].append(place)
+
+    def completed(own: Place) -> Place:
+        known = [tier for tier, value in enumerate(own) if value]
+        like = [it for it in below[own[-1]] if all(it[tier] == own[tier] for tier in known)]
+        return like[0] if len(like) == 1 else own
+
+    return {place: place if all(place) else completed(place) for place in places}
 
 
 def _tree(paths: Sequence[tuple[str, Sequence[str]]]) -> Survey:

@@ -9,11 +9,17 @@ from timeweave.model.documents import require
 from timeweave.model.importers.cabling import Cabling, Port, Role
 from timeweave.model.importers.survey import brief
 
-SIGNATURE = re.compile(r'^[ \t]*(strict\s+)?((?:di)?graph\s*(?:"[^"\n]*"|\w+)?\s*\{)', re.M | re.I)
+_COMMENT = r"/\*(?s:.*?)(?:\*/|\Z)"
+_GAP = rf"(?>\s|{_COMMENT}|(?://|#).*)*+"
+SIGNATURE = re.compile(
+    rf'^(?>[ \t]|{_COMMENT})*+(strict\b{_GAP})?((?:di)?graph{_GAP}(?:"[^"\n]*"|\w+)?{_GAP}\{{)',
+    re.M | re.I,
+)
 FUNCTIONS: dict[str, Role] = {
     **dict.fromkeys(("host", "server"), "host"),
     **dict.fromkeys(("leaf", "tor", "spine", "superspine", "exit", "switch"), "switch"),
     **dict.fromkeys(("oob-switch", "oob-server"), "other"),
+    "fake": "fake",  # it only gives uncabled ports a far end
 }
 
 

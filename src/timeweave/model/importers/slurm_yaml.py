@@ -17,7 +17,10 @@ from timeweave.model.importers.survey import Cable, Survey
 from timeweave.model.limits import MAX_HOSTS
 from timeweave.model.yaml_text import parse_yaml
 
-SIGNATURE = re.compile(r"""^[ \t]*[-\[][\s{]*["']?topology["']?[ \t]*:""", re.M)
+# A list, in one of whose entries `topology` is a key.
+SIGNATURE = re.compile(
+    r"""\A(?>\s|[#%].*|---)*+[-\[](?s:.*?)(?<![\w./-])topology["']?[ \t]*:""",
+)
 Names = str | list[str] | None
 
 

@@ -18,6 +18,7 @@ from timeweave.plan.joint.planner import busy_times_s
 from timeweave.plan.joint.whole import plan_whole
 from timeweave.plan.memory import require_memory
 from timeweave.plan.mix.shares import plan_on_shares
+from timeweave.plan.mix.spacing import spaced
 from timeweave.plan.options import Options
 from timeweave.plan.periodic import may_repeat
 from timeweave.verify.mix import MixVerdict, verify_mix
@@ -39,7 +40,7 @@ def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, 
         with suppress(InputError):  # the other method says why, if it fails too
             joint = _on_joint_paths(mix, options)
     if joint is None:
-        plan = plan_on_shares(mix, options)
+        plan = spaced(plan_on_shares(mix, options))
         return plan, verify_mix(plan)
     verdict = verify_mix(joint)
     has_rival = any(links <= most and verdict.ratio > ratio for most, ratio in RIVALLED)
@@ -48,7 +49,7 @@ def plan_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> tuple[MixSchedule, 
     if may_repeat(mix.workloads[0], options) and not _is_delayed(joint, verdict):
         return joint, verdict
     try:
-        rival = plan_on_shares(mix, options, may_give_up=True)
+        rival = spaced(plan_on_shares(mix, options, may_give_up=True))
     except InputError:
         return joint, verdict
     best = min(joint, rival, key=_finish_s)
@@ -74,7 +75,7 @@ def _on_joint_paths(mix: Mix, options: Options) -> MixSchedule:
         empty_schedule(call.workload) if call.workload.moves_nothing else next(moving)
         for call in mix.calls
     )
-    return MixSchedule(mix, schedules, price)
+    return spaced(MixSchedule(mix, schedules, price))
 
 
 def _count_sends(mix: Mix, options: Options) -> int:

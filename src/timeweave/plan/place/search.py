@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -39,20 +40,21 @@ class Placement:
     roles: np.ndarray  # for each rank, the rank of the original job whose traffic it takes
 
 
-def usable_hosts(job: Workload, free: Sequence[int]) -> list[int]:
-    """The free hosts with ranks, in the connected part of the cluster that has most such ranks."""
-    hosts = job.topology.hosts
-    free = [host for host in free if hosts[host].ranks]
-    require(free, "no free host has ranks")
-    island = label_islands(job, job.rate > 0, "strong")[free]
-    largest = np.bincount(island, [hosts[host].ranks for host in free]).argmax()
-    return [host for host, label in zip(free, island, strict=True) if label == largest]
+def usable_hosts(job: Workload, free: Sequence[int]) -> list[list[int]]:
+    """The free hosts with ranks, by connected part of the cluster. Most such ranks come first."""
+    hosts, island = job.topology.hosts, label_islands(job, job.rate > 0, "strong")
+    parts: dict[int, list[int]] = {}
+    for host in free:
+        if hosts[host].ranks:
+            parts.setdefault(island[host], []).append(host)
+    require(parts, "no free host has ranks")
+    return sorted(parts.values(), key=lambda part: -sum(hosts[host].ranks for host in part))
 
 
-def searched_hosts(job: Workload, free: Sequence[int]) -> list[int]:
-    hosts = usable_hosts(job, free)
-    require(len(hosts) <= MAX_FREE_HOSTS, f"at most {MAX_FREE_HOSTS:,} hosts may be free")
-    return hosts
+def searched_hosts(job: Workload, free: Sequence[int]) -> list[list[int]]:
+    parts = usable_hosts(job, free)
+    require(max(map(len, parts)) <= MAX_FREE_HOSTS, f"at most {MAX_FREE_HOSTS:,} hosts may be free")
+    return parts
 
 
 def place(
@@ -64,12 +66,31 @@ def place(
     matrix move too. The answer is deterministic unless the time limit cuts the search short.
     """
     deadline = time.monotonic() + time_limit_s
-    hosts, ranks, matrix = np.array(searched_hosts(job, free)), sum(job.ranks), job.matrix
+    parts = searched_hosts(job, free)
     require(not regroup or job.matrix is not None, "only a job with a matrix can be regrouped")
     require(
-        not regroup or ranks <= MAX_REGROUPED_RANKS,
+        not regroup or sum(job.ranks) <= MAX_REGROUPED_RANKS,
         f"at most {MAX_REGROUPED_RANKS:,} ranks can be regrouped",
     )
+    own, needed = set(job.hosts), Counter(job.ranks)
+    parts.sort(key=lambda part: not own.issubset(part))
+    found = []
+    if own.issubset(free) and not own.issubset(parts[0]):
+        with suppress(InputError):  # unless no byte crosses between its parts
+            stands = Placement(job, bound_s(check_workload(job)), np.arange(sum(job.ranks)))
+            found.append((stands, stands))
+    roomy = [it for it in parts if needed <= Counter(job.topology.hosts[n].ranks for n in it)]
+    for part in roomy if roomy or found else parts[:1]:  # whose error says what is lacking
+        found.append(_place_within(job, np.array(part), regroup, deadline))
+        if time.monotonic() > deadline or not found[-1][1].bound_s:
+            break
+    return found[0][0], min((after for _, after in found), key=lambda it: it.bound_s)
+
+
+def _place_within(
+    job: Workload, hosts: np.ndarray, regroup: bool, deadline: float
+) -> tuple[Placement, Placement]:
+    ranks, matrix = sum(job.ranks), job.matrix
     if job.varying and job.matrix is not None:  # the hot receivers will move, so expect none
         job = replace(job, matrix=np.repeat(-(-job.matrix.sum(axis=1) // ranks)[:, None], ranks, 1))
     search = _Search(check_workload(_on_free_hosts(job, hosts.tolist())), hosts, deadline)
@@ -91,14 +112,14 @@ def _truly_bounded(
 
     def true_s(found: Placement) -> float:
         own = None if matrix is None else matrix[np.ix_(found.roles, found.roles)]
-        return min(found.bound_s, bound_s(replace(found.workload, matrix=own)))
+        return bound_s(replace(found.workload, matrix=own, varying=False))
 
     first = replace(before, bound_s=true_s(before))
     if after is before:
         return first, first
-    if (after_s := true_s(after)) > first.bound_s * (1 + MODEL_GAP) and matrix is None:
+    if (after_s := true_s(after)) > first.bound_s:
         return first, first
-    return first, replace(after, bound_s=min(after_s, first.bound_s))
+    return first, replace(after, bound_s=after_s)
 
 
 def _on_free_hosts(job: Workload, free: list[int]) -> Workload:

@@ -1,0 +1,101 @@
+"""`timeweave import` merges, invents and drops nothing in silence, and a stated role holds."""
+
+import json
+
+import pytest
+
+from tests.model.test_import import run  # noqa: F401
+from tests.model.test_import_ethernet import RATES, read  # noqa: F401
+
+# ruff: noqa: F811
+HOST_RATE = RATES[:2]
+
+
+def heard(port, name, number, far_port):
+    chassis = {"id": {"type": "mac", "value": f"02:{number:02}"}}
+    far = {"id": {"type": "ifname", "value": far_port}}
+    return {port: {"via": "LLDP", "chassis": {name: chassis} if name else chassis, "port": far}}
+
+
+def dump(machines):
+    return json.dumps({name: {"lldp": {"interface": own}} for name, own in machines.items()})
+
+
+def under(*leaves):
+    return {f"g{n}": [heard("eth1", name, n, "swp1")] for n, name in enumerate(leaves)}
+
+
+@pytest.mark.parametrize(
+    ("names", "switches"),
+    [(("a.pod0", "a.pod1"), ("a.pod0", "a.pod1")), (("new", "new"), ("new-02-00", "new-02-01"))],
+)
+def test_neighbours_that_share_a_name_stay_apart(read, names, switches):
+    links, notes = read(dump(under(*names)), *HOST_RATE)
+    assert links == [f"g{n} {name} 100" for n, name in enumerate(switches)]
+    assert "share a name" in notes
+
+
+def test_a_file_must_say_which_of_two_namesakes_it_is_from(read):
+    own = [heard("swp1", "g0", 7, "eth1"), heard("swp9", "a.pod1", 1, "swp9")]
+    links, error = read(dump(under("a.pod0", "a.pod1") | {"a": own}), *RATES)
+    assert links is None and "a.pod[0-1]" in error
+    links, _ = read(dump(under("a.pod0", "a.pod1") | {"a.pod0": own}), *RATES)
+    assert links == ["a.pod0 a.pod1 400", "g0 a.pod0 100", "g1 a.pod1 100"]
+
+
+def test_a_port_may_hear_several_neighbours(read):
+    machines = {f"g{n}": [heard("eth1", "leaf", 9, f"swp{n}")] for n in range(3)}
+    for n in range(3):
+        machines[f"g{n}"] += [heard("eno1", f"g{k}", k, "eno1") for k in range(3) if k != n]
+    machines["leaf"] = [heard(f"swp{n}", f"g{n}", n, "eth1") for n in range(3)]
+    machines["leaf"].append(heard("swp0", "", 50, "adapter"))
+    links, notes = read(dump(machines), *HOST_RATE)
+    assert links == [f"g{n} leaf 100" for n in range(3)]
+    assert "several neighbours" in notes and "02-50" in notes
+
+
+FABRIC = """s1 [function=spine]; s2 [function=spine]; h:eth1 -- leaf:swp1
+leaf:swp2 -- s1:swp1; leaf:swp3 -- s2:swp1"""
+CABLES = ["h leaf 100", "leaf s1 400", "leaf s2 400"]
+
+
+@pytest.mark.parametrize("fabric", [FABRIC, FABRIC.replace("function=spine", "")])
+def test_a_spine_stays_if_the_management_switch_is_plugged_into_it(read, fabric):
+    extra = "m:swp1 -- leaf:eth0; m:swp2 -- s2:eth0; m:eth0 -- s2:swp9"
+    assert read(f"graph {{ {fabric}; {extra} }}", *RATES)[0] == CABLES
+
+
+def test_no_traffic_is_planned_through_a_management_port(read):
+    links, notes = read(f"graph {{ {FABRIC}; leaf:eth0 -- s2:swp9 }}", *RATES)
+    assert links == CABLES and "management ports of leaf" in notes
+
+
+@pytest.mark.parametrize("port", ["eth1", "swp1"])
+def test_a_fake_device_is_left_out(read, port):
+    links, notes = read(f"graph {{ {FABRIC}; x [function=fake]; leaf:swp7 -- x:{port} }}", *RATES)
+    assert links == CABLES and "fake: x" in notes
+
+
+@pytest.mark.parametrize("head", ["/* a\nb */ graph G", "graph G // a\n", "graph /* a */ G\n# b\n"])
+def test_comments_may_stand_anywhere_in_a_graphs_head(read, head):
+    assert read(f"{head} {{ {FABRIC} }}", *RATES)[0] == CABLES
+
+
+def test_slurms_keys_may_come_in_any_order(read):
+    text = "- cluster_default: true\n  topology: t\n  tree: {switches: [{nodes: a, switch: s}]}"
+    assert read(text, *HOST_RATE)[0] == ["a s 100"]
+
+
+def nodes(*places):
+    keys = [f"topology.kubernetes.io/{tier}" for tier in ("region", "zone", "rack")]
+    labels = ({k: v for k, v in zip(keys, place, strict=True) if v != "?"} for place in places)
+    items = [{"metadata": {"name": f"g{n}", "labels": own}} for n, own in enumerate(labels)]
+    return json.dumps({"items": items})
+
+
+def test_a_node_that_lacks_a_label_joins_its_rack_or_is_named(read):
+    whole = read(nodes("ezr", "ezr", "ezs"), *RATES)[0]
+    for odd in "?zr", "e?r":
+        links, notes = read(nodes("ezr", odd, "ezs"), *RATES)
+        assert links == whole and "g1" in notes
+    assert "g1" in read(nodes("ezr", "e?r", "eyr"), *RATES)[1]
