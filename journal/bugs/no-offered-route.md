@@ -10,6 +10,6 @@ as listing each pair's takes too long.
 **Not a bug.** The planner's refusal. Routes are installed once, or hashed among the shortest, so no address sends a frame along another path. On 300
 random fabrics with avoided links, the planner and its fallback each found a schedule exactly when offered routes and relays joined the hosts.
 
-**Limit.** Where two leaves have more than 64 shortest paths, only 64 are offered, and the leader counts on any of them.
+**Limit.** Where two leaves have more than 64 shortest paths, only 64 are offered, and the leader counted on any of them [until later](drain-leaves-no-schedule.md).
 
 **Test.** The last three in `tests/control/test_drains.py`.

@@ -103,17 +103,19 @@ def test_a_new_topology_moves_jobs_and_keeps_drains(service, tmp_path):
     assert "other hosts" in service.command("schedule", "publish", plan, fails=True)
 
 
-def test_unused_versions_do_not_pile_up(service, monkeypatch):
-    monkeypatch.setattr(versions, "KEPT_ACKNOWLEDGED", (2, 1 << 30))
+def test_unused_versions_that_nobody_was_given_do_not_pile_up(service, monkeypatch):
+    monkeypatch.setattr(versions, "KEPT_REPLANS", (2, 1 << 30))
     monkeypatch.setattr(leader, "TRIM_EVERY_S", 1.0)
-    made = [
-        service.submit("a", size=n * SIZE, hosts=service.hosts[:2]).version for n in range(1, 7)
-    ]
-    root = service.root("idle", service.hosts)
+    root, made = service.root("a", service.hosts[:2]), []
+    for count in range(1, 7):
+        root.keys = [PlanKey("all-to-all", count * SIZE)]
+        root.sync()
+        service.settle()
+        listed = [entry["version"] for entry in service.command("schedule", "list")]
+        made += [version for version in listed if version not in made]
     while service.status().versions > 3:
         root.sync(wait_s=0.2)
     assert [entry["version"] for entry in service.command("schedule", "list")] == made[-3:]
-    assert service.status().jobs[0].history == made[-3:]
 
 
 @pytest.mark.parametrize(

@@ -88,6 +88,21 @@ def test_among_many_leaves_a_drain_may_not_leave_only_a_route_that_is_not_offere
     assert "disconnect" in service.command("drain", "l1:s1", fails=True)
 
 
+@pytest.mark.parametrize("listed", [0, 64])
+def test_spines_that_no_offered_route_crosses_join_no_hosts(monkeypatch, listed):
+    monkeypatch.setattr(reach, "MOST_LISTED_LEAVES", listed)
+    leaves, spines = ["l0", "l1"], [f"s{n}" for n in range(72)]
+    links = [Link("h0", "l0", 100), Link("h1", "l1", 100)]
+    links += [Link(leaf, spine, 100) for leaf in leaves for spine in spines]
+    switches = tuple(map(Switch, leaves + spines))
+    topology = Topology((Host("h0"), Host("h1")), tuple(links), switches, "ecmp")
+    usable = topology.rate > 0
+    for route in RouteTable(topology).routes(0, 1):
+        assert reach.claim(topology, (0, 1), usable) is not None
+        usable[route[2]] = False
+    assert reach.claim(topology, (0, 1), usable) is None
+
+
 def damaged(seed):
     """A small fabric, and a job that avoids many of its links and some relays."""
     draw = random.Random(seed)

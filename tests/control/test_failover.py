@@ -9,7 +9,7 @@ import pytest
 from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService, Root
 from timeweave.control.state.catalog import Catalog
-from timeweave.control.state.records import Job
+from timeweave.control.state.job import Job
 from timeweave.control.storage.blobs import Blobs
 from timeweave.control.storage.files import LocalDisk
 from timeweave.control.storage.opening import Storage

@@ -9,7 +9,7 @@ from click.testing import CliRunner
 
 from benchmarks.clusters import whole_cluster, write
 from timeweave.cli import main
-from timeweave.control.planning import jobs, needs
+from timeweave.control.planning import needs, submits
 from timeweave.control.storage.blobs import LocalDisk
 from timeweave.control.workers.pool import Pool
 from timeweave.errors import Unavailable
@@ -113,7 +113,7 @@ def test_a_full_disk_refuses_the_publish(service, monkeypatch):
 
 
 def test_the_queue_is_bounded(service, monkeypatch):
-    monkeypatch.setattr(jobs, "MAX_PENDING", 2)
+    monkeypatch.setattr(submits, "MAX_PENDING", 2)
     service.script("plan", SIZE, "hang")
     for name in "ab":
         assert service.submit(name, size=SIZE, wait=False).pending

@@ -15,6 +15,7 @@ from timeweave.errors import InvalidSchedule
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
+from timeweave.remote.connection import Refused
 from timeweave.remote.messages import PlanKey
 from timeweave.verify import verify
 
@@ -124,26 +125,21 @@ def test_a_rollback_is_refused_if_the_previous_version_has_been_collected(servic
     assert service.command("schedule", "rollback", "train", good)["pinned"]
 
 
-def test_the_leader_never_collects_that_by_itself(service, monkeypatch):
-    monkeypatch.setattr(versions, "KEPT_ACKNOWLEDGED", (0, 0))
+def test_at_its_limit_the_leader_refuses_new_work_and_deletes_nothing(service, monkeypatch):
+    def is_refused():
+        try:
+            service.submit("train", size=4 * SIZE)
+        except Refused as error:
+            return "schedule collect" in str(error)
+
+    made = [service.submit("train", size=count * SIZE).version for count in (1, 2, 3, 4)]
+    monkeypatch.setattr(versions, "MOST_ACKNOWLEDGED", (2, 1 << 30))
     monkeypatch.setattr(leader, "TRIM_EVERY_S", 1.0)
-    made = [service.submit("train", size=count * SIZE).version for count in (1, 2, 3)]
-    eventually(lambda: made[0] not in str(service.call("GET", "/v1/schedules")), timeout_s=60)
-    assert service.command("schedule", "rollback", "train")["version"] == made[1]
-
-
-def test_a_rollback_makes_an_old_version_the_last_to_be_collected(service, monkeypatch):
-    def kept():
-        return {entry["version"] for entry in service.command("schedule", "list")}
-
-    monkeypatch.setattr(leader, "TRIM_EVERY_S", 1.0)
-    old, newer = (service.submit("train", size=count * SIZE).version for count in (1, 2))
-    service.command("schedule", "rollback", "train", old)
-    for count in 3, 4:
-        service.submit("train", size=count * SIZE)
-    monkeypatch.setattr(versions, "KEPT_ACKNOWLEDGED", (2, 1 << 30))  # the previous, and one more
-    eventually(lambda: not {old, newer} <= kept(), timeout_s=60)
-    assert kept() & {old, newer} == {old}
+    eventually(is_refused, timeout_s=60)
+    for version in made:
+        assert service.command("schedule", "rollback", "train", version)["version"] == version
+    service.command("schedule", "collect", "--keep", 1)
+    assert not is_refused()
 
 
 def test_only_the_pinned_one_of_a_jobs_schedules_is_listed_as_pinned(service):

@@ -1,6 +1,8 @@
 """What a controller keeps and drops over a long life, and what a crash leaves of its records."""
 
 import asyncio
+import contextlib
+import random
 import time
 from types import SimpleNamespace
 
@@ -11,7 +13,7 @@ from timeweave.control.controller import Controller
 from timeweave.control.groups import archive
 from timeweave.control.leader import Leader
 from timeweave.control.state.catalog import Catalog
-from timeweave.control.state.records import Group
+from timeweave.control.state.records import Group, Receipt
 from timeweave.control.storage.blobs import Blobs, LocalDisk, blob_key
 from timeweave.control.storage.opening import Storage
 from timeweave.control.storage.sqlite_store import SqliteStore
@@ -73,6 +75,43 @@ def test_a_crash_amid_many_deletions_leaves_no_pointer_dangling(tmp_path, commit
             assert (job in left) <= (plan in left) <= (file in left)
 
     asyncio.run(run())
+
+
+async def save(catalog):
+    saving = asyncio.create_task(catalog.keep_saving())
+    settled = asyncio.create_task(catalog.settle())
+    done, (other,) = await asyncio.wait([saving, settled], return_when=asyncio.FIRST_COMPLETED)
+    other.cancel()
+    return not done.pop().exception()
+
+
+def test_a_change_of_any_size_is_stored_whole_or_not_at_all(tmp_path):
+    def rows(seed, large_bytes):
+        noise = random.Random(seed).randbytes
+        small = {
+            f"{n}": Receipt(seed, noise(10), 0.0) for n in range(500 * seed, 500 * seed + 1100)
+        }
+        return small | {"large": Receipt(seed, noise(large_bytes), 0.0)}
+
+    async def crash_after(commits):
+        store = CrashingStore(":memory:")
+        catalog = await open_catalog(store, tmp_path)
+        catalog.receipts.update(before)
+        assert await save(catalog)
+        catalog.receipts.clear()
+        catalog.receipts.update(after)
+        store.commits_left = commits
+        saved = await save(catalog)
+        for store.commits_left in (2, 1 << 30):  # the next leader crashes too
+            with contextlib.suppress(Unavailable):
+                found = dict((await open_catalog(store, tmp_path)).receipts)
+        assert found == after or (found == before and not saved)
+        assert not await store.scan("redo/")
+        return saved
+
+    before, after = rows(0, 3 << 20), rows(1, 2 << 20)
+    saved = [asyncio.run(crash_after(commits)) for commits in range(12)]
+    assert not saved[4] and saved[-1]
 
 
 def test_old_groups_are_forgotten_in_short_terms_too_but_never_a_running_one(tmp_path, monkeypatch):

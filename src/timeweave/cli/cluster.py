@@ -112,6 +112,8 @@ def status(service: Service) -> None:
         known = health.release == RELEASE or health.detail == "no answer"
         other = "" if known else f", on {_release(health.release)}"
         lines.append(f"controller {index} at {address}: {role}{other}")
+    if not now.revision:
+        lines.append("the cluster has no topology yet: run `timeweave topology apply`")
     lines.append(f"hosts: {sum(h.state == 'live' for h in now.hosts)} live of {len(now.hosts)}")
     slow = [(k.name, _rate_of(k)) for k in now.links if k.measured_gbps < k.file_gbps]
     slow += [(name, f"{name} lately at {left:.0%}") for name, left in now.slowing_links.items()]

@@ -31,8 +31,7 @@ def _kind(plan: admin.PlanInfo) -> str:
 
 
 def _notes(job: admin.JobInfo, plan: admin.PlanInfo) -> str:
-    pinned = job.pinned and plan.version == job.version
-    flags = {"fallback": plan.fallback, "pinned": pinned, "replanning": not plan.current}
+    flags = {"fallback": plan.fallback, "pinned": plan.pinned, "replanning": not plan.current}
     words = [word for word, holds in flags.items() if holds]
     aside = job.pin_aside and f"its pin to {job.pin} is set aside: {job.pin_aside}"
     return ", ".join(filter(None, [*words, aside, plan.error]))

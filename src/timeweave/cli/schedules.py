@@ -87,10 +87,11 @@ def rollback(service: Service, target: str, version: str | None, name: str) -> N
         # A controller of release 0.3 names none.
         if not (version := job.previous or "".join(job.history[-2:-1])):
             raise Refused(f"the job {target!r} has no earlier version")
-        if version == job.version:
-            click.echo(f"{name} is rolled back already: name a version to go further", err=True)
     request, path = admin.Rollback(version or target, name), f"/v1/schedules/rollback{query}"
-    service.show_job(service.call("POST", path, request, into=admin.JobInfo))
+    now = service.call("POST", path, request, into=admin.JobInfo)
+    if query and {it.version for it in now.plans} == {it.version for it in jobs[name].plans}:
+        click.echo(f"{name} is rolled back already: name a version to go further", err=True)
+    service.show_job(now)
 
 
 @schedule.command()

@@ -14,9 +14,12 @@ from timeweave.control.groups.running import Groups
 from timeweave.control.groups.surveys import Surveys
 from timeweave.control.groups.telemetry import Telemetry
 from timeweave.control.groups.witnesses import Witnesses
+from timeweave.control.planning.choices import Choices
 from timeweave.control.planning.jobs import Jobs
 from timeweave.control.planning.loop import Planning
 from timeweave.control.planning.orders import Orders
+from timeweave.control.planning.stakes import check_jobs_fit, refusal
+from timeweave.control.planning.submits import Submits
 from timeweave.control.planning.versions import Versions
 from timeweave.control.seed import Seed
 from timeweave.control.state import drains
@@ -24,16 +27,16 @@ from timeweave.control.state.address_space import addresses_for
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.changes import Change, Changes
 from timeweave.control.state.cluster import ClusterState
+from timeweave.control.state.migration import migrate_jobs
 from timeweave.control.state.renaming import follow_cables
 from timeweave.control.state.revocations import Revocations
 from timeweave.control.state.twins import twins_of
 from timeweave.control.storage.files import Lost, name_of
 from timeweave.control.workers.pool import Pool
 from timeweave.control.workers.slices import Slices
-from timeweave.model.recabling import InDoubt, Recabling
+from timeweave.model.recabling import Recabling
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS, Topology
 from timeweave.remote import admin
-from timeweave.remote.connection import Refused
 from timeweave.remote.statedir import StateDir
 
 log = logging.getLogger(__name__)
@@ -64,11 +67,13 @@ class Leader:
         self.witnesses = Witnesses(
             catalog.store, catalog.write, catalog.agents.keys, lambda: len(cluster.topology.hosts)
         )
+        self.submits = Submits(catalog, cluster, planning, self.jobs, self.versions)
+        self.choices = Choices(catalog, cluster, planning, self.jobs, self.versions)
         self.rendezvous = Rendezvous(
             catalog.store,
             groups.running,
             catalog.fence,
-            lambda: cluster.drained_hosts,
+            lambda: frozenset(cluster.settings.drained_hosts),  # even those that have gone
             is_submitted=lambda job: job in catalog.jobs,
         )
         self.telemetry = Telemetry()
@@ -76,6 +81,7 @@ class Leader:
         self.descriptions = Descriptions(cluster)
 
     async def load(self, seed: Seed) -> None:
+        await migrate_jobs(self.catalog)
         try:
             await self.cluster.load()
         except Lost:
@@ -112,11 +118,10 @@ class Leader:
 
     def check(self, topology: Topology, base: str | None) -> admin.Applied:
         chosen_base, _ = addresses_for(topology, self.cluster.settings, base)
-        self._check_jobs_fit(topology)
+        check_jobs_fit(self.cluster, self.planning.assignments, topology)
         return admin.Applied(self.cluster.settings.revision, topology.wiring, chosen_base)
 
     async def apply(self, topology: Topology, base: str | None, change: Change) -> admin.Applied:
-        self.check(topology, base)
         async with self.catalog.stored(topology.to_json()) as file:
             return change.once("the topology", lambda: self._replace(topology, file, base))
 
@@ -143,7 +148,7 @@ class Leader:
         for (job, demand, silent), reach in zip(stakes, reaches, strict=True):
             if reach_of(demand).worse_connected_than(reach):
                 cluster.change(**before)
-                raise _refusal(f"that would disconnect the hosts of the job {job!r}", silent)
+                raise refusal(f"that would disconnect the hosts of the job {job!r}", silent)
         log.info("drain", extra={"target": request.target, "undo": request.undo})
         self.planning.poke()
         hosts = set(cluster.settings.drained_hosts)
@@ -151,16 +156,9 @@ class Leader:
         switches = list(cluster.settings.drained_switches)
         return admin.Drained(sorted(hosts), cluster.drained_cables(), sorted(jobs), switches)
 
-    async def roll_back(
-        self, request: admin.Rollback, change: Change, as_previous: bool
-    ) -> admin.JobInfo:
-        plan = self.versions.find(request.version)
-        return await self.jobs.roll_back(request.job, plan, change, as_previous)
-
     def status(self) -> admin.Status:
         self.planning.catch_up()
         cluster, jobs = self.cluster, self.jobs.all()
-        cluster.require_topology()
         needs, solving = self.planning.assignments.needs.values(), self.planning.queue.solving
         topology = cluster.topology
         gbps = (topology.rate / BYTES_PER_S_PER_GBPS).tolist()
@@ -215,26 +213,3 @@ class Leader:
         """For each of these links, those that the running jobs' traffic cannot tell from it."""
         needs = self.planning.assignments.needs.values()
         return twins_of(self.cluster.topology, links, (it.links for it in needs if it.groups))
-
-    def _check_jobs_fit(self, topology: Topology) -> None:
-        try:
-            drains.carried_over(self.cluster.topology, topology, self.cluster.settings)
-        except InDoubt as doubt:
-            raise Refused(f"a drain names {doubt}; undo it first", 409) from None
-        ranks = {host.name: host.ranks for host in topology.hosts}
-        recabling = Recabling(self.cluster.topology, topology)
-        for job, demand, silent in self.planning.assignments.at_stake():
-            for host in demand.hosts:
-                if not ranks.get(host):
-                    advice = "" if silent else "; reshape it first"
-                    raise _refusal(f"the job {job!r} has ranks on {host!r}{advice}", silent)
-            try:
-                recabling.follow_all(demand.avoid_links)
-            except InDoubt as doubt:
-                advice = "submit it without that first"
-                raise Refused(f"the job {job!r} avoids {doubt}; {advice}", 409) from None
-
-
-def _refusal(cause: str, silent: bool) -> Refused:
-    advice = "; its root is silent, and may be paused: if it is over, `job remove` it"
-    return Refused(cause + advice * silent, 409)

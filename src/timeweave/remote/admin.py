@@ -39,7 +39,7 @@ class GroupRequest(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class JobRequest(msgspec.Struct, forbid_unknown_fields=True):
-    collective: Collective
+    collective: Collective | None = None  # needed unless it has `groups`
     hosts: tuple[str, ...] = ()  # in rank order; default: every undrained host that has ranks
     ranks: tuple[int, ...] = ()  # for each of `hosts`; default: all that it has
     size: int | None = None
@@ -86,6 +86,7 @@ class PlanInfo(msgspec.Struct):
     ranks: int = 0
     varying: bool = False
     experts: bool = False
+    pinned: bool = False
 
 
 class JobInfo(msgspec.Struct):

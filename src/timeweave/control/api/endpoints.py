@@ -225,8 +225,10 @@ async def report_links(leader: Leader, request: web.Request) -> object:
 async def apply_topology(leader: Leader, request: web.Request) -> object:
     topology = await asyncio.to_thread(decode_topology, await _read(request, MAX_TEXT_BYTES))
     base = request.query.get("address_base") or None
+    applied = leader.check(topology, base)
+    await leader.groups.require_hosts_kept(topology)
     if "check" in request.query:
-        return leader.check(topology, base)
+        return applied
     return await leader.apply(topology, base, CHANGE.get())
 
 
@@ -267,7 +269,7 @@ async def list_jobs(leader: Leader, request: web.Request) -> object:
 @endpoint("PUT", "/v1/jobs/{name}", resumes=True)
 async def submit_job(leader: Leader, request: web.Request) -> object:
     job = await _body(request, admin.JobRequest, admin.MAX_UPLOAD_BYTES)
-    return await leader.jobs.submit(request.match_info["name"], job, CHANGE.get())
+    return await leader.submits.submit(request.match_info["name"], job, CHANGE.get())
 
 
 @endpoint("GET", "/v1/jobs/{name}", for_launches=True)
@@ -294,13 +296,14 @@ async def list_schedules(leader: Leader, request: web.Request) -> object:
 @endpoint("POST", "/v1/schedules")
 async def publish_schedule(leader: Leader, request: web.Request) -> object:
     schedule = await _read(request, admin.MAX_UPLOAD_BYTES)
-    return await leader.jobs.publish(request.query.get("job", ""), schedule, CHANGE.get())
+    return await leader.choices.publish(request.query.get("job", ""), schedule, CHANGE.get())
 
 
 @endpoint("POST", "/v1/schedules/rollback")
 async def roll_back(leader: Leader, request: web.Request) -> object:
     body = await _body(request, admin.Rollback)
-    return await leader.roll_back(body, CHANGE.get(), "previous" in request.query)
+    as_previous = "previous" in request.query
+    return await leader.choices.roll_back(body.job, body.version, CHANGE.get(), as_previous)
 
 
 @endpoint("POST", "/v1/schedules/collect")

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -11,13 +12,14 @@ from cachetools import LRUCache
 
 from timeweave.control.groups.generations import GRACE_S
 from timeweave.control.state.catalog import Catalog
-from timeweave.control.state.cluster import ClusterState
+from timeweave.control.state.cluster import SILENT_AFTER_S, ClusterState
 from timeweave.control.state.records import Demand, Group
 from timeweave.errors import Unavailable
 from timeweave.model.documents import first_repeat, require
 from timeweave.model.limits import MAX_RANKS_PER_HOST
 from timeweave.model.membership import Membership
 from timeweave.model.names import find_host
+from timeweave.model.topology import Topology
 from timeweave.remote.admin import DEFAULT_JOB
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import GroupReport, PlanKey, seats_of, shape_of
@@ -123,6 +125,22 @@ class Groups:
         """An agent has said which launches have a group on its host."""
         self._held[host] = time.monotonic(), frozenset(launches)
 
+    async def require_hosts_kept(self, topology: Topology) -> None:
+        """A large launch that has made no call is known only from its agents' heartbeats.
+
+        The last may be from before the launch began or ended, so this waits for the next.
+        """
+        kept, cluster = {host.name for host in topology.hosts if host.ranks}, self._cluster
+        dropped = [it.name for it in cluster.topology.hosts if it.ranks and it.name not in kept]
+        began_s = time.monotonic()
+        for host in dropped:
+            while cluster.is_live(host) and self._held.get(host, (0.0,))[0] < began_s:
+                if time.monotonic() > began_s + SILENT_AFTER_S:
+                    break
+                await asyncio.sleep(0.1)
+            if cluster.is_live(host) and host in self._held and self._held[host][1]:
+                raise Refused(f"a launch has ranks on {host!r}; end it or move them first", 409)
+
     def silent(self) -> list[Group]:
         """Those whose root is not heard from, but which are not known to be over."""
         groups = self._catalog.groups
@@ -163,14 +181,13 @@ class Groups:
         record = self._catalog.jobs.get(job)
         if record is None:
             return []
-        had = [self._catalog.plans[record.plan].demand] if record.plan else []
-        had += record.company.demands if record.company else ()
-        had += record.wanted_company.demands if record.wanted_company else ()
-        return had + ([record.wanted] if record.wanted else [])
+        wanted = self._catalog.wanted(job)
+        return [*self._catalog.demands_in(record.answer), *(wanted.demands if wanted else ())]
 
     def _has_shape(self, job: str, shape: str) -> bool:
-        whole = any(company.shape == shape for company in self._catalog.jobs[job].companies)
-        return whole or any(demand.shape == shape for demand in self.demands_of(job))
+        wholes = self._catalog.jobs[job].answer, self._catalog.wanted(job)
+        is_whole = any(it.shape == shape for it in wholes if it)
+        return is_whole or any(demand.shape == shape for demand in self.demands_of(job))
 
     def _check(self, group: Group) -> None:
         members = group.membership.members

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import TypeVar
@@ -29,7 +29,8 @@ from timeweave.control.planning.rooms import Offer, Rooms, holds_sums
 from timeweave.control.planning.sharing import Division, Tenant, buffer_shares, union
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
-from timeweave.control.state.records import Basis, Demand, Group, Job, Plan, pack_by_link
+from timeweave.control.state.job import Answer, Company, Job, row_of
+from timeweave.control.state.records import Basis, Demand, Group, Pin, Plan, pack_by_link
 from timeweave.control.waking import Signals
 from timeweave.remote.messages import GroupOrders, PlanKey
 
@@ -49,6 +50,8 @@ class ActiveJob:
     needs: dict[Demand, Need] = field(default_factory=dict)
     joint: bool = False  # its groups are planned as one flow
     rooms: Rooms = field(default_factory=Rooms)
+    held: dict[Demand, str] = field(default_factory=dict)  # the plans of its record's answer
+    pins: dict[Demand, Pin] = field(default_factory=dict)
 
 
 @dataclass
@@ -97,6 +100,7 @@ class Assignments:
         self._plans, self._jobs = catalog.plans.journal(), catalog.jobs.journal()
         self._moved: dict[str, None] = {}  # jobs
         self._due: dict[Need, None] = {}
+        self._to_record: dict[str, None] = {}  # jobs whose answers may have changed
         self._to_review: dict[Need, None] = {}
         self._unplaced: dict[str, None] = {}  # groups
         self._epoch, self._wiring, self._reviewed_s = -1, "", 0.0
@@ -107,7 +111,14 @@ class Assignments:
         """Follow the records. A job's new version may in turn change what serves its groups."""
         if changed := self._epoch != self._cluster.epoch:
             self._follow_cluster()
-        while self._plans or self._jobs or self._groups.changed or self._moved or self._due:
+        while (
+            self._plans
+            or self._jobs
+            or self._groups.changed
+            or self._moved
+            or self._due
+            or self._to_record
+        ):
             for key in _drained(self._plans):
                 self._follow_plan(key)
             for name in _drained(self._jobs):
@@ -118,6 +129,8 @@ class Assignments:
                 self._place(name)
             for need in _drained(self._due):
                 self._judge(need)
+            for name in _drained(self._to_record):
+                self._record(name)
         placed = list(_drained(self._unplaced))
         for name in placed:
             self._coordinate(name)
@@ -202,33 +215,24 @@ class Assignments:
         silent = map(self.demands_of, self._groups.silent())
         paused = {(job, demand) for job, demands in silent for demand in demands.values()}
         stakes = [(*key, key not in self.needs) for key in (*self.needs, *paused)]
-        jobs = self._catalog.jobs.items()
-        return stakes + [(name, it, False) for name, job in jobs for it in job.all_requested]
+        for name, job in self._catalog.jobs.items():
+            for request in job.requests[:-1]:
+                stakes += ((name, it, False) for it in self._catalog.company(name, request).demands)
+        return stakes
 
     def silent_hosts(self, job: str) -> list[str]:
         hosts = dict.fromkeys(h for demand in self.active[job].submitted for h in demand.hosts)
         return [host for host in hosts if not self._cluster.is_live(host)]
 
-    def give(self, job: str, plan: Plan) -> None:
-        """Make a plan the answer to a request of this job."""
-        record = self._catalog.jobs[job]
-        history = (*(old for old in record.history if old != plan.version), plan.version)
-        had, company = self._catalog.plans.get(record.plan), record.company
-        self._catalog.plans[plan.key] = replace(
-            plan, acknowledged=True, given_at=self._catalog.stamp()
-        )
-        self._catalog.jobs[job] = replace(
-            record,
-            answered_weight=record.weight,
-            plan=plan.key,
-            wanted=None,
-            company=company if company and plan.demand in company.members else None,
-            wanted_company=None,
-            accepted=(),
-            pin=None,
-            previous=had.version if had and had.version != plan.version else record.previous,
-            history=history[-MAX_HISTORY:],
-        )
+    def give(self, name: str, job: Job, answer: Answer, plans: Sequence[Plan]) -> None:
+        """Store a job with a new answer, which has these plans, in place of all its requests."""
+        self._catalog.acknowledge(plans)
+        had, revision = job.answer, self._cluster.settings.revision
+        history = (*(old for old in job.history if old != answer.version), answer.version)
+        if had.plans and had.versions != answer.versions:
+            job = replace(job, earlier=had)
+        job = replace(job, answer=answer, requests=(), history=history[-MAX_HISTORY:])
+        self._catalog.put_job(name, replace(job, revision=revision))
 
     def _conditions(
         self, demand: Demand, shares: np.ndarray, has_siblings: bool, rooms: Offer | None = None
@@ -286,6 +290,9 @@ class Assignments:
                 self._reissue(group)
         for demand in (*job.submitted, *submitted):
             self._due[self._need(name, demand)] = None
+        plans = self._catalog.plans
+        job.held = {plans[key].demand: key for key in (record.answer.plans if record else ())}
+        job.pins = {plans[pin.plan].demand: pin for pin in (record.pins if record else ())}
         job.record, job.submitted, self._moved[name] = record, submitted, None
         self.job_changed.notify(name)
 
@@ -363,28 +370,24 @@ class Assignments:
     def _judge(self, need: Need) -> None:
         self._to_review.pop(need, None)
         name, demand, catalog = need.job, need.demand, self._catalog
-        record, links = catalog.jobs.get(name), need.links
-        had = catalog.plans.get(record.plan) if record else None
-        if had and had.demand == demand:
-            need.plan = had
+        job, wanted, links = self.active[name], catalog.wanted(name), need.links
+        had, requested = job.held.get(demand), bool(wanted and demand in wanted.members)
+        if had and not (requested and need.plan):  # a request's choices are stored with its answer
+            need.plan = catalog.plans[had]
         need.joint = self._is_joint(need)
         now = self.conditions(need)
-        need.observe(now, requested=bool(record and record.asks_for(demand)))
+        need.observe(now, requested)
         plans = sorted(self._plans_of.get(demand, {}).values(), key=lambda plan: plan.published_at)
         plans = [it for it in plans if it.version not in catalog.blobs.lost and not it.named_on]
         if now.rooms:
             held = need.plan and need.plan.key
             plans = [it for it in plans if it.key == held or now.rooms.admits(it.facts)]
-        need.choose(now, plans, record.pin if record and not need.requested else None)
+        need.choose(now, plans, None if need.requested else job.pins.get(demand))
         taken = need.plan.facts.taken_rooms if need.plan else ()
         self._book_rooms(need, taken if taken or now.rooms else None)
         self._queue.file(need)
-        if record and need.requested and need.answered:
-            self._answer(name, record)
-        elif need.plan and record and had and had.demand == demand:
-            if need.plan.version != had.version and self._is_for_earlier_topology(had, record):
-                record = replace(record, previous=had.version)
-            catalog.jobs[name] = replace(record, plan=need.plan.key)
+        if (need.requested and need.answered) or (had and need.plan and need.plan.key != had):
+            self._to_record[name] = None
         if not np.array_equal(links, need.links):
             self._unplaced.update(dict.fromkeys(need.groups))
         told = need.plan.version if need.plan else "", need.error if need.hopeless else ""
@@ -397,24 +400,58 @@ class Assignments:
         job = self.active[need.job]
         self._due.update((job.needs[it], None) for it in job.rooms.give(need.demand, taken))
 
-    def _answer(self, name: str, record: Job) -> None:
-        """A request with groups is answered once each of them has a schedule."""
-        assert record.wanted
-        needs, company = self.active[name].needs, record.wanted_company
-        asked = company.demands if company else (record.wanted,)
-        if all(it in needs and needs[it].requested and needs[it].answered for it in asked):
-            plan = needs[record.wanted].plan
-            assert plan
-            self._catalog.jobs[name] = replace(record, company=company)
-            self.give(name, plan)
+    def _record(self, name: str) -> None:
+        """Store what a job's needs have chosen: as its request's answer, once all of that has."""
+        job, wanted = self.active.get(name), self._catalog.wanted(name)
+        if not (job and job.record):
+            return
+        self._switch(name, job.record)
+        if wanted and all(job.needs[it].answered for it in wanted.demands):
+            self._answer(name, job.record, wanted)
+
+    def _answer(self, name: str, record: Job, wanted: Company) -> None:
+        needs = self.active[name].needs
+        if stale := [needs[it] for it in wanted.demands if needs[it] in self._to_review]:
+            self._due.update(dict.fromkeys(stale))  # their links may have changed
+            return
+        chosen = filter(None, (needs[it].plan for it in wanted.demands))
+        answer = Answer(tuple(plan.key for plan in chosen), wanted.shape)
+        plans = [self._catalog.plans[key] for key in answer.plans]
+        self._catalog.answers[row_of(name, answer.version)] = answer
+        self.give(name, replace(record, answered=record.latest, pins=()), answer, plans)
+
+    def _switch(self, name: str, record: Job) -> None:
+        job, plans, revision = (
+            self.active[name],
+            self._catalog.plans,
+            self._cluster.settings.revision,
+        )
+        chosen = (
+            (key, job.needs[demand].plan)
+            for demand, key in job.held.items()
+            if not job.needs[demand].requested
+        )
+        switches = {key: plan for key, plan in chosen if plan and plan.key != key}
+        if not switches:
+            return
+        left = (plans[key] for key, plan in switches.items() if plan.version != plans[key].version)
+        if record.revision != revision and any(
+            self._is_for_earlier_topology(it, job) for it in left
+        ):
+            record = replace(record, earlier=record.answer, revision=revision)
+        keys = tuple(switches[key].key if key in switches else key for key in record.answer.plans)
+        job.held.update((plan.demand, plan.key) for plan in switches.values())
+        job.record = replace(record, answer=replace(record.answer, plans=keys))
+        self._catalog.jobs[name] = job.record
+        del self._jobs[name]  # or each group's switch would have all the others judged again
 
     def _is_joint(self, need: Need) -> bool:
         if not (self.active[need.job].joint and may_join(need.demand)):
             return False
         return need.declined != need.problem and self.reaches.of(need.demand).switched
 
-    def _is_for_earlier_topology(self, plan: Plan, job: Job) -> bool:
-        fit = job.pin.on(self._cluster.file) if job.pin else None
+    def _is_for_earlier_topology(self, plan: Plan, job: ActiveJob) -> bool:
+        fit = pin.on(self._cluster.file) if (pin := job.pins.get(plan.demand)) else None
         pinned_here = fit is not None and fit.plan == plan.key
         return not pinned_here and (not plan.basis or plan.basis.topology != self._cluster.file)
 

@@ -20,13 +20,15 @@ from timeweave.control.planning.needs import Need, Priority
 from timeweave.control.planning.pins import Pins
 from timeweave.control.planning.queue import URGENT, Effort, Queue, Solving
 from timeweave.control.planning.together import Batch, file_of
-from timeweave.control.state.catalog import Catalog
+from timeweave.control.state.catalog import Catalog, NotStored
 from timeweave.control.state.cluster import ClusterState
+from timeweave.control.state.job import Request
 from timeweave.control.state.records import Basis, Demand, Plan
+from timeweave.control.storage.files import Lost
 from timeweave.control.workers import tasks
-from timeweave.control.workers.pool import Pool
+from timeweave.control.workers.pool import NoWorker, Pool
 from timeweave.control.workers.slices import Slices
-from timeweave.errors import InputError, TimeweaveError
+from timeweave.errors import InputError, TimeweaveError, Unavailable
 
 log = logging.getLogger(__name__)
 
@@ -64,7 +66,7 @@ class Planning:
         self.queue = Queue(pool.lanes)
         self.assignments = Assignments(catalog, cluster, groups, self.queue)
         self.pins = Pins(catalog, cluster, pool, self.poke)
-        self.submits: dict[asyncio.Future[TimeweaveError], tuple[str, Demand]] = {}
+        self.submits: dict[asyncio.Future[TimeweaveError], tuple[str, Request]] = {}
         self._tasks: dict[Solving, asyncio.Task[None]] = {}
         self._poked = asyncio.Event()
         self._looked_s = 0.0
@@ -308,7 +310,7 @@ class Planning:
                 self.assignments.reconsider(need)
                 if basis.topology == self._cluster.file and (need is solve.need or need.desperate):
                     need.note(plan, basis)
-                need.hopeless = False
+                need.hopeless = need.stalled = False
                 if not facts.fallback:
                     need.forgive()
                 elif not solve.fallback:
@@ -318,19 +320,31 @@ class Planning:
             return plan
 
     def _blame(self, solve: Solving, error: TimeweaveError) -> None:
-        """After a failed solve comes a fallback. If that fails too, the request is turned down."""
+        """After a failed solve comes a fallback. If that fails too, the request is turned down.
+
+        A fault of the disks or the workers says nothing of the request. Only a caller who still
+        waits is told of it. What was promised, and what a running group needs, is tried again.
+        """
+        is_last = solve.fallback or isinstance(error, InputError)
+        may_pass = isinstance(error, NotStored | NoWorker | Unavailable)
+        may_pass = may_pass and not isinstance(error, Lost)
         for need in self.assignments.needs_of(solve.demand):
             if need.problem != solve.problem:
                 continue
             need.put_off(str(error))
-            need.hopeless = solve.fallback or isinstance(error, InputError)
+            need.hopeless = is_last and not may_pass
+            if is_last and may_pass:
+                need.stall()
             self.assignments.reconsider(need)
-            job = self._catalog.jobs.get(need.job)
-            if need.hopeless and job and job.asks_for(need.demand):
-                if before := job.turned_down():
-                    self._catalog.jobs[need.job] = before
-                else:
-                    del self._catalog.jobs[need.job]
-                for rejection, request in self.submits.items():
-                    if request == (need.job, job.wanted) and not rejection.done():
-                        rejection.set_result(error)
+            if is_last and need.requested and need.unanswered:
+                self._turn_down(need.job, error, may_pass)
+
+    def _turn_down(self, name: str, error: TimeweaveError, may_pass: bool) -> None:
+        job = self._catalog.jobs[name]
+        latest = job.latest
+        kept = job.keeping(lambda it: it.promised if may_pass else it.tag != latest.tag)
+        self._catalog.put_job(name, kept)
+        for rejection, (its_job, request) in self.submits.items():
+            is_kept = any(it.covers(request) for it in kept.requests)
+            if its_job == name and latest.covers(request) and not (is_kept or rejection.done()):
+                rejection.set_result(error)

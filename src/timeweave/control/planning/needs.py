@@ -16,7 +16,7 @@ from timeweave.control.state.records import Basis, Demand, Facts, Pin, Plan, pac
 
 WORTH_A_SWITCH, WORTH_MANY_ROUTES = 0.99, 0.8  # the most of the running plan's time
 MANY_ROUTES_A_HOST = 512
-FIRST_RETRY_S, LAST_RETRY_S = 2.0, 600.0
+FIRST_RETRY_S, LAST_RETRY_S, STALLED_RETRY_S = 2.0, 600.0, 3.0
 
 
 class Priority(IntEnum):
@@ -65,6 +65,7 @@ class Need:
     retry_at_s: float = 0.0
     error: str = ""
     hopeless: bool = False  # not even a fallback could be had
+    stalled: bool = False  # none could, for a fault of the disks or the workers, which may pass
     told: tuple[str, str] = ("", "")  # the version and the error in its groups' orders
     _yardsticks: dict[str, Yardstick] = field(default_factory=dict)  # by plan
 
@@ -102,10 +103,16 @@ class Need:
 
     def forgive(self) -> None:
         self.failures, self.retry_at_s, self.error, self.hopeless = 0, 0.0, "", False
+        self.stalled = False
+
+    def stall(self) -> None:
+        """It is tried again soon after the fault has been mended, however long that took."""
+        self.stalled = True
+        self.retry_at_s = min(self.retry_at_s, time.monotonic() + STALLED_RETRY_S)
 
     def put_off(self, error: str) -> None:
         wait_s = min(FIRST_RETRY_S * 2 ** min(self.failures, 16), LAST_RETRY_S)
-        self.failures += 1
+        self.failures, self.stalled = self.failures + 1, False
         self.retry_at_s, self.error = time.monotonic() + wait_s, error
 
     def choose(self, now: Conditions, plans: Sequence[Plan], pin: Pin | None) -> None:

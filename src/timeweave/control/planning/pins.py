@@ -53,27 +53,29 @@ class Pins:
         while True:
             self._due.clear()
             for name in list(self._catalog.jobs):
-                self._forget_lost_fit(name)
-                if pin := self._unsettled(name):
-                    await self._carry(name, pin)
-                    self._on_change()
+                for pin in self._pins_of(name):
+                    self._forget_lost_fit(name, pin)
+                for pin in self._pins_of(name):
+                    if self._is_unsettled(name, pin):
+                        await self._carry(name, pin)
+                        self._on_change()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(RETRY_S):
                     await self._due.wait()
 
-    def _forget_lost_fit(self, name: str) -> None:
-        """A carried file that no disk has any more can be made again."""
-        catalog, job = self._catalog, self._catalog.jobs.get(name)
-        if not (job and (pin := job.pin) and pin.fit) or pin.fit.plan in ("", pin.plan):
-            return
-        if catalog.plans[pin.fit.plan].version in catalog.blobs.lost:
-            catalog.jobs[name] = replace(job, pin=replace(pin, fit=None))
+    def _pins_of(self, name: str) -> tuple[Pin, ...]:
+        return job.pins if (job := self._catalog.jobs.get(name)) else ()
 
-    def _unsettled(self, name: str) -> Pin | None:
-        if not (job := self._catalog.jobs.get(name)) or not job.pin:
-            return None
-        fit = job.pin.on(self._cluster.file)
-        return None if fit and fit.final else job.pin
+    def _forget_lost_fit(self, name: str, pin: Pin) -> None:
+        """A carried file that no disk has any more can be made again."""
+        if not pin.fit or pin.fit.plan in ("", pin.plan):
+            return
+        if self._catalog.plans[pin.fit.plan].version in self._catalog.blobs.lost:
+            self._record(name, pin, None)
+
+    def _is_unsettled(self, name: str, pin: Pin) -> bool:
+        fit = pin.on(self._cluster.file)
+        return not (fit and fit.final) and pin in self._pins_of(name)
 
     async def _carry(self, name: str, pin: Pin) -> None:
         catalog, file = self._catalog, self._cluster.file
@@ -89,7 +91,7 @@ class Pins:
             async with catalog.stored(carried.schedule) as version:
                 size_bytes = len(carried.schedule)
                 plan = replace(pinned, version=version, basis=None, facts=carried.facts)
-                if self._unsettled(name) == pin:
+                if self._is_unsettled(name, pin):
                     catalog.plans[plan.key] = replace(plan, size_bytes=size_bytes, verified_on=file)
                     self._record(name, pin, Fit(plan.key, basis))
         except TimeweaveError as error:
@@ -97,7 +99,8 @@ class Pins:
             final = isinstance(error, InputError)
             self._record(name, pin, Fit("", Basis(file, b"", b""), str(error), final))
 
-    def _record(self, name: str, pin: Pin, fit: Fit) -> None:
+    def _record(self, name: str, pin: Pin, fit: Fit | None) -> None:
         """Unless the operator has chosen again meanwhile."""
-        if (job := self._catalog.jobs.get(name)) and job.pin == pin:
-            self._catalog.jobs[name] = replace(job, pin=replace(pin, fit=fit))
+        if job := self._catalog.jobs.get(name):
+            pins = tuple(replace(it, fit=fit) if it == pin else it for it in job.pins)
+            self._catalog.jobs[name] = replace(job, pins=pins)

@@ -164,7 +164,9 @@ class Queue:
                 if need.joint:
                     continue
                 same, resting = under_way.get(need.demand, []), now_s < need.retry_at_s
-                if (resting and need.hopeless) or any(s.fallback or not s.working for s in same):
+                if resting and (need.hopeless or need.stalled):
+                    continue
+                if any(s.fallback or not s.working for s in same):
                     continue
                 waited_s = now_s - need.since_s
                 if need.desperate and _out_of_patience(need, waited_s, backlog_s, same):

@@ -8,6 +8,7 @@ from functools import cached_property
 from itertools import product
 
 import numpy as np
+from cachetools import LRUCache
 
 from timeweave.control.state.cluster import ClusterState, Hope
 from timeweave.control.state.records import Demand, Place
@@ -17,6 +18,7 @@ from timeweave.model.topology import Topology
 
 MAX_CACHED = 16_384
 MOST_LISTED_LEAVES = 64  # with more, listing each pair's routes would hold the leader up
+MOST_CLASSES = 64  # a switch with more shortest paths to it has only so many offered
 
 Arc = tuple[int, int, list[int]]  # its ends, and the links that it stands for
 
@@ -117,7 +119,12 @@ def claim(
     own, switched = near & (lower < len(topology.hosts)), near & (upper >= len(topology.hosts))
     links, complete = _shortest_paths(topology, hosts, switched, transit=switch)
     trunks = (lower >= len(topology.hosts)) & (topology.rate > 0)
-    if not usable[trunks].all() and not (complete and _as_near(topology, hosts, switched, trunks)):
+    leaves = np.unique(upper[own & switched])
+    if not usable[trunks].all() and not (
+        complete
+        and _as_near(topology, hosts, switched, trunks)
+        and not _unoffered(topology, leaves, usable & trunks).any()
+    ):
         offered = _Offered(topology, usable, trunks)
         found = (offered.between(hosts, passing) for passing in (member & relays, relays))
         return next((links | own for links in found if links is not None), None)
@@ -138,6 +145,29 @@ def _as_near(
         for links in (switched, switched | trunks)
     )
     return all(np.array_equal(*pair) for pair in zip(now, whole, strict=False))
+
+
+_parted: LRUCache[tuple[str, bytes], dict[int, np.ndarray]] = LRUCache(16)
+
+
+def _unoffered(topology: Topology, leaves: np.ndarray, trunks: np.ndarray) -> np.ndarray:
+    """For each first leaf and each last one that has too many shortest paths to offer them all,
+    whether these trunks leave none of those that are offered.
+    """
+    graph, found = shared_table(topology).graph, np.zeros((len(leaves), len(leaves)), bool)
+    parted = _parted.setdefault((topology.wiring, np.packbits(trunks).tobytes()), {})
+    for column, last in enumerate(leaves.tolist()):
+        if graph.class_count(last) < MOST_CLASSES:
+            continue
+        if last not in parted:
+            switches, links = graph.forwarding(last)
+            arrives = np.ones((len(links), len(topology.names)), bool)  # by class and switch
+            works, heads, count = trunks[links], topology.head[links], -1
+            while count != (count := int(arrives[:, switches].sum())):
+                arrives[:, switches] = works & np.take_along_axis(arrives, heads, 1)
+            parted[last] = np.flatnonzero(~arrives.any(0))
+        found[:, column] = np.isin(leaves, parted[last])
+    return found
 
 
 class _Offered:
@@ -221,7 +251,8 @@ class _Offered:
         bits = np.bitwise_or.reduce(
             [a[leaves] & b[leaves] for a, b in zip(now, whole, strict=False)]
         )
-        return np.unpackbits(bits.view(np.uint8), 1, len(leaves), "little").T.astype(bool)
+        near = np.unpackbits(bits.view(np.uint8), 1, len(leaves), "little").T.astype(bool)
+        return near & ~_unoffered(topology, np.array(leaves), self._trunks & self._usable)
 
 
 def _ends(topology: Topology, links: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -2,7 +2,8 @@
 
 A leader starts its term by rewriting one key, and every later commit expects that key unchanged,
 so a deposed leader can write nothing. Records change in memory at once and reach the store in
-batches. In return, **nothing is told to anybody before `settle()` returns**. When a
+batches, each of which a crash leaves whole or undone. So what is changed with no `await` between is
+stored together. In return, **nothing is told to anybody before `settle()` returns**. When a
 commit fails, or its outcome is unknown, the term ends and its memory is thrown away.
 
 Publishing is therefore: verify (a worker), `stored()` (the file, on a majority), set the record,
@@ -15,34 +16,40 @@ import asyncio
 import secrets
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator, MutableMapping
+from collections.abc import AsyncIterator, Iterable, Iterator, MutableMapping
 from contextlib import asynccontextmanager
-from typing import Any, TypeVar
+from itertools import zip_longest
+from typing import TypeVar
 
 import msgspec
 
-from timeweave.control.state.records import ClusterSettings, Group, Job, LinkFactors, Plan, Receipt
+from timeweave.control.state import saving
+from timeweave.control.state.job import Answer, Company, Job, Request, row_of
+from timeweave.control.state.records import (
+    ClusterSettings,
+    Demand,
+    Group,
+    LinkFactors,
+    Plan,
+    Receipt,
+)
 from timeweave.control.storage.blobs import blob_key
 from timeweave.control.storage.files import name_of
 from timeweave.control.storage.opening import Storage
-from timeweave.control.storage.store import (
-    ABSENT,
-    BAR_KEY,
-    BLOB_PREFIX,
-    MAX_COMMIT_BYTES,
-    in_commits,
-)
+from timeweave.control.storage.store import ABSENT, BAR_KEY, BLOB_PREFIX
 from timeweave.errors import InputError, Unavailable
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import Registration
 
 TERM_KEY = "term"
-PLAN_PREFIX = "plans/"
-RECEIPT_PREFIX = "receipts/"
-MAX_RECORD_BYTES = MAX_COMMIT_BYTES - 4096
+JOB_PREFIX = "jobs/"
 STORE_ATTEMPTS = 3
 
 T = TypeVar("T")
+
+
+class NotStored(Refused):
+    """A majority's disks did not take a file. They may later."""
 
 
 class Table(MutableMapping[str, T]):
@@ -51,6 +58,7 @@ class Table(MutableMapping[str, T]):
     def __init__(self, catalog: Catalog, prefix: str, kind: type[T]) -> None:
         self._catalog, self._prefix, self._kind = catalog, prefix, kind
         self._rows: dict[str, T] = {}
+        self._sizes: dict[str, list[int]] = {}  # of each row's pieces
         self._journals: list[dict[str, None]] = []
 
     def journal(self) -> dict[str, None]:
@@ -58,26 +66,27 @@ class Table(MutableMapping[str, T]):
         self._journals.append(dict.fromkeys(self._rows))
         return self._journals[-1]
 
-    async def load(self) -> None:
+    async def load(self, further_pieces: dict[str, list[bytes]]) -> None:
         for entry in await self._catalog.store.scan(self._prefix):
             if entry.key != BAR_KEY:
                 name = entry.key.removeprefix(self._prefix)
-                self._rows[name] = msgspec.msgpack.decode(entry.value, type=self._kind)
+                pieces = [entry.value, *further_pieces.get(entry.key, ())]
+                self._rows[name] = msgspec.msgpack.decode(saving.joined(pieces), type=self._kind)
+                self._resize(name, pieces)
 
     def __getitem__(self, name: str) -> T:
         return self._rows[name]
 
     def __setitem__(self, name: str, row: T) -> None:
         if self._rows.get(name) != row:
-            data = msgspec.msgpack.encode(row)
-            if len(data) > MAX_RECORD_BYTES:
-                raise InputError(f"{self._prefix}{name} is too large to store: {len(data)} bytes")
+            if len(name) > saving.MAX_KEY_LENGTH:
+                raise InputError(f"the name {name[:100]!r}... is too long to store")
+            self._write(name, saving.pieces_of(msgspec.msgpack.encode(row)))
             self._rows[name] = row
-            self._write(name, data)
 
     def __delitem__(self, name: str) -> None:
         del self._rows[name]
-        self._write(name, None)
+        self._write(name, [])
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._rows)
@@ -85,8 +94,15 @@ class Table(MutableMapping[str, T]):
     def __len__(self) -> int:
         return len(self._rows)
 
-    def _write(self, name: str, data: bytes | None) -> None:
-        self._catalog.write(self._prefix + name, data)
+    def _resize(self, name: str, pieces: list[bytes]) -> None:
+        self._catalog.size_bytes += sum(map(len, pieces)) - sum(self._sizes.pop(name, ()))
+        if pieces:
+            self._sizes[name] = list(map(len, pieces))
+
+    def _write(self, name: str, pieces: list[bytes]) -> None:
+        for number, (piece, _) in enumerate(zip_longest(pieces, self._sizes.get(name, ()))):
+            self._catalog.write(saving.piece_key(self._prefix + name, number), piece)
+        self._resize(name, pieces)
         for journal in self._journals:
             journal[name] = None
 
@@ -96,12 +112,15 @@ class Catalog:
         self.store, self.blobs = storage.store, storage.blobs
         self.settings = Table(self, "settings/", ClusterSettings)
         self.agents = Table(self, "agents/", Registration)
-        self.jobs = Table(self, "jobs/", Job)
+        self.jobs = Table(self, JOB_PREFIX, Job)
+        self.requests = Table(self, "requests/", Company)  # the unanswered ones, by `row_of`
+        self.answers = Table(self, "answers/", Answer)  # to roll back to, likewise
         self.groups = Table(self, "running/", Group)
-        self.plans = Table(self, PLAN_PREFIX, Plan)
+        self.plans = Table(self, "plans/", Plan)
         self.coordinators = Table(self, "coordinators/", tuple[str, ...])  # by the host served
         self.factors = Table(self, "factors/", LinkFactors)  # by the node that the links leave
-        self.receipts = Table(self, RECEIPT_PREFIX, Receipt)  # by lane
+        self.receipts = Table(self, "receipts/", Receipt)  # by lane
+        self.size_bytes = 0  # of all records, as stored
         self._term, self._stamp = ABSENT, 0.0
         self._unsaved: dict[str, bytes | None] = {}
         self._waiters: list[asyncio.Future[None]] = []
@@ -116,9 +135,10 @@ class Catalog:
         if entry is None or entry.value != token:
             raise Unavailable("another controller took the lead")
         self._term = entry.revision
-        tables: list[Table[Any]] = [self.settings, self.agents, self.jobs, self.groups, self.plans]
-        for table in (*tables, self.coordinators, self.factors, self.receipts):
-            await table.load()
+        await self._commit(await saving.unfinished(self.store))
+        further_pieces = saving.by_record(await self.store.scan(saving.PIECE_PREFIX))
+        for table in [it for it in vars(self).values() if isinstance(it, Table)]:
+            await table.load(further_pieces)
         published = (plan.published_at for plan in self.plans.values())
         self._stamp = max([0.0, *published, *(job.submitted_at for job in self.jobs.values())])
 
@@ -126,6 +146,31 @@ class Catalog:
         """Unix time, but always past every stamp in the records, which are ordered by these."""
         self._stamp = max(time.time(), self._stamp + 1e-6)
         return self._stamp
+
+    def put_job(self, name: str, job: Job) -> None:
+        """With it go the requests that it no longer has. An empty one is removed."""
+        tags = {it.tag for it in self.jobs.get(name, job).requests}
+        for tag in tags.difference(it.tag for it in job.requests):
+            del self.requests[row_of(name, tag)]
+        if job.is_empty:
+            self.jobs.pop(name, None)
+        else:
+            self.jobs[name], self._stamp = job, max(self._stamp, job.submitted_at)
+
+    def company(self, job: str, request: Request) -> Company:
+        return self.requests[row_of(job, request.tag)]
+
+    def wanted(self, name: str) -> Company | None:
+        """What a job's latest request asks for, if that is unanswered."""
+        job = self.jobs.get(name)
+        return self.company(name, job.latest) if job and job.requests else None
+
+    def demands_in(self, answer: Answer) -> list[Demand]:
+        return [self.plans[key].demand for key in answer.plans]
+
+    def acknowledge(self, plans: Iterable[Plan]) -> None:
+        for plan in plans:
+            self.plans[plan.key] = msgspec.structs.replace(plan, acknowledged=True)
 
     @property
     def fence(self) -> dict[str, int]:
@@ -151,16 +196,17 @@ class Catalog:
             changes, self._unsaved = self._unsaved, {}
             waiters, self._waiters = self._waiters, []
             if changes:
-                batches = in_commits(sorted(changes.items(), key=_safe_order))
-                leads = all([await self.store.commit(b, self.fence) for b in batches])
-            else:
-                entry = await self.store.get(TERM_KEY)
-                leads = entry is not None and entry.revision == self._term
-            if not leads:
+                await self._commit(saving.all_or_nothing(changes))
+            elif (entry := await self.store.get(TERM_KEY)) is None or entry.revision != self._term:
                 raise Unavailable("another controller took the lead")
             for waiter in waiters:
                 if not waiter.done():
                     waiter.set_result(None)
+
+    async def _commit(self, commits: Iterable[saving.Commit]) -> None:
+        for changes in commits:
+            if not await self.store.commit(changes, self.fence):
+                raise Unavailable("another controller took the lead")
 
     @asynccontextmanager
     async def stored(self, data: bytes) -> AsyncIterator[str]:
@@ -176,7 +222,7 @@ class Catalog:
                 except Unavailable as error:
                     if not attempts_left:
                         await self.settle()  # a lost quorum ends the term here, and is no refusal
-                        raise Refused(f"not published: {error}", 507) from error
+                        raise NotStored(f"not published: {error}", 507) from error
                     await asyncio.sleep(0.3)
             yield name
         finally:
@@ -188,22 +234,9 @@ class Catalog:
         named = set(self._storing)
         named.update(wiring.file for row in self.settings.values() for wiring in row.wirings)
         named.update(file for row in self.settings.values() for file in row.files)
-        named.update(it.matrix for job in self.jobs.values() for it in job.all_requested)
-        named.update(job.pin.basis.topology for job in self.jobs.values() if job.pin)
+        named.update(it.matrix for company in self.requests.values() for it in company.demands)
+        named.update(pin.basis.topology for job in self.jobs.values() for pin in job.pins)
         for plan in self.plans.values():
             named.update((plan.version, plan.demand.matrix, plan.topology))
         for key in {entry.key for entry in listed} - set(map(blob_key, named)):
             self.write(key, None)
-
-
-def _safe_order(change: tuple[str, bytes | None]) -> tuple[bool, int]:
-    """A job points to a plan, and both to files. No crash between commits may leave one dangling.
-
-    So writes go first, plans before jobs; then deletions, from the jobs down to the files. A
-    receipt says that all of its change was made, so it goes last.
-    """
-    key, value = change
-    if key.startswith(RECEIPT_PREFIX):
-        return True, 3
-    depth = 2 if key.startswith(BLOB_PREFIX) else int(key.startswith(PLAN_PREFIX))
-    return (True, depth) if value is None else (False, -depth)

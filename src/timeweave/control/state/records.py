@@ -200,11 +200,11 @@ class Plan(msgspec.Struct, frozen=True, dict=True):
     size_bytes: int
     published_at: float  # from `Catalog.stamp`, as is a job's `submitted_at`
     rough: bool = False  # planned in haste, and slower methods have yet to try to beat it
-    acknowledged: bool = False  # a person or script was told its version, so it is kept for longer
+    acknowledged: bool = False  # a person or script was told its version, so only they collect it
     verified_on: str = ""  # with no basis: the topology's file, unless an earlier release wrote it
     # The file whose names its `avoid_links` have kept, if the next topology left them in doubt.
     named_on: str = ""
-    given_at: float = 0.0  # when it last answered a request, or was pinned
+    given_at: float = 0.0  # only release 0.5 used it
 
     @property
     def topology(self) -> str:
@@ -239,76 +239,6 @@ class Pin(msgspec.Struct, frozen=True):
     @property
     def plans(self) -> list[str]:
         return [self.plan] + ([self.fit.plan] if self.fit and self.fit.plan else [])
-
-
-class Company(msgspec.Struct, frozen=True, dict=True):
-    """The calls of a job that was submitted with groups. The first is the job's own demand."""
-
-    shape: str  # of all the job's hosts and ranks
-    demands: tuple[Demand, ...]
-
-    @cached_property
-    def members(self) -> frozenset[Demand]:
-        return frozenset(self.demands)
-
-
-class Request(msgspec.Struct, frozen=True):
-    """A submit that was told that it was accepted, and has had no schedule since."""
-
-    demand: Demand
-    weight: float
-    submitted_at: float
-    company: Company | None = None
-
-
-class Job(msgspec.Struct, frozen=True):
-    weight: float = 1.0
-    plan: str = ""  # the key of the plan that it has now
-    wanted: Demand | None = None  # an accepted request that has not been answered
-    pin: Pin | None = None
-    history: tuple[str, ...] = ()
-    submitted_at: float = 0.0
-    answered_weight: float = 1.0  # what `weight` returns to if `wanted` is turned down
-    previous: str = ""  # its version before the last request, or topology, that changed that
-    accepted: tuple[
-        Request, ...
-    ] = ()  # latest last; `wanted` returns to these if it is turned down
-    company: Company | None = None  # that goes with `plan`
-    wanted_company: Company | None = None
-
-    @property
-    def companies(self) -> list[Company]:
-        return [it for it in (self.company, self.wanted_company) if it]
-
-    @property
-    def all_requested(self) -> list[Demand]:
-        """Every demand that it has asked for and may still need, but for that of `plan`."""
-        companies = [*self.companies, *(it.company for it in self.accepted if it.company)]
-        own = [*filter(None, [self.wanted]), *(it.demand for it in self.accepted)]
-        return own + [demand for company in companies for demand in company.demands]
-
-    def asks_for(self, demand: Demand) -> bool:
-        """Whether its unanswered request waits for this."""
-        company = self.wanted_company
-        return demand == self.wanted or bool(company and demand in company.members)
-
-    @property
-    def before(self) -> str:
-        """`previous`, which earlier releases did not note."""
-        return self.previous or "".join(self.history[-2:-1])
-
-    def turned_down(self) -> Job | None:
-        """As it was before its latest request. None if there was no such job."""
-        latest = self.wanted, self.wanted_company
-        earlier = tuple(it for it in self.accepted if (it.demand, it.company) != latest)
-        job = msgspec.structs.replace(self, accepted=earlier)
-        if earlier:
-            demand, weight, at, company = msgspec.structs.astuple(earlier[-1])
-            job = msgspec.structs.replace(job, wanted=demand, wanted_company=company)
-            return msgspec.structs.replace(job, weight=weight, submitted_at=at)
-        job = msgspec.structs.replace(job, wanted=None, wanted_company=None)
-        answered = msgspec.structs.replace(job, weight=self.answered_weight)
-        return answered if self.plan else None
 
 
 class Receipt(msgspec.Struct, frozen=True):

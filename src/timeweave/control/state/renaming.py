@@ -5,7 +5,8 @@ from __future__ import annotations
 from msgspec.structs import replace
 
 from timeweave.control.state.catalog import Catalog
-from timeweave.control.state.records import Company, Demand, Plan
+from timeweave.control.state.job import Answer
+from timeweave.control.state.records import Demand, Pin, Plan
 from timeweave.model.recabling import InDoubt, Recabling
 
 
@@ -17,9 +18,6 @@ def follow_cables(catalog: Catalog, recabling: Recabling, old_file: str, new_fil
         return (
             demand if set(links) == set(demand.avoid_links) else replace(demand, avoid_links=links)
         )
-
-    def followed_all(company: Company | None) -> Company | None:
-        return company and replace(company, demands=tuple(map(followed, company.demands)))
 
     def followed_plan(plan: Plan) -> Plan:
         if plan.named_on:
@@ -40,16 +38,17 @@ def follow_cables(catalog: Catalog, recabling: Recabling, old_file: str, new_fil
     def key_now(key: str) -> str:
         return renamed[key].key if key in renamed else key
 
+    def followed_pin(pin: Pin) -> Pin:
+        fit = pin.fit and replace(pin.fit, plan=key_now(pin.fit.plan))
+        return replace(pin, plan=key_now(pin.plan), fit=fit)
+
+    def followed_answer(answer: Answer) -> Answer:
+        return replace(answer, plans=tuple(map(key_now, answer.plans)))
+
+    for row, company in catalog.requests.items():
+        catalog.requests[row] = replace(company, demands=tuple(map(followed, company.demands)))
+    for row, answer in catalog.answers.items():
+        catalog.answers[row] = followed_answer(answer)
     for name, job in catalog.jobs.items():
-        if pin := job.pin:
-            fit = pin.fit and replace(pin.fit, plan=key_now(pin.fit.plan))
-            pin = replace(pin, plan=key_now(pin.plan), fit=fit)
-        wanted = job.wanted and followed(job.wanted)
-        accepted = tuple(
-            replace(it, demand=followed(it.demand), company=followed_all(it.company))
-            for it in job.accepted
-        )
-        job = replace(job, wanted=wanted, accepted=accepted)
-        company, wanted_company = map(followed_all, (job.company, job.wanted_company))
-        job = replace(job, company=company, wanted_company=wanted_company)
-        catalog.jobs[name] = replace(job, plan=key_now(job.plan), pin=pin)
+        job = replace(job, answer=followed_answer(job.answer), earlier=followed_answer(job.earlier))
+        catalog.jobs[name] = replace(job, pins=tuple(map(followed_pin, job.pins)))

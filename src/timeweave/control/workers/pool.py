@@ -48,14 +48,16 @@ class OverLimit(TaskFailed):
     """It needed more time or memory than a task may have."""
 
 
-class _WorkerDied(TaskFailed):
-    """Perhaps through no fault of its task."""
+class NoWorker(TaskFailed):
+    """Perhaps through no fault of the task, so a later try may succeed."""
 
+
+class _WorkerDied(NoWorker):
     def __init__(self) -> None:
         super().__init__("the planner process died")
 
 
-class _NotTakenUp(TaskFailed):
+class _NotTakenUp(NoWorker):
     """The worker or its nursery was dead before the task came, or is stuck."""
 
     def __init__(self) -> None:

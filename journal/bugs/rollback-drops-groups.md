@@ -1,0 +1,12 @@
+# A rollback dropped every group of a job but the first
+
+Found by a tester, a model that had written none of the code. `schedule collect` then deleted their versions, and `topology apply` could drop their hosts. Publishing one group's schedule did the same.
+
+**Cause.** A job's record named one plan, one pin and one previous version.
+
+**Fix.** It names a plan for every group, and the same for its previous answer. Each submit's answer is kept under the version that it printed. A rollback pins all of those plans, or is refused.
+A single schedule replaces the one group with its collective, hosts and ranks.
+
+**Cost.** A schedule that matches no group is refused, where it used to reshape the job. 0.5.0 did not store a job's earlier groups, so `rollback JOB` across the upgrade is refused for such a job.
+
+**Test.** The first five in `tests/control/test_whole_jobs.py`.

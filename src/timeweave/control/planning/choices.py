@@ -1,0 +1,235 @@
+"""An operator's choices of version: a published file, or a rollback. Each becomes a pin."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from contextlib import AsyncExitStack
+
+from msgspec.structs import replace
+
+from timeweave.control.planning.jobs import Jobs, check_name, subject_of
+from timeweave.control.planning.loop import Planning
+from timeweave.control.planning.pins import carrying
+from timeweave.control.planning.versions import Versions
+from timeweave.control.state.catalog import Catalog
+from timeweave.control.state.changes import Change
+from timeweave.control.state.cluster import ClusterState
+from timeweave.control.state.job import Answer, Job, Request, row_of
+from timeweave.control.state.records import (
+    Demand,
+    Pin,
+    Plan,
+)
+from timeweave.control.workers import tasks
+from timeweave.model.documents import require
+from timeweave.model.hostlist import compress
+from timeweave.model.recabling import is_named
+from timeweave.remote.admin import DEFAULT_JOB, JobInfo
+from timeweave.remote.connection import Refused
+from timeweave.remote.telemetry import shorten
+
+
+class Choices:
+    def __init__(
+        self,
+        catalog: Catalog,
+        cluster: ClusterState,
+        planning: Planning,
+        jobs: Jobs,
+        versions: Versions,
+    ) -> None:
+        self._catalog, self._cluster, self._planning = catalog, cluster, planning
+        self._assignments, self._groups = planning.assignments, planning.groups
+        self._jobs, self._versions = jobs, versions
+
+    async def publish(self, name: str, schedule: bytes, change: Change) -> JobInfo:
+        """Verify an uploaded schedule against the cluster, store it, and give it to a job."""
+        if name:
+            check_name(name)
+        topology = self._cluster.file
+        self._versions.require_room()
+        task = tasks.Check(schedule, self._cluster.text)
+        checked = await self._jobs.in_worker(task, tasks.Checked)
+        async with AsyncExitStack() as files:
+            plan = await self._store(files, schedule, checked, topology)
+            self._require_topology(topology)
+            known = self._assignments.plans_with(plan.version)
+            known.sort(key=lambda it: it.published_at)
+            name = name or self._job_on(plan.demand, [old.job for old in known])
+            plan = replace(plan, job=name)
+            plan = next((old for old in known if old.job == name), (known or [plan])[0])
+            _require_followed(plan)
+            plan = replace(plan, demand=self._with_entries_of(name, plan.demand))
+            return change.once(subject_of(name), lambda: self._pin(name, None, [plan], False))
+
+    async def roll_back(
+        self, name: str, version: str, change: Change, as_previous: bool
+    ) -> JobInfo:
+        """Stored versions are carried to the present topology, as pins are."""
+        old, topology = self._versions.find(version), self._cluster.file
+        name = name or self._holder_of(old)
+        check_name(name)
+        old = next((it for it in self._assignments.plans_with(version) if it.job == name), old)
+        whole = self._whole(name, version, as_previous)
+        olds = self._versions.plans_of(whole) if whole else [old]
+        if self._has_carried(name, olds):
+            earlier = whole if as_previous else None
+            return change.once(subject_of(name), lambda: self._keep_pins(name, earlier))
+        async with AsyncExitStack() as files:
+            plans = [await self._carry(files, name, it, len(olds) > 1) for it in olds]
+            self._require_topology(topology)
+            return change.once(subject_of(name), lambda: self._pin(name, whole, plans, as_previous))
+
+    def _whole(self, name: str, version: str, as_previous: bool) -> Answer | None:
+        """All that the job had when this was its version. None if it was only one group's."""
+        job, previous = self._catalog.jobs.get(name, Job()), self._jobs.previous(name)
+        stored = self._catalog.answers.get(row_of(name, version))
+        if as_previous and version == previous.version:
+            return previous
+        if version == job.answer.version and not job.answer.lead:
+            return job.answer
+        is_previous = version == previous.version and not (previous.lead or previous.partial)
+        return stored or (previous if is_previous else None)
+
+    async def _carry(self, files: AsyncExitStack, name: str, old: Plan, is_group: bool) -> Plan:
+        """A job may have thousands of groups, so none is verified twice on one topology."""
+        catalog, topology = self._catalog, self._cluster.file
+        _require_followed(old)
+        task = await carrying(catalog, self._cluster, old, old.topology, old.basis)
+        matrix = await catalog.blobs.get(old.demand.matrix) if old.demand.matrix else b""
+        schedule, facts = task.schedule, old.facts
+        if not (is_group and old.topology == topology):
+            carried = await self._jobs.in_worker(task, tasks.Carried)
+            schedule, facts = carried.schedule or schedule, carried.facts
+        plan = await self._store(
+            files, schedule, tasks.Checked(facts, old.demand, matrix), topology
+        )
+        return catalog.plans.get(plan.key) or replace(plan, job=name)
+
+    async def _store(
+        self, files: AsyncExitStack, schedule: bytes, checked: tasks.Checked, topology: str
+    ) -> Plan:
+        """A plan of no job yet, for a schedule that was verified on the topology with that file."""
+        version = await files.enter_async_context(self._catalog.stored(schedule))
+        if checked.matrix:
+            await files.enter_async_context(self._catalog.stored(checked.matrix))
+        demand, stamp = checked.demand, self._catalog.stamp()
+        plan = Plan(version, demand, None, checked.facts, "", len(schedule), stamp)
+        return replace(plan, verified_on=topology)
+
+    def _require_topology(self, file: str) -> None:
+        if file != self._cluster.file:
+            raise Refused("the topology changed while the schedule was being verified", 409)
+
+    def _with_entries_of(self, name: str, listed: Demand) -> Demand:
+        """A file lists present links, but a job's `avoid_links` also cover those that may come."""
+        links_of, own = self._cluster.links_named, self._groups.demands_of(name)
+        avoided = {link for it in listed.avoid_links for link in links_of(it)}
+        kept = {it for demand in own[-1:] for it in demand.avoid_links}
+        kept = {it for it in kept if avoided.issuperset(links_of(it))}
+        if kept.issubset(listed.avoid_links):
+            return listed
+        kept.update(it for it in listed.avoid_links if not is_named(it, kept))
+        return replace(listed, avoid_links=tuple(sorted(kept)))
+
+    def _holder_of(self, plan: Plan) -> str:
+        """Jobs with the same workload are given one version, which names only the first."""
+        names = sorted(
+            name
+            for name, job in self._catalog.jobs.items()
+            if plan.version in (*job.history, *job.earlier.versions)
+            or any(plan.version in self._answer(name, it).versions for it in job.history)
+        )
+        require(len(names) < 2, f"name the job: it could be {' or '.join(names)}")
+        alike = [need.job for need in self._assignments.needs_of(plan.demand)]
+        return (names or (alike if len(alike) == 1 else [plan.job]))[0]
+
+    def _answer(self, name: str, version: str) -> Answer:
+        return self._catalog.answers.get(row_of(name, version), Answer())
+
+    def _has_carried(self, name: str, olds: Sequence[Plan]) -> bool:
+        """Whether the job's pins are to these versions, and run here in other numbers."""
+        job, plans = self._catalog.jobs.get(name, Job()), self._catalog.plans
+        pinned = {plans[pin.plan].version for pin in job.pins}
+        if job.requests or pinned != {it.version for it in olds}:
+            return False
+        fits = ((pin, pin.on(self._cluster.file)) for pin in job.pins)
+        return all(fit and fit.plan not in ("", pin.plan) for pin, fit in fits)
+
+    def _keep_pins(self, name: str, earlier: Answer | None) -> JobInfo:
+        if earlier:
+            self._catalog.jobs[name] = replace(self._catalog.jobs[name], earlier=earlier)
+        self._planning.poke()
+        return self._jobs.info(name)
+
+    def _job_on(self, demand: Demand, owners: list[str]) -> str:
+        """The one job that an upload is evidently meant for. `owners` have had this version."""
+        self._planning.refresh()
+        shape = (demand.collective, demand.hosts, demand.ranks)
+        names = {
+            name
+            for name, job in self._assignments.active.items()
+            if any((d.collective, d.hosts, d.ranks) == shape for d in job.needs)
+        }
+        if owner := next((it for it in owners if it in (names or self._assignments.active)), ""):
+            return owner
+        require(len(names) < 2, f"name the job: it could be {' or '.join(sorted(names))}")
+        return min(names, default=DEFAULT_JOB)
+
+    def _pin(
+        self, name: str, whole: Answer | None, chosen: list[Plan], as_previous: bool
+    ) -> JobInfo:
+        """`chosen` has a plan for each of those of `whole`, or else just one."""
+        self._planning.refresh()
+        catalog, job = self._catalog, self._jobs.admit(name, [it.demand for it in chosen])
+        pins = []
+        for plan in chosen:
+            now = self._assignments.alone(plan.demand)
+            if now.breaks(plan):
+                raise Refused(now.broken_link(plan), 409)
+            pins.append(Pin(plan.key, now.basis()))
+        if whole:
+            plans, shape, lead = chosen, whole.shape, whole.lead
+            pins.insert(0, pins.pop(lead))
+        else:
+            plans, shape = [catalog.plans[key] for key in job.answer.plans], job.answer.shape
+            lead = self._place_of(name, job, chosen[0].demand)
+            plans[lead : lead + 1] = chosen
+        answer = Answer(tuple(plan.key for plan in plans), shape, lead)
+        if not lead:
+            catalog.answers[row_of(name, answer.version)] = answer
+        job = replace(job, answered=Request("", job.weight, catalog.stamp()), pins=tuple(pins))
+        self._assignments.give(name, job, answer, plans)
+        return self._keep_pins(name, answer if as_previous else None)  # a repeat goes no further
+
+    def _place_of(self, name: str, job: Job, demand: Demand) -> int:
+        """Which of a job's plans a single schedule replaces. It never drops a group."""
+        if any(self._catalog.company(name, it).shape for it in job.requests):
+            raise Refused(f"the groups of the job {name!r} are still being planned", 409)
+        if not job.answer.shape:
+            return 0
+        groups = self._catalog.demands_in(job.answer)
+        likeness = [_likeness(group, demand) for group in groups]
+        call = f"{demand.collective} on {shorten(compress(demand.hosts))}"
+        if not (best := max(likeness))[0]:
+            cause = f"has groups, but no {call}: submit it with that group first"
+            raise Refused(f"the job {name!r} {cause}", 409)
+        if likeness.count(best) > 1:
+            cause = f"has more than one {call}: submit it with this schedule's workload first"
+            raise Refused(f"the job {name!r} {cause}", 409)
+        return likeness.index(best)
+
+
+def _likeness(group: Demand, demand: Demand) -> tuple[bool, ...]:
+    is_same_call = (group.collective, group.shape) == (demand.collective, demand.shape)
+    is_same_kind = bool(group.experts) == bool(demand.experts)
+    return is_same_call, is_same_kind, group.outline == demand.outline, group == demand
+
+
+def _require_followed(plan: Plan) -> None:
+    if plan.named_on:
+        raise Refused(
+            f"version {plan.version} avoids a cable that a later topology left in doubt; "
+            "submit its workload again",
+            409,
+        )

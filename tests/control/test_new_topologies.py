@@ -1,0 +1,66 @@
+"""A topology may not strand a job, and a leader works before it has one."""
+
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+
+import pytest
+from msgspec.structs import replace
+
+from tests.control.conftest import ScriptedService
+from tests.control.test_operator import SIZE, apply
+from timeweave.control.groups.rendezvous import Rendezvous
+from timeweave.model.topology import Host, Link, Topology
+from timeweave.remote.connection import Refused
+from timeweave.remote.messages import Registration
+from timeweave.remote.telemetry import Counters, Heartbeat
+
+
+def cabled(*cables, **of_b):
+    hosts = (Host(name, **of_b if name == "b" else {}) for name in sorted(set("".join(cables))))
+    return Topology(tuple(hosts), tuple(Link(*ends, 100) for ends in cables))
+
+
+@pytest.mark.parametrize("obstacle", ["buffer", "no_relay", "avoid_links", "drain"])
+def test_a_topology_that_would_disconnect_a_job_is_refused(service, obstacle):
+    apply(service, cabled("ab", "bc", "ac"))
+    limits = {"no_relay": ("b",), "avoid_links": (("a", "b", 0),)}
+    own = {key: value for key, value in limits.items() if key == obstacle}
+    service.submit("train", size=SIZE, hosts=("a", "c"), **own)
+    if obstacle == "drain":
+        service.command("drain", "b")
+    line = cabled("ab", "bc", relay_buffer_bytes=0 if obstacle == "buffer" else SIZE)
+    with pytest.raises(Refused, match="disconnect the hosts of the job 'train'"):
+        apply(service, line)
+
+
+def test_a_host_is_kept_while_its_agent_holds_a_launch_that_has_made_no_call(service):
+    def drop_c(launches):
+        beat = replace(Heartbeat(agent, Counters(), 0.0), launches=launches)
+        with ThreadPoolExecutor(1) as thread:
+            applied = thread.submit(apply, service, cabled("ab"))
+            while not wait([applied], 0.1).done:
+                with suppress(Refused):  # once it has been dropped
+                    service.call("POST", "/v1/agents/heartbeat", beat)
+        applied.result()
+
+    apply(service, cabled("ab", "bc"))
+    service.call("POST", "/v1/agents", agent := Registration("c", 7, "127.0.0.1", 1))
+    with pytest.raises(Refused, match="a launch has ranks on 'c'"):
+        drop_c(["idle"])
+    drop_c([])
+
+
+def test_a_drained_host_is_no_spare_after_the_topology_has_dropped_it(service, monkeypatch):
+    monkeypatch.setattr(Rendezvous, "spares", lambda it: {"never": sorted(it._drained())})
+    apply(service, cabled("ab", "bc"))
+    service.command("drain", "c")
+    apply(service, cabled("ab"))
+    assert service.status().spares == {"never": ["c"]}
+
+
+def test_a_leader_with_no_topology_says_that_it_leads(tmp_path):
+    service = ScriptedService(tmp_path)
+    service.topology = None
+    with service.running():
+        assert b"timeweave_leader 1.0" in service.call("GET", "/metrics", into=bytes)
+        assert service.command("status")["hosts"] == []

@@ -1,0 +1,216 @@
+"""A job is all of its groups, and nothing that was acknowledged is dropped."""
+
+import asyncio
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from benchmarks.clusters import leaf_spine
+from tests.control.test_operator import apply
+from tests.waiting import eventually
+from timeweave.control import leader
+from timeweave.control.api import server
+from timeweave.control.planning import batches, versions
+from timeweave.control.storage.files import LocalDisk
+from timeweave.errors import Unavailable
+from timeweave.model.schedule_file import encode_schedule
+from timeweave.model.workload import Workload
+from timeweave.plan.api import plan
+from timeweave.remote.admin import Drain, GroupRequest, JobInfo
+from timeweave.remote.connection import Refused
+from timeweave.remote.messages import PlanKey
+
+SIZE = 1 << 20
+
+
+def pairs(service, *sizes):
+    hosts = service.hosts
+    return tuple(
+        GroupRequest("all-to-all", (hosts[n], hosts[n + 8]), size=size * SIZE)
+        for n, size in enumerate(sizes)
+    )
+
+
+def submit(service, *sizes, **fields):
+    return service.submit("train", size=0, groups=pairs(service, *sizes), **fields)
+
+
+def shown(service):
+    return service.call("GET", "/v1/jobs/train", into=JobInfo)
+
+
+def versions_of(job):
+    return {plan.version for plan in job.plans}
+
+
+def sizes_of(job):
+    return sorted(plan.size // SIZE for plan in job.plans)
+
+
+def stored(service):
+    return {entry["version"] for entry in service.command("schedule", "list")}
+
+
+def script(service, size, action):
+    return [service.script(it, size * SIZE, action) for it in ("plan", "plan_fallback")]
+
+
+def upload(service, hosts, size):
+    ranks = tuple(service.topology.hosts[host].ranks for host in hosts)
+    schedule, _ = plan(Workload(service.topology, "all-to-all", hosts, ranks, size * SIZE))
+    return service.call("POST", "/v1/schedules?job=train", encode_schedule(schedule), into=JobInfo)
+
+
+@pytest.mark.parametrize("joint_from", [4, 256])
+@pytest.mark.parametrize("later", [(4, 4, 4, 4), (1, 4)], ids=["all differ", "the first stays"])
+def test_a_rollback_returns_every_group(service, monkeypatch, later, joint_from):
+    monkeypatch.setattr(batches, "JOINT_FROM_GROUPS", joint_from)
+    submit(service, 1, 1, 1, 1)
+    before = versions_of(service.settle()["train"])
+    submit(service, *later)
+    for _ in range(2):
+        service.command("schedule", "rollback", "train")
+        job = service.settle()["train"]
+        assert sizes_of(job) == [1] * 4 and all(plan.pinned for plan in job.plans)
+    assert before <= stored(service)
+
+
+def test_the_version_that_a_submit_printed_stands_for_all_of_its_groups(service):
+    plain, first = service.submit("train", size=16 * SIZE), submit(service, 1, 1, 1)
+    submit(service, 2, 2)
+    submit(service, 4)
+    for job in (first, first, plain):
+        service.command("schedule", "rollback", job.version)
+        assert versions_of(service.settle()["train"]) == versions_of(job)
+
+
+def test_every_group_returns_to_before_a_new_topology_and_its_pin_outlasts_another(service):
+    submit(service, 1, 2, 3)
+    service.settle()
+    apply(service, leaf_spine(4, 4, 3))
+    replanned = versions_of(service.settle()["train"])
+    service.command("schedule", "rollback", "train")
+    job = shown(service)
+    assert sizes_of(job) == [1, 2, 3] and not versions_of(job) & replanned
+    apply(service, leaf_spine(5, 4, 3))
+    eventually(lambda: not versions_of(shown(service)) & versions_of(job), timeout_s=60)
+    eventually(lambda: all(plan.pinned for plan in shown(service).plans), timeout_s=60)
+
+
+def test_one_groups_schedule_replaces_only_that_group(service):
+    submit(service, 1, 1, 1)
+    job = upload(service, (1, 9), 3)
+    assert sizes_of(job) == [1, 1, 3]
+    assert [plan.version for plan in job.plans if plan.pinned] == [job.version]
+    with pytest.raises(Refused, match="has groups, but no all-to-all"):
+        upload(service, (5, 6), 1)
+    service.command("schedule", "rollback", "train")
+    assert sizes_of(shown(service)) == [1, 1, 1]
+
+
+def test_collecting_treats_a_job_whole(service):
+    submit(service, 1, 1, 1)
+    service.settle()
+    submit(service, 4, 4, 4)
+    service.settle()
+    listed = service.command("schedule", "list")
+    olds = [it["version"] for it in listed if it["size"] == SIZE]
+    service.command("schedule", "collect", *(set(olds) - {shown(service).previous}))
+    assert "collected" in service.command("schedule", "rollback", "train", fails=True)
+    assert sizes_of(shown(service)) == [4, 4, 4]
+
+    given = versions_of(submit(service, 2, 2, 2))
+    service.command("job", "remove", "train")
+    assert service.command("schedule", "collect", *given, "--keep", 1) == {"collected": []}
+
+
+def test_the_leader_deletes_no_version_that_a_submit_gave_out(service, monkeypatch):
+    trims, trim = [], versions.Versions.trim
+
+    async def counted(self):
+        trims.append(await trim(self))
+
+    monkeypatch.setattr(versions, "KEPT_REPLANS", (0, 0))
+    monkeypatch.setattr(leader, "TRIM_EVERY_S", 1.0)
+    given = set().union(*(versions_of(submit(service, n, n, n)) for n in (1, 2, 3)))
+    monkeypatch.setattr(versions.Versions, "trim", counted)
+    eventually(lambda: trims, timeout_s=60)
+    assert given <= stored(service)
+
+
+def test_a_submit_whose_other_groups_were_overtaken_fails(service):
+    script(service, 2, "hang")
+    with ThreadPoolExecutor(1) as thread:
+        first = thread.submit(submit, service, 1, 2)
+        eventually(lambda: service.status().jobs)
+        submit(service, 1, 3)
+        with pytest.raises(Refused, match="a later request"):
+            first.result()
+
+
+def test_a_further_try_of_a_refused_submit_is_refused(service, monkeypatch):
+    """The first try's answer is lost."""
+    submit(service, 1, 1)
+    script(service, 2, "raise")
+    statuses, status_of = [503], server._status_of
+    monkeypatch.setattr(
+        server, "_status_of", lambda e: statuses.pop() if statuses else status_of(e)
+    )
+    with pytest.raises(Refused, match="turned it down"):
+        submit(service, 1, 2)
+
+
+@pytest.mark.parametrize("refusals", [1, 6])
+def test_an_accepted_request_outlives_later_ones_that_are_refused(service, refusals):
+    service.call("POST", "/v1/drains", Drain(str(service.links_of(service.hosts[2])[0] // 2)))
+    for link in service.links_of(service.hosts[2])[2::2]:
+        service.call("POST", "/v1/drains", Drain(str(link // 2)))
+    gates = [gate for size in range(1, 3 + refusals) for gate in script(service, size, "hang")]
+    submit(service, 1, 2, wait=False)
+    for size in range(3, 3 + refusals):
+        submit(service, 1, 2, size, wait=False)
+    for gate in gates:
+        gate.unlink()
+    job = service.settle()["train"]
+    assert sizes_of(job) == [1, 2] and not job.pending
+
+
+def test_an_accepted_request_outlives_a_full_disk(service, monkeypatch):
+    async def full(self, name, data):
+        await asyncio.sleep(0)
+        raise Unavailable("No space left on device")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(LocalDisk, "write", full)
+        service.submit("train", size=SIZE, wait=False)
+        with pytest.raises(Refused, match="No space left"):
+            service.submit("train", size=SIZE, weight=3)
+    job = service.settle()["train"]
+    assert job.version and job.weight == 1
+
+
+def test_dying_workers_only_delay_a_running_group_and_an_accepted_request(service):
+    gates = script(service, 1, "die")
+    root = service.root("other", service.hosts[:2], PlanKey("all-to-all", SIZE))
+    root.sync()
+    service.submit("train", size=SIZE, wait=False)
+    eventually(lambda: service.solves().count(f"plan_fallback-{SIZE}") > 9, timeout_s=60)
+    assert not root.sync().assignments[0].error
+    for gate in gates:
+        gate.unlink()
+    assert root.next_version() and service.settle()["train"].version
+
+
+def test_a_request_with_groups_needs_no_call_of_its_own(service, tmp_path):
+    dispatch = {
+        "collective": "dispatch",
+        "tokens": 64,
+        "token_bytes": 512,
+        "experts": 64,
+        "top_k": 2,
+    }
+    groups = [dispatch | {"hosts": service.hosts[:2]}]
+    (tmp_path / "workload.json").write_text(json.dumps({"groups": groups}))
+    assert service.command("job", "submit", "experts", tmp_path)["plans"][0]["experts"]
+    assert service.call("PUT", "/v1/jobs/train", {"groups": pairs(service, 1)})["version"]
