@@ -11,12 +11,15 @@ from benchmarks import clusters
 from tests.graphs import random_workload
 from timeweave.cli import main
 from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.model.workload import Workload
 from timeweave.plan import api
 from timeweave.plan.blind import blind_times_s
+from timeweave.plan.joint.groups import GroupCall, plan_groups
 from timeweave.report.explanation import explain
 from timeweave.report.page import render_page
 from timeweave.report.upgrades import healthy_rates
 from timeweave.report.usage import link_usage
+from timeweave.verify import verify
 
 GB = 10**9
 # Two hosts whose switches share cables of 1 and 3 GB/s.
@@ -35,6 +38,26 @@ def test_fluid_models_split_as_named():
         assert times_s[f"{shape}, ECMP weighted by capacity"] == pytest.approx(3)
         assert times_s[f"{shape}, hashed ECMP"] in (4, 12)
     assert times_s["pairwise rounds, even spraying"] == pytest.approx(6)
+
+
+@pytest.mark.parametrize("job", [(0, 2), (0, 1, 2)])
+def test_blind_senders_go_round_a_host_that_must_not_relay(job):
+    links = Link("a", "b", 100), Link("b", "c", 100), Link("c", "d", 10), Link("d", "a", 10)
+    ring = Topology(tuple(map(Host, "abcd")), links)
+    workload = Workload(ring, "all-to-all", job, (1,) * len(job), 6 * GB, no_relay=(1,))
+    assert min(blind_times_s(workload).values()) == pytest.approx(api.bound_s(workload), rel=0.01)
+
+
+def test_a_groups_share_is_no_slow_link_and_grows_with_its_cables():
+    topology, rooms = clusters.leaf_spine(2, 4, 2, ranks=1), np.zeros(2, np.int64)
+    calls = [Workload(topology, "all-to-all", (0, n), (1, 1), 1 << 24) for n in (4, 5)]
+    calls.append(Workload(topology, "all-to-all", (0, 1, 2, 3), (1,) * 4, 1 << 24))
+    groups = [GroupCall(it, 0, np.resize(rooms, len(it.hosts))) for it in calls]
+    for schedule in plan_groups(groups, {}, api.NO_OPTIONS).schedules.values():
+        found = explain(schedule, verify(schedule))
+        assert max(it.saving for it in found.upgrades) > 0.1
+        assert (found.healthy_rate <= schedule.workload.topology.rate).all()
+        assert "a new plan" not in " ".join(found.summary())
 
 
 def test_spraying_meets_the_bound_on_a_tidy_cluster_and_not_on_a_degraded_one():

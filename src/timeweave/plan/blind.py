@@ -26,16 +26,22 @@ class Graph(NamedTuple):
     head: np.ndarray
     rate: np.ndarray
     hops: np.ndarray  # the length of each link
+    goes_on: np.ndarray  # whether its head may pass bytes on
     distance: np.ndarray  # the job's hosts x nodes: the length from that node to that host
 
 
 def _distance_to(workload: Workload, length: np.ndarray) -> np.ndarray:
     topology, usable = workload.topology, np.flatnonzero(workload.rate)
+    is_barred = np.isin(topology.tail[usable], workload.no_relay)
+    first_only, usable = usable[is_barred], usable[~is_barred]
     usable = usable[np.argsort(length[usable])]
     ends = np.stack([topology.head[usable], topology.tail[usable]])
     ends, shortest = np.unique(ends, axis=1, return_index=True)
     graph = csr_array((length[usable[shortest]], tuple(ends)), (len(topology.names),) * 2)
-    return dijkstra(graph, indices=list(workload.hosts))
+    distance = dijkstra(graph, indices=list(workload.hosts))
+    onward = distance[:, topology.head[first_only]] + length[first_only]
+    np.minimum.at(distance.T, topology.tail[first_only], onward.T)
+    return distance
 
 
 @kernel
@@ -49,7 +55,8 @@ def _round_times_s(
     held, queue = np.zeros(nodes), np.zeros(nodes, np.int64)
     for target in range(count):
         distance = graph.distance[target]
-        onward = np.flatnonzero(distance[graph.tail] == distance[graph.head] + graph.hops)
+        is_shortest = distance[graph.tail] == distance[graph.head] + graph.hops
+        onward = np.flatnonzero(is_shortest & (graph.goes_on | (graph.head == hosts[target])))
         first = np.searchsorted(graph.tail[onward], np.arange(nodes + 1))
         weight, total = np.ones(len(onward)), np.zeros(nodes)
         total[hosts[target]] = np.inf
@@ -90,7 +97,8 @@ def blind_times_s(workload: Workload) -> dict[str, float]:
     usable = usable[np.argsort(topology.tail[usable], kind="stable")]
     columns = (topology.tail, topology.head, workload.rate, hops)
     tail, head, rate, length = (column[usable] for column in columns)
-    graph = Graph(tail, head, rate, length, _distance_to(workload, hops))
+    goes_on = ~np.isin(head, workload.no_relay)
+    graph = Graph(tail, head, rate, length, goes_on, _distance_to(workload, hops))
 
     if workload.collective == "all-to-all":
         volume = workload.demand[np.ix_(hosts, hosts)].astype(float)

@@ -8,6 +8,7 @@ from typing import Any, Literal
 import numpy as np
 
 from timeweave.model.schedule import Schedule
+from timeweave.model.share import Share
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS
 from timeweave.model.units import format_size, format_time
 from timeweave.plan.blind import blind_times_s
@@ -59,6 +60,8 @@ class Explanation:
             f"{blind_s / verdict.finish_s:.2f} times as long.",
             self._upgrade_sentence(),
         ]
+        if isinstance(self.schedule.workload.topology, Share):
+            lines.append("Its rates and times are for its own share of each link.")
         lines += self.copies.sentences() if self.copies else []
         return lines + ([self.measured.sentence(verdict.ratio)] if self.measured else [])
 
@@ -86,10 +89,10 @@ class Explanation:
         if not self.upgrades:
             return "None of the repairs and upgrades that were tried would lower the bound."
         best = self.upgrades[0]
+        planned = f", and a new plan takes {format_time(best.finish_s)}" if best.finish_s else ""
         return (
             f"Start here: {best.action[0].lower()}{best.action[1:]}. "
-            f"It lowers the bound by {best.saving:.1%}, and a new plan takes "
-            f"{format_time(best.finish_s or 0)}."
+            f"It lowers the bound by {best.saving:.1%}{planned}."
         )
 
     def bottleneck_table(self) -> Table:

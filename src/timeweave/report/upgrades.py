@@ -11,6 +11,7 @@ from statistics import median_low
 import numpy as np
 
 from timeweave.machine import cores
+from timeweave.model.share import Amounts, Share
 from timeweave.model.topology import BYTES_PER_S_PER_GBPS, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan import api
@@ -40,6 +41,8 @@ def healthy_rates(topology: Topology) -> np.ndarray:
 
     Links are alike at a node if they run the same way and lead to the same kind of node.
     """
+    if isinstance(topology, Share):
+        return topology.rate * _growth(topology.whole, healthy_rates(topology.whole))
     hosts, rate = len(topology.hosts), topology.rate
     live = np.flatnonzero(rate).tolist()
     ends = [
@@ -61,6 +64,10 @@ def healthy_rates(topology: Topology) -> np.ndarray:
         if rate[link] < SLOW * expected:
             healthy[link] = expected
     return healthy
+
+
+def _growth(topology: Topology, rate: np.ndarray) -> np.ndarray:
+    return np.divide(rate, topology.rate, out=np.ones(len(rate)), where=topology.rate > 0)
 
 
 def _changes(topology: Topology, weight: np.ndarray) -> Iterator[tuple[str, np.ndarray]]:
@@ -115,7 +122,17 @@ def rank_changes(
 
 
 def rank_upgrades(workload: Workload, weight: np.ndarray) -> list[Upgrade]:
-    """As `rank_changes`. The first, and the one that saves most, are also planned in full."""
+    """As `rank_changes`. The first, and the one that saves most, are also planned in full.
+
+    A group that has a share keeps its part of each link. Only its whole job could be replanned.
+    """
+    if isinstance(share := workload.topology, Share):
+
+        def shared_bound_s(changed: Topology) -> float:
+            rates = Amounts.of(share.rate * _growth(share.whole, changed.rate))
+            return api.bound_s(replace(workload, topology=Share.of(changed, rates, share.rooms)))
+
+        return [upgrade for upgrade, _ in rank_changes(share.whole, weight, shared_bound_s)]
     found = rank_changes(
         workload.topology, weight, lambda changed: api.bound_s(replace(workload, topology=changed))
     )

@@ -349,7 +349,7 @@ class Member:
 
     def _begin(self) -> None:
         call, ahead = self._call, self.ahead
-        if not call or not (version := self.table.active.get(call.key)):
+        if not call or self.table.is_closed or not (version := self.table.active.get(call.key)):
             return
         self._context.shelf.adapt(self._roster, version)
         self._preparing = not self._exchange.is_ready(call, version, self._on_tables)

@@ -19,7 +19,7 @@ from timeweave.protocol.liveness.trouble import Trouble
 from timeweave.protocol.telemetry.attendance import Arrival
 
 
-class Table(msgspec.Struct, array_like=True, gc=False):
+class Table(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
     """Which version runs each kind of call, and how its steps are steered."""
 
     revision: int = 0
@@ -27,6 +27,7 @@ class Table(msgspec.Struct, array_like=True, gc=False):
     coming: list[str] = []
     borrowed: list[str] = []  # the keys that run on another's version
     steering: Steering = Steering()
+    is_closed: bool = False  # no step may begin (rule 6)
 
 
 class Verdict(Datagram, omit_defaults=True):

@@ -92,8 +92,11 @@ class Root:
         self._confirmers = self._everyone[: context.witnesses + spares]
         self._reported: tuple[list[PlanKey], list[str]] | None = None
         self._is_preparing = False
+        self._idle, self._idle_s = context.timer(self._close_table), limits.IDLE_S
 
     def start(self) -> None:
+        if len(self._everyone) > limits.CHEAP_PLAN_HOSTS:
+            self._context.timer(self._ask_for_direct).set(limits.SETTLED_S)
         self._follow()
         if self.versions.table.revision:
             self._tell(self._everyone)
@@ -102,6 +105,11 @@ class Root:
         """A large group would otherwise tell the controllers nothing until its first call."""
         if self.phase is RUNNING and self._reported == ([], []) and not self._is_preparing:
             self._is_preparing, self._reported = True, None
+            self._follow()
+
+    def _ask_for_direct(self) -> None:
+        self.versions.is_settled = True
+        if self.phase is RUNNING:
             self._follow()
 
     # From the members
@@ -129,6 +137,7 @@ class Root:
             if not self.roll.has_seen(vote.source, table):
                 self._tell([vote.source])
         step.votes[vote.source] = vote
+        self._reopen_table()
         if vote.source not in step.held_s:  # a repeat comes later, with the same wait
             step.held_s[vote.source] = arrived_s
             step.called_s[vote.source] = arrived_s - vote.waited_us / 1e6
@@ -207,6 +216,7 @@ class Root:
             step.first_call_s = min(step.first_call_s or inf, now - status.waited_s)
         if not status.call:
             return
+        self._reopen_table()
         if even := step.take_out_even(status.source, status.call):
             self._recount(even)
             if status.source in even:
@@ -273,11 +283,33 @@ class Root:
             self._context.site.steer.adopt(orders)
             if self.versions.assign(orders.assignments, Steering.of(orders), orders.submitted):
                 self._tell(self._everyone)
+                self._await_idleness()
             self._follow()
 
+    def _await_idleness(self) -> None:
+        if self.versions.table.coming:
+            self._idle_s = limits.IDLE_S
+            self._idle.set(self._idle_s + 2 * self._context.round_trip_s)
+
+    def _close_table(self) -> None:
+        """Each member answers a new revision, so another try makes up for whatever was lost."""
+        step = self.round
+        if self.phase is RUNNING and self.versions.table.coming and not (step.calls or step.votes):
+            self.versions.close()
+            self._tell(self._everyone)
+            self._idle_s = min(2 * self._idle_s, limits.LONGEST_IDLE_S)
+            self._idle.set(self._idle_s)
+
+    def _reopen_table(self) -> None:
+        """Some host has a call, and may have begun it on the versions that are active."""
+        if self.versions.table.is_closed:
+            self.versions.reopen()
+            self._tell(self._everyone)
+
     def _activate(self) -> None:
-        versions = self.versions
-        if versions.activate(self.roll.ready_revision, replace=False):
+        versions, ready = self.versions, self.roll.ready_revision
+        all_are_idle = versions.table.is_closed and ready == versions.table.revision
+        if versions.activate(ready, replace=all_are_idle):
             self._start_after_planning()
             if self.round.stage is Stage.PLANNING:  # it may have waited for the direct schedule
                 self._find_version()
@@ -317,6 +349,7 @@ class Root:
         earned = versions.ran(self._member.key, busy_s)
         if (switches and versions.activate(self.roll.ready_revision, replace=True)) or earned:
             self._follow()
+        self._await_idleness()
         if at_once:
             self._release()
         else:

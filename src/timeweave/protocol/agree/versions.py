@@ -125,6 +125,7 @@ class Versions:
         self._direct_key = PlanKey("all-to-all", size, varying=True, direct=True)
         self._held_back: list[Assignment] = []  # until the inherited direct schedule is active
         self._inherits, self._has_own_direct = bool(inherited), False
+        self.is_settled = False  # its program has had time for a first call
         if inherited:
             self._expect(DIRECT_KEY, use_of(inherited, roster, "all-to-all"))
             self._revise({})
@@ -138,8 +139,16 @@ class Versions:
     def _wants_direct(self) -> bool:
         """A large group's is as much work as its main plan, which it must never hold up."""
         active = self.table.active
+        held = self._slices.get(origin(active.get(DIRECT_KEY, "")))
+        if held and self._steering.wiring not in ("", held.summary.wiring):
+            return True
         if len(self._roster.hosts) <= limits.CHEAP_PLAN_HOSTS:
             return bool(self._kinds) or not self._inherits
+        is_served = self._kinds.keys() <= active.keys() and not any(
+            is_trimmed(name) for key, name in active.items() if key != DIRECT_KEY
+        )
+        if self.is_settled and is_served and DIRECT_KEY not in active:
+            return True
         if not self._has_own_direct:
             return bool(active.keys() - {DIRECT_KEY}) and not any(map(is_trimmed, active.values()))
         uses = (name for key, name in active.items() if key != DIRECT_KEY and not is_trimmed(name))
@@ -258,6 +267,13 @@ class Versions:
             self._held_back = []
             self.assign(held_back, self._steering, self._submitted)
         return changed
+
+    def close(self) -> None:
+        """Until the next revision."""
+        self.table = replace(self.table, revision=self.table.revision + 1, is_closed=True)
+
+    def reopen(self) -> None:
+        self._revise({})
 
     def disinherit(self) -> bool:
         """The controllers may have deleted an inherited schedule that some host does not hold."""
