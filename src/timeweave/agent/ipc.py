@@ -22,7 +22,7 @@ from timeweave.remote.rendezvous import Join
 PROTOCOL = release.PROTOCOL
 MAX_MESSAGE_BYTES = 200 << 10  # Linux's default buffer takes 208 KiB
 MAX_ATTACH_BYTES = 4 << 20  # more than any group whose record the controllers can store
-MAX_ANSWER_BYTES = 1 << 16
+MAX_ANSWER_BYTES = 120 << 10  # it can name every rank of the largest launch
 MAX_REASON_LENGTH = 4000
 MAX_TIMEOUT_S = 1e12
 

@@ -17,11 +17,13 @@ from timeweave.protocol.calls import RankCall
 from timeweave.protocol.send.fans import STRANDS
 from timeweave.protocol.send.wide import WIDE_ROUTES
 from timeweave.protocol.sums import FLOATS, OPS
+from timeweave.pump.library import native
 from timeweave.remote.quota import Quota
 
 MAX_AGENT_SEGMENTS = 49152  # Linux allows a process 65,530 mappings, and the agent needs its own
 MAX_REMEMBERED_CALLS, MAX_REMEMBERED_BYTES = 1024, 2 << 20
 MAX_NAME_LENGTH = 1000
+GROUP_ROOM_BYTES = 4 << 20  # beyond the headroom: groups are refused before other jobs' calls are
 # For each peer: two routes each way; and with their stand-ins while links are dead.
 LEAST_PEER_SOCKETS, MOST_PEER_SOCKETS = 2 * WIDE_ROUTES, 2 * WIDE_ROUTES * STRANDS
 _SUMMED = FLOATS | {dtype.name: dtype.itemsize for dtype in map(np.dtype, "bhiqBHIQ")}
@@ -51,6 +53,8 @@ def check_membership(attach: ipc.Attach, topology: Topology) -> None:
         f"and this host's agent may open only {files:,} files: raise its hard limit "
         f"(LimitNOFILE, or `ulimit -Hn`) to {MOST_PEER_SOCKETS * len(members):,}",
     )
+    has_room = native.pump_has_memory(GROUP_ROOM_BYTES)
+    require(has_room, "this host's agent has too little memory for another group")
 
 
 class _Remembered(NamedTuple):
