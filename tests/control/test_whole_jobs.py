@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,13 +12,13 @@ from tests.control.test_operator import apply
 from tests.waiting import eventually
 from timeweave.control import leader
 from timeweave.control.api import server
-from timeweave.control.planning import batches, versions
+from timeweave.control.planning import batches, needs, pins, versions
 from timeweave.control.storage.files import LocalDisk
 from timeweave.errors import Unavailable
 from timeweave.model.schedule_file import encode_schedule
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
-from timeweave.remote.admin import Drain, GroupRequest, JobInfo
+from timeweave.remote.admin import Collect, Drain, GroupRequest, JobInfo, Rollback
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import PlanKey
 
@@ -95,6 +96,25 @@ def test_every_group_returns_to_before_a_new_topology_and_its_pin_outlasts_anoth
     assert sizes_of(job) == [1, 2, 3] and not versions_of(job) & replanned
     apply(service, leaf_spine(5, 4, 3))
     eventually(lambda: not versions_of(shown(service)) & versions_of(job), timeout_s=60)
+    eventually(lambda: all(plan.pinned for plan in shown(service).plans), timeout_s=60)
+
+
+def test_pins_that_are_slow_to_verify_keep_no_group_on_the_old_wiring(service, monkeypatch):
+    async def slowly(*arguments, carrying=pins.carrying):
+        while is_slow:
+            await asyncio.sleep(0.05)
+        return await carrying(*arguments)
+
+    service.command("schedule", "rollback", submit(service, 1, 2, 3).version)
+    pinned, is_slow = versions_of(shown(service)), True
+    monkeypatch.setattr(pins, "carrying", slowly)
+    monkeypatch.setattr(needs, "UNVERIFIED_PIN_S", 1.0)
+    try:
+        apply(service, leaf_spine(4, 4, 3))
+        assert not any(it.current for it in shown(service).plans if it.version in pinned)
+        eventually(lambda: not versions_of(shown(service)) & pinned, timeout_s=60)
+    finally:
+        is_slow = False
     eventually(lambda: all(plan.pinned for plan in shown(service).plans), timeout_s=60)
 
 
@@ -214,3 +234,44 @@ def test_a_request_with_groups_needs_no_call_of_its_own(service, tmp_path):
     (tmp_path / "workload.json").write_text(json.dumps({"groups": groups}))
     assert service.command("job", "submit", "experts", tmp_path)["plans"][0]["experts"]
     assert service.call("PUT", "/v1/jobs/train", {"groups": pairs(service, 1)})["version"]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_commands_that_race_never_split_a_job_or_end_the_term(service, monkeypatch, seed):
+    def operate(draw):
+        for _ in range(20):
+            sizes, action, job = draw.choice(workloads), draw.randrange(8), shown(service)
+            try:
+                if action < 3:
+                    job = submit(service, *sizes, wait=bool(action), avoid_links=(cable,))
+                    assert job.pending or sizes_of(job) == sizes
+                elif action < 5:
+                    back = Rollback(
+                        job.previous if action == 4 else draw.choice(job.history or [""])
+                    )
+                    service.call(
+                        "POST", "/v1/schedules/rollback" + "?previous" * (action - 3), back
+                    )
+                elif action == 5:
+                    apply(service, leaf_spine(draw.randint(4, 5), 4, draw.randint(2, 3)))
+                elif action == 6:
+                    service.call(
+                        "POST", "/v1/drains", Drain(service.hosts[-1], draw.random() < 0.5)
+                    )
+                else:
+                    service.call("POST", "/v1/schedules/collect", Collect(keep=draw.randrange(20)))
+            except Refused as refusal:
+                assert refusal.status in (400, 404, 409)
+            job = shown(service)
+            assert job.pending or sizes_of(job) in workloads
+
+    def term():
+        return service.call("GET", "/v1/ticket").partition(":")[0]
+
+    monkeypatch.setattr(batches, "JOINT_FROM_GROUPS", 4 if seed % 2 else 256)
+    workloads, before = [[1, 1, 1, 1], [1, 2], [1, 2, 2, 2, 2], [4, 4, 4]], term()
+    cable = service.topology.links[-1].tail, service.topology.links[-1].head, 0
+    submit(service, *workloads[0])
+    with ThreadPoolExecutor(3) as threads:
+        list(threads.map(operate, (random.Random(3 * seed + n) for n in range(3))))
+    assert all(plan.version for plan in service.settle()["train"].plans) and term() == before

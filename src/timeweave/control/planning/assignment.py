@@ -230,9 +230,15 @@ class Assignments:
         had, revision = job.answer, self._cluster.settings.revision
         history = (*(old for old in job.history if old != answer.version), answer.version)
         if had.plans and had.versions != answer.versions:
-            job = replace(job, earlier=had)
+            job = self._leaving(name, job)
         job = replace(job, answer=answer, requests=(), history=history[-MAX_HISTORY:])
         self._catalog.put_job(name, replace(job, revision=revision))
+
+    def _leaving(self, name: str, job: Job) -> Job:
+        """Its answer becomes the previous one, whose version stands for all of it from now on."""
+        if not job.answer.lead:
+            self._catalog.answers.setdefault(row_of(name, job.answer.version), job.answer)
+        return replace(job, earlier=job.answer)
 
     def _conditions(
         self, demand: Demand, shares: np.ndarray, has_siblings: bool, rooms: Offer | None = None
@@ -438,7 +444,7 @@ class Assignments:
         if record.revision != revision and any(
             self._is_for_earlier_topology(it, job) for it in left
         ):
-            record = replace(record, earlier=record.answer, revision=revision)
+            record = replace(self._leaving(name, record), revision=revision)
         keys = tuple(switches[key].key if key in switches else key for key in record.answer.plans)
         job.held.update((plan.demand, plan.key) for plan in switches.values())
         job.record = replace(record, answer=replace(record.answer, plans=keys))

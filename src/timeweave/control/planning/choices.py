@@ -88,6 +88,8 @@ class Choices:
             return previous
         if version == job.answer.version and not job.answer.lead:
             return job.answer
+        if as_previous and job.answer.shape and not stored:
+            raise Refused(f"{version} is no longer the previous version of the job {name!r}", 409)
         is_previous = version == previous.version and not (previous.lead or previous.partial)
         return stored or (previous if is_previous else None)
 

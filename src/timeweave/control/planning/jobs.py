@@ -170,7 +170,7 @@ def _plan_info(need: Need) -> PlanInfo:
         need.demand.size,
         need.plan.version if need.plan else "",
         facts.fallback if facts else False,
-        need.priority is None,
+        need.priority is None and not (need.pinned and need.unverified_s),
         facts.finish_s if facts else None,
         facts.bound_s if facts else None,
         need.error,

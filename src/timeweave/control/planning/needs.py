@@ -17,6 +17,7 @@ from timeweave.control.state.records import Basis, Demand, Facts, Pin, Plan, pac
 WORTH_A_SWITCH, WORTH_MANY_ROUTES = 0.99, 0.8  # the most of the running plan's time
 MANY_ROUTES_A_HOST = 512
 FIRST_RETRY_S, LAST_RETRY_S, STALLED_RETRY_S = 2.0, 600.0, 3.0
+UNVERIFIED_PIN_S = 10.0  # for which a pin holds on a new topology. Hundreds take minutes to verify
 
 
 class Priority(IntEnum):
@@ -53,6 +54,7 @@ class Need:
     contended: bool = False
     pinned: bool = False
     pin_aside: str = ""  # why its job's pin is not in force
+    unverified_s: float | None = None  # since when its pin has waited to be verified
     requested: bool = False  # a submit waits for it
     solved: bool = False  # a solve for it has finished since that submit
     hurried: bool = False  # a thorough solve for that submit had to give way
@@ -164,11 +166,13 @@ class Need:
 
     def _pinned(self, now: Conditions, plans: Mapping[str, Plan], pin: Pin | None) -> Plan | None:
         """The plan that a pin puts in force now, if any. Otherwise it notes why none."""
-        self.pin_aside = ""
+        since_s, self.unverified_s, self.pin_aside = self.unverified_s, None, ""
         if pin is None or plans.keys().isdisjoint(pin.plans):
             return None
-        if (fit := pin.on(now.file)) is None:  # it stays as it is, until a worker has checked it
-            held = self.plan if self.pinned else None
+        if (fit := pin.on(now.file)) is None:  # it stays as it is, while a worker checks it
+            self.unverified_s = since_s or time.monotonic()
+            is_recent = time.monotonic() < self.unverified_s + UNVERIFIED_PIN_S
+            held = self.plan if self.pinned and is_recent else None
             if held and (held.facts.wiring != now.topology.wiring or not now.breaks(held)):
                 return held
             self.pin_aside = "it is being verified on the new topology"
