@@ -128,7 +128,7 @@ class Controller:
         self._loop.start(self.leader.planning.run())
         calls = scene.calls
         if not scene.changes if isinstance(calls, Workload) else scene.connects:
-            await self.leader.jobs.submit(JOB, request_for(calls), self.leader.changes.begin())
+            await self.leader.submits.submit(JOB, request_for(calls), self.leader.changes.begin())
 
     def lacks_a_plan(self) -> bool:
         needs = self.leader.planning.assignments.needs.values()
