@@ -20,9 +20,9 @@ from timeweave.errors import (
 if TYPE_CHECKING:
     from timeweave.client.experts.reference import reference_combine
     from timeweave.client.group import Group, connect
-    from timeweave.client.loop import run
     from timeweave.client.pending import Pending, Receipt
     from timeweave.client.reformed import Reformed
+    from timeweave.client.runs import run
     from timeweave.client.state import State
     from timeweave.model.schedule_file import load_schedule
     from timeweave.protocol.sums import reference_reduce_scatter
@@ -51,7 +51,7 @@ _MODULES = {
     "Reformed": "client.reformed",
     "connect": "client.group",
     "State": "client.state",
-    "run": "client.loop",
+    "run": "client.runs",
     "Pending": "client.pending",
     "Receipt": "client.pending",
     "load_schedule": "model.schedule_file",

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from timeweave.control.groups.blame import Blame
+from timeweave.control.groups.custody import Stray
 from timeweave.control.groups.generations import (
     GRACE_S,
     LEAST_GRACE_S,
@@ -17,6 +18,7 @@ from timeweave.control.groups.generations import (
     first_record,
 )
 from timeweave.control.groups.restores import objection
+from timeweave.model.custody import Custody, Held, Number
 from timeweave.remote.rendezvous import Join, Progress, name_ranks
 
 LONG_S = 1000.0
@@ -95,11 +97,13 @@ def test_the_dead_get_no_grace(hosts):
 
 def test_a_short_limit_does_not_shorten_the_wait_for_a_last_copy():
     record, facts = formed(None, hasty(range(4))), {"quiet_s": 10, "known": Absent.SILENT}
-    lacking = hasty(range(3), 0, parts=2, holds=(0,))
-    assert "last copy" in waiting(record, lacking, waited_s=18.9, **facts)
-    assert formed(record, lacking, waited_s=19, **facts)
+    first, second = (Custody((Held(Number(0, 5), (part,), 2),), wait_s=20) for part in range(2))
+    lacking = hasty(range(3), 0, custody=first)
     assert formed(record, lacking, known=Absent.DEAD)
-    assert formed(record, lacking[:2] + hasty([2], 0, parts=2, holds=(1,)), **facts)
+    facts["away"] = [Stray(record.membership.members[3], Number(0, 5))]
+    assert "last copy" in waiting(record, lacking, waited_s=19.9, **facts)
+    assert formed(record, lacking, waited_s=20, **facts)
+    assert formed(record, lacking[:2] + hasty([2], 0, custody=second), **facts)
 
 
 def test_survivors_go_on_after_the_grace():

@@ -57,3 +57,23 @@ def test_a_digest_depends_on_the_values_and_not_on_the_strides(dtype):
 def test_a_wrong_argument_of_run_is_named(wrong):
     with pytest.raises(InputError, match=next(iter(wrong))):
         timeweave.run(**{"state": State(), "compute": print, "apply": print} | wrong)
+
+
+@pytest.mark.parametrize("dtype", [np.longdouble, np.clongdouble, [("a", "g", 2), ("b", "g")]])
+def test_a_digest_ignores_the_padding_of_long_doubles(dtype):
+    arrays = [np.zeros(3, dtype) for _ in range(3)]
+    arrays[2][1] = 1
+    if np.finfo(np.longdouble).nmant == 63:
+        arrays[1].view(np.uint8)[-1] = 7
+    first, same, other = (State({"part": each}).parts[0].digest() for each in arrays)
+    assert first == same != other
+
+
+@pytest.mark.parametrize(
+    "value", [np.ones(1, int), np.ones(3, int), np.full((2, 3), 0.5), [300] * 6]
+)
+def test_a_value_that_does_not_fit_its_part_is_refused(value):
+    state = State({"part": np.zeros((2, 3), np.uint8)})
+    with pytest.raises(InputError, match=r"state\['part'\]"):
+        state["part"] = value
+    assert not state["part"].any()

@@ -38,7 +38,7 @@ from timeweave.protocol.liveness.processes import launch_of
 from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.protocol.world import NO_SAVING, Saving
 from timeweave.remote.credentials import foreign, revoked
-from timeweave.remote.rendezvous import POLL_S, Join, shorten
+from timeweave.remote.rendezvous import POLL_S, RESTING, Join, shorten
 
 if TYPE_CHECKING:
     from timeweave.agent.door import Door
@@ -110,6 +110,11 @@ class Connection:
             if isinstance(message, ipc.Abort):
                 return _gave_up(message)
         return "has left"
+
+    @property
+    def is_entering(self) -> bool:
+        """It is `joining`, and not only to show that it lives on between two runs."""
+        return self.joining and not (self._request and self._request.group.endswith(RESTING))
 
     def committed(self, step: int, saving: Saving = NO_SAVING) -> None:
         self._send(ipc.Committed(step, *saving))

@@ -22,6 +22,7 @@ from timeweave.errors import (
     TimeweaveError,
     Unavailable,
 )
+from timeweave.model.custody import Custody
 from timeweave.model.membership import Departure, Membership
 from timeweave.remote.rendezvous import POLL_S, Answer, Join, name_ranks, shorten
 from timeweave.signals import raise_if_handlers
@@ -216,10 +217,11 @@ class Joiner:
         """
         sign = replace(request, ticket=self._sign_ticket, ready=False, resuming=True)
         with contextlib.suppress(Unavailable):
-            answer = self._ask(sign, GREETING_S)
+            last, answer = self.answer, self._ask(sign, GREETING_S)
             if request.resuming:
                 self._note_missing(answer)
                 return answer if answer.final else None
+            self.answer = last  # that it cannot resume says nothing of what it did ask for
         return None
 
     def _note_missing(self, answer: Answer) -> None:
@@ -284,6 +286,9 @@ class Seat:
         self.who = f"{name_ranks(self.ranks)} on {identity.host}"
         self.arrival_timeout_s = request.patience_s
         self._sign_ticket = secrets.token_hex(6)
+        # The rest is for `run`, and as in `Join` and `Answer`.
+        self.admission, self.has_stepped = answer, False
+        self.custody: Custody | None = None
 
     def attachment(self) -> ipc.Attach:
         own, seen = self.identity, max(self.first.generation - self.resumptions, 0)
@@ -294,7 +299,7 @@ class Seat:
         """For the generation after this one."""
         fields["failure"] = shorten(failure or "")
         generation, patience_s = self.membership.generation, self.arrival_timeout_s
-        fields["launch"] = self.first.launch
+        fields["launch"], fields["custody"] = self.first.launch, self.custody
         return replace(self._request, generation=generation, patience_s=patience_s, **fields)
 
     def show_life(
@@ -321,11 +326,11 @@ class Seat:
 
     def somebody_waits(self) -> bool:
         """Whether a reform would now admit a process. It may block for some seconds."""
-        peek = self.request(peeks=True, protocol=ipc.PROTOCOL)
+        peek = self.request(peeks=True, protocol=ipc.PROTOCOL, has_stepped=self.has_stepped)
         return bool(self.new_joiner().ask_once(peek, 5 * POLL_S).replacements)
 
     def announce_end(self, generation: int, timeout_s: float) -> None:
-        """Tell the controllers that the job is finished, so that they tell any who come back."""
+        """Tell the controllers that the run is finished, so that they tell any who come back."""
         self._joiner.ask_once(self.request(ends=generation), timeout_s)
 
     def new_joiner(self) -> Joiner:

@@ -1,13 +1,13 @@
-"""`run`: the loop of a job that outlives its ranks. The library owns the order of a step.
+"""The loop of a job that outlives its ranks. The library owns the order of a step.
 
-1. The arrays that a program passes in count only in its launch's first generation. With
-   `restore`, they count only once every rank has said there that it has no checkpoint.
+1. The arrays that a program passes in count only in a run's first generation. With `restore`, they
+   count only once every rank has said that it has no checkpoint, or if an earlier run made them.
 2. Each generation begins by coming to one state: see `recovery`.
 3. A step is `compute`, then one commit of the whole launch, then `apply`. A reform settles that
    commit and nothing else: the step is applied if the commit counts, and otherwise repeated.
 4. Any failure ends the generation, with its subgroups and messages.
-5. A process that was not in the generation before holds nothing.
-6. `run` returns only once it has seen that all ranks' digests agree.
+5. A process tells each reform what it holds, and keeps that if it is left out.
+6. A run ends only once it has seen that all ranks' digests agree.
 7. A sharded state makes steps only while the launch has all of its ranks.
 """
 
@@ -19,7 +19,7 @@ import os
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from functools import cache, partial
 from math import inf
 from typing import Any, TypeVar
@@ -27,16 +27,17 @@ from typing import Any, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
+from timeweave.agent.ipc import MAX_TIMEOUT_S
 from timeweave.client.environment import Identity, count_spares
 from timeweave.client.group import Group, connect
 from timeweave.client.idle import Deserted, Idle
 from timeweave.client.joining import Joiner
 from timeweave.client.lookout import Lookout
 from timeweave.client.parting import compare_replicas
-from timeweave.client.recovery import Keeper, Replicas, Restore, share_flag
+from timeweave.client.recovery import Keeper, Misfits, Replicas, Restore, Unsearched, share_flag
 from timeweave.client.reformed import Reformed
 from timeweave.client.shards import Shards
-from timeweave.client.state import Number, State
+from timeweave.client.state import State
 from timeweave.errors import (
     CollectiveError,
     InputError,
@@ -45,7 +46,9 @@ from timeweave.errors import (
     SpareUnused,
     StateError,
 )
-from timeweave.remote.rendezvous import Answer, Join, name_ranks
+from timeweave.model.custody import NOT_HELD, Custody, Number
+from timeweave.model.membership import SILENCE_S
+from timeweave.remote.rendezvous import NO_RECORD, Answer, Join, name_ranks
 
 T = TypeVar("T")
 Update = TypeVar("Update")
@@ -61,67 +64,34 @@ AWAITING = (
 log = logging.getLogger(__name__)
 
 
+class Forgotten(CollectiveError):
+    """The controllers have dropped the record of its launch."""
+
+
 @cache
 def own_endings() -> Counter[tuple[str, tuple[int, ...]]]:
-    """How many runs this process has seen end, by launch and ranks. Each has a group's name."""
+    """How many runs this process has seen end, by launch and ranks. It names a new group."""
     return Counter()
 
 
 os.register_at_fork(after_in_child=own_endings.cache_clear)
 
 
-def run(
-    state: State,
-    compute: Callable[[Group, State], Update],
-    apply: Callable[[State, Update], object],
-    steps: int | None = None,
-    *,
-    restore: Restore | None = None,
-    on_failure: Callable[[CollectiveError], object] | None = None,
-    spares: int | None = None,
-    min_size: int = 0,
-    rejoin_timeout_s: float = 300.0,
-    **keywords: Any,
-) -> None:
-    """Connect, with `connect`'s keywords, and make steps until `state.step` is `steps`.
-
-    `compute(group, state)` makes any calls and returns an update. It may be repeated, and cannot
-    write the state. `apply(state, update)` makes no calls, and runs once for each step that counts.
-    The job goes on without ranks that are lost, and they get the state when they come back.
-
-    - `restore(state)` fills the arrays from a checkpoint and returns its step, or returns None.
-      It is called as the launch starts, and whenever no rank holds the state.
-    - `on_failure(error)` is told of each failure that ends a generation.
-    - `spares` is how many of the launch's last ranks wait to take a lost host's place.
-    - `min_size` is as in `Group.reform`.
-    - `rejoin_timeout_s` is how long a rank tries to rejoin a launch that shows no sign of life.
-
-    Raises StateError if the ranks' states differ or are lost, JobEnded on a rank that comes back
-    after the end, and CollectiveError if the job cannot go on. Other exceptions pass through.
-    """
-    if not isinstance(state, State):
-        raise InputError(f"state must be a timeweave.State, not {type(state).__name__}")
-    last = read_steps(steps)
-    with (
-        joined(spares, rejoin_timeout_s, keywords) as group,
-        closing(Loop(group, state, last, restore, on_failure, min_size, rejoin_timeout_s)) as loop,
-    ):
-        while loop.begin_step():
-            _step(loop, compute, apply)
-
-
-def _step(
+def make_step(
     loop: Loop, compute: Callable[[Group, State], Update], apply: Callable[[State, Update], object]
 ) -> None:
     try:
         loop.state.lock()
         try:
             update = compute(loop.group, loop.state)
-            loop.group._finish_calls()
+            loop.finish_calls()
         finally:
             loop.state.unlock()
     except CollectiveError as error:
         loop.fail(error)
+    except Exception:
+        loop.state.keeper.await_copies()  # for a further run
+        raise
     else:
         if loop.commit():
             apply(loop.state, update)
@@ -133,6 +103,45 @@ def read_steps(steps: int | None) -> float:
     return inf if steps is None else steps
 
 
+def first_request(identity: Identity, request: Join, spares: int | None) -> Join:
+    """To enter a new group of the launch, given what `connect` would ask."""
+    spares, stem = count_spares(spares, identity), request.group.rpartition(":")[0]
+    group = f"{stem}:run{own_endings()[stem, request.ranks]}"
+    request = replace(request, group=group, admit=True, most_ranks=len(request.ranks))
+    return replace(request, spares=spares, launch_size=identity.size - spares)
+
+
+def note_ending(first: Join) -> None:
+    own_endings()[first.group.rpartition(":")[0], first.ranks] += 1
+
+
+def check_options(rejoin_timeout_s: float, keywords: dict[str, Any]) -> None:
+    if not rejoin_timeout_s >= 0:
+        raise InputError(f"rejoin_timeout_s is {rejoin_timeout_s}, not a number of at least 0")
+    if not keywords.get("can_reform", True):
+        raise InputError("run() reforms after a failure, so it cannot take can_reform=False")
+
+
+def enter(
+    identity: Identity,
+    request: Join,
+    timeout_s: float,
+    on_replaced: Callable[[], object] | None = None,
+    asking: Callable[[], Join] | None = None,
+) -> Group:
+    """The group, once it has admitted this process. `asking` gives the request to send instead."""
+    identity = dataclasses.replace(identity, size=request.launch_size, ranks=request.ranks)
+    joiner, ask = Joiner(identity), asking or (lambda: request)
+    joiner.on_answer = Idle(request, timeout_s, on_replaced).hear
+    try:
+        admission = _persist(joiner, lambda: joiner.join(ask()), timeout_s, ask().generation >= 0)
+    finally:
+        joiner.close()
+    group = Group(identity, replace(request, run=admission[1].run), admission)
+    group._joiner.on_answer = joiner.on_answer
+    return group
+
+
 @contextmanager
 def joined(
     spares: int | None,
@@ -141,38 +150,57 @@ def joined(
     keeps_ranks: bool = False,
     on_replaced: Callable[[], object] | None = None,
 ) -> Iterator[Group]:
-    """The launch's group, once it has admitted this process. A spare waits here.
+    """The group of a launch that makes one run. A spare waits here.
 
     With `keeps_ranks`, a process that has held ranks never takes others. It calls `on_replaced`
-    once it hears that a spare has taken its own.
+    once it hears that a spare has taken its own, and that what it holds is no longer needed.
     """
-    if not rejoin_timeout_s >= 0:
-        raise InputError(f"rejoin_timeout_s is {rejoin_timeout_s}, not a number of at least 0")
-    if not keywords.get("can_reform", True):
-        raise InputError("run() reforms after a failure, so it cannot take can_reform=False")
-    key: tuple[str, tuple[int, ...]] = "", ()
+    check_options(rejoin_timeout_s, keywords)
+    requests: list[Join] = []
 
     def join(identity: Identity, request: Join) -> Group:
-        nonlocal key, spares
-        spares = count_spares(spares, identity)
-        identity = dataclasses.replace(identity, size=identity.size - spares)
-        key, joiner = (stem := request.group.rpartition(":")[0], request.ranks), Joiner(identity)
-        request = replace(request, group=f"{stem}:run{own_endings()[key]}", spares=spares)
-        request = replace(request, launch_size=identity.size, keeps_ranks=keeps_ranks)
-        ask = partial(joiner.join, replace(request, admit=True))
-        joiner.on_answer = Idle(on_replaced).hear
-        admission = _persist(joiner, ask, rejoin_timeout_s, has_launch=False)
-        group = Group(identity, request, admission)
-        group._joiner.on_answer = joiner.on_answer
-        return group
+        requests.append(replace(first_request(identity, request, spares), keeps_ranks=keeps_ranks))
+        return enter(identity, requests[0], rejoin_timeout_s, on_replaced)
 
     try:
         with connect(_join=join, **keywords) as group:
             yield group
     except JobEnded as error:
-        own_endings()[key] += 1
-        raise SpareUnused(str(error)) if spares else error from None
-    own_endings()[key] += 1
+        note_ending(requests[0])
+        raise SpareUnused(str(error)) if requests[0].spares else error from None
+    note_ending(requests[0])
+
+
+def new_keeper(
+    group: Group, state: State, launched_as: int, is_founder: bool, has_restore: bool
+) -> Keeper:
+    """Rule 1, for a state that is new to this launch."""
+    keeper = Shards(state) if state.sections else Replicas(state)
+    if not (state.keeper and state.keeper.has_moved):  # else its arrays are that other rank's
+        state.rank = launched_as
+    if not state.sections:
+        state.rank = group.members[group.rank]
+    if is_founder and state.rank < group._identity.size:
+        keeper.found(group.generation, has_restore)
+    else:
+        state.mark(NOT_HELD)
+    return keeper
+
+
+def custody_of(
+    keeper: Keeper | None,
+    since_s: float,
+    timeout_s: float,
+    coming: Number = NOT_HELD,
+    unfit: tuple[int, ...] = (),
+) -> Custody:
+    """For a reform that began at `since_s`. It will hold `coming` if its last commit counts."""
+    limit_s = min(max(timeout_s, SILENCE_S), MAX_TIMEOUT_S)
+    wait_s = max(since_s + limit_s - time.monotonic(), 0)
+    if not keeper:
+        return Custody(wait_s=wait_s)
+    held = keeper.held(sorted({keeper.state.number, coming} - {NOT_HELD}))
+    return Custody(held, keeper.floor, wait_s, unfit)
 
 
 def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch: bool) -> T:
@@ -185,6 +213,8 @@ def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch:
         except CollectiveError as error:
             if joiner.answer.ended is not None:
                 raise JobEnded(str(error)) from None
+            if joiner.answer.final and joiner.answer.waiting == NO_RECORD:
+                raise Forgotten(str(error)) from None
             if joiner.answer.running or (joiner.answer.may_admit and due_s == -inf):
                 due_s = time.monotonic() + timeout_s
             if joiner.answer.final or isinstance(error, Deserted) or time.monotonic() > due_s:
@@ -206,55 +236,80 @@ class Loop:
         on_failure: Callable[[CollectiveError], object] | None,
         min_size: int,
         rejoin_timeout_s: float,
+        keeper: Keeper | None = None,
     ) -> None:
         self.group, self.state, self._steps = group, state, steps
         self._restore, self._on_failure = restore, on_failure
         self._min_size, self._rejoin_timeout_s = min_size, rejoin_timeout_s
-        self._keeper: Keeper = Shards(group, state) if state.sections else Replicas(group, state)
+        self._keeper = keeper or new_keeper(
+            group, state, group._identity.ranks[0], group._is_first, bool(restore)
+        )
+        self._keeper.group = group
         self._lookout: Lookout | None = None  # once this generation has begun
-        self._is_first, self._has_ended = group._is_first, False
+        self._coming = NOT_HELD  # the number that the step being committed leads to
+        self._has_ended = self._is_computing = False
         self._failures = 0  # since the last step
+        self._unfit: tuple[int, ...] = ()  # as in `Custody`
         group._family.is_under_run = True
-        if self._is_first and group.rank == 0:
+        if group._is_first and group.rank == 0:
             log.info("a replacement for a rank needs TIMEWEAVE_LAUNCH_ID=%s", group.launch_id)
-        self._keeper.forget()
-        if self._is_first and not restore:
-            state.count_as_given(group.generation)
 
     def begin_step(self) -> bool:
         """Returns True once the state is ready for a step, and False once the job has ended."""
         if self.group._family.is_applying:
-            origin, step = self.state.number
-            self.state.mark(Number(origin, step + 1))
-            self.group._family.is_applying = False
+            if self.state.sections:
+                self._keeper.require_shapes("no other rank could take it over")
+            self.state.mark(self._coming)
+            self.group._family.is_applying, self._coming = False, NOT_HELD
+        elif not self.state.sections:  # shards are loaded in every generation
+            self.undo()
         while not self._has_ended:
             if self.state.sections and self._lacks_ranks:
                 self.await_ranks()
                 continue
             try:
                 if self._prepare():
-                    self.group._channel.has_step_to_commit = True
+                    self._keeper.begin_step()
+                    self.group._channel.has_step_to_commit = self._is_computing = True
                     return True
             except CollectiveError as error:
                 self.fail(error)
+            except Misfits as misfits:
+                self._turn_away(misfits)
+            except Unsearched:
+                self.await_ranks("a lost rank may have a later checkpoint")
             else:
                 if not self._has_ended:
                     self._next_generation(None)
         return False
 
+    def undo(self) -> None:
+        """Put back whatever a step that does not count has written. No call may be open."""
+        if self._is_computing and self.state.number != NOT_HELD:
+            self._is_computing = False
+            self._keeper.undo()
+
+    def finish_calls(self) -> None:
+        self._keeper.follow_timeout()
+        self.group._finish_calls()
+
     def commit(self) -> bool:
         """Whether the step counts. If so, the caller must apply it. Its calls must have ended."""
         assert self._lookout
         self._keeper.note_copies()
-        commit = None
+        commit, self._coming = None, Number(self.group.generation, self.state.step + 1)
         try:
             commit = self._lookout.start_commit()
             commit.wait()
+            self.group._channel.seat.has_stepped = True
         except CollectiveError as error:
             if self.fail(error) < (commit.step if commit else inf):
+                self._coming = NOT_HELD
                 return False
+        self._keeper.note_commit()
         self._failures, self.group._channel.has_step_to_commit = 0, False
         self.state.is_torn = self.group._family.is_applying = True
+        self._is_computing = False
         return True
 
     def fail(self, error: CollectiveError) -> float:
@@ -271,11 +326,15 @@ class Loop:
             self._on_failure(error)
         return self._next_generation(error)
 
-    def await_ranks(self) -> None:
+    def await_ranks(self, why: str = "the state is sharded") -> None:
         """Rule 7. Returns once the launch has all of its ranks, or has ended."""
-        until_s, told = time.monotonic() + self._rejoin_timeout_s, ""
+        due_s: dict[int, float] = {}  # of each rank that is missing
+        told = ""
         while self._lacks_ranks and not self._has_ended:
-            missing = name_ranks(set(range(self.group._identity.size)) - set(self.group.members))
+            ranks = set(range(self.group._identity.size)) - set(self.group.members)
+            latest_s = time.monotonic() + self._rejoin_timeout_s
+            due_s = {rank: due_s.get(rank, latest_s) for rank in ranks}
+            missing, until_s = name_ranks(ranks), min(due_s.values())
             if missing != told and self.group.rank == 0:
                 left_s = max(until_s - time.monotonic(), 0)
                 log.warning(AWAITING, told := missing, left_s, self.group.launch_id)
@@ -286,7 +345,7 @@ class Loop:
                 continue
             if not somebody_waits:
                 raise CollectiveError(
-                    f"the state is sharded, and no spare or replacement took {missing} "
+                    f"{why}, and no spare or replacement took {missing} "
                     f"within {self._rejoin_timeout_s:g} s"
                 )
             self._next_generation(None)
@@ -317,8 +376,10 @@ class Loop:
         """False if the job has ended, or a process waits to be admitted."""
         group, state, keeper = self.group, self.state, self._keeper
         if not self._lookout:
-            state.rank = group.members[group.rank]
-            keeper.recover(self._restore, self._is_first)
+            keeper.take_rank(group.members[group.rank])
+            keeper.floor = group._channel.seat.admission.floor
+            keeper.recover(self._restore, int(min(self._steps, 1 << 62)))
+            self._is_computing = False
             if state.step > self._steps:
                 raise StateError(
                     f"the state is at step {state.step}, but this rank stops at {self._steps}"
@@ -337,8 +398,28 @@ class Loop:
     def _announce_end(self) -> None:
         group = self.group
         if group.hosts.index(group._identity.host) == group.rank:
-            group._channel.seat.announce_end(group.generation, ANNOUNCE_S)
+            # Those who wait would take an end that went unheard for a failure.
+            may_wait = group._request.spares or self._lacks_ranks
+            timeout_s = min(self._rejoin_timeout_s, MAX_TIMEOUT_S) if may_wait else 0
+            group._channel.seat.announce_end(group.generation, max(timeout_s, ANNOUNCE_S))
         self._has_ended = True
+
+    def _turn_away(self, misfits: Misfits) -> None:
+        """They come to the reform that leaves them out, so that the rest are never too few."""
+        group, hear = self.group, self.group._joiner.on_answer
+
+        def give_up(answer: Answer) -> None:
+            if answer.left_out or answer.membership:
+                raise StateError(f"this process cannot join the job, since {misfits}") from None
+            if hear:
+                hear(answer)
+
+        if group.rank in misfits.processes:
+            log.warning("this process cannot take rank %d, since %s", self.state.rank, misfits)
+            if misfits.anywhere or not group._request.spares or self.state.rank in self._unfit:
+                group._joiner.on_answer = give_up
+            self._unfit += group._identity.ranks
+        self._next_generation(None)
 
     @property
     def _lacks_ranks(self) -> bool:
@@ -359,10 +440,8 @@ class Loop:
         self.close()
         group._close_subgroups(str(failure or "its generation has ended"))
         self._keeper.note_copies()
-        self._is_first = is_unknowable = False
-        held = self._keeper.holdings()
-        holds = tuple(part for part, is_held in enumerate(held) if is_held)
-        ask = partial(group._reform, self._min_size, admit=True, parts=len(held), holds=holds)
+        since_s, is_unknowable = time.monotonic(), False
+        ask = partial(group._reform, self._min_size, admit=True)
 
         def reform() -> Reformed:
             """A minority may never learn whether a commit counts that lost ranks have applied.
@@ -370,6 +449,9 @@ class Loop:
             Each of its ranks then holds the update, so they apply it too.
             """
             nonlocal is_unknowable
+            group._channel.seat.custody = custody_of(
+                self._keeper, since_s, self._rejoin_timeout_s, self._coming, self._unfit
+            )
             if not is_unknowable:
                 try:
                     return ask()
@@ -387,6 +469,8 @@ class Loop:
             self._has_ended = True
             return -inf
         if outcome.generation != generation + 1:
-            self._keeper.forget()
-            return -inf
+            # Its step is worth applying only if the job has not left the result behind.
+            self._keeper.is_proven, admission = False, group._channel.seat.admission
+            settled = admission.settled_step if self._coming >= admission.floor else None
+            return -inf if settled is None else settled
         return outcome.committed_step + is_unknowable

@@ -1,13 +1,16 @@
 """How a generation of `run` comes to one state, while no code of the program's uses it.
 
-1. All ranks compare the number and the digest of every part. The greatest number is the state's.
-2. Copies of a part that have that number must have one digest.
-3. If some part has no holder at that number, every process loads its checkpoint, and they compare
-   again. So the latest checkpoint that any of them has is the one that counts.
+1. A newcomer whose state is of another kind than the others' is turned away.
+2. All ranks compare the number and the digest of every part. The greatest number is the state's,
+   and copies of a part that have that number must have one digest.
+3. If that is not whole, or is outdated, every process looks for its checkpoint. A checkpoint gets
+   a number only once all have looked, and only the latest, if no outdated state is later still.
 4. Holders copy each part to the processes that lack it, which number it once all of it has come.
+   Only here does a process give up a value that it holds, and only for a later one.
+5. A process keeps the value from which a step begins, and puts it back unless the step counts.
 
 Any call here may fail. The next generation starts again at 1, with the parts that are whole.
-A sharded state has its own forms of rules 1, 2 and 4: see `shards`.
+A sharded state has its own forms of rules 2, 4 and 5: see `shards`.
 """
 
 from __future__ import annotations
@@ -15,20 +18,24 @@ from __future__ import annotations
 import logging
 import operator
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from timeweave.agent.ipc import MAX_TIMEOUT_S
 from timeweave.client.group import Group
 from timeweave.client.pending import Pending
-from timeweave.client.state import NOT_HELD, Number, Part, State
+from timeweave.client.state import Part, State
 from timeweave.errors import InputError, StateError
+from timeweave.model.custody import NOT_HELD, Held, Number
 from timeweave.remote.rendezvous import name_ranks
 
 Restore = Callable[[State], int | None]
 Parcel = tuple[int, np.ndarray]  # a process, and bytes
+
+NO_CHECKPOINT = -1  # in place of a step
 
 log = logging.getLogger(__name__)
 
@@ -41,73 +48,224 @@ class Holdings(NamedTuple):
     holders: list[list[int]]  # of each part, at that number
 
 
+class Misfits(Exception):
+    """Raised on all ranks: these processes cannot serve in the places that they were given."""
+
+    def __init__(self, reason: str, processes: Collection[int], anywhere: bool = True) -> None:
+        super().__init__(reason)
+        self.processes, self.anywhere = processes, anywhere
+
+
+class Unsearched(Exception):
+    """Raised on all ranks: one that is missing may have a later checkpoint to start from."""
+
+
 class Keeper(ABC):
-    """Looks after one process's share of the state, from one generation to the next."""
+    """Looks after one process's share of the state, through a launch's generations and runs."""
 
     lost = "the whole state"  # what the last comparison did not find
+    group: Group
 
-    def __init__(self, group: Group, state: State) -> None:
-        self._group, self._state = group, state
+    def __init__(self, state: State) -> None:
+        self.state = state
+        self.floor = NOT_HELD  # as in `Custody`
+        self.code: object = None  # its run's `compute` and `apply`
+        self.first_step = 0  # that they can make
+        self.has_moved = False  # to another rank than it was launched as
+        self.is_proven = False  # its state is of the job's kind
+        self._is_founder = False  # it began the run, and its arrays are as they were given
+        self._found: int | None = None  # what `restore` said, while the arrays are as it left them
+        self._shapes = state.shapes()  # as last kept
+
+    @abstractmethod
+    def kind(self) -> tuple[str, str]:
+        """What all processes' states have in common: in words, and exactly."""
 
     @abstractmethod
     def compare(self) -> Number:
-        """Rules 1 and 2. Returns the number to go on from, or NOT_HELD if there is none."""
+        """Rule 2. Returns the greatest number at which the state is whole, or NOT_HELD."""
 
     @abstractmethod
     def share(self) -> None:
         """Rule 4, at that number."""
 
     @abstractmethod
-    def holdings(self) -> list[bool]:
-        """Whether this process holds each of the things that a generation needs one copy of."""
+    def held(self, numbers: Collection[Number]) -> tuple[Held, ...]:
+        """All that this process holds, if its own arrays stand for these numbers."""
 
-    def forget(self) -> None:
-        self._state.mark(NOT_HELD)
+    @abstractmethod
+    def keep(self) -> None:
+        """Copy the arrays, if they have a number."""
+
+    @abstractmethod
+    def put_back(self) -> None:
+        """Fill the arrays from that copy, and number them."""
+
+    @abstractmethod
+    def fallback(self) -> Number:
+        """Of an outdated state that this process knows to be whole."""
+
+    @abstractmethod
+    def revive(self, number: Number) -> bool:
+        """Whether it has filled the arrays with that state. All processes call."""
 
     def start_copies(self) -> None:  # noqa: B027
         """Before a step: begin to send whatever would be lost with this process."""
 
+    def follow_timeout(self) -> None:  # noqa: B027
+        """Let the copies wait for a late rank as long as the group does."""
+
+    def await_copies(self) -> None:  # noqa: B027
+        """Until those that this process sends or receives have ended, well or badly."""
+
     def note_copies(self) -> None:  # noqa: B027
         """Number the copies that have arrived. All calls must have ended, well or badly."""
 
-    def recover(self, restore: Restore | None, is_first: bool) -> None:
-        """Returns once this process holds the whole state. Raises CollectiveError or StateError.
+    def note_commit(self) -> None:
+        """The step that began at the state's number counts."""
+        self.floor = max(self.floor, self.state.number)
 
-        `is_first` says that this is the launch's first generation, which has all of its ranks.
-        """
-        group, state = self._group, self._state
-        if is_first and len(set(share_flag(group, bool(restore)))) > 1:
-            raise StateError("only some ranks have passed `restore` to run(): all must, or none")
-        if is_first and restore:
-            has_loaded = load(state, restore, group.generation)
-            if not any(share_flag(group, has_loaded)):
-                state.count_as_given(group.generation)
-        if (number := self.compare()) == NOT_HELD:
-            lost = self.lost
-            self.forget()
-            has_loaded = load(state, restore, group.generation)
-            if (number := self.compare()) == NOT_HELD:
-                why = (
-                    "no rank has a checkpoint" if restore else "run() was given no restore function"
+    def rest(self) -> None:  # noqa: B027
+        """A run has ended: free what the next does not need."""
+
+    def reopen(self) -> None:
+        """Before the next run. The program may have changed the arrays since the last."""
+        if self.state.is_torn and self.state.number != NOT_HELD:  # `apply` has raised
+            self.undo()
+
+    def found(self, generation: int, has_restore: bool) -> None:
+        """It begins a run with the arrays that it was given, unless they are half written."""
+        state, self._is_founder, self.is_proven = self.state, True, True
+        counts = not state.is_torn and (state.number != NOT_HELD or not has_restore)
+        state.mark(Number(generation, state.step) if counts else NOT_HELD)
+
+    def take_rank(self, rank: int) -> None:
+        if rank != self.state.rank:
+            self.has_moved, self._is_founder, self._found = True, False, None
+        self.state.rank = rank
+
+    def begin_step(self) -> None:
+        self._shapes = self.state.shapes()
+        self.keep()
+
+    def undo(self) -> None:
+        """Rule 5."""
+        self.state.is_torn = True
+        self.require_shapes("a step that does not count cannot be undone")
+        self.put_back()
+
+    def require_shapes(self, or_else: str) -> None:
+        for part, now, then in zip(
+            self.state.parts, self.state.shapes(), self._shapes, strict=True
+        ):
+            if now != then:
+                raise StateError(
+                    f"state[{part.name!r}] has changed from {then[1]} {then[0]} to {now[1]} "
+                    f"{now[0]}, so {or_else}: give it its full size before run()"
                 )
-                if state.sections and any(share_flag(group, has_loaded)):
-                    why = "not every rank has a checkpoint of the same step"
-                raise StateError(f"the ranks that are left lack {lost}, and {why}")
-            if group.rank == 0:
-                log.warning("the state was lost: going on from step %d", number.step)
+
+    def recover(self, restore: Restore | None, steps: int) -> None:
+        """Returns once this process holds the whole state. All must stop at the same `steps`."""
+        self._introduce(bool(restore), steps)
+        if (number := self._compare_patiently()) == NOT_HELD or number < self.floor:
+            self._search(restore)
+            number = self._compare_patiently()
+        self._is_founder, self._found = False, None
         self.share()
-        state.mark(number)
+        self.state.mark(number)
+
+    def _compare_patiently(self) -> Number:
+        """All have just been heard from, and none is late for having more to hash."""
+        timeout_s, self.group.arrival_timeout_s = self.group.arrival_timeout_s, MAX_TIMEOUT_S
+        try:
+            return self.compare()
+        finally:
+            self.group.arrival_timeout_s = timeout_s
+
+    def _introduce(self, has_restore: bool, steps: int) -> None:
+        """Rule 1."""
+        group, (what, kind) = self.group, self.kind()
+        own = [self.is_proven, self._is_founder, has_restore, steps, digest_of(kind.encode())]
+        table = gather(group, np.array(own, np.int64))
+        are_proven, are_founders, restores, _, kinds = table.T
+        proven = np.flatnonzero(are_proven).tolist() or list(range(group.size))
+        if are_founders.all() and restores.any() != restores.all():
+            raise StateError("only some ranks have passed `restore` to run(): all must, or none")
+        if odd := odd_ones(group, proven, kinds[proven]):
+            raise StateError(f"{what} of the state differ {odd}: here {self.state}")
+        differ = (table[:, 3:] != table[proven[0], 3:]).any(axis=1)
+        if misfits := set(np.flatnonzero(differ).tolist()).difference(proven):
+            reason = (
+                f"{what} of the state, or the `steps`, differ from the job's: here {self.state}"
+            )
+            raise Misfits(reason, misfits)
+        if self.state.sections and list(group.members) != sorted(group.members):
+            reason = "a sharded state needs each host's ranks to be consecutive"
+            newcomers = set(range(group.size)).difference(proven)
+            raise Misfits(reason, newcomers) if newcomers else StateError(reason)
+        self.is_proven = True
+
+    def _search(self, restore: Restore | None) -> None:
+        """Rule 3. Numbers the arrays of those who hold what is to be gone on from."""
+        group, state = self.group, self.state
+        if self._found is None:
+            self.keep()
+            self._found = load(state, restore)
+        own = [self._found, self._is_founder, not state.is_torn, bool(restore), self.first_step]
+        table = gather(group, np.array([*own, *self.fallback()], np.int64))
+        found, are_founders, are_untorn, restores, first_steps = table.T[:5]
+        fallback = max(Number(*row) for row in table[:, 5:].tolist())
+        are_enough = np.all if state.sections else np.any
+        step = int(found.max()) if are_enough(found == found.max()) else NO_CHECKPOINT
+        is_start, is_full = self.floor.step < 0, group.size == group._identity.size
+        if fallback.step > step and restores.any():
+            step, self._found = fallback.step, None
+            holds = self.revive(fallback)
+        elif step != NO_CHECKPOINT:
+            if is_start and not is_full:
+                raise Unsearched
+            holds = self._found == step
+        elif found.max() != NO_CHECKPOINT:
+            raise self._loss("not every rank has a checkpoint of the same step")
+        elif are_founders.all() and are_enough(are_untorn) and (is_full or not is_start):
+            step, holds = state.step, not state.is_torn
+        else:
+            raise self._loss(
+                "no rank has a checkpoint" if restore else "run() was given no restore function"
+            )
+        if step < (first := first_steps.max()):
+            raise self._loss(
+                f"the checkpoint is of step {step}, but up to step {first} an earlier run() had "
+                "another compute or apply: start the job again"
+            )
+        state.mark(Number(group.generation, step) if holds else NOT_HELD)
+        if group.rank == 0 and not are_founders.any():
+            log.warning("the state was lost: going on from step %d", step)
+
+    def _loss(self, why: str) -> StateError:
+        self._found = None
+        return StateError(f"the ranks that are left lack {self.lost}, and {why}")
 
 
 class Replicas(Keeper):
     """For a state of which every process holds all. It is copied in place, piece by piece."""
 
+    def __init__(self, state: State) -> None:
+        super().__init__(state)
+        self._kept: list[np.ndarray] = []
+        self._kept_number = NOT_HELD
+
+    def kind(self) -> tuple[str, str]:
+        return "the names, shapes or dtypes", "\n".join(part.layout for part in self.state.parts)
+
     def compare(self) -> Number:
-        self._found = compare(self._group, self._state)
-        return self._found.number if all(self._found.holders) else NOT_HELD
+        self._holdings = compare(self.group, self.state)
+        return self._holdings.number if all(self._holdings.holders) else NOT_HELD
 
     def share(self) -> None:
-        group, state, found = self._group, self._state, self._found
+        group, state, found = self.group, self.state, self._holdings
+        if state.number != found.number:
+            self.keep()  # in case the holders are lost before all has come
         for part, holders in zip(state.parts, found.holders, strict=True):
             lacking = sorted(set(found.processes).difference(holders))
             while lacking:  # the holders double in each round
@@ -117,33 +275,59 @@ class Replicas(Keeper):
                 _copy(group, part, found.number, dict(zip(served, holders, strict=False)))
                 holders = holders + served
 
-    def holdings(self) -> list[bool]:
-        return [self._state.number != NOT_HELD]
+    def held(self, numbers: Collection[Number]) -> tuple[Held, ...]:
+        return tuple(Held(number, (0,), 1) for number in numbers)
+
+    def keep(self) -> None:
+        if self.state.number not in (NOT_HELD, self._kept_number):
+            arrays, self._kept_number = [part.array for part in self.state.parts], NOT_HELD
+            if [(each.shape, each.dtype) for each in self._kept] != self.state.shapes():
+                self._kept = [np.empty_like(each, subok=False) for each in arrays]
+            for kept, array in zip(self._kept, arrays, strict=True):
+                kept[...] = array
+            self._kept_number = self.state.number
+
+    def put_back(self) -> None:
+        for kept, part in zip(self._kept, self.state.parts, strict=True):
+            part.array[...] = kept
+        self.state.mark(self._kept_number)
+
+    def fallback(self) -> Number:
+        return self._kept_number
+
+    def revive(self, number: Number) -> bool:
+        if number == self._kept_number:
+            self.put_back()
+        return number == self._kept_number
+
+    def rest(self) -> None:
+        if not self.state.is_torn:
+            self._kept, self._kept_number = [], NOT_HELD
 
 
-def load(state: State, restore: Restore | None, generation: int) -> bool:
-    """Whether there was a checkpoint. If not, the process holds nothing."""
+def load(state: State, restore: Restore | None) -> int:
+    """Returns the step of the checkpoint that the arrays now hold. They have no number yet."""
     state.mark(NOT_HELD)
     was_torn, state.is_torn = state.is_torn, True
     if (step := restore(state) if restore else None) is None:
         state.is_torn = was_torn
-        return False
+        return NO_CHECKPOINT
     if isinstance(step, bool) or not hasattr(step, "__index__") or not 0 <= step < 1 << 62:
         raise InputError(f"restore() must return its checkpoint's step or None, not {step!r}")
-    state.mark(Number(generation, operator.index(step)))
-    return True
+    return operator.index(step)
+
+
+def digest_of(data: bytes | memoryview) -> int:
+    return xxh3_64_intdigest(data) >> 1
 
 
 def compare(group: Group, state: State) -> Holdings:
     """Raises StateError if two copies of a part differ. One short call does if all are alike."""
     table = np.array([(*part.number, _digest(part)) for part in state.parts], np.int64)
-    layout = "\n".join(part.layout for part in state.parts).encode()
-    summary = [group.rank, xxh3_64_intdigest(layout) >> 1, xxh3_64_intdigest(table.data) >> 1]
-    firsts, layouts, contents = gather(group, np.array(summary, np.int64)).T
+    summary = [group.rank, digest_of(table.data)]
+    firsts, contents = gather(group, np.array(summary, np.int64)).T
     processes = np.unique(firsts).tolist()
-    if odd := odd_ones(group, processes, layouts[processes]):
-        raise StateError(f"the names, shapes or dtypes of the state differ {odd}: here {state}")
-    if (contents == summary[2]).all() and len({part.number for part in state.parts}) == 1:
+    if (contents == summary[1]).all() and len({part.number for part in state.parts}) == 1:
         return Holdings(state.number, processes, [processes] * len(table))
 
     gathered = gather(group, table)

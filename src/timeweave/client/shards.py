@@ -5,26 +5,28 @@ same shard are its *replicas*. An *image* is a shard's bytes, with the number of
 
 1. A shard with no replica in another rack is copied to one, while `compute` runs. That step's
    commit waits for the copy.
-2. Such a copy lags, so each process keeps images of its own shards at the last two numbers.
-3. A generation goes on from the greatest number at which every shard has an image. It drops all
-   later images before its first commit, so that a number never stands for two values.
-4. Images of one shard with one number must have one digest.
+2. Such a copy lags, so each process also keeps an image of its own shards from before each step.
+3. A generation goes on from the greatest number at which every shard has an image.
+4. Images are dropped only at a commit, which shows that every shard is held twice at the number
+   from which its step began. A process that is left out, or given another rank, keeps all of them.
+5. Images of one shard with one number must have one digest.
 """
 
 from __future__ import annotations
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
-from xxhash import xxh3_64_intdigest
 
 from timeweave.client.group import Group
 from timeweave.client.pending import Pending, Receipt
-from timeweave.client.recovery import Keeper, gather, odd_ones, start_transfer
-from timeweave.client.state import NOT_HELD, Number, Section, State
-from timeweave.errors import OutcomeUnknown, StateError
+from timeweave.client.recovery import Keeper, Misfits, digest_of, gather, odd_ones, start_transfer
+from timeweave.client.state import Section, State
+from timeweave.errors import CollectiveError, OutcomeUnknown, StateError
+from timeweave.model.custody import NOT_HELD, Held, Number
 from timeweave.model.membership import LEAST_PRIORITY
 from timeweave.remote.rendezvous import name_ranks
 
@@ -64,146 +66,235 @@ class Image:
 
 
 class Shards(Keeper):
-    def __init__(self, group: Group, state: State) -> None:
-        super().__init__(group, state)
-        self._shelves = [_Shelf(group, section) for section in state.sections]
+    def __init__(self, state: State) -> None:
+        super().__init__(state)
+        self._shelves = [_Shelf(state, section) for section in state.sections]
         self._background: Group | None = None  # that carries this generation's copies
         self._number = NOT_HELD  # that the last comparison chose
+        self._changed = NOT_HELD  # at which the program changed the arrays, between two runs
+        self._first_ids: Sequence[int] = ()  # of the processes, as last compared
+
+    def kind(self) -> tuple[str, str]:
+        return "the names or the sharding", repr([each.name for each in self.state.sections])
 
     def compare(self) -> Number:
-        group, state = self._group, self._state
-        names = _digest(repr([each.name for each in state.sections]).encode())
-        summary = np.array([group.rank, names, group._channel.agent.rack])
-        firsts, layouts, racks = gather(group, summary).T
-        processes = np.unique(firsts).tolist()
-        if odd := odd_ones(group, processes, layouts[processes]):
-            raise StateError(f"the names or the sharding of the state differ {odd}: here {state}")
-        if list(group.members) != sorted(group.members):
-            raise StateError("a sharded state needs each host's ranks to be consecutive")
-        self._keep()
-        places = {rank: (int(racks[rank]), group.hosts[rank]) for rank in processes}
-        whole = [shelf.compare(places) for shelf in self._shelves]
+        group = self.group
+        self.keep()
+        most = max(len(shelf.images) for shelf in self._shelves)
+        table = gather(
+            group, np.array([group.rank, group._channel.agent.rack, most, *self._changed])
+        )
+        firsts, racks, counts = table.T[:3]
+        places = {
+            rank: (int(racks[rank]), group.hosts[rank]) for rank in sorted({*firsts.tolist()})
+        }
+        self._first_ids = [group.members[rank] for rank in places]
+        changed = max(Number(*row) for row in table[:, 3:].tolist())
+        for shelf in self._shelves:
+            shelf.drop_untrue(changed)
+        whole = [shelf.compare(group, places, int(counts.max())) for shelf in self._shelves]
         self._number = max(set.intersection(*whole), default=NOT_HELD)
-        if self._number == NOT_HELD:
-            latest = max(max(shelf.holders, default=NOT_HELD) for shelf in self._shelves)
-            lacking = {rank for shelf in self._shelves for rank in shelf.lacking(latest)}
-            self.lost = f"the shards of {name_ranks(lacking)}"
+        self._changed = NOT_HELD
+        latest = max(max(shelf.holders, default=NOT_HELD) for shelf in self._shelves)
+        lacking = {
+            rank for shelf in self._shelves for rank in shelf.lacking(max(latest, self.floor))
+        }
+        self.lost = f"the shards of {name_ranks(lacking)}"
+        if misfits := {rank for shelf in self._shelves for rank in shelf.misfits(self._number)}:
+            reason = f"its arrays differ in shape or dtype from its rank's shard: here {self.state}"
+            raise Misfits(reason, misfits, anywhere=False)
         return self._number
 
     def share(self) -> None:
-        for shelf in self._shelves:
-            shelf.fetch(self._number)
-        self._state.mark(NOT_HELD)
-        self._state.is_torn = True
-        for shelf in self._shelves:
-            shelf.go_back_to(self._number)
+        self.revive(self._number)
         self._background = None
         if any(shelf.lags for shelf in self._shelves):
-            everybody = range(self._group.size)
-            self._background = self._group.subgroup(everybody, "+copies", priority=LEAST_PRIORITY)
-        else:
-            self.forget()
+            everybody = range(self.group.size)
+            self._background = self.group.subgroup(everybody, "+copies", priority=LEAST_PRIORITY)
 
-    def forget(self) -> None:
-        super().forget()
+    def fallback(self) -> Number:
+        return self._number
+
+    def revive(self, number: Number) -> bool:
         for shelf in self._shelves:
-            shelf.clear()
+            shelf.fetch(self.group, number)
+        self._load(number)
+        return True
+
+    def keep(self) -> None:
+        if (number := self.state.number) != NOT_HELD:
+            for shelf in self._shelves:
+                shelf.keep(number)
+
+    def put_back(self) -> None:
+        self._load(self.state.number)
+
+    def take_rank(self, rank: int) -> None:
+        if rank != self.state.rank:
+            self.keep()
+            self.state.mark(NOT_HELD)
+        super().take_rank(rank)
 
     def start_copies(self) -> None:
+        self.keep()
         if self._background:
-            self._keep()
+            self.follow_timeout()
             sizes: Sequence[np.ndarray | None] = [None] * len(self._shelves)
-            if any(section.varies for section in self._state.sections):
-                own = [len(shelf.own_at(self._state.number).data) for shelf in self._shelves]
-                sizes = list(gather(self._group, np.array(own)).T)
+            if any(section.varies for section in self.state.sections):
+                own = [len(shelf.own_at(self.state.number).data) for shelf in self._shelves]
+                sizes = list(gather(self.group, np.array(own)).T)
             for shelf, sizes_bytes in zip(self._shelves, sizes, strict=True):
-                shelf.start_copy(self._background, self._state.number, sizes_bytes)
+                shelf.start_copy(self._background, self.state.number, sizes_bytes)
+
+    def follow_timeout(self) -> None:
+        if self._background:
+            self._background.arrival_timeout_s = self.group.arrival_timeout_s
+
+    def await_copies(self) -> None:
+        if self._background:
+            with suppress(CollectiveError):
+                self._background._finish_calls()
 
     def note_copies(self) -> None:
         for shelf in self._shelves:
-            shelf.note_arrival()
+            shelf.note_arrivals()
 
-    def holdings(self) -> list[bool]:
-        return [each for shelf in self._shelves for each in shelf.held(self._state.number)]
+    def note_commit(self) -> None:
+        super().note_commit()
+        for shelf in self._shelves:
+            shelf.drop_all_but(self.state.number)
 
-    def _keep(self) -> None:
-        if (number := self._state.number) != NOT_HELD:
-            for shelf in self._shelves:
-                shelf.keep(number)
+    def rest(self) -> None:
+        self.note_copies()
+        self._background = None
+        for shelf in self._shelves:
+            shelf.unused.clear()
+
+    def reopen(self) -> None:
+        super().reopen()
+        if (number := self.state.number) != NOT_HELD:
+            changes = [shelf.keep_again(number) for shelf in self._shelves]
+            self._changed = number if any(changes) else self._changed
+
+    def held(self, numbers: Collection[Number]) -> tuple[Held, ...]:
+        """Until they have compared, all processes are taken to have as many ranks as this one."""
+        own = self.group._identity
+        first_ids = self._first_ids or range(0, own.size, len(own.ranks))
+        parts, count = defaultdict(set), 0
+        for shelf in self._shelves:
+            shards = sorted(set(map(shelf.section.shard_of, first_ids)))
+            had = [(image.label.number, image.label.shard) for image in shelf.images]
+            for number, shard in had + [(number, shelf.own_shard) for number in numbers]:
+                if shard in shards:
+                    parts[number].add(count + shards.index(shard))
+            count += len(shards)
+        return tuple(Held(number, tuple(sorted(its)), count) for number, its in parts.items())
+
+    def _load(self, number: Number) -> None:
+        self.state.mark(NOT_HELD)
+        self.state.is_torn = True
+        for shelf in self._shelves:
+            shelf.section.load(shelf.own_at(number).data)
+        self.state.mark(number)
 
 
 class _Shelf:
     """The images of one section. A process is named by its first rank."""
 
-    def __init__(self, group: Group, section: Section) -> None:
-        self._group, self._section = group, section
-        self.clear()
+    def __init__(self, state: State, section: Section) -> None:
+        self._state, self.section = state, section
+        self.images: list[Image] = []  # that are whole
+        self.unused: list[Image] = []
+        self._arriving: list[tuple[Pending, Image, Label]] = []
+        self._layout = digest_of(section.layout.encode())
         # From the last comparison:
         self.holders: dict[Number, dict[int, set[int]]] = {}  # of each shard
         self.lags = False  # some shard has no replica far enough away
         self._wanted: dict[int, Label] = {}  # each process's own shard and layout
-        self._sizes_bytes: dict[tuple[Number, int], int] = {}  # by number and shard
-        self._wards: dict[int, int] = {}  # whose copy each process keeps
-        self._own_wards: dict[int, int] = {}  # those entries that name this process
+        self._labels: dict[tuple[Number, int], Label] = {}  # by number and shard
+        self._rounds: list[dict[int, int]] = []  # whose copy each process keeps
+        self._own_rounds: list[dict[int, int]] = []  # those entries that name this process
         self._first = NOT_HELD  # the number from which this generation went on
 
-    def clear(self) -> None:
-        self._own, self._copies = [Image(), Image()], [Image(), Image()]
-        self._arriving: tuple[Pending, Image, Label] | None = None
+    @property
+    def own_shard(self) -> int:
+        return self.section.shard_of(self._state.rank)
 
     def keep(self, number: Number) -> None:
-        if all(image.label.number != number for image in self._own):
-            image = min(self._own, key=lambda each: each.label)
-            size_bytes = self._section.save(image.open)
-            image.label = Label(*number, *self._own_shard(), size_bytes)
+        if not self._find(number, shard := self.own_shard):
+            size_bytes = self.section.save((image := self._new_image()).open)
+            image.label = Label(*number, shard, self._layout, size_bytes)
+            self.images.append(image)
+
+    def keep_again(self, number: Number) -> bool:
+        """Whether the arrays have changed since they were kept at this number."""
+        self._layout = digest_of(self.section.layout.encode())
+        if old := self._find(number, self.own_shard):
+            self.images.remove(old)
+        self.keep(number)
+        return bool(old and _row(old) != _row(self.own_at(number)))
 
     def own_at(self, number: Number) -> Image:
-        return next(image for image in self._own if image.label.number == number)
+        image = self._find(number, self.own_shard)
+        assert image
+        return image
 
-    def compare(self, places: dict[int, Place]) -> set[Number]:
+    def drop_all_but(self, number: Number) -> None:
+        """Rule 4."""
+        dropped = [image for image in self.images if image.label.number != number]
+        self.images = [image for image in self.images if image.label.number == number]
+        self.unused = (dropped + self.unused)[: len(self.images)]
+
+    def drop_untrue(self, changed: Number) -> None:
+        """Some process's arrays were changed at this number, so only the arrays are the state."""
+        own = self._find(self._state.number, self.own_shard)
+        self.images = [it for it in self.images if it is own or it.label.number > changed]
+
+    def compare(self, group: Group, places: dict[int, Place], most_images: int) -> set[Number]:
         """Returns the numbers at which every shard has an image."""
-        rows = [(*Label(*NOT_HELD, *self._own_shard()), 0)]
-        rows += [(*image.label, _digest(image.data.data)) for image in self._own + self._copies]
-        table = gather(self._group, np.array(rows, np.int64))
+        rows = [(*Label(*NOT_HELD, self.own_shard, self._layout), 0), *map(_row, self.images)]
+        rows += [(*Label(), 0)] * (most_images - len(self.images))
+        table = gather(group, np.array(rows, np.int64))
         self._wanted = {rank: Label(*table[rank, 0, :-1].tolist()) for rank in places}
-        self.holders, self._sizes_bytes = defaultdict(lambda: defaultdict(set)), {}
+        self.holders, self._labels = defaultdict(lambda: defaultdict(set)), {}
         layouts, digests, replicas = defaultdict(list), defaultdict(list), defaultdict(list)
         for rank, wanted in self._wanted.items():
             replicas[wanted.shard].append(rank)
-            layouts[wanted.shard].append((rank, wanted.layout))
             for *fields, digest in table[rank, 1:].tolist():
                 if (label := Label(*fields)).number != NOT_HELD:
                     self.holders[label.number][label.shard].add(rank)
-                    self._sizes_bytes[label.number, label.shard] = label.size_bytes
-                    layouts[label.shard].append((rank, label.layout))
-                    digests[label.number, label.shard].append((rank, digest))
+                    self._labels[key := (label.number, label.shard)] = label
+                    layouts[key].append((rank, label.layout))
+                    digests[key].append((rank, digest))
         for values in layouts.values():
-            self._require_equal(values, "in shape or dtype")
-        for (number, _), values in digests.items():
-            self._require_equal(values, f"at step {number.step}, though they hold the same shard")
+            self._require_equal(group, values, "in shape or dtype")
+        for (number, _), values in sorted(digests.items(), reverse=True):
+            how = f"at step {number.step}, though they hold the same shard"
+            self._require_equal(group, values, how)
         exposed = without_far_replicas(list(replicas.values()), places)
-        self.lags, self._wards = bool(exposed), choose_wards(exposed, places)
-        self._own_wards = dict(pair for pair in self._wards.items() if self._group.rank in pair)
+        self.lags, self._rounds = bool(exposed), choose_wards(exposed, places)
+        self._own_rounds = [
+            dict(pair for pair in wards.items() if group.rank in pair) for wards in self._rounds
+        ]
         return {number for number, held in self.holders.items() if held.keys() >= replicas.keys()}
 
     def lacking(self, number: Number) -> list[int]:
         held = self.holders.get(number, {})
         return [rank for rank, wanted in self._wanted.items() if wanted.shard not in held]
 
-    def held(self, number: Number) -> list[bool]:
-        """`number` is the state's. An image counts only if all ranks could go back to it."""
-        oldest = max(self._first, Number(number.origin, number.step - 1))
-        own = {each.label.shard for each in self._own + self._copies if each.label.number >= oldest}
-        if number != NOT_HELD and self._wanted:
-            own.add(self._own_shard()[0])
-        return [shard in own for shard in sorted({each.shard for each in self._wanted.values()})]
+    def misfits(self, number: Number) -> list[int]:
+        """Those whose arrays cannot take their shards."""
+        return [
+            rank
+            for rank, wanted in self._wanted.items()
+            if self._labels.get((number, wanted.shard), wanted).layout != wanted.layout
+        ]
 
-    def fetch(self, number: Number) -> None:
+    def fetch(self, group: Group, number: Number) -> None:
         """Each holder serves one process in a round, so a shard's holders double."""
-        holders, lacking = self.holders[number], defaultdict(list)
-        has = {(shard, rank) for shard, ranks in holders.items() for rank in ranks}
+        self._first, holders, lacking = number, self.holders[number], defaultdict(list)
         for rank, wanted in self._wanted.items():
-            if (wanted.shard, rank) not in has:
+            if rank not in holders[wanted.shard]:
                 lacking[wanted.shard].append(rank)
         while any(lacking.values()):
             moves: dict[int, tuple[int, Label]] = {}
@@ -212,71 +303,59 @@ class _Shelf:
                     : len(ranks)
                 ]:
                     holders[shard].add(target := ranks.pop())
-                    moves[source] = target, self._label(target, number)
-            self._start(self._group, moves, self._own).wait()
-            self.note_arrival()
-
-    def go_back_to(self, number: Number) -> None:
-        self._first, label = number, self._label(self._group.rank, number)
-        if label not in (image.label for image in self._own):  # it was keeping a replica's copy
-            self._own.sort(key=lambda each: each.label)
-            self._copies.sort(key=lambda each: each.label != label)
-            self._own[0], self._copies[0] = self._copies[0], self._own[0]
-        for image in self._own + self._copies:
-            if image.label.number > number:
-                image.label = Label()
-        self._section.load(self.own_at(number).data)
+                    moves[source] = target, self._labels[number, shard]
+            self._start(group, moves).wait()
+            self.note_arrivals()
 
     def start_copy(self, group: Group, number: Number, sizes_bytes: np.ndarray | None) -> None:
-        """A copy that survives from the last generation is not sent again, over the one before."""
-        pairs = self._own_wards
-        if number == self._first:
-            held = self.holders[number]
-            pairs = {k: w for k, w in self._wards.items() if k not in held[self._wanted[w].shard]}
-        moves = {}
-        for keeper, ward in pairs.items():
-            *_, shard, layout, size_bytes = self._label(ward, self._first)
-            size_bytes = size_bytes if sizes_bytes is None else int(sizes_bytes[ward])
-            moves[ward] = keeper, Label(*number, shard, layout, size_bytes)
-        if moves or (self._wards and number != self._first):
-            self._start(group, moves, self._copies)
+        """A copy that survives from the last generation is not sent again."""
+        for wards, pairs in zip(self._rounds, self._own_rounds, strict=True):
+            if number == self._first:
+                held = self.holders[number]
+                pairs = {k: w for k, w in wards.items() if k not in held[self._wanted[w].shard]}
+            moves = {}
+            for keeper, ward in pairs.items():
+                *_, shard, layout, size_bytes = self._labels[self._first, self._wanted[ward].shard]
+                size_bytes = size_bytes if sizes_bytes is None else int(sizes_bytes[ward])
+                moves[ward] = keeper, Label(*number, shard, layout, size_bytes)
+            if moves or number != self._first:
+                self._start(group, moves)
 
-    def note_arrival(self) -> None:
-        if self._arriving:
-            (call, image, label), self._arriving = self._arriving, None
+    def note_arrivals(self) -> None:
+        arriving, self._arriving = self._arriving, []
+        for call, image, label in arriving:
             if isinstance(call.outcome, Receipt | OutcomeUnknown):
                 image.label = label
+                self.images.append(image)
 
-    def _start(
-        self, group: Group, moves: dict[int, tuple[int, Label]], room: list[Image]
-    ) -> Pending:
+    def _start(self, group: Group, moves: dict[int, tuple[int, Label]]) -> Pending:
         """`moves` gives each source its target, and the image to send."""
         sent = received = image = None
         if move := moves.get(group.rank):
-            images = self._own + self._copies
-            sent = move[0], next(each.data for each in images if each.label == move[1])
+            sent = move[0], next(each.data for each in self.images if each.label == move[1])
         source = next((each for each, (to, _) in moves.items() if to == group.rank), None)
         if source is not None:
-            label = moves[source][1]
-            image = min(room, key=lambda each: (each.label.shard == label.shard, each.label))
+            label, image = moves[source][1], self._new_image()
             received = source, image.open(label.size_bytes)
         call = start_transfer(group, sent, received)
-        self._arriving = (call, image, label) if image else None
+        self._arriving += [(call, image, label)] if image else []
         return call
 
-    def _own_shard(self) -> tuple[int, int]:
-        first_id = self._group.members[self._group.rank]
-        return self._section.shard_of(first_id), _digest(self._section.layout.encode())
+    def _new_image(self) -> Image:
+        return self.unused.pop(0) if self.unused else Image()
 
-    def _label(self, rank: int, number: Number) -> Label:
-        _, _, shard, layout, _ = self._wanted[rank]
-        return Label(*number, shard, layout, self._sizes_bytes[number, shard])
+    def _find(self, number: Number, shard: int) -> Image | None:
+        return next((it for it in self.images if it.label[:3] == (*number, shard)), None)
 
-    def _require_equal(self, values: list[tuple[int, int]], how: str) -> None:
+    def _require_equal(self, group: Group, values: list[tuple[int, int]], how: str) -> None:
         if len({value for _, value in values}) > 1:
             ranks, found = np.array(values).T
-            odd = odd_ones(self._group, ranks.tolist(), found)
-            raise StateError(f"{self._section.name} of the state differs {odd}, {how}")
+            odd = odd_ones(group, ranks.tolist(), found)
+            raise StateError(f"{self.section.name} of the state differs {odd}, {how}")
+
+
+def _row(image: Image) -> tuple[int, ...]:
+    return *image.label, digest_of(image.data.data)
 
 
 def without_far_replicas(shards: list[list[int]], places: dict[int, Place]) -> list[int]:
@@ -293,18 +372,22 @@ def without_far_replicas(shards: list[list[int]], places: dict[int, Place]) -> l
     return [ranks[0] for ranks in shards if spread(ranks) < enough]
 
 
-def choose_wards(exposed: list[int], places: dict[int, Place]) -> dict[int, int]:
-    """Whose copy each process keeps. It keeps at most one, which bounds its memory.
+def choose_wards(exposed: list[int], places: dict[int, Place]) -> list[dict[int, int]]:
+    """Whose copy each process keeps, in rounds of at most one for each.
 
     The processes stand in a ring, rack by rack, and a copy moves on by the largest rack's length.
-    So it leaves its rack, unless that has more than half of the job.
+    So it leaves its rack, unless that has more than half of the job. It always leaves its host,
+    so a host with more than half of the job needs more than one round.
     """
     ring = sorted(places, key=places.__getitem__)
     racks = Counter(rack for rack, _ in places.values())
     shift = min(max(racks.values()), len(ring) // 2)
     keepers = dict(zip(ring, ring[shift:] + ring[:shift], strict=True))
-    return {keepers[ward]: ward for ward in exposed if shift}
-
-
-def _digest(data: bytes | memoryview) -> int:
-    return xxh3_64_intdigest(data) >> 1
+    stuck = [ward for ward in exposed if places[keepers[ward]] == places[ward]]
+    others = [rank for rank in ring if places[rank] != places[stuck[0]]] if stuck else []
+    stuck *= bool(others)
+    rounds = [{keepers[ward]: ward for ward in exposed if shift and ward not in stuck}]
+    while stuck:
+        rounds.append(dict(zip(others, stuck, strict=False)))
+        stuck = stuck[len(others) :]
+    return list(filter(None, rounds))

@@ -4,28 +4,33 @@ from __future__ import annotations
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from xxhash import xxh3_64
 
 from timeweave.client.arguments import check_buffers, has_gaps
 from timeweave.errors import InputError
+from timeweave.model.custody import NOT_HELD, Number
 
 PIECE_BYTES = 32 << 20  # hashed or copied at a time, which bounds the memory that either takes
-
-
-class Number(NamedTuple):
-    """Names one value of the state. The greater of two numbers is the later."""
-
-    origin: int  # the generation in which the state was given, or loaded from a checkpoint
-    step: int
-
-
-NOT_HELD = Number(-1, -1)
+EXTENDED_BYTES = 10  # that hold the value of an x86 long double
 
 ShardOf = Callable[[int], int]  # gives the shard that a rank holds
 Sharding = ShardOf | Mapping[str, ShardOf] | None
+
+
+def _value_mask(dtype: np.dtype) -> np.ndarray:
+    """For each byte of an element, 255 if it is part of the value, and 0 if it is padding."""
+    mask = np.full(dtype.itemsize, 255, np.uint8)
+    if dtype.subdtype:
+        return np.resize(_value_mask(dtype.base), dtype.itemsize)
+    for field, offset, *_ in (dtype.fields or {}).values():
+        mask[offset : offset + field.itemsize] = _value_mask(field)
+    if dtype.char in "gG" and np.finfo(np.longdouble).nmant == 63:
+        numbers = mask.reshape(-1, np.dtype(np.longdouble).itemsize)
+        numbers[:, :: 1 if dtype.isnative else -1][:, EXTENDED_BYTES:] = 0
+    return mask
 
 
 class Part:
@@ -45,6 +50,8 @@ class Part:
         except InputError as error:
             raise InputError(f"state[{name!r}] cannot be copied between ranks: {error}") from None
         self.name, self.array, self.number = name, array, NOT_HELD
+        mask = _value_mask(array.dtype)
+        self._mask = None if mask.all() else mask
         self.locked = array  # what `compute` is shown, and made read-only meanwhile
         try:
             array.flags.writeable = True
@@ -73,18 +80,28 @@ class Part:
     def digest(self) -> int:
         digest = xxh3_64()
         for piece in self.pieces():
-            digest.update(self.read(piece).data)
+            digest.update(self.clear_padding(self.read(piece)).data)
         return digest.intdigest() >> 1
+
+    def clear_padding(self, data: np.ndarray) -> np.ndarray:
+        """In these bytes of its elements, so that equal values have equal bytes."""
+        if self._mask is not None:
+            data.reshape(-1, len(self._mask))[:] &= self._mask
+        return data
 
 
 class Section(ABC):
     """The parts of a sharded state that are divided among the ranks in the same way."""
 
-    layout = ""  # what must match wherever one shard is saved and loaded
     varies = False  # its size may change from step to step
 
     def __init__(self, names: list[str], shard_of: ShardOf) -> None:
         self.name, self._shard_of = ", ".join(map(repr, names)), shard_of
+
+    @property
+    def layout(self) -> str:
+        """What must match wherever one shard is saved and loaded."""
+        return ""
 
     def shard_of(self, rank: int) -> int:
         shard = self._shard_of(rank)
@@ -104,23 +121,28 @@ class Section(ABC):
 class _Arrays(Section):
     def __init__(self, parts: list[Part], shard_of: ShardOf) -> None:
         super().__init__([part.name for part in parts], shard_of)
-        self._arrays = [part.array for part in parts]
-        self.layout = "\n".join(part.layout for part in parts)
+        self._parts = parts
+
+    @property
+    def layout(self) -> str:
+        return "\n".join(part.layout for part in self._parts)
 
     def save(self, allocate: Callable[[int], np.ndarray]) -> int:
-        data = allocate(sum(array.nbytes for array in self._arrays))
-        for array, saved in self._laid_over(data):
-            saved[...] = array
+        data = allocate(sum(part.array.nbytes for part in self._parts))
+        for part, its, saved in self._laid_over(data):
+            saved[...] = part.array
+            part.clear_padding(its)
         return len(data)
 
     def load(self, data: np.ndarray) -> None:
-        for array, saved in self._laid_over(data):
-            array[...] = saved
+        for part, _, saved in self._laid_over(data):
+            part.array[...] = saved
 
-    def _laid_over(self, data: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
-        for array in self._arrays:
-            yield array, np.ndarray(array.shape, array.dtype, data)
-            data = data[array.nbytes :]
+    def _laid_over(self, data: np.ndarray) -> Iterator[tuple[Part, np.ndarray, np.ndarray]]:
+        """Each part, with its share of `data` as bytes and as elements."""
+        for part in self._parts:
+            its, data = data[: part.array.nbytes], data[part.array.nbytes :]
+            yield part, its, np.ndarray(part.array.shape, part.array.dtype, its)
 
 
 def everywhere(rank: int) -> int:
@@ -186,6 +208,7 @@ class State(Mapping[str, np.ndarray]):
         self.rank = -1  # the id of this process's first rank, once `run` has given it a place
         self._step, self._is_locked = 0, False
         self.is_torn = False  # its arrays have begun to change, and may be of no one step
+        self.keeper: Any = None  # that of its last `run`, with the copies that the next may need
 
     @property
     def step(self) -> int:
@@ -198,8 +221,19 @@ class State(Mapping[str, np.ndarray]):
 
     def __setitem__(self, name: str, value: Any) -> None:
         """Copies `value` into the array, so that `state[name] += update` works."""
-        if value is not (array := self[name]):
-            array[...] = value
+        if value is (array := self[name]):
+            return
+        given = np.asarray(value, array.dtype if array.dtype.names else None)
+        if given.ndim and given.size != array.size:
+            raise InputError(f"state[{name!r}] has the shape {array.shape}, not {given.shape}")
+        is_narrowed = array.dtype.kind in "biu" and not np.can_cast(given.dtype, array.dtype)
+        if is_narrowed and not np.array_equal(given.astype(array.dtype), given):
+            raise InputError(f"state[{name!r}] is of {array.dtype}, which cannot hold these values")
+        array[...] = value
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy of it belongs to no launch."""
+        return vars(self) | {"keeper": None}
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._parts)
@@ -224,10 +258,14 @@ class State(Mapping[str, np.ndarray]):
         if number != NOT_HELD:
             self._step, self.is_torn = number.step, False
 
-    def count_as_given(self, generation: int) -> None:
-        """Unless an earlier run has left it half written."""
-        if not self.is_torn:
-            self.mark(Number(generation, self._step))
+    def pass_over(self, steps: int | None) -> None:
+        """The job has made these steps without this process."""
+        self.mark(NOT_HELD)
+        self.rank, self.keeper, self.is_torn = -1, None, True
+        self._step = self._step if steps is None else int(steps)
+
+    def shapes(self) -> list[tuple[tuple[int, ...], np.dtype]]:
+        return [(part.array.shape, part.array.dtype) for part in self.parts]
 
     def spoil(self, part: Part) -> None:
         """A part is about to be overwritten, and so is any that shares its memory."""

@@ -7,6 +7,7 @@ import contextlib
 import logging
 
 import numpy as np
+from msgspec.structs import replace
 
 from timeweave.control.descriptions import Descriptions
 from timeweave.control.groups.rendezvous import Rendezvous
@@ -28,6 +29,7 @@ from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.changes import Change, Changes
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.migration import migrate_jobs
+from timeweave.control.state.records import Demand
 from timeweave.control.state.renaming import follow_cables
 from timeweave.control.state.revocations import Revocations
 from timeweave.control.state.twins import twins_of
@@ -75,6 +77,7 @@ class Leader:
             catalog.fence,
             lambda: frozenset(cluster.settings.drained_hosts),  # even those that have gone
             is_submitted=lambda job: job in catalog.jobs,
+            are_joined=self._are_joined,
         )
         self.telemetry = Telemetry()
         self.surveys = Surveys()
@@ -136,6 +139,15 @@ class Leader:
         self.planning.refresh()
         applied.revision = self.cluster.settings.revision
         return applied
+
+    def _are_joined(self, job: str, host: str, other: str) -> bool:
+        """Without drained links, and those that the job avoids."""
+        if host == other or not self.cluster.topology.index.keys() >= {host, other}:
+            return host == other or other not in self.cluster.topology.index
+        pair = Demand("all-gather", (host, other), (1, 1))
+        for own in self.groups.demands_of(job)[:1]:
+            pair = replace(pair, avoid_links=own.avoid_links, no_relay=own.no_relay)
+        return self.planning.assignments.reaches.of(pair).connected
 
     def drain(self, request: admin.Drain) -> admin.Drained:
         cluster, assignments = self.cluster, self.planning.assignments

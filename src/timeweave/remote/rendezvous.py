@@ -11,6 +11,7 @@ from urllib.parse import quote, unquote
 
 import msgspec
 
+from timeweave.model.custody import NOT_HELD, Custody, Number
 from timeweave.model.membership import SILENCE_S, Departure, Membership, Silence
 
 PATH = "/v1/groups/join"
@@ -22,6 +23,8 @@ PAUSE_S = 20.0  # between two signs of life, if a pause of 15 s falls there
 MAX_FAILURE_LENGTH = 500
 QUOTING = ", which said: "  # in an answer, before a rank's own error
 ROUTES = ".messages"
+RESTING = "/resting"  # after a launch's name: where its agents list ranks that are between runs
+NO_RECORD = "the controllers have no record of this group: launch it again"
 MAX_UNASKED_HOSTS = 16  # of a subgroup whose members every request lists
 MAX_UNUSED = 4096  # subgroups with no step, that a request or a resumption lists
 
@@ -131,6 +134,13 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     orphaned: bool = False  # it only says that it has outlived its agent
     parts: int = 0  # of its job's state, each of which some rank that goes on must hold
     holds: tuple[int, ...] = ()  # those that it does
+    # The rest is for `run`.
+    custody: Custody | None = None
+    most_ranks: int = 0  # that its process can take
+    run: int = 0  # of its launch, that it is in or asks for
+    may_stay: bool = False  # in the run before that, unless all members have left it
+    asks_run: bool = False  # it only asks which run its launch is in
+    has_stepped: bool = False  # if it `peeks`: a step has committed in its generation
 
     @property
     def departs(self) -> bool:
@@ -186,7 +196,11 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     may_admit: bool = False  # by its record, whether or not it shows life
     replacements: tuple[int, ...] = ()  # to one that `peeks`: ranks that a reform would admit
     needs_members: bool = False  # of a wide subgroup: send `first_members` next time
-    ended: int | None = None  # the generation in which the caller's launch finished
+    ended: int | None = None  # the generation in which the caller's run finished
+    run: int = 0  # that the launch is in
+    begins_run: bool = False  # the admission is to a later run's first generation
+    resting: bool = False  # some members are alive between two runs
+    floor: Number = NOT_HELD  # in an admission, as in `Custody`
 
 
 class Seated(msgspec.Struct, frozen=True, array_like=True, gc=False):

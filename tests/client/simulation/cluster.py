@@ -33,6 +33,7 @@ from timeweave.client import (
     pairs,
     resuming,
     route,
+    runs,
     transfer,
     turns,
 )
@@ -47,7 +48,7 @@ from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer, turns
-CLIENT += asking, idle, lookout, loop
+CLIENT += asking, idle, lookout, loop, runs
 SERVICE = attendance, deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 
@@ -329,6 +330,7 @@ def simulated(seed: object, hosts: int):
             (joining, "os", SimpleNamespace(getpid=lambda: OWNER.get().pid)),
             (group, "own_calls", lambda: vars(OWNER.get()).setdefault("calls", hazards.Uses())),
             (loop, "own_endings", lambda: vars(OWNER.get()).setdefault("endings", Counter())),
+            (runs, "own_courses", lambda: vars(OWNER.get()).setdefault("courses", {})),
             (presence, "Watch", lambda _, name: Beacon(kernel.processes[int(name) - 1])),
             (group, "_open_groups", SimpleNamespace(copy=set, add=id, discard=id)),
         ]:

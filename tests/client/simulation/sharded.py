@@ -8,6 +8,7 @@ one step, and to its checkpoint only where a story allows that.
 from __future__ import annotations
 
 import contextlib
+from math import inf
 from random import Random
 from unittest.mock import patch
 
@@ -179,6 +180,9 @@ def strike(job: Sharded, kind: str, host: str, for_s: float = 1e6) -> None:
     elif kind == "cut":
         job.cut(host)
         later(for_s, job.kill, host, 0)
+    elif kind == "unplug":
+        job.cut(host)
+        later(for_s, setattr, agent, "cut_s", inf)
     elif kind == "exit":
         job.end(rank := job.on(host)[0])
         later(for_s, lambda: job.ranks.__setitem__(rank.id, job.new_rank(rank.id)))

@@ -10,7 +10,7 @@ from tests.client.simulation.elastic import training
 from tests.client.simulation.planting import nothing, planting
 from tests.simulation.job import Violation, require
 from timeweave.client import calls, group, joining, ledger, loop, recovery
-from timeweave.client.state import Number
+from timeweave.model.custody import Number
 
 TRIES = 25  # a crash falls between two ranks' returns only now and then
 
@@ -148,7 +148,7 @@ def parts_are_numbered_first(monkeypatch):
 
 
 def any_call_that_counts_commits(monkeypatch):
-    def step(self, compute, apply, real=loop._step):
+    def step(self, compute, apply, real=loop.make_step):
         def fail(error):
             if (counted := loop.Loop.fail(self, error)) >= first and not has_computed:
                 apply(self.state, np.zeros(4))
@@ -162,7 +162,7 @@ def any_call_that_counts_commits(monkeypatch):
         real(self, computing, apply)
         del self.fail
 
-    monkeypatch.setattr(loop, "_step", step)
+    monkeypatch.setattr(loop, "make_step", step)
 
 
 def a_replacements_arrays_count(monkeypatch):

@@ -448,6 +448,9 @@ def test_the_job_does_not_start_afresh_without_the_rank_that_has_the_checkpoint(
         if fate == "crashes":
             stage.kernel.run(2)
             launch.scripts[0].die()
+        else:
+            assert launch.one_state()["sums"] == [0] * 7 + [3] * 13
+            return
         for error in launch.results(1, 2):
             assert isinstance(error, StateError) and "no rank has a checkpoint" in str(error)
         assert not launch.applied

@@ -10,7 +10,7 @@ from tests.client.simulation.programs import Script, keywords, staged
 from tests.client.simulation.sharded import sharded, strike
 from tests.simulation.job import Violation, require
 from timeweave import CollectiveError, InputError, JobEnded, State, StateError
-from timeweave.client import shards
+from timeweave.client import loop, shards
 from timeweave.protocol.agree import limits
 
 
@@ -224,33 +224,49 @@ def test_a_random_story_never_mixes_states(seed):
     stories.run_story(seed)
 
 
-def later_images_are_kept(self, number):
-    self._first = number
-    self._section.load(self.own_at(number).data)
+def a_step_that_is_made_again_has_its_old_number(self, real=loop.Loop.commit):
+    counts = real(self)
+    if counts:
+        self._coming = self._coming._replace(origin=self.state.number.origin)
+    return counts
 
 
 def a_failed_copy_is_numbered(self):
-    if self._arriving:
-        _, self._arriving[1].label = self._arriving[1:]
+    while self._arriving:
+        _, image, image.label = self._arriving.pop()
+        self.images.append(image)
 
 
 def only_the_latest_state_is_kept(self, number, real=shards._Shelf.keep):
     real(self, number)
-    self._own = [self.own_at(number), shards.Image()]
+    copies = [image for image in self.images if image.label.shard != self.own_shard]
+    self.images = [self.own_at(number), *copies]
 
 
 @pytest.mark.parametrize(
     ("name", "bug"),
-    [
-        ("go_back_to", later_images_are_kept),
-        ("note_arrival", a_failed_copy_is_numbered),
-        ("keep", only_the_latest_state_is_kept),
-    ],
+    [("note_arrivals", a_failed_copy_is_numbered), ("keep", only_the_latest_state_is_kept)],
 )
 def test_a_planted_bug_is_caught(name, bug, monkeypatch):
     monkeypatch.setattr(shards._Shelf, name, bug)
     with pytest.raises(Violation):
         test_two_hosts_are_lost_a_step_apart()
+
+
+def a_host_returns_with_a_step_that_was_made_again():
+    with sharded(spares=1) as job:
+        job.at_next("copy", lambda: strike(job, "crash", "h2"))
+        require(job.run(60, lambda: job.repeats), "it has not gone back a step")
+        job.cluster.start_agent("h2")
+        strike(job, "kill", "h1")
+        job.make_steps(3)
+
+
+def test_a_step_that_is_made_again_is_not_mixed_with_its_first_try(monkeypatch):
+    a_host_returns_with_a_step_that_was_made_again()
+    monkeypatch.setattr(loop.Loop, "commit", a_step_that_is_made_again_has_its_old_number)
+    with pytest.raises(Violation):
+        a_host_returns_with_a_step_that_was_made_again()
 
 
 def test_two_hosts_are_lost_a_step_apart():

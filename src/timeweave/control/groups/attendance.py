@@ -12,11 +12,13 @@ from math import inf
 from cachetools import TTLCache
 
 from timeweave.control.groups.blame import Blame
+from timeweave.control.groups.custody import Stray
 from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.generations import Absent, Record
 from timeweave.control.groups.presence import HOLDING_LIFE_S, MAX_GROUPS, Sightings
+from timeweave.model.custody import Number
 from timeweave.model.membership import SILENCE_S, Member
-from timeweave.remote.rendezvous import PAUSE_S, POLL_S, Join, Seated, launch_name
+from timeweave.remote.rendezvous import PAUSE_S, POLL_S, RESTING, Join, Seated, launch_name
 
 SIGN_LIFE_S = 2 * POLL_S
 UNTOLD_S = 7.5  # for ranks whose call is held up, until their agents have been told of the reform
@@ -109,11 +111,18 @@ class Attendance:
         dead = self._deaths.agents(self._sightings.host_silent_s)
         # With no fault known, a rank that is silent, or not yet heard of, may only have paused.
         is_calm = all(join.departure for join in failed)
+        # But `run` takes back a rank that it has left out, and so keeps to its limit on silence.
+        is_hurried = all(join.admit and join.failure for join in failed)
+        pause_s = old.silence_s if is_hurried else PAUSE_S
+        is_between_runs = record.run_generation > old.generation or any(
+            join.may_stay and join.run > record.run for join in failed
+        )
         # Every rank of `run` means to come to a reform that admits, wherever its pause has fallen.
         is_planned = all(j.admit for j in failed) and not all(j.failure for j in failed)
         formed_s = (self._formed_s.get(name, -inf) for name in (old.group, launch_name(old.group)))
         since_s = max(self._term_s, max(formed_s) + ATTACHING_S)
-        may_be_unheard = time.monotonic() < since_s + PAUSE_S
+        may_be_unheard = time.monotonic() < since_s + pause_s
+        replaced = {rank for join in joins if join.generation < 0 for rank in join.ranks}
         for member in absent:
             if member.host in beyond:
                 continue
@@ -126,12 +135,14 @@ class Attendance:
             # An agent that lives has had the limit to notice the fault, and as long to say so.
             is_heard = time.monotonic() < self._sightings.heard_s(member.host) + 2 * old.silence_s
             if is_calm or is_heard:
-                alive.update(set(self._holders(record, member, is_calm)) - troubled)
+                alive.update(set(self._holders(record, member, pause_s * is_calm)) - troubled)
             if is_calm and not self._deaths.has_ended(member.incarnation, for_s=0):
                 is_unheard = may_be_unheard and self._sightings.heard_s(member.host) < since_s
                 is_unheard |= self._deaths.is_newly_replaced(member.host, member.incarnation)
                 if is_unheard or (is_planned and quiet_s < PAUSE_S):
                     alive.update(member.ranks)
+            if is_between_runs:  # in which no agent lists them
+                alive.update(set(member.ranks) - replaced)
             if is_new:
                 alive.update(self._yet_to_make(old.group, member))
         alive.difference_update(*(member.ranks for member in self._dead(absent, failed)))
@@ -153,6 +164,29 @@ class Attendance:
         are_silent = all(each.host in blamed or settled.issuperset(each.ranks) for each in living)
         return Absent.SILENT if are_silent else Absent.UNEXPLAINED
 
+    def away(self, record: Record, joins: Sequence[Join], exited: Collection[int]) -> list[Stray]:
+        """The members and strays that have not come, and are not known to have ended."""
+        agents = {join.host: join.incarnation for join in joins}  # as `decide` counts them
+        heard = (j for j in joins if not j.resuming and j.incarnation == agents[j.host])
+        came = {(j.host, rank) for j in heard if record.is_in_run(j) for rank in j.ranks}
+        members, latest = record.membership.members, Number(record.membership.generation + 1, 0)
+        came |= {(each.host, rank) for each in members for rank in each.ranks if rank in exited}
+        return [
+            Stray(Member(each.host, each.incarnation, ranks), newest)
+            for each, newest in [*record.strays, *((member, latest) for member in members)]
+            if (ranks := tuple(rank for rank in each.ranks if (each.host, rank) not in came))
+            and not self._deaths.took_its_ranks(each.incarnation)
+        ]
+
+    def is_resting(self, record: Record | None) -> bool:
+        """Whether some member lives on after a run, and so may begin another."""
+        if not record:
+            return False
+        group = record.membership.group + RESTING
+        return bool(
+            self._sightings.awaiting_reform(group, self._sightings.seen_in(group), SIGN_LIFE_S)
+        )
+
     def are_dead(self, members: Sequence[Member], failed: Sequence[Join]) -> bool:
         return len(self._dead(members, failed)) == len(members)
 
@@ -166,14 +200,14 @@ class Attendance:
         since_s = self._held_up_s[key] = self._held_up_s.get(key, now_s)
         return now_s < since_s + UNTOLD_S
 
-    def _holders(self, record: Record, member: Member, may_pause: bool = False) -> Iterator[int]:
-        old, life_s = record.membership, PAUSE_S if may_pause else HOLDING_LIFE_S
+    def _holders(self, record: Record, member: Member, pause_s: float = 0) -> Iterator[int]:
+        old, life_s = record.membership, max(pause_s, HOLDING_LIFE_S)
         if self._deaths.has_ended(member.incarnation, for_s=0):
             return
         left_s = self._sightings.heard_s(member.host) + life_s - time.monotonic()
         for each in self._sightings.holdings(member.host, old.group, life_s=life_s) or ():
             if (
-                (each.alive or (may_pause and each.silent_s < left_s))
+                (each.alive or (pause_s and each.silent_s < left_s))
                 and not each.closed
                 and each.generation >= old.generation - record.resumed
             ):

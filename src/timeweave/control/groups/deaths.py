@@ -100,6 +100,11 @@ class Deaths:
         for_s = ORPHANS_S if is_missed and incarnation not in self._outlived else GRACE_S
         return is_last and incarnation not in self._orderly and self.has_ended(incarnation, for_s)
 
+    def took_its_ranks(self, incarnation: int) -> bool:
+        """It has crashed, and no rank says that it has outlived it."""
+        is_missed = incarnation in self._outlived or incarnation in self._orderly
+        return not is_missed and self.has_ended(incarnation)
+
     def is_connected(self, incarnation: int) -> bool:
         """So it is not restarting, though it may be frozen or cut off."""
         return incarnation in self._heard and incarnation not in self._orderly

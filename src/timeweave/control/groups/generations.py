@@ -10,12 +10,12 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
 3. A reform is decided at once when every member's rank has come.
 4. Otherwise it needs half of the members' ranks or hosts, and a grace with no new arrival (see
    `_grace_s`). It also waits, up to the arrival timeout, for ranks that are known to be alive. No
-   outsider in their place shortens either wait. Nor does a short limit on silence, for ranks that
-   may hold the last copy of a part of the state.
+   outsider in their place shortens either wait. Under `run` it also waits for whoever may hold
+   what the rest lack of the state (see `custody`).
 5. Hosts are left out if they cannot reach the others now (see `muster`), or else for the ranks'
    blame (see `blame`). But half must remain, or `min_size`.
 6. An outsider must have been in the launch, or show its id. If such outsiders stand for every rank,
-   they go on as in rule 1. Nobody goes on in a launch that has said that it has ended.
+   they go on as in rule 1. Idle processes alone never do. Nobody goes on in a run that has ended.
 7. A step counts only if a member saw it commit. Where those who came are too few to be sure that
    none did, they are told so, and go on only if they ask to `discard` it. But if a parent's
    reform has settled the step (see `endings`), that stands.
@@ -23,11 +23,12 @@ A *member* was in the present generation; anyone else is an *outsider*. The rule
    member, and only if none of them has shown its program a failure, or has left.
 9. The same ranks on the same hosts keep their order, so a resumption renumbers nobody.
 10. In a launch with spares, outsiders take the places that `spares` gives them.
+11. A launch's next run is its next generation. It admits only those that have come to that run.
 """
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from enum import Enum
 from itertools import chain
@@ -36,9 +37,11 @@ from typing import Literal
 import msgspec
 
 from timeweave.control.groups.blame import Blame
+from timeweave.control.groups.custody import Custodian, Stray, fits
 from timeweave.control.groups.muster import Contacts
-from timeweave.control.groups.spares import Place, Spares, lack_a_part, places_of
+from timeweave.control.groups.spares import Place, Spares, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
+from timeweave.model.custody import NOT_HELD, Number
 from timeweave.model.membership import QUORUM, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import (
@@ -92,12 +95,17 @@ class Record(msgspec.Struct, frozen=True):
     last_step: int | None = None  # that counts, if a parent's reform has settled that
     launch_id: str = ""  # empty in a subgroup's record, and in those of earlier releases
     first_generation: int = 0  # of the present launch
-    ended: int | None = None  # the generation in which it finished, as its program counts
+    ended: int | None = None  # the generation in which its run finished, as its program counts
     earlier: dict[str, int | None] = {}  # the same for earlier launches, by id
     epoch: str = ""  # in which a launch's record is known to be current; see `restores`
     current_since: int = 0  # the first generation whose subgroups are current too
     vacant: tuple[Place, ...] = ()  # in a launch with spares: the places that lack ranks
     seated: dict[str, tuple[int, ...]] = {}  # likewise: the ranks that each outsider's ticket got
+    floor: Number = NOT_HELD  # these two as in `custody`
+    strays: tuple[Stray, ...] = ()
+    run: int = 0  # how many the launch has made before this one
+    run_generation: int = 0  # its first, unless it is the first run
+    last_ended: int = 0  # as `ended`, of the run before
 
     def spares(self, joins: Iterable[Join], drained: Collection[str]) -> Spares:
         """Those of these that wait for any place."""
@@ -116,11 +124,34 @@ class Record(msgspec.Struct, frozen=True):
     def may_admit(self, join: Join) -> bool:
         """Rules 2 and 6, as far as they concern the outsider."""
         is_fit = join.admit and not join.resuming and self.launch_size in (0, join.launch_size)
+        is_fit &= self.is_in_run(join)
         return is_fit and self.ended is None and self.is_own(join) and not self.has_member(join)
 
+    def is_in_run(self, join: Join) -> bool:
+        return not join.launch_size or self.run <= join.run <= self.run + join.may_stay
+
     def end_of(self, join: Join) -> int | None:
-        """The generation in which its launch finished, if that has."""
-        return self.ended if self.is_own(join) else self.earlier.get(join.launch_id)
+        """The generation in which its run finished, if that has."""
+        if not self.is_own(join):
+            return self.earlier.get(join.launch_id)
+        if join.run < self.run:
+            return self.last_ended
+        return None if self.is_succeeded_by(join) else self.ended
+
+    def is_succeeded_by(self, join: Join) -> bool:
+        """Whether it shows that this run is over, and asks for the next."""
+        is_over = not join.may_stay or (self.ended is not None and self.has_member(join))
+        return bool(join.launch_size) and join.run > self.run and is_over and self.is_own(join)
+
+    def in_next_run(self) -> Record:
+        generation = self.membership.generation
+        return msgspec.structs.replace(
+            self,
+            run=self.run + 1,
+            run_generation=generation + 1,
+            ended=None,
+            last_ended=generation - self.resumptions + 1 if self.ended is None else self.ended,
+        )
 
     def has_outlived(self, join: Join) -> bool:
         """Whether it comes from an earlier launch under this name."""
@@ -145,6 +176,7 @@ class Wait:
     in_doubt: bool = False
     missing: frozenset[int] = frozenset()  # the ranks that a resumption lacks
     hosts: frozenset[str] = frozenset()  # theirs
+    for_holder: bool = False  # of the state, so the members should not give up
 
 
 def _share(membership: Membership, present: set[int]) -> float:
@@ -171,6 +203,7 @@ def decide(
     contacts: Contacts | None = _UNTESTED,
     known: Absent = Absent.UNEXPLAINED,
     drained: Collection[str] = (),
+    away: Sequence[Stray] = (),
 ) -> Record | Wait:
     """The next generation, or what it still waits for.
 
@@ -178,9 +211,11 @@ def decide(
     The last member came `quiet_s` ago and the first `waited_s` ago. `may_be_running` is whether
     the controllers have yet to hear of the present generation's end. `gave_up` are ranks that
     came and stopped waiting. `contacts` is None while hosts are testing their data links.
+    `away` are the processes that have not come, and may be alive.
     """
     if record:
         arrivals = [j for j in arrivals if not record.has_outlived(j)]
+        arrivals = [j for j in arrivals if record.is_in_run(j) or not record.is_own(j)]
     if record and record.ended is not None:
         arrivals = [j for j in arrivals if not record.is_own(j)]
     incarnations = {join.host: join.incarnation for join in arrivals}
@@ -195,14 +230,16 @@ def decide(
     members = _latest(members)
     if record is None or not members:
         outsiders = [join for join in outsiders if not join.is_spare]
+        if all(join.spares and join.generation >= 0 for join in outsiders):
+            outsiders = []
         return _launch(record, outsiders, bool(alive), may_be_running, gave_up)
     if all(join.resuming for join in members):
         if missing := ranks_of(record.membership.members) - ranks_of(members):
-            away = [m.host for m in record.membership.members if missing.intersection(m.ranks)]
-            where = ", ".join(filter(None, away[:MAX_NAMED_HOSTS]))
+            hosts = [m.host for m in record.membership.members if missing.intersection(m.ranks)]
+            where = ", ".join(filter(None, hosts[:MAX_NAMED_HOSTS]))
             reason = f"{name_ranks(missing)} did not come back" + f" on {where}" * bool(where)
             return _mixed_protocols(members) or Wait(
-                reason, False, frozenset(missing), frozenset(away)
+                reason, False, frozenset(missing), frozenset(hosts)
             )
         return _mixed_protocols(members) or _resume(record, members)
     members = [join for join in members if not join.resuming]
@@ -210,7 +247,7 @@ def decide(
     spares = record.spares(fit, drained)
     outsiders = _admissible(record, members, [join for join in outsiders if not join.spares])
     return _mixed_protocols(members) or _reform(
-        record, members, outsiders, alive, quiet_s, waited_s, contacts, known, spares
+        record, members, outsiders, alive, quiet_s, waited_s, contacts, known, spares, away
     )
 
 
@@ -244,7 +281,9 @@ def _admissible(record: Record, members: Sequence[Join], outsiders: Sequence[Joi
         return []
     present, protocol = ranks_of(members), members[0].protocol
     fit = (join for join in outsiders if record.may_admit(join) and join.protocol == protocol)
-    return _latest(join for join in fit if present.isdisjoint(join.ranks))
+    return _latest(
+        join for join in fit if present.isdisjoint(join.ranks) and fits(join, join.ranks)
+    )
 
 
 def _launch(
@@ -289,12 +328,15 @@ def _launch(
     first_step = ((record.membership.committed_step + 1) // RESTART_STEPS + 1) * RESTART_STEPS
     following = _next(record, arrivals, first_step - 1, settled=False)
     if all(map(record.may_admit, arrivals)):
-        return following
+        # Nobody knows how many steps the members made before they were lost.
+        floor = Number(following.membership.generation - following.resumptions, -1)
+        return msgspec.structs.replace(following, floor=floor)
     earlier = [*record.earlier.items(), (record.launch_id, record.ended)][-REMEMBERED_LAUNCHES:]
     return msgspec.structs.replace(
         following,
         membership=msgspec.structs.replace(following.membership, launch=min(following.tickets)),
         launch_id=launch_id,
+        run=0,
         first_generation=following.membership.generation,
         earlier={old: ended for old, ended in earlier if old not in ("", launch_id)},
     )
@@ -331,6 +373,7 @@ def _reform(
     contacts: Contacts | None,
     known: Absent,
     spares: Spares,
+    away: Sequence[Stray],
 ) -> Record | Wait:
     # Hosts beyond a split are left out, but they count as having come.
     old, returning = record.membership, ranks_of(members)
@@ -360,18 +403,31 @@ def _reform(
     if contacts is None:
         return Wait("its hosts are testing whether they reach each other")
     blamed, suspects = Blame(old, members).judge(record.suspects)
-    left_out = (blamed - contacts.reached) | contacts.beyond | (suspects & record.suspects)
-    staying = [join for join in members if join.host not in left_out]
-    kept = staying + [join for join in outsiders if join.host not in left_out]
-    kept = spares.complete(kept, unfit=left_out | (spares.hosts - contacts.reached))
-    if not (staying and _are_enough(old, staying, ranks_of(kept))):
-        kept = [*members, *outsiders]  # whose calls fail until enough of them reach each other
-        suspects = frozenset() if contacts.beyond else suspects  # all blame a root that they lose
-    dropped = left_out.intersection(j.host for j in members).difference(j.host for j in kept)
-    may_return = (lost and known is not Absent.DEAD) or dropped
-    if may_return and waited_s < SILENCE_S - old.silence_s and lack_a_part(kept):
-        return Wait("a silent rank may hold the last copy of a part of the state")
-    return _next(record, kept, step, suspects)
+    custodian = Custodian(record.floor, [*members, *outsiders, *spares.idle])
+    far = (blamed - contacts.reached) | contacts.beyond
+    serving = [join for join in members if fits(join, join.ranks)] or list(members)
+    everybody = [*serving, *outsiders]  # whose calls fail until enough of them reach each other
+
+    def line_ups(left_out: Collection[str]) -> Iterator[list[Join]]:
+        staying = [join for join in members if join.host not in left_out]
+        near = [join for join in everybody if join.host not in left_out]
+        unfit = (spares.hosts - contacts.reached).union(left_out)
+        for kept in spares.line_ups(near, unfit, custodian.is_holder):
+            are_enough = staying and _are_enough(old, staying, ranks_of([*kept, *staying]))
+            yield kept if kept and are_enough else everybody
+
+    kept = custodian.choose(chain(line_ups(far | (suspects & record.suspects)), line_ups(far)))
+    if kept is everybody and contacts.beyond:
+        suspects = frozenset()  # all blame a root that they lose
+    wait_s = max((join.custody.wait_s for join in members if join.custody), default=0)
+    if waited_s < wait_s and custodian.must_wait(kept, away, [j for j in members if j.host in far]):
+        hosts = ", ".join(sorted(far.union(it.member.host for it in away))[:MAX_NAMED_HOSTS])
+        reason = f"the last copy of a part of the state may be on {hosts or 'an idle host'}"
+        return Wait(reason, for_holder=True)
+    following = _next(record, kept, step, suspects)
+    return msgspec.structs.replace(
+        following, floor=custodian.floor, strays=custodian.strays(kept, away)
+    )
 
 
 def _grace_s(silence_s: float, known: Absent, is_majority: bool) -> float:
@@ -434,6 +490,9 @@ def _next(
         launch_id=record.launch_id,
         first_generation=record.first_generation,
         earlier=record.earlier,
+        run=record.run,
+        run_generation=record.run_generation,
+        last_ended=record.last_ended,
         epoch=record.epoch,
         current_since=record.current_since,
         vacant=tuple(place for place in places if not present.issuperset(place)),

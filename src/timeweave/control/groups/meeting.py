@@ -18,20 +18,20 @@ import msgspec
 from timeweave.control.groups.archive import FORGOTTEN
 from timeweave.control.groups.attendance import SIGN_LIFE_S
 from timeweave.control.groups.blame import Blame
+from timeweave.control.groups.custody import Custodian
 from timeweave.control.groups.generations import Record, Wait, first_record
 from timeweave.control.groups.muster import Asking, Contacts, Muster
 from timeweave.control.groups.replacements import Replacements
 from timeweave.control.groups.vigil import Vigil
 from timeweave.control.waking import Signal
 from timeweave.model.membership import Departure
-from timeweave.remote.rendezvous import POLL_S, Answer, Awaited, Join
+from timeweave.remote.rendezvous import NO_RECORD, POLL_S, Answer, Awaited, Join
 
 ARRIVAL_LIFE_S = 4 * POLL_S  # a process that has stopped asking is forgotten after this
 ASK_AGAIN_S = 0.25  # for a subgroup's members, since the rank that was asked may have died
 RANK_S = 1e-5  # for each that has come, between two looks at all of them
 
 _UNREAD = Wait("the controllers' store did not answer")
-NO_RECORD = "the controllers have no record of this group: launch it again"
 _ENDED = "its launch has ended"
 _LEFT_OUT = "the group went on without it, and only timeweave.run takes a rank back"
 _LAUNCHED_AGAIN = "the group went on without it: another launch has started under its name"
@@ -80,6 +80,8 @@ class Meeting:
     replacements: Replacements = field(default_factory=Replacements)
     is_running: bool = False  # some of its members are known to be alive
     is_deserted: bool = False  # none is, and most are known to have left
+    is_resting: bool = False  # but some live on, and may begin another run
+    has_stepped: bool = False  # in this generation, so its strays hold nothing that it needs
     deciding: asyncio.Lock = field(default_factory=asyncio.Lock)
     changed: Signal = field(default_factory=Signal)
     stirred: Signal = field(default_factory=Signal)
@@ -94,7 +96,7 @@ class Meeting:
             self.record, self.encoded, self.broken = record, {}, record.broken if record else ""
             self.departure = record.departure if record else Departure.NONE
             self.rootless, self.blaming, self.replacements.offered = False, None, []
-            self.waiting = Wait("its group has yet to hear of it")
+            self.waiting, self.has_stepped = Wait("its group has yet to hear of it"), False
             members = record.membership.members if record else ()
             self.muster = Muster({member.incarnation for member in members})
             self.vigil, self.outlook, self.unused = Vigil(), CLEAR, (-inf, {})
@@ -108,7 +110,7 @@ class Meeting:
         if others := [join for join in joins if join.ticket not in record.tickets]:
             taken = {rank for join in joins if self.admits(join) for rank in join.ranks}
             for join in others:
-                if not taken.isdisjoint(join.ranks):
+                if not (taken.isdisjoint(join.ranks) or self._is_needed(join)):
                     del self.arrivals[join.ticket]
 
     def note(self, join: Join, now: float) -> Asking:
@@ -142,11 +144,17 @@ class Meeting:
                 del table[each.join.ticket]
 
     def spare_hosts(self, drained: Collection[str]) -> list[str]:
-        """Those on which a process of the launch waits for ranks to take."""
+        """Those on which a process waits for ranks to take, or for its state to be copied."""
         if not (record := self.record):
             return []
-        joins = (each.join for each in self.arrivals.values() if each.join.host not in drained)
-        return sorted({join.host for join in joins if join.spares and record.may_admit(join)})
+        joins = (each.join for each in self.arrivals.values() if each.join.spares)
+        idle = filter(record.may_admit, joins)
+        return sorted({j.host for j in idle if j.host not in drained or self._is_needed(j)})
+
+    def _is_needed(self, join: Join) -> bool:
+        """Whether it was left out with parts that the members may hold only once."""
+        strays = self.record.strays if self.record and not self.has_stepped else ()
+        return any((it.host, it.ranks) == (join.host, join.ranks) for it, _ in strays)
 
     def is_resuming_from(self, generation: int) -> bool:
         ticket = self.last_resuming.get(generation)
@@ -206,6 +214,9 @@ class Meeting:
                 is_first=record.membership.generation == record.first_generation,
                 is_submitted=is_submitted,
                 ranks=key[1],
+                run=record.run,
+                begins_run=0 < record.membership.generation == record.run_generation,
+                floor=record.floor,
             )
             self.encoded[key] = msgspec.json.encode(answer)
         return self.encoded[key]
@@ -229,7 +240,8 @@ class Meeting:
             anchor=None if join.resuming else self.muster.anchor,
             contact_s=outlook.contact_s,
             cut_off=outlook.cut_off,
-            running=may_admit and self.is_running,
+            running=self.is_running if may_admit else self.waiting.for_holder,
+            resting=self.is_resting,
             deserted=may_admit and self.is_deserted and bool(join.spares),
             replaced=may_admit and self._has_replaced(join),
             may_admit=may_admit,
@@ -242,6 +254,8 @@ class Meeting:
 
     def _has_replaced(self, join: Join) -> bool:
         if not (self.record and join.spares and join.keeps_ranks and self.has_left_out(join)):
+            return False
+        if self._is_needed(join) and (self.has_members or not self.record.vacant):
             return False
         return self.is_running and any(
             join.ranks[0] in m.ranks for m in self.record.membership.members
@@ -278,6 +292,7 @@ class Meeting:
             return Contacts()
         asked, self.muster.silence_s = self.muster.anchor, record.membership.silence_s
         blamed, self.muster.suspects = Blame(record.membership, members).judge(record.suspects)
+        self.muster.have_state = Custodian(record.floor, members).are_current
         contacts = self.muster.contacts(members, came, blamed, now)
         if self.muster.anchor != asked:
             self.changed.notify()

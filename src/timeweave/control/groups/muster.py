@@ -3,7 +3,8 @@
 An error's blame is 20 s old, and a link may have healed or broken since. So each host tries to
 reach one of them, the *anchor*. It settles the matter if no fewer ranks do so than cannot.
 Otherwise one of the latter is the next anchor, and in the end the largest side that was found
-settles it, however small. A host that gives no answer is judged by the blame.
+settles it, however small. A host that gives no answer is judged by the blame. A side that
+has `run`'s state counts as larger than any that lacks it.
 
 Hosts answer at different times, and the fault may be the anchor's. So an anchor that stops asking
 is replaced. And a host's failure stands only if those who reach the anchor still do so, promptly,
@@ -14,7 +15,7 @@ A blamed host whose ranks have yet to come is asked too, through its agent, sinc
 
 from __future__ import annotations
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from math import inf
 from typing import NamedTuple
 
@@ -64,6 +65,7 @@ class Muster:
         self._reached: frozenset[str] = frozenset()  # in this round, at the last look
         self.suspects: Collection[str] = ()  # whom most of those who have come blame
         self.back: set[str] = set()  # suspects that reach the anchor, by their agents' word
+        self.have_state: Callable[[list[Join]], bool] = bool
 
     def hear(self, presence: Presence) -> Anchor | None:
         """From an agent whose ranks have seen the end. Returns what it should try to reach."""
@@ -113,7 +115,7 @@ class Muster:
             return None
         if is_waiting:
             return None
-        if self._is_last or _ranks_on(reached, members) >= _ranks_on(beyond, members):
+        if self._is_last or self._weight(reached, members) >= self._weight(beyond, members):
             return Contacts(reached, beyond)
         self._outnumbered.append(reached | {self.anchor.host})
         return self.contacts(members, came, blamed, now_s)
@@ -131,10 +133,10 @@ class Muster:
             self._tried_before, self._tried_among = len(self._outnumbered), len(members)
         untried = asking.difference(*self._outnumbered)
         sides = (side & asking for side in reversed(self._outnumbered))
-        largest = max(sides, key=lambda side: _ranks_on(side, members), default=frozenset())
+        largest = max(sides, key=lambda side: self._weight(side, members), default=frozenset())
         self._is_last = bool(self._outnumbered) and (
             len(self._outnumbered) >= self._tried_before + MAX_ANCHORS
-            or _ranks_on(untried, members) <= _ranks_on(largest, members)
+            or self._weight(untried, members) <= self._weight(largest, members)
         )
         return (largest or asking) if self._is_last else untried
 
@@ -164,15 +166,15 @@ class Muster:
         self.anchor, self._since_s, self._reached = anchor, now_s, frozenset()
         self._failing_s = inf
 
+    def _weight(self, hosts: Collection[str], members: Sequence[Join]) -> tuple[bool, int]:
+        side = [join for join in members if join.host in hosts]
+        return self.have_state(side), sum(len(join.ranks) for join in side)
+
     def _answer_of(self, join: Join) -> bool | None:
         asked, own = self.anchor, join.anchor
         if not (asked and own and own.round == asked.round):
             return None
         return join.reaches_anchor if own[:2] == asked[:2] else None
-
-
-def _ranks_on(hosts: Collection[str], members: Sequence[Join]) -> int:
-    return sum(len(join.ranks) for join in members if join.host in hosts)
 
 
 def _can_answer(join: Join) -> bool:

@@ -30,6 +30,7 @@ from cachetools import TTLCache
 from timeweave.control.groups import restores
 from timeweave.control.groups.archive import Archive
 from timeweave.control.groups.attendance import Attendance, is_rootless
+from timeweave.control.groups.custody import Stray
 from timeweave.control.groups.deaths import Deaths
 from timeweave.control.groups.endings import settle_subgroups
 from timeweave.control.groups.farewells import Farewells
@@ -41,7 +42,7 @@ from timeweave.control.groups.generations import (
     first_record,
     ranks_of,
 )
-from timeweave.control.groups.meeting import CLEAR, NO_RECORD, RANK_S, Meeting, Outlook
+from timeweave.control.groups.meeting import CLEAR, RANK_S, Meeting, Outlook
 from timeweave.control.groups.muster import Asking, Contacts
 from timeweave.control.groups.presence import MAX_GROUPS, Sightings
 from timeweave.control.groups.requests import read_join
@@ -55,6 +56,7 @@ from timeweave.protocol.liveness.processes import parent_generation
 from timeweave.remote.quota import Quota
 from timeweave.remote.rendezvous import (
     MAX_FAILURE_LENGTH,
+    NO_RECORD,
     POLL_S,
     QUOTING,
     RESUME_POLL_S,
@@ -72,6 +74,7 @@ from timeweave.remote.rendezvous import (
 )
 
 MAX_MEETINGS = 8192
+TRIED_HOSTS = 3  # of a group, to any of which an outsider needs a path
 TICK_S = 0.02
 FLOOD_REQUESTS = 256  # new ones in one rest between ticks, which is then taken again
 MOST_RESTS = 8  # in a row
@@ -97,12 +100,15 @@ class Rendezvous:
         fence: Mapping[str, int] | None = None,
         drained: Callable[[], Collection[str]] = tuple,
         is_submitted: Callable[[str], bool] = lambda job: False,
+        are_joined: Callable[[str, str, str], bool] = lambda job, host, other: True,
     ) -> None:
         """`running` names the groups whose records must be kept, however old they are.
 
         Every commit expects the revisions in `fence`. Ranks leave `drained` hosts for spares.
+        `are_joined` is whether a job's schedule could lead from one host to another.
         """
         self._drained, self._is_submitted = drained, is_submitted
+        self._are_joined = are_joined
         self._sightings, self.deaths = Sightings(), Deaths()
         self._attendance = Attendance(self._sightings, self.deaths, running)
         self._archive = Archive(store, running, fence or {})
@@ -322,6 +328,8 @@ class Rendezvous:
         elif join.orphaned:
             self.deaths.note_orphan(join)
             answer = Answer()
+        elif join.asks_run:
+            answer = await self._present_run(join)
         elif join.peeks:
             await self._offers.until(lambda: self._replacements(join), hold_s)
             answer = Answer(replacements=self._replacements(join))
@@ -333,14 +341,22 @@ class Rendezvous:
         meeting = self._meetings.get(member.group)
         if not (meeting and meeting.record and meeting.record.has_member(member)):
             return ()
+        meeting.has_stepped |= member.has_stepped
         return meeting.replacements.ranks_for(member)
+
+    async def _present_run(self, join: Join) -> Answer:
+        record, _ = await self._archive.read(join.group)
+        if not (record and record.is_own(join)):
+            return Answer(noted=True)
+        resting = self._attendance.is_resting(record)
+        return Answer(noted=True, run=record.run, running=record.ended is None, resting=resting)
 
     async def _end(self, join: Join) -> int | None:
         """It may come from an earlier generation, if the others have reformed meanwhile."""
         async with self._attending(join.group) as meeting:
             if not (record := meeting.record) or join.generation < 0 or not record.is_own(join):
                 return None
-            if record.ended is None:
+            if record.ended is None and join.run == record.run:
                 record = msgspec.structs.replace(record, ended=join.ends)
                 if not await self._write(join.group, meeting, record):
                     raise Unavailable("the group's record has changed")
@@ -431,6 +447,9 @@ class Rendezvous:
         record = meeting.record or (meeting.first if arrivals else None)
         if not record and any(not each.join.launch_size for each in arrivals):
             return  # one of them has been asked for the subgroup's members
+        if record and any(record.is_succeeded_by(each.join) for each in arrivals):
+            await self._write(group, meeting, record.in_next_run())
+            return
         members: list[Asking] = []
         others: list[Asking] = []
         for each in arrivals:
@@ -457,9 +476,9 @@ class Rendezvous:
         is_current = not record or restores.is_current(record, whole, epoch)
         exits = self._exits(group, record, whole)
         await self._end_resuming_if_due(group, meeting, failed, exits)
-        if contested := _contested(meeting, others, now):
+        if barred := _contested(meeting, others, now) | self._out_of_reach(record, others):
             arrivals, others = (
-                [each for each in them if each.join.ticket not in contested]
+                [each for each in them if each.join.ticket not in barred]
                 for them in (arrivals, others)
             )
         joins = [each.join for each in arrivals if not (each.join.resuming and meeting.broken)]
@@ -475,6 +494,7 @@ class Rendezvous:
         alive: set[int] = set()
         running, absent = False, Absent.UNEXPLAINED
         contacts: Contacts | None = Contacts()
+        away: list[Stray] = []
         if record and members and failed:
             tested = [each for each in members if not each.join.resuming]
             if others and all(join.admit for join in reforming):
@@ -488,13 +508,19 @@ class Rendezvous:
             alive -= exits.keys()
             meeting.rootless = waited_s > ROOTS_TURN_S and is_rootless(record, failed)
             absent = self._attendance.explain(record, came, exits, failed)
+            if any(join.custody for join in reforming):
+                away = self._attendance.away(record, joins, exits)
         elif record and not members:
             alive, running = self._attendance.still_running(record, joins, signs)
         meeting.is_running = bool(members or alive) or any(join.running for join in joins)
         meeting.is_deserted = not meeting.is_running and self._attendance.is_deserted(record)
+        meeting.is_resting = meeting.is_deserted and self._attendance.is_resting(record)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts, absent
-        outcome = decide(record, joins, *facts, drained := self._drained())
+        outcome = decide(record, joins, *facts, drained := self._drained(), away)
         if isinstance(outcome, Record):
+            if record and reforming and all(j.may_stay and j.run > record.run for j in reforming):
+                await self._write(group, meeting, record.in_next_run())
+                return
             if not record or outcome.membership.launch != record.membership.launch:
                 outcome = restores.in_epoch(outcome, epoch)
             elif not is_current:
@@ -508,7 +534,9 @@ class Rendezvous:
             return
         if any(join.questions for join in joins):
             steps = await settle_subgroups(self._archive, joins)
-            again = cast(Record, decide(record, with_routes_settled(joins, steps), *facts, drained))
+            again = cast(
+                Record, decide(record, with_routes_settled(joins, steps), *facts, drained, away)
+            )
             outcome = msgspec.structs.replace(
                 outcome, subgroup_steps=steps, counted=again.counted, owed=again.owed
             )
@@ -519,6 +547,17 @@ class Rendezvous:
                 meeting.replacements.note_reform(outcome, joins, time.monotonic(), drained)
             details = {"group": formed.group, "generation": formed.generation}
             log.info("group formed", extra=details | {"hosts": len(formed.members)})
+
+    def _out_of_reach(self, record: Record | None, others: Sequence[Asking]) -> set[str]:
+        """The tickets of outsiders with whom the members could get no schedule."""
+        if not record:
+            return set()
+        hosts = [member.host for member in record.membership.members[:TRIED_HOSTS]]
+        return {
+            join.ticket
+            for join in filter(record.may_admit, (each.join for each in others))
+            if hosts and not any(self._are_joined(join.job, join.host, host) for host in hosts)
+        }
 
     async def _end_resuming_if_due(
         self, group: str, meeting: Meeting, failed: Sequence[Join], exits: Mapping[int, str]
@@ -631,7 +670,9 @@ def _needs_reading(meeting: Meeting) -> bool:
 
 def _is_aside(join: Join) -> bool:
     """Whether it only asks or tells something, and wants no place."""
-    return bool(join.inquiry) or join.peeks or join.orphaned or join.ends is not None
+    return (
+        bool(join.inquiry) or join.asks_run or join.peeks or join.orphaned or join.ends is not None
+    )
 
 
 def _failure(join: Join) -> str:

@@ -6,17 +6,20 @@ A *place* is the ranks of one host. It moves to another host only whole, so rank
 2. A place that lacks some ranks is filled by the idle processes of its own host, if they suffice.
 3. Otherwise it moves to a host that has only idle processes, and what is left of it is left out.
 4. While all places are whole, one on a drained host moves likewise. Such a host takes no place.
-5. No process is left out in these ways if it holds the last copy of a part of the state.
+5. A process takes no rank whose state it has found not to fit.
+6. If the state needs it (see `custody`), rules 3 and 4 leave nobody out. Failing that, its idle
+   holders take their old places back, or any that are free, even on a drained host.
 """
 
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from itertools import chain
 
 from msgspec.structs import replace
 
+from timeweave.control.groups.custody import fits
 from timeweave.model.membership import Member
 from timeweave.remote.rendezvous import Join
 
@@ -27,10 +30,6 @@ def places_of(members: Iterable[Member], vacant: Sequence[Place]) -> list[Place]
     """All of a launch's. `vacant` are those that these members do not fill."""
     listed = set(chain(*vacant))
     return [*vacant, *(member.ranks for member in members if listed.isdisjoint(member.ranks))]
-
-
-def lack_a_part(joins: Sequence[Join]) -> bool:
-    return len({part for join in joins for part in join.holds}) < max(j.parts for j in joins)
 
 
 class Spares:
@@ -65,30 +64,65 @@ class Spares:
                     break
         return seated
 
-    def complete(self, kept: Sequence[Join], unfit: Collection[str] = ()) -> list[Join]:
-        """The next generation's processes."""
+    def line_ups(
+        self, kept: list[Join], unfit: Collection[str], is_holder: Callable[[Join], bool]
+    ) -> Iterator[list[Join]]:
+        """The processes that the next generation could have, the most wanted first."""
         seated = self.seat(kept, unfit)
-        moved = {rank for join in seated for rank in join.ranks}
-        staying = [join for join in kept if moved.isdisjoint(join.ranks)]
-        if not staying or (lack_a_part(staying) and not lack_a_part(kept)):
-            return [*kept, *self.seat(kept, unfit, may_oust=False)]
-        return staying + seated
+        if staying := _without(kept, {rank for join in seated for rank in join.ranks}):
+            yield staying + seated
+        yield self._topped_up(kept, unfit)
+        hosts = [
+            h for h, idle in self._idle.items() if h not in unfit and any(map(is_holder, idle))
+        ]
+        holders = Spares(self._places, chain(*map(self._idle.__getitem__, hosts)), ())
+        yield self._topped_up(holders._topped_up(kept, ()), unfit)
+        for host in hosts:
+            yield self._topped_up(self._given_back(kept, host, is_holder), unfit)
+        for host in hosts:
+            kept = self._given_back(kept, host, is_holder)
+            yield self._topped_up(kept, unfit)
+
+    def _topped_up(self, kept: list[Join], unfit: Collection[str]) -> list[Join]:
+        tickets = {join.ticket for join in kept}
+        rest = Spares(
+            self._places, (j for j in self.idle if j.ticket not in tickets), self._drained
+        )
+        return kept + rest.seat(kept, unfit, may_oust=False)
+
+    def _given_back(
+        self, kept: list[Join], host: str, is_holder: Callable[[Join], bool]
+    ) -> list[Join]:
+        """Those on other hosts give up the place in which this host's holders last were."""
+        holders = list(filter(is_holder, self._idle[host]))
+        place = next((set(it) for it in self._places if holders[0].ranks[0] in it), set())
+        own = [join for join in kept if join.host == host and place.issuperset(join.ranks)]
+        free = place.difference(*(join.ranks for join in own))
+        return _without(kept, place) + own + [j for j in holders if free.issuperset(j.ranks)]
+
+    @property
+    def idle(self) -> list[Join]:
+        return list(chain(*self._idle.values()))
 
     @property
     def hosts(self) -> set[str]:
         return set(self._idle)
 
 
+def _without(joins: Iterable[Join], ranks: set[int]) -> list[Join]:
+    return [join for join in joins if ranks.isdisjoint(join.ranks)]
+
+
 def _fill(ranks: list[int], idle: Sequence[Join]) -> list[Join]:
     """Empty unless they take all of these ranks. A process that has had some keeps them."""
     seated = []
     for join in idle:
-        if set(join.ranks).issubset(ranks):
+        if set(join.ranks).issubset(ranks) and fits(join, join.ranks):
             seated.append(join)
             ranks = [rank for rank in ranks if rank not in join.ranks]
     for join in [each for each in idle if each not in seated]:
-        may_move = not join.keeps_ranks or join.generation < 0
-        if may_move and len(join.ranks) <= len(ranks):
-            seated.append(replace(join, ranks=tuple(ranks[: len(join.ranks)])))
-            ranks = ranks[len(join.ranks) :]
+        taken = tuple(ranks[: max(len(join.ranks), join.most_ranks)])
+        if taken and (not join.keeps_ranks or join.generation < 0) and fits(join, taken):
+            seated.append(replace(join, ranks=taken))
+            ranks = ranks[len(taken) :]
     return [] if ranks else seated

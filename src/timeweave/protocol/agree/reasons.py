@@ -25,7 +25,7 @@ def lost_hosts(verdict: Verdict) -> set[str]:
 def spelled_out(verdict: Verdict, roster: Roster, slow_links: Callable[[], list[str]]) -> Cause:
     """For the clients: each host's ranks, each rank's host, and the links that may be why."""
     cause, members = verdict.cause, roster.membership.members
-    named, ids = {*cause.hosts, *verdict.blamed}, set(cause.ranks)
+    named, ids = set(cause.hosts or verdict.blamed), set(cause.ranks)
     culprits = [each for each in members if each.host in named or not ids.isdisjoint(each.ranks)]
     ranks = cause.ranks or tuple(rank for each in culprits for rank in each.ranks)
     hosts = tuple(each.host for each in culprits)

@@ -296,7 +296,7 @@ class Roll:
         reason = f"{names} gave no sign of life for {silence_s:g} s: dead, frozen or cut off"
         lag_s, cause = max(map(self._lag_s, silent)), SILENT
         if 2 * len(silent) > len(self._roster.hosts):  # which is far likelier to be its own fault
-            self._outnumbered_s = now
+            self._outnumbered_s, cause = now, Cause("silent", (), (self._roster.hosts[0],))
             reason = (
                 f"{self._roster.name(0)} was cut off from most of the group for {silence_s:g} s: "
                 f"it heard nothing from {names}"

@@ -1,0 +1,270 @@
+"""`run`, and how each call of it goes on from the one before.
+
+1. All of a launch's runs are generations of one group. So the next run has the last one's members,
+   with the ranks that they then held, and its spares. The controllers number the runs.
+2. A run that is given the last run's `State` goes on from what is held of it, copies included.
+3. A process that the job has left behind in an earlier run returns from that run with no state,
+   since only the program's later call has the code for the present one.
+4. After an exception, the next call begins a new run only if it does so on every member, and is not
+   just another try at the same `steps`. Otherwise the process goes back into the run that it left.
+"""
+
+from __future__ import annotations
+
+import logging
+import os
+import time
+import weakref
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import cache
+from math import inf
+from typing import Any
+
+from msgspec.structs import replace
+
+from timeweave.client import loop as loops
+from timeweave.client.agent_socket import AgentSocket
+from timeweave.client.environment import Identity
+from timeweave.client.group import Group, connect
+from timeweave.client.idle import longest_rest_s
+from timeweave.client.joining import GREETING_S, Joiner
+from timeweave.client.loop import Loop, Update
+from timeweave.client.recovery import Keeper, Restore
+from timeweave.client.state import State
+from timeweave.errors import CollectiveError, InputError, JobEnded, SpareUnused, TimeweaveError
+from timeweave.model.membership import Departure
+from timeweave.remote.rendezvous import POLL_S, RESTING, Join
+
+ASK_EVERY_S = 0.5
+UNSEEN_S = 3.0  # in which an agent tells the controllers of a rank that rests
+UNANSWERED_S = 30.0  # after which no controller is taken to mean no further run
+
+log = logging.getLogger(__name__)
+
+
+def run(
+    state: State,
+    compute: Callable[[Group, State], Update],
+    apply: Callable[[State, Update], object],
+    steps: int | None = None,
+    *,
+    restore: Restore | None = None,
+    on_failure: Callable[[CollectiveError], object] | None = None,
+    spares: int | None = None,
+    min_size: int = 0,
+    rejoin_timeout_s: float = 300.0,
+    **keywords: Any,
+) -> None:
+    """Connect, with `connect`'s keywords, and make steps until `state.step` is `steps`.
+
+    `compute(group, state)` makes any calls and returns an update. It may be repeated, and cannot
+    write the state. `apply(state, update)` makes no calls, and runs once for each step that counts.
+    The job goes on without ranks that are lost, and they get the state when they come back.
+
+    - `restore(state)` fills the arrays from a checkpoint and returns its step, or returns None.
+      It is called whenever no rank holds the state, as when the launch starts.
+    - `on_failure(error)` is told of each failure that ends a generation.
+    - `spares` is how many of the launch's last ranks wait to take a lost host's place.
+    - `min_size` is as in `Group.reform`.
+    - `rejoin_timeout_s` is how long a rank tries to rejoin a launch that shows no sign of life,
+      and how long the job waits for a rank that it cannot do without.
+
+    If the job is in a later `run` already, this one returns at once, and `state.rank` is -1.
+    Raises StateError if the ranks' states differ or are lost, JobEnded on a rank that comes back
+    after the end, and CollectiveError if the job cannot go on. Other exceptions pass through.
+    """
+    if not isinstance(state, State):
+        raise InputError(f"state must be a timeweave.State, not {type(state).__name__}")
+    last = loops.read_steps(steps)
+    loops.check_options(rejoin_timeout_s, keywords)
+    course: Course | None = None
+    loop: Loop | None = None
+    options = restore, on_failure, min_size, rejoin_timeout_s
+
+    def join(identity: Identity, request: Join) -> Group:
+        nonlocal course
+        course = Course.of(identity, first := loops.first_request(identity, request, spares))
+        return course.enter(identity, first, state, last, min_size, rejoin_timeout_s)
+
+    while True:
+        try:
+            try:
+                with connect(_join=join, **keywords) as group:
+                    assert course
+                    keeper = course.keeper(state, bool(restore), (compute, apply))
+                    loop = Loop(group, state, last, *options, keeper)
+                    with closing(loop):
+                        while loop.begin_step():
+                            loops.make_step(loop, compute, apply)
+            finally:
+                if course:
+                    course.leave()
+                if loop:
+                    loop.undo()
+                    state.keeper.rest()
+        except JobEnded as error:
+            if not course:
+                raise
+            if (present := course.await_next_run(rejoin_timeout_s)) is None:
+                course.miss_the_end()
+                raise SpareUnused(str(error)) if course.first.spares else error from None
+            if present <= course.run:
+                continue
+            log.warning("the job is in a later run(), so this one returns with no state")
+            state.pass_over(steps)
+            course.finish(has_taken_part=False)
+        except TimeweaveError:
+            raise
+        except BaseException:
+            if course:
+                course.interrupt(last)
+            raise
+        else:
+            course.finish(has_taken_part=True)
+        return
+
+
+@cache
+def own_courses() -> dict[tuple[object, ...], Course]:
+    return {}
+
+
+os.register_at_fork(after_in_child=own_courses.cache_clear)
+
+
+class Course:
+    """One process's way through the runs of a launch."""
+
+    def __init__(self, key: tuple[object, ...], identity: Identity, first: Join) -> None:
+        self._key, self._identity, self.first = key, identity, first
+        self._start_afresh()
+
+    def _start_afresh(self) -> None:
+        self.run = 0  # that it is in, or asks for next
+        self._place = self.first  # its ranks, and the generation that it was last in
+        self._group: Group | None = None
+        self._keeper: Callable[[], Keeper | None] = lambda: None  # of the last run
+        self._raised_at: float | None = None  # the `steps` of a run that an exception ended
+        self._resting: AgentSocket | None = None
+
+    @classmethod
+    def of(cls, identity: Identity, first: Join) -> Course:
+        """A process that is a whole launch has nobody to go on with, and needs none kept."""
+        stem, courses = first.group.rpartition(":")[0], own_courses()
+        key = identity.state.path, stem, first.launch_id, first.ranks, identity.size, first.spares
+        for other in list(courses.values()):
+            if (other.first.host, other.first.ranks) == (first.host, first.ranks):
+                other._stop_resting()
+        course = cls(key, identity, first)
+        return course if course._is_alone else courses.setdefault(key, course)
+
+    @property
+    def _is_alone(self) -> bool:
+        return len(self.first.ranks) == self._identity.size
+
+    def enter(
+        self,
+        identity: Identity,
+        first: Join,
+        state: State,
+        steps: float,
+        min_size: int,
+        timeout_s: float,
+    ) -> Group:
+        """`first` has the keywords of this call."""
+        since_s, place, keeper = time.monotonic(), self._place, self._kept(state)
+        if keeper:
+            keeper.reopen()
+        raised_at, self._raised_at = self._raised_at, None
+        may_stay = raised_at is not None and not (keeper and raised_at == steps < inf)
+        self.run += may_stay
+        if keeper and self.run > place.run:  # a step of that run cannot be made again in this one
+            keeper.floor = max(keeper.floor, state.number)
+        request = replace(first, group=place.group, ranks=place.ranks, run=self.run)
+        asked = replace(request, may_stay=may_stay, min_size=min_size, departure=Departure.EXITED)
+        asked = replace(
+            asked, generation=place.generation, launch=place.launch, progress=place.progress
+        )
+
+        def ask() -> Join:
+            return replace(asked, custody=loops.custody_of(keeper, since_s, timeout_s))
+
+        try:
+            self._group = loops.enter(identity, request, timeout_s, asking=ask)
+        except loops.Forgotten:
+            self.first = first
+            self._start_afresh()
+            self._group = loops.enter(identity, first, timeout_s)
+        self.run = self._group._request.run
+        return self._group
+
+    def keeper(self, state: State, has_restore: bool, code: object) -> Keeper:
+        assert self._group
+        group, admission = self._group, self._group._channel.seat.admission
+        has_stayed = group._channel.seat.first.generation == self._place.generation + 1
+        if keeper := self._kept(state):
+            keeper.is_proven &= has_stayed
+            if admission.begins_run and has_stayed and code != keeper.code:
+                keeper.first_step = state.step
+        else:
+            is_founder = admission.is_first or (admission.begins_run and has_stayed)
+            keeper = loops.new_keeper(group, state, self.first.ranks[0], is_founder, has_restore)
+        state.keeper, self._keeper, keeper.code = keeper, weakref.ref(keeper), code
+        return keeper
+
+    def _kept(self, state: State) -> Keeper | None:
+        return state.keeper if state.keeper is self._keeper() else None
+
+    def leave(self) -> None:
+        """Its group is closed."""
+        if group := self._group:
+            self._place = group._channel.seat.request(progress=group._channel.ledger.progress)
+            self._group = None
+            loops.note_ending(self.first)
+
+    def finish(self, has_taken_part: bool) -> None:
+        self.run += 1
+        if has_taken_part:
+            self._rest()
+
+    def interrupt(self, steps: float) -> None:
+        if self._place.generation >= 0:
+            self._raised_at = steps
+            self._rest()
+
+    def miss_the_end(self) -> None:
+        """If the program goes on to another run, so may the job."""
+        self._raised_at, self._keeper = inf, lambda: None
+        if self._place.generation < 0:
+            loops.note_ending(self.first)
+
+    def await_next_run(self, timeout_s: float) -> int | None:
+        """The run that the job is in, or None if its ranks exit, or begin none in time."""
+        joiner, question = Joiner(self._identity), replace(self._place, asks_run=True)
+        start_s = answered_s = seen_s = time.monotonic()
+        with closing(joiner):
+            while True:
+                answer, now_s = joiner.ask_once(question, POLL_S), time.monotonic()
+                if answer.running:
+                    return answer.run
+                answered_s = now_s if answer.noted else answered_s
+                seen_s = now_s if answer.resting or not answer.noted else seen_s
+                rest_s = longest_rest_s(self._place, self.run, timeout_s)
+                if now_s > min(seen_s + UNSEEN_S, answered_s + UNANSWERED_S, start_s + rest_s):
+                    return None
+                time.sleep(ASK_EVERY_S)
+
+    def _rest(self) -> None:
+        """Its agent says that this process lives, so that spares wait for a further run."""
+        if self._is_alone:
+            return
+        sign = replace(self._place, group=self._place.group + RESTING, ready=False, custody=None)
+        with suppress(TimeweaveError, OSError, EOFError):
+            self._resting = AgentSocket(self._identity.state, self._identity.host, GREETING_S)
+            self._resting.greet("", GREETING_S, sign)
+
+    def _stop_resting(self) -> None:
+        if self._resting:
+            self._resting.close()
+        self._resting = None
