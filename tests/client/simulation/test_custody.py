@@ -13,6 +13,7 @@ from tests.client.simulation.test_run import Launch, add_up, between_parts, part
 from tests.client.simulation.test_spares import ends_of, lose_a_host_before_its_copy_has_arrived
 from timeweave import CollectiveError, State, StateError
 from timeweave.client.shards import choose_wards
+from timeweave.client.state import Part
 
 # In these jobs h0 and h1 keep each other's copies, and so do h2 and h3.
 
@@ -285,3 +286,52 @@ def test_a_spare_hears_of_an_end_that_fell_while_no_controller_answered():
         stage.cluster.term.die()
         stage.cluster.world.after(25, stage.cluster.elect)
         assert isinstance(launch.results()[2], timeweave.JobEnded)
+
+
+def test_no_holder_is_late_for_hashing_its_state(monkeypatch):
+    def digest(part, real=Part.digest):
+        stage.sleep(100)
+        return real(part)
+
+    with staged(3) as stage:
+        launch = Launch(stage, on_failure=(failures := []).append).start()
+        launch.replace(2)
+        monkeypatch.setattr(Part, "digest", digest)
+        assert all(isinstance(end, State) for end in launch.results(within_s=600))
+    assert len(failures) == 2
+
+
+def test_a_spare_that_no_schedule_can_reach_is_passed_over():
+    with sharded(spares=2) as job:
+        job.cluster.term.rendezvous._are_joined = lambda _, *hosts: "h4" not in hosts
+        strike(job, "kill", "h1")
+        job.make_steps(3)
+        assert job.present == ("h0", "h5", "h2", "h3")
+
+
+def test_a_ranks_death_does_not_lengthen_the_wait_for_a_silent_host():
+    with staged(6) as stage:
+        launch = Launch(stage, size=6, silence_s=4).start()
+        stage.kernel.run(2)
+        for each in launch.scripts[5], stage.cluster.agents["h5"]:
+            each.freeze()
+        stage.kernel.run(1)
+        launch.scripts[1].die()
+        assert stage.kernel.run(10, lambda: launch.applied[-1][2] == 4)
+
+
+def test_copies_wait_as_long_as_the_group_does():
+    def main(rank):
+        def compute(group, _):
+            group.arrival_timeout_s = 600
+
+        def apply(*_):
+            stage.sleep(50 * rank)
+
+        given = keywords(stage.cluster, rank, 2, rank) | {"on_failure": failures.append}
+        timeweave.run(State(sharded={"own": np.zeros(1)}), compute, apply, 2, **given)
+
+    with staged(2) as stage:
+        failures = []
+        scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(2)]
+        assert stage.results(scripts) == [None] * 2 and not failures

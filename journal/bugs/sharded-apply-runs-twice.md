@@ -1,0 +1,11 @@
+# `apply` of a sharded job can run twice for a step
+
+Found by a tester, a model that had written none of the code.
+
+**How it showed.** A host dies just after a commit, before its new shard is copied. All ranks go back one step.
+
+**Cause.** Only that host's `apply` could make its new shard, so the shard is lost with it, while the others may have applied the step.
+
+**Fix.** None; this is open. The first try leaves no trace in the state, so only effects outside it repeat. Three other ways were thought through, and each is worse. Computing the step again and applying it only on the spare mixes two tries, unless `compute` is deterministic. Copying the update before the commit needs it to be data, but `apply` may read any closure, and a `Job` has no update. Copying before `apply` returns moves the window, and does not close it.
+
+**Test.** `test_no_step_of_a_sharded_job_is_applied_twice` in `tests/client/simulation/test_custody.py`.
