@@ -2,15 +2,22 @@
 
 from __future__ import annotations
 
+import asyncio
 import fcntl
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TypeVar
 
-from timeweave.errors import InputError
+from timeweave.errors import InputError, Unavailable
 from timeweave.remote.durable import make_folder
 
+T = TypeVar("T")
+
+HUNG = "its disk does not answer"
+LOOK_S = 0.1
 FILES_FOLDER = "blobs"
 STALL_S = 5.0
 SLOWEST_BYTES_PER_S = 2e6  # of a disk, or of the way to another controller's
@@ -34,6 +41,19 @@ class Watchdog:
             yield
         finally:
             del self._due_s[call]
+
+    async def run(self, work: Callable[[], T], thread: Executor | None = None) -> T:
+        """Nobody waits for a disk that hangs, and no further thread is lost to it."""
+        if not self.stalled:
+            call = asyncio.get_running_loop().run_in_executor(thread, work)
+            try:
+                while not (call.done() or self.stalled):
+                    await asyncio.wait([call], timeout=LOOK_S)
+                if call.done():
+                    return call.result()
+            finally:
+                call.cancel()
+        raise Unavailable(HUNG)
 
 
 @contextmanager

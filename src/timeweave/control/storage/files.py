@@ -93,17 +93,7 @@ class LocalDisk:
                     self._checked_s.pop(name, None)
 
     async def _run(self, work: Callable[..., T], *arguments: object) -> T:
-        """Nobody waits for a disk that hangs, and no further thread is lost to it."""
-        if not self._watchdog.stalled:
-            call = asyncio.get_running_loop().run_in_executor(None, work, *arguments)
-            try:
-                while not (call.done() or self._watchdog.stalled):
-                    await asyncio.wait([call], timeout=_RETRY_S)
-                if call.done():
-                    return call.result()
-            finally:
-                call.cancel()
-        raise Unavailable(f"the disk of {self._folder} does not answer")
+        return await self._watchdog.run(lambda: work(*arguments))
 
     def _present(self) -> set[str]:
         with self._watchdog.timing(), contextlib.suppress(FileNotFoundError):

@@ -19,7 +19,7 @@ from typing import TypeVar
 import msgspec
 
 from timeweave.control.storage import aside
-from timeweave.control.storage.disk import Watchdog
+from timeweave.control.storage.disk import HUNG, Watchdog
 from timeweave.control.storage.lineage import (
     FOUNDED_KEY,
     LINEAGE_KEY,
@@ -109,6 +109,8 @@ class SqliteStore(Store):
         return self.latest
 
     async def status(self) -> StoreStatus:
+        if self.watchdog.stalled:
+            return StoreStatus(False, None, HUNG)
         return StoreStatus(ready=True, leader=0)
 
     @property
@@ -249,6 +251,8 @@ class SqliteStore(Store):
 
     async def _run(self, work: Callable[[], T]) -> T:
         try:
+            if self._alone:  # no peer takes over, so its callers are told why
+                return await self.watchdog.run(work, self._thread)
             return await asyncio.get_running_loop().run_in_executor(self._thread, work)
         except (OSError, DamagedStore) as error:
             raise Unavailable(f"the controller's disk refused: {error}") from error

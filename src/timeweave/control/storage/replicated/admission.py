@@ -9,7 +9,6 @@ import asyncio
 import contextlib
 import secrets
 import time
-from collections.abc import Mapping
 from urllib.parse import urlsplit
 
 from timeweave.control.storage.replicated.etcd_client import EtcdClient
@@ -27,7 +26,6 @@ from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.errors import Unavailable
 
 JOIN_WITHIN_S = 30.0
-ADMISSION_RETRIES = 20  # another controller may be the learner just now
 
 
 def member_url(index: int, address: str) -> str:
@@ -43,15 +41,22 @@ def controller_of(url: str) -> int:
     return int((urlsplit(url).username or "").partition("-")[0])
 
 
-async def admit(etcd: EtcdClient, candidate: Candidate, reports: Mapping[int, Report]) -> list[str]:
-    """Replace a controller's former member by a learner. Returns every member's URL."""
+async def admit(etcd: EtcdClient, candidate: Candidate, neighbours: Neighbours) -> list[str]:
+    """Replace a controller's former member by a learner. Returns every member's URL.
+
+    A joining etcd must resolve every member's name, so those that have lost theirs go. That risks
+    no commit, which needs a majority of the mirrors however few members etcd has.
+    """
+    nameless = candidate.unresolved and candidate.unresolved & await neighbours.unresolved()
+    if len(nameless) >= neighbours.majority:  # then the name service is at fault
+        nameless = frozenset()
     await etcd.revision(PROBE_TIMEOUT_S)  # so that the list is current
     for member in await etcd.members():
         owner = controller_of(member.urls[0])
-        report = reports.get(owner)
+        report = neighbours.reports.get(owner)
         # etcd allows one learner at a time, so one that has given up must make way.
         abandoned = member.learner and (not report or report.phase is not Phase.JOINING)
-        if owner == candidate.index or abandoned:
+        if owner == candidate.index or abandoned or owner in nameless:
             await etcd.remove(member)
     return [member.urls[0] for member in await etcd.add_learner(candidate.url)]
 
@@ -72,6 +77,7 @@ class Sponsors:
 
     def __init__(self, neighbours: Neighbours, mirror: SqliteStore) -> None:
         self._neighbours, self._mirror = neighbours, mirror
+        self.least = 0  # it has promised to join no earlier generation, though one may live on
 
     def latest(self) -> list[Report]:
         """Those of the latest generation that has a quorum.
@@ -84,13 +90,16 @@ class Sponsors:
         able = [
             report
             for report in self._neighbours.reports.values()
-            if report.quorum and (report.backed or report.ready or report.generation >= least)
+            if report.quorum and report.generation >= self.least
+            if report.backed or report.ready or report.generation >= least
         ]
         number = max((report.generation for report in able), default=0)
         return [report for report in able if report.generation == number]
 
     async def admission(self, candidate: Candidate) -> Admission:
-        for _ in range(ADMISSION_RETRIES):
+        """Another may be the learner. It rests after a failure, and this one then has its turn."""
+        deadline_s = time.monotonic() + JOIN_WITHIN_S + 2 * PROBE_TIMEOUT_S
+        while time.monotonic() < deadline_s:
             sponsor = self._any()
             with contextlib.suppress(Unavailable):
                 return await sponsor.admit(candidate)

@@ -150,9 +150,9 @@ class EtcdClient:
     async def compact(self, revision: int) -> None:
         await self._call("kv/compaction", {"revision": revision})
 
-    async def leader(self) -> Member | None:
+    async def leader_among(self, members: list[Member]) -> Member | None:
         leader_id = (await self._call("maintenance/status", {})).leader
-        return next((member for member in await self.members() if member.id == leader_id), None)
+        return next((member for member in members if member.id == leader_id), None)
 
     async def members(self) -> list[Member]:
         return (await self._call("cluster/member/list", {})).members

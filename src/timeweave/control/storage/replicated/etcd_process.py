@@ -12,20 +12,23 @@ import subprocess
 import sys
 from collections import deque
 from collections.abc import AsyncIterator
-from dataclasses import dataclass
+from concurrent.futures import Executor, ThreadPoolExecutor
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
 from timeweave.control.children import die_with_parent
+from timeweave.control.storage.disk import Watchdog
 from timeweave.control.storage.replicated.credentials import Credentials
 from timeweave.control.storage.replicated.etcd_client import EtcdClient
 from timeweave.control.storage.store import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from timeweave.errors import InputError, Unavailable
+from timeweave.remote.durable import sync_folder
 
 log = logging.getLogger(__name__)
 
 _SOCKET = "client:0"  # etcd wants a Unix socket's name to look like host:port
-_ROOM_BYTES = 160 << 20  # etcd reserves two log files of 64 MB
+_ROOM_BYTES = 160 << 20  # to start with: etcd reserves two log files of 64 MB, and later more
 
 
 @dataclass(frozen=True)
@@ -59,15 +62,45 @@ class EtcdSetup:
     folder: Path
     listen_url: str
     credentials: Credentials
+    watchdog: Watchdog
+    # Work on the folder keeps its order, and a disk that hangs does not silence the controller.
+    thread: Executor = field(default_factory=partial(ThreadPoolExecutor, 1, "etcd"))
 
-    def make_room(self) -> None:
-        """Delete a dead member's files. A member with no room would join, fail and join again."""
-        shutil.rmtree(self.folder, ignore_errors=True)
-        if shutil.disk_usage(self.folder.parent).free < _ROOM_BYTES:
-            raise Unavailable(
-                f"the disk of {self.folder.parent} is full: "
-                f"a controller needs {_ROOM_BYTES >> 20} MiB free"
-            )
+    async def make_room(self) -> None:
+        """Empty the folder. A member with no room would join, fail and join again."""
+        await self.watchdog.run(self._make_room, self.thread)
+
+    async def try_disk(self) -> None:
+        """The watchdog does not see etcd's own writes."""
+        with contextlib.suppress(OSError, Unavailable):
+            await self.watchdog.run(self._touch, self.thread)
+
+    async def bury(self, process: subprocess.Popen[bytes]) -> None:
+        """A killed member does nothing more, even while a hung disk holds up its end."""
+        process.kill()
+        buried = self.thread.submit(self._bury, process)
+        with contextlib.suppress(Unavailable):
+            await self.watchdog.run(buried.result, self.thread)
+
+    def _make_room(self) -> None:
+        with self.watchdog.timing():
+            shutil.rmtree(self.folder, ignore_errors=True)
+            if shutil.disk_usage(self.folder.parent).free < _ROOM_BYTES:
+                raise Unavailable(
+                    f"the disk of {self.folder.parent} is full: "
+                    f"a controller needs {_ROOM_BYTES >> 20} MiB free"
+                )
+            self.folder.mkdir(0o700)  # all that guards the client socket
+
+    def _touch(self) -> None:
+        with self.watchdog.timing():
+            os.utime(self.folder)
+            sync_folder(self.folder)
+
+    def _bury(self, process: subprocess.Popen[bytes]) -> None:
+        with self.watchdog.timing():
+            process.wait()
+            shutil.rmtree(self.folder, ignore_errors=True)
 
     def arguments(self, url: str, members: list[str]) -> list[str]:
         names = {member: f"member{number}" for number, member in enumerate(members)}
@@ -92,8 +125,9 @@ class EtcdSetup:
             "pre-vote": "true",  # a member that was cut off does not unseat the leader
             "max-txn-ops": 2 * MAX_COMMIT_KEYS,
             "max-request-bytes": 4 * MAX_COMMIT_BYTES,
-            "snapshot-count": 2000,  # bounds memory, and the log that a learner replays
-            "max-wals": 2,
+            "snapshot-count": 250,  # only log files from before a snapshot are deleted
+            "max-wals": 1,
+            "quota-backend-bytes": -1,  # past a quota, etcd refuses writes until it is told not to
             "logger": "zap",
             "log-level": "warn",
         }
@@ -105,10 +139,8 @@ async def run_etcd(
     setup: EtcdSetup, url: str, members: list[str]
 ) -> AsyncIterator[tuple[EtcdClient, asyncio.Task[None]]]:
     """Found a cluster, or join one that lists `members`. The task raises when the process ends."""
-    setup.make_room()
-    setup.folder.mkdir(0o700)  # all that guards the client socket
+    await setup.make_room()
     async with contextlib.AsyncExitStack() as stack:
-        stack.callback(shutil.rmtree, setup.folder, ignore_errors=True)
         folder = os.open(setup.folder, os.O_PATH)  # names the socket within 108 bytes at any depth
         stack.callback(os.close, folder)
         process = subprocess.Popen(
@@ -121,9 +153,7 @@ async def run_etcd(
             pass_fds=setup.credentials.descriptors,
             preexec_fn=partial(die_with_parent, os.getpid()),
         )
-        # Neither can be cancelled, so whoever leaves this block knows that the member is gone.
-        stack.callback(process.wait)
-        stack.callback(process.kill)
+        stack.push_async_callback(setup.bury, process)
         output = asyncio.StreamReader(limit=1 << 24)
         pipe, _ = await asyncio.get_running_loop().connect_read_pipe(
             lambda: asyncio.StreamReaderProtocol(output), process.stderr

@@ -14,7 +14,7 @@ from timeweave.control.storage.files import Fetcher
 from timeweave.control.storage.replicated.commits import MANIFEST_KEY, changes_in, with_manifest
 from timeweave.control.storage.replicated.etcd_client import EtcdClient, Pair
 from timeweave.control.storage.replicated.neighbours import Neighbours
-from timeweave.control.storage.replicated.peers import GENERATION_SHIFT, generation_of
+from timeweave.control.storage.replicated.peers import GENERATION_SHIFT, Phase, generation_of
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import ABSENT, Entry, in_commits
 from timeweave.errors import Unavailable
@@ -24,6 +24,8 @@ log = logging.getLogger(__name__)
 ANSWER_WITHIN_S = 4.0  # outlasts one election
 PROBE_TIMEOUT_S = 1.0
 KEPT_REVISIONS = 256
+KEPT_BYTES = 4 << 20  # of history, past which only the last few revisions are kept
+FEW_REVISIONS = 4
 CATCH_UP_S = 30.0
 SILENT_WATCH_S = 2.0
 SNAPSHOTS = 3  # under steady deletions, each may list a file that has just gone
@@ -45,7 +47,7 @@ class Generation:
         self._changed = neighbours.changed
         self._base = number << GENERATION_SHIFT
         self._durable, self._ended = 0, False
-        self._compacted, self._due_s = 0, time.monotonic()
+        self._compacted, self._due_s, self._history_bytes = 0, time.monotonic(), 0
         self._current_s = 0.0  # the mirror has everything that was committed before this time
         self._probes: deque[tuple[int, float]] = deque()  # revisions that it lacks, and their times
         self._listening: tuple[asyncio.Timeout, float] | None = None  # to the watch, and since when
@@ -96,6 +98,7 @@ class Generation:
                 entries = self._entries(filter(None, changes.values()))
                 if await self._fetcher.insist(stored_names(entries)):
                     return
+                self._history_bytes += sum(len(event.kv.value) for event in events)
                 after = events[-1].kv.mod_revision
                 await self._copy(after, entries, [k for k, pair in changes.items() if not pair])
 
@@ -123,14 +126,15 @@ class Generation:
 
         One that is reading the whole store needs its revision to the last page, so it gets time.
         """
-        revision, now_s = self._mirror.latest - self._base - KEPT_REVISIONS, time.monotonic()
-        reports = self._neighbours.reports.values()
-        if revision < self._compacted + KEPT_REVISIONS:
+        kept = FEW_REVISIONS if self._history_bytes > KEPT_BYTES else KEPT_REVISIONS
+        revision, now_s = self._mirror.latest - self._base - kept, time.monotonic()
+        reports = [r for r in self._neighbours.reports.values() if r.phase is not Phase.WAITING]
+        if revision < self._compacted + kept:
             self._due_s = now_s
         elif now_s > self._due_s + CATCH_UP_S or all(
             report.mirrored > self._base + revision for report in reports
         ):
-            self._compacted = revision
+            self._compacted, self._history_bytes = revision, 0
             with contextlib.suppress(Unavailable):
                 await self.etcd.compact(revision)
 

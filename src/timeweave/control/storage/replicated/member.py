@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from timeweave.control.lifetimes import Work, race, stop
-from timeweave.control.storage.disk import STALL_S
+from timeweave.control.storage.disk import HUNG, STALL_S
 from timeweave.control.storage.files import Fetcher
 from timeweave.control.storage.lineage import FOUNDED_KEY, LINEAGE_KEY, Copy, Position
 from timeweave.control.storage.origin import Origin
@@ -57,7 +57,6 @@ log = logging.getLogger(__name__)
 BACK_OFF_S = 1.0
 SETTLE_S = 1.0  # in which a founder hears that it has a majority, and claims the lead
 MAX_GENERATION = 1 << (62 - GENERATION_SHIFT)
-COORDINATOR = 0  # recovery needs every controller anyway, so a fixed one can run it
 
 
 class Member:
@@ -86,13 +85,14 @@ class Member:
             self._promised = int(promise_file.read_bytes()) % MAX_GENERATION
         self._phase = Phase.WAITING
         self._life = secrets.token_hex(8)
-        self._quorum = False
+        self._quorum = self._few = self._proven = False
         self._running: asyncio.Task[None] | None = None
         self._not_before_s = 0.0
         self._admitting = asyncio.Lock()
 
     def report(self) -> Report:
         serving = not self.why_not_ready()
+        self._proven |= serving
         return Report(
             index=self.index,
             life=self._life,
@@ -109,19 +109,26 @@ class Member:
             stalled=self._mirror.watchdog.stalled,
             stranded=self.candidacy.stranded,
             obstacle=self._obstacle,
+            etcd=self._setup.program.version,
+            few=self._few,
+            proven=self._proven,
         )
 
     def why_not_ready(self) -> str:
         silent = "; ".join(self.neighbours.silent.values())
-        if self._phase is Phase.WAITING and silent and not self._sponsors.latest():
+        if self._mirror.watchdog.stalled:
+            return HUNG
+        reports = self.neighbours.reports
+        must_wait = (
+            self._proven + sum(r.proven for r in reports.values()) < self.neighbours.majority
+        )
+        if self._phase is Phase.WAITING and silent and must_wait and not self._sponsors.latest():
             lost = " ".join(f"--without {index}" for index in sorted(self.neighbours.silent))
             can_recover = len(self.neighbours.silent) < self.neighbours.majority
             advice = f". If lost for good, run `timeweave recover {lost}`" if can_recover else ""
             return f"waiting for every controller, as any may have later data ({silent}){advice}"
-        if self._mirror.watchdog.stalled:
-            return "its disk does not answer"
         if self.generation is None:
-            coordinator = self.neighbours.reports.get(COORDINATOR)
+            coordinator = reports.get(min([self.index, *reports]))
             obstacle = coordinator.obstacle if coordinator else self._obstacle
             return f"{self._phase}: {obstacle or self.trouble or 'catching up'}"
         if not self._is_backed():
@@ -157,8 +164,8 @@ class Member:
 
     async def describe(self, _: None) -> Copy:
         revoked = await asyncio.to_thread(self._state.revocations)
-        copy, is_original = self._mirror.describe(), False
-        if not self._mirror.watchdog.stalled:
+        copy, is_original = self._mirror.describe(), self._proven
+        if not (is_original or self._mirror.watchdog.stalled):
             is_original = await asyncio.to_thread(self._origin.is_original, copy.position)
         return msgspec.structs.replace(
             copy, revoked=revoked, is_original=is_original, now=time.time()
@@ -171,7 +178,10 @@ class Member:
                 async with asyncio.timeout(STALL_S):
                     await self._mirror.promise(order.lineage)
                     self._check_waiting(order)
-                    self._setup.make_room()
+                    await self._setup.make_room()
+                    self._check_waiting(order)
+                    if order.is_partial:
+                        self._sponsors.least = order.generation
                     return True
         return False
 
@@ -189,7 +199,7 @@ class Member:
     async def admit(self, candidate: Candidate) -> Admission:
         async with self._admitting:
             generation = self.voting()
-            members = await admission.admit(generation.etcd, candidate, self.neighbours.reports)
+            members = await admission.admit(generation.etcd, candidate, self.neighbours)
             return Admission(generation.number, members)
 
     async def promote(self, candidate: Candidate) -> bool:
@@ -201,35 +211,31 @@ class Member:
         return self.generation
 
     async def run(self) -> None:
-        leaderless_since_s = time.monotonic()
+        coordinator = recovery.Coordinator(self.neighbours.peers, self.index, self._cluster)
         try:
             while True:
                 await asyncio.sleep(RETRY_S)
                 now_s = time.monotonic()
                 reports = [self.report(), *self.neighbours.reports.values()]
-                if self.neighbours.silent or not recovery.leaderless(reports):
-                    leaderless_since_s = now_s
+                coordinator.observe(reports)
                 if not recovery.leaderless(reports):
                     self._obstacle = ""
                 sponsors = self._sponsors.latest()
                 if self.generation and sponsors and sponsors[0].generation > self.generation.number:
-                    await self._stop()  # an operator has recovered the others without this one
-                elif now_s < self._not_before_s:
-                    continue
-                elif self._phase is Phase.WAITING and sponsors:
-                    self._start(Phase.JOINING, self._join())
-                elif self.index == COORDINATOR and not self.neighbours.silent:
-                    await self._recover_if_needed(reports, now_s - leaderless_since_s)
+                    await self._stop()  # the others have recovered without this one
+                elif now_s >= self._not_before_s:
+                    if self._phase is Phase.WAITING and sponsors:
+                        self._start(Phase.JOINING, self._join())
+                    await self._recover_if_needed(coordinator, reports)
         finally:
             await self._stop()
 
-    async def _recover_if_needed(self, reports: list[Report], leaderless_s: float) -> None:
+    async def _recover_if_needed(
+        self, coordinator: recovery.Coordinator, reports: list[Report]
+    ) -> None:
         try:
-            if recovery.needs_recovery(reports, leaderless_s):
-                reports = await recovery.survey(self.neighbours.peers)
-                if recovery.needs_recovery(reports, leaderless_s):
-                    await recovery.recover(self.neighbours.peers, reports, self._cluster)
-                    self._obstacle = ""
+            if await coordinator.recover_if_needed(reports):
+                self._obstacle = ""
         except Unavailable as error:
             self._obstacle = str(error)
             self._fail(error)
@@ -299,8 +305,9 @@ class Member:
         await self._vote(generation)
 
     async def _join(self) -> None:
-        self._setup.make_room()
-        candidate = Candidate(self.index, member_url(self.index, self._etcd_address))
+        await self._setup.make_room()
+        url = member_url(self.index, self._etcd_address)
+        candidate = Candidate(self.index, url, await self.neighbours.unresolved())
         admitted = await self._sponsors.admission(candidate)
         async with run_etcd(self._setup, candidate.url, admitted.members) as (etcd, ended):
             generation = self._generation(admitted.generation, etcd)
@@ -322,11 +329,18 @@ class Member:
         self.changed.notify()
         log.info("voting", extra={"generation": generation.number})
         try:
-            await race(generation.follow(), self._probe(generation), self._adopt(generation))
+            watches = self._probe(generation), self._adopt(generation), self._watch_disk()
+            await race(generation.follow(), *watches)
         finally:
             generation.end()
-            self.generation, self._quorum = None, False
+            self.generation, self._quorum, self._few = None, False, False
             self.candidacy.rank(set(), None)
+
+    async def _watch_disk(self) -> None:
+        while True:
+            await asyncio.sleep(BACK_OFF_S)
+            if self.why_not_ready():
+                await self._setup.try_disk()
 
     async def _adopt(self, generation: Generation) -> None:
         """Give a generation that an earlier release founded an era, which takes all of it over."""
@@ -345,7 +359,9 @@ class Member:
             ready = self.candidacy.rivals_by_hearsay()  # before the read, which a dead leader fails
             try:
                 await generation.probe()
-                member = await generation.etcd.leader()
+                members = await generation.etcd.members()
+                self._few = sum(not each.learner for each in members) < self.neighbours.majority
+                member = await generation.etcd.leader_among(members)
                 misses = 0
             except Unavailable:
                 misses += 1

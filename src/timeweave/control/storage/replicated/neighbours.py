@@ -27,6 +27,11 @@ class Neighbours:
     async def listen(self) -> None:
         await asyncio.gather(*(self._listen_to(peer) for peer in self.others))
 
+    async def unresolved(self) -> frozenset[int]:
+        """Those whose names do not resolve."""
+        found = await asyncio.gather(*(peer.resolves() for peer in self.others))
+        return frozenset(p.index for p, does in zip(self.others, found, strict=True) if not does)
+
     def works(self, peer: object) -> bool:
         """Whether it is heard, and its disk answers."""
         return any(self.peers[i] is peer and not r.stalled for i, r in self.reports.items())

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import io
 import ssl
 from collections.abc import Sequence
@@ -21,6 +22,7 @@ T = TypeVar("T")
 PEER_PORT_OFFSET = 1
 ETCD_PORT_OFFSET = 2
 REPORT_EVERY_S = 0.25
+RESOLVE_S = 2.0
 GENERATION_SHIFT = 36  # a revision is its generation, then this many bits of etcd's own revision
 
 
@@ -80,6 +82,10 @@ class Report(msgspec.Struct, frozen=True):
     stalled: bool = False  # its disk hangs
     stranded: int = 0  # callers that it keeps sending to the leader
     obstacle: str = ""  # why its last try at a recovery failed
+    # Releases up to 0.5 send none of these.
+    etcd: tuple[int, int] = (0, 0)  # its version
+    few: bool = False  # its etcd cluster has fewer voters than a majority of the controllers
+    proven: bool = False  # it has been current since its process started, so its copy is not old
 
     @property
     def is_earlier(self) -> bool:
@@ -97,6 +103,7 @@ class Order(msgspec.Struct, frozen=True):
     revoked: dict[str, int] = {}  # what any controller has noted
     is_restore: bool = False  # that copy may lack commits that were acknowledged
     date: float = 0.0  # by the median of the controllers' clocks
+    is_partial: bool = False  # some controllers were not halted, and may be running
 
 
 class Records(msgspec.Struct, frozen=True):
@@ -109,6 +116,7 @@ class Candidate(msgspec.Struct, frozen=True):
 
     index: int
     url: str
+    unresolved: frozenset[int] = frozenset()  # the controllers whose names it cannot resolve
 
 
 class Admission(msgspec.Struct, frozen=True):
@@ -124,9 +132,17 @@ class Peer:
     """One controller, as another sees it. Every method may raise Unavailable."""
 
     def __init__(self, session: aiohttp.ClientSession, index: int, address: str) -> None:
-        self.index = index
+        self.index, self._host = index, split_address(address)[0]
         self._session = session
         self._url = f"https://{offset_address(address, PEER_PORT_OFFSET)}/v1"
+
+    async def resolves(self) -> bool:
+        """Whether its name does, here. Never raises."""
+        try:
+            async with asyncio.timeout(RESOLVE_S):
+                return bool(await asyncio.get_running_loop().getaddrinfo(self._host, None))
+        except OSError:
+            return False
 
     async def report(self, last: Report | None = None) -> Report:
         """Waits up to REPORT_EVERY_S for it to differ from `last`."""
@@ -152,7 +168,7 @@ class Peer:
         return await self._ask("found", order, Report, 5.0)
 
     async def admit(self, candidate: Candidate) -> Admission:
-        return await self._ask("admit", candidate, Admission, 4.0)
+        return await self._ask("admit", candidate, Admission, 4.0 + RESOLVE_S)
 
     async def promote(self, candidate: Candidate) -> bool:
         """False if etcd no longer lists the candidate."""

@@ -2,11 +2,13 @@
 
 Whatever was acknowledged is in a majority of the mirrors, so it is in the one that `in_force` picks
 even if a minority of the disks came back old, empty, damaged or from another history. With one
-mirror unseen that no longer follows, so only an operator may leave a controller out.
+mirror unseen that no longer follows, so only an operator may leave a controller out, unless a
+majority are *proven*: they have run since they were current, so none of them has an old disk.
 
 1. Halt every controller's etcd member. Each controller begins a new life.
 2. Ask them all again. If all are still in those lives, then at one moment no member ran anywhere.
    Members never restart, so every earlier generation is over and nothing more is acknowledged.
+   Silent ones may have members, but are no majority, and the rest promise not to join them.
 3. Choose the mirror in force, and have the disks promise themselves to an era that follows it.
 4. Order one of those to found the next generation from that mirror, if still in that life.
 """
@@ -37,6 +39,7 @@ from timeweave.remote.statedir import StateDir
 log = logging.getLogger(__name__)
 
 STUCK_AFTER_S = 10.0
+FOUNDERS_TURN_S = 15.0  # in which a majority joins it. Each further founder gets that much more
 # The controllers left out may have seen generations that the rest have not. Theirs must rank lower.
 _SKIPPED_GENERATIONS = 1024
 
@@ -45,10 +48,49 @@ def leaderless(reports: Collection[Report]) -> bool:
     return not any(r.quorum or (r.phase is Phase.FOUNDING and not r.stalled) for r in reports)
 
 
-def needs_recovery(reports: Collection[Report], leaderless_s: float) -> bool:
-    """Judge from every controller's report. A majority of voters is given time to elect."""
-    voters = sum(report.phase is Phase.VOTING for report in reports)
-    return leaderless(reports) and (2 * voters < len(reports) or leaderless_s > STUCK_AFTER_S)
+def lacks_members(reports: Collection[Report]) -> bool:
+    """A founder is a quorum by itself, though the others may be unable to join it."""
+    return not leaderless(reports) and leaderless([r for r in reports if not r.few])
+
+
+class Coordinator:
+    """Decides when to found a generation. Of the controllers that hear each other, one does."""
+
+    def __init__(self, peers: Sequence[Peer], own_index: int, cluster: str) -> None:
+        self._peers, self._own_index, self._cluster = peers, own_index, cluster
+        self._state: object = None
+        self._since_s = time.monotonic()
+        self._tried: set[int] = set()  # as founders, since a generation last had a majority
+        self._turns = 1
+
+    def observe(self, reports: Collection[Report]) -> None:
+        state = {report.index for report in reports}, leaderless(reports), lacks_members(reports)
+        if state != self._state:
+            self._state, self._since_s = state, time.monotonic()
+        if any(report.backed for report in reports):
+            self._tried, self._turns = set(), 1
+
+    async def recover_if_needed(self, reports: Sequence[Report]) -> bool:
+        """`reports` are of those that it hears, and its own."""
+        peers = [self._peers[index] for index in sorted(report.index for report in reports)]
+        if peers[0].index != self._own_index or not self._is_needed(reports):
+            return False
+        if not self._is_needed(reports := await survey(peers)):
+            return False
+        self._turns += lacks_members(reports)
+        await recover(peers, reports, self._cluster, len(self._peers), self._tried)
+        self._since_s = time.monotonic()
+        return True
+
+    def _is_needed(self, reports: Collection[Report]) -> bool:
+        """A majority of voters is given time to elect."""
+        count, waited_s = len(self._peers), time.monotonic() - self._since_s
+        if len(reports) < count and 2 * sum(report.proven for report in reports) <= count:
+            return False
+        if lacks_members(reports):
+            return waited_s > FOUNDERS_TURN_S * min(self._turns, count)
+        voters = sum(report.phase is Phase.VOTING for report in reports)
+        return leaderless(reports) and (2 * voters < count or waited_s > STUCK_AFTER_S)
 
 
 async def survey(peers: Sequence[Peer]) -> list[Report]:
@@ -56,19 +98,24 @@ async def survey(peers: Sequence[Peer]) -> list[Report]:
 
 
 async def recover(
-    peers: Sequence[Peer], reports: Sequence[Report], cluster: str, lost: int = 0
+    peers: Sequence[Peer],
+    reports: Sequence[Report],
+    cluster: str,
+    count: int,
+    tried: set[int],
+    skipped: int = 0,
 ) -> int:
-    """Found a generation among `peers`, whose survey gave `reports`, without `lost` others.
+    """Found a generation among `peers`, whose survey gave `reports`, of `count` in all.
 
-    Returns the controller whose copy it begins with.
+    Returns the controller whose copy it begins with, and adds the founder to `tried`.
     """
     if not any(report.is_earlier for report in reports):
         in_force(await _copies(peers, reports), cluster)  # so that a refusal uses up no numbers
-    generation = max(report.promised for report in reports) + 1 + _SKIPPED_GENERATIONS * bool(lost)
+    generation = max(report.promised for report in reports) + 1 + skipped
     halted = await asyncio.gather(
         *(peer.halt(Order(r.life, generation)) for peer, r in zip(peers, reports, strict=True))
     )
-    if 2 * sum(report.promised >= generation for report in halted) <= len(peers):
+    if 2 * sum(report.promised >= generation for report in halted) <= count:
         raise Unavailable("a majority of the controllers cannot write to their disks")
     final = await survey(peers)
     if [report.life for report in final] != [report.life for report in halted]:
@@ -88,18 +135,34 @@ async def recover(
         # Every commit is on a majority of the disks, and so on one of any majority of originals.
         originals = sum(c.is_original and c.position.leads_to(position) for c in copies.values())
         date = statistics.median([copy.now for copy in described.values() if copy.now] or [0.0])
-        terms = lineage, source, position, noted, 2 * originals <= len(peers) + lost, date
-        orders = {r.index: Order(r.life, generation, *terms) for r in final}
+        terms = lineage, source, position, noted, 2 * originals <= count, date
+        orders = {
+            r.index: Order(r.life, generation, *terms, len(peers) < count and not skipped)
+            for r in final
+        }
         answers = await asyncio.gather(*(_promise(peer, orders[peer.index]) for peer in peers))
         able = [peer for peer, has_room in zip(peers, answers, strict=True) if has_room]
-        if 2 * len(able) <= len(peers):
+        if 2 * len(able) <= count:
             raise Unavailable("a majority of the controllers' disks are full, or do not answer")
-    founder = able[(generation - 1) % len(able)]  # in turns, so that none holds the others up
+    founder = _next_founder(able, final, generation, tried)
     log.info(
         "founding", extra={"generation": generation, "founder": founder.index, "source": source}
     )
     await founder.found(orders[founder.index])
     return source
+
+
+def _next_founder(
+    able: Sequence[Peer], reports: Sequence[Report], generation: int, tried: set[int]
+) -> Peer:
+    """In turns, so that none holds the others up. No etcd can join a later version's cluster."""
+    if tried.issuperset(peer.index for peer in able):
+        tried.clear()
+    versions, turn = {r.index: r.etcd for r in reports}, (generation - 1) % len(able)
+    in_turn = [*able[turn:], *able[:turn]]
+    founder = min(in_turn, key=lambda peer: (peer.index in tried, versions[peer.index]))
+    tried.add(founder.index)
+    return founder
 
 
 async def _copies(peers: Sequence[Peer], reports: Sequence[Report]) -> dict[int, Copy]:
@@ -161,7 +224,9 @@ async def recover_without(state: StateDir, lost: Collection[int], timeout_s: flo
             raise InputError(
                 "every remaining disk is empty. To start afresh, run all the controllers"
             )
-        source = await recover(peers, reports, state.identity, len(everyone) - len(peers))
+        source = await recover(
+            peers, reports, state.identity, len(everyone), set(), _SKIPPED_GENERATIONS
+        )
         deadline_s = time.monotonic() + timeout_s
         while not all(report.ready or report.serving for report in await survey(peers)):
             if time.monotonic() > deadline_s:

@@ -81,7 +81,7 @@ async def open_replica(
     bind_ip = str(socket.getaddrinfo(listen or host, None)[0][4][0])  # etcd binds no names
     listen_url = f"https://{peers.host_and_port(bind_ip, port + peers.ETCD_PORT_OFFSET)}"
     credentials = stack.enter_context(closing(Credentials(state)))
-    setup = EtcdSetup(find_etcd(), data / "etcd", listen_url, credentials)
+    setup = EtcdSetup(find_etcd(), data / "etcd", listen_url, credentials, mirror.watchdog)
 
     session = peers.peer_session(credentials.context(ssl.Purpose.SERVER_AUTH))
     await stack.enter_async_context(session)
