@@ -18,6 +18,7 @@ from timeweave.agent.beacon import own_beacon
 from timeweave.agent.pulse import own_pulse, peer_pid
 from timeweave.client.memory import MemoryFile, Region
 from timeweave.errors import CollectiveError
+from timeweave.remote.credentials import REVOKED
 from timeweave.remote.line import Frame, Frames
 from timeweave.remote.rendezvous import Join
 from timeweave.remote.statedir import AGENT_SOCKETS, StateDir
@@ -50,6 +51,10 @@ class NoAgent(CollectiveError):
 
     stopping = False  # one did answer, that it is stopping in order
     silent = False  # one is there, and may be paused
+
+
+class Revoked(CollectiveError):
+    """This process's grant is void, so it asks in vain."""
 
 
 class AgentSocket:
@@ -141,7 +146,8 @@ class AgentSocket:
             if answer.resumable:
                 self._is_stopping = True
                 return None
-            raise CollectiveError(f"the agent of host {self.host} refused: {answer.reason}")
+            kind = Revoked if answer.reason.endswith(REVOKED) else CollectiveError
+            raise kind(f"the agent of host {self.host} refused: {answer.reason}")
         if not isinstance(answer, ipc.Welcome):
             raise TimeoutError
         if answer.protocol != ipc.PROTOCOL:

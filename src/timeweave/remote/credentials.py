@@ -23,6 +23,7 @@ from timeweave.errors import InputError
 Revocations = Mapping[str, int]  # by name: its grants up to this number
 
 _PAST_ALL_DATES = 1 << 62  # a grant that knows of no revocation is numbered by its date
+REVOKED = "has been revoked: ask for a new grant"
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 
 
@@ -81,7 +82,7 @@ def revoked(token: str, revocations: Revocations) -> str:
     """Why a token that the secret signed no longer counts, if so."""
     name = named_in(token).partition("+")[0]
     if name in revocations and int(_number_in(token)[:-1] or 0) <= revocations[name]:
-        return f"the credential {name!r} has been revoked: ask for a new grant"
+        return f"the credential {name!r} {REVOKED}"
     return ""
 
 

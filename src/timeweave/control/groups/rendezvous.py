@@ -48,6 +48,7 @@ from timeweave.control.groups.presence import MAX_GROUPS, Sightings
 from timeweave.control.groups.requests import read_join
 from timeweave.control.groups.verdicts import with_routes_settled
 from timeweave.control.groups.vigil import Vigil, merged
+from timeweave.control.groups.witnesses import Witnesses
 from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
@@ -101,6 +102,7 @@ class Rendezvous:
         drained: Callable[[], Collection[str]] = tuple,
         is_submitted: Callable[[str], bool] = lambda job: False,
         are_joined: Callable[[str, str, str], bool] = lambda job, host, other: True,
+        witnesses: Witnesses | None = None,
     ) -> None:
         """`running` names the groups whose records must be kept, however old they are.
 
@@ -112,6 +114,7 @@ class Rendezvous:
         self._sightings, self.deaths = Sightings(), Deaths()
         self._attendance = Attendance(self._sightings, self.deaths, running)
         self._archive = Archive(store, running, fence or {})
+        self._witnesses = witnesses or Witnesses(store)
         self._farewells = Farewells(self._archive)
         self._launches: TTLCache[str, Record | None]  # as their subgroups last read them
         self._launches = TTLCache(MAX_MEETINGS, POLL_S, time.monotonic)
@@ -119,7 +122,7 @@ class Rendezvous:
         self._quota, self._held = Quota(MAX_MEETINGS), 0  # the second counts requests that wait
         self._tasks: set[asyncio.Task[None]] = set()
         self._offers = Signal()  # of replacements, in any launch
-        self._confirmed: set[str] = set()  # launches that are current, or about to be looked at
+        self._confirmed: dict[str, str] = {}  # by launch: the witnesses' epoch at its last look
         self._vigils: dict[str, dict[str, None]] = {}  # by host: groups that may have one there
 
     def close(self) -> None:
@@ -128,25 +131,33 @@ class Rendezvous:
 
     def note_holdings(self, host: str, holdings: Sequence[Holding]) -> None:
         self._sightings.note_holdings(host, holdings)
+        epoch = self._witnesses.epoch
         for each in holdings:
-            if "/" not in each.group and each.group not in self._confirmed:
+            if "/" not in each.group and self._confirmed.get(each.group) != epoch:
                 if len(self._confirmed) > MAX_GROUPS:
                     self._confirmed.clear()
-                self._confirmed.add(each.group)
+                self._confirmed[each.group] = epoch
                 self._start(self._confirm(each.group))
 
     async def _confirm(self, group: str) -> None:
         """Make a restored launch's record current if it can be. Else the next heartbeat tries."""
         with contextlib.suppress(TimeweaveError, msgspec.DecodeError):
-            if not (epoch := await self._archive.epoch()):
+            if not await self._epoch():
                 return
             await asyncio.sleep(CONFIRM_AFTER_S)
             async with self._attending(group) as meeting:
-                if not (record := meeting.record) or record.epoch == epoch:
+                epoch, is_doubted = await self._epoch(), self._witnesses.may_be_replaced(group)
+                if not (record := meeting.record) or (record.epoch == epoch and not is_doubted):
                     return
                 if await restores.is_confirmed(record, self._sightings, self._archive):
-                    await self._write(group, meeting, restores.confirmed(record, epoch))
-        self._confirmed.discard(group)
+                    self._witnesses.note_current(group)
+                    if record.epoch != epoch:
+                        await self._write(group, meeting, restores.confirmed(record, epoch))
+        self._confirmed.pop(group, None)
+
+    async def _epoch(self) -> str:
+        stored = await self._archive.epoch()
+        return self._witnesses.epoch or stored
 
     async def launches(self) -> list[LaunchInfo]:
         """The latest under each name, ending with the one that changed last."""
@@ -472,7 +483,7 @@ class Rendezvous:
         )
         if meeting.is_new and meeting.waiting.missing:
             failed += self._cut_off_in_parents(group)
-        whole, epoch = await self._whole(group, record), await self._archive.epoch()
+        whole, epoch = await self._whole(group, record), await self._epoch()
         is_current = not record or restores.is_current(record, whole, epoch)
         exits = self._exits(group, record, whole)
         await self._end_resuming_if_due(group, meeting, failed, exits)
@@ -487,7 +498,7 @@ class Rendezvous:
             meeting.replacements.offer(record, asking, now, self._drained())
             if meeting.replacements.offered:
                 self._offers.notify()
-        if not joins:
+        if not joins or self._witnesses.epoch not in ("", epoch):
             return
         came_s = [each.first_s for each in members] or [now]
         quiet_s, waited_s = now - max(meeting.listening_s, max(came_s)), now - min(came_s)
@@ -517,16 +528,19 @@ class Rendezvous:
         meeting.is_resting = meeting.is_deserted and self._attendance.is_resting(record)
         facts = alive, quiet_s, waited_s, running, set(meeting.gave_up), contacts, absent
         outcome = decide(record, joins, *facts, drained := self._drained(), away)
-        if isinstance(outcome, Record):
-            if record and reforming and all(j.may_stay and j.run > record.run for j in reforming):
-                await self._write(group, meeting, record.in_next_run())
-                return
-            if not record or outcome.membership.launch != record.membership.launch:
-                outcome = restores.in_epoch(outcome, epoch)
-            elif not is_current:
-                outcome = restores.objection(record, joins) or outcome
-        elif record and reforming and not is_current:  # the better reason to give
-            outcome = restores.objection(record, joins) or outcome
+        stays = record and reforming and all(j.may_stay and j.run > record.run for j in reforming)
+        if record and stays and isinstance(outcome, Record):
+            await self._write(group, meeting, record.in_next_run())
+            return
+        is_new = isinstance(outcome, Record) and (
+            not record or outcome.membership.launch != record.membership.launch
+        )
+        if isinstance(outcome, Record) and is_new:
+            outcome = restores.in_epoch(outcome, epoch)
+        elif record and not is_current and (reforming or isinstance(outcome, Record)):
+            outcome = restores.objection(record, joins) or outcome  # the better reason, too
+        elif record and isinstance(outcome, Record):
+            outcome = self._witnesses.objection(record, whole, joins) or outcome
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
             if record and outcome.missing:
@@ -543,6 +557,7 @@ class Rendezvous:
         formed = outcome.membership
         self._attendance.note_forming(group)  # before the write, whose answer may be lost
         if await self._write(group, meeting, outcome):
+            self._witnesses.note_current(group, is_new)
             if failed:
                 meeting.replacements.note_reform(outcome, joins, time.monotonic(), drained)
             details = {"group": formed.group, "generation": formed.generation}

@@ -127,9 +127,9 @@ class Member:
             can_recover = len(self.neighbours.silent) < self.neighbours.majority
             advice = f". If lost for good, run `timeweave recover {lost}`" if can_recover else ""
             return f"waiting for every controller, as any may have later data ({silent}){advice}"
-        if self.generation is None:
-            coordinator = reports.get(min([self.index, *reports]))
-            obstacle = coordinator.obstacle if coordinator else self._obstacle
+        coordinator = reports.get(min([self.index, *reports]))
+        obstacle = coordinator.obstacle if coordinator else self._obstacle
+        if self.generation is None or (obstacle and not self._quorum):
             return f"{self._phase}: {obstacle or self.trouble or 'catching up'}"
         if not self._is_backed():
             return f"not in touch with a majority of the controllers ({silent or 'not all vote'})"

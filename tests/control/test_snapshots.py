@@ -1,0 +1,128 @@
+"""A launch goes on only once, though the controller cannot tell a snapshot from a restart."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+
+from tests.control.conftest import ScriptedService
+from tests.waiting import eventually
+from timeweave.agent.witness import Witness
+from timeweave.control.groups import generations, witnesses
+from timeweave.remote.connection import Controllers
+from timeweave.remote.messages import Registration
+from timeweave.remote.rendezvous import PATH, Answer, Join
+from timeweave.remote.telemetry import Counters, Heartbeat, HeartbeatAnswer
+
+UNHEARD, RESTORED = "has been heard since", "were restored from a backup, and"
+
+
+class Launch:
+    """One rank on each of four hosts, whose agents' memories are real."""
+
+    def __init__(self, folder):
+        self.service = ScriptedService(folder)
+        self.witnesses = [Witness() for _ in range(6)]
+        with self.service.running():
+            self.beat(*range(6))
+            assert self.go_on(0, 1, 2, 3, generation=-1) is True
+
+    def beat(self, *hosts):
+        for host in 2 * hosts:  # the first may be answered by a question
+            beat = Heartbeat(Registration(self.service.hosts[host], 1, "127.0.0.1", 1), Counters())
+            self.witnesses[host].fill_in(beat)
+            answer = self.service.call("POST", "/v1/agents/heartbeat", beat, into=HeartbeatAnswer)
+            self.witnesses[host].hear(answer)
+
+    def go_on(self, *ranks, generation=0, deaf=(), **fields):
+        """True, or why not. The `deaf` miss their admission."""
+
+        def ask(rank):
+            host = self.service.hosts[rank]
+            join = Join(
+                "job", "g", f"{rank}.{generation}", host, 1, (rank,), 4, generation, **fields
+            )
+            answer = Controllers(self.service.state).call("POST", PATH, join, into=Answer)
+            if answer.membership and rank not in deaf:
+                self.witnesses[rank].note_entry(answer.membership)
+            reasons = (words for words in (UNHEARD, RESTORED) if words in answer.waiting)
+            return bool(answer.membership) or next(reasons, "")
+
+        def ask_all():
+            outcomes = set(threads.map(ask, ranks))
+            return len(outcomes) == 1 and outcomes.pop()
+
+        with ThreadPoolExecutor() as threads:
+            return eventually(ask_all, timeout_s=60)
+
+    @contextmanager
+    def rolled_back(self):
+        data, snapshot = self.service.folder / "data", self.service.folder / "snapshot"
+        shutil.copytree(data, snapshot)
+        with self.service.running():
+            yield
+        shutil.rmtree(data)
+        snapshot.rename(data)
+
+
+@pytest.fixture
+def launch(tmp_path, monkeypatch):
+    monkeypatch.setattr("timeweave.control.storage.origin.Origin.is_original", is_original)
+    monkeypatch.setattr(generations, "GRACE_S", 0.5)
+    monkeypatch.setattr(witnesses, "HEARING_S", 0.5)
+    return Launch(tmp_path)
+
+
+def is_original(origin, position):
+    """As with a snapshot, which keeps the inodes' times."""
+    return bool(position.revision)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "fields"),
+    [((0, 1), (2, 3), {}), ((0,), (1, 2, 3), {"min_size": 1})],
+    ids=["half", "min_size"],
+)
+def test_the_rest_do_not_go_on_after_a_rollback(launch, first, second, fields):
+    with launch.rolled_back():
+        assert launch.go_on(*first, **fields) is True
+    with launch.service.running():
+        launch.beat(*second)
+        assert launch.go_on(*second, **fields) == UNHEARD
+        launch.beat(*first)
+        assert launch.go_on(*second, **fields) == RESTORED
+
+
+def test_a_host_outside_the_launch_can_tell_of_the_rollback(launch):
+    with launch.rolled_back():
+        launch.beat(5)
+    with launch.service.running():
+        launch.beat(5)
+    with launch.service.running():
+        launch.beat(*range(6))
+        assert launch.go_on(1, 2, 3) == RESTORED
+
+
+def test_after_a_restart_most_go_on_without_a_silent_host(launch):
+    with launch.service.running():
+        launch.beat(1, 2, 3)
+        assert launch.go_on(2, 3) is True
+
+
+def test_under_run_silent_hosts_outside_the_launch_may_be_its_replacements(launch):
+    with launch.service.running():
+        launch.beat(1, 2, 3, 4)
+        assert launch.go_on(1, 2, 3, admit=True) == UNHEARD
+        launch.beat(5)
+        assert launch.go_on(1, 2, 3, admit=True) is True
+
+
+@pytest.mark.xfail(reason="no host that is heard knows of the lost generations", strict=True)
+def test_nor_do_they_if_one_of_them_missed_its_admission_to_a_lost_generation(launch):
+    with launch.rolled_back():
+        launch.go_on(0, 1, deaf=[1])
+        launch.go_on(0, generation=1)
+    with launch.service.running():
+        launch.beat(1, 2, 3)
+        assert launch.go_on(1, 2, 3) is not True
