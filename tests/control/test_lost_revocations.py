@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import subprocess
+import sys
 
 import pytest
 from click.testing import CliRunner
@@ -13,6 +15,16 @@ from tests.control.test_restarts import admits, command, copy_of
 from timeweave.cli import main
 from timeweave.errors import Unavailable
 from timeweave.remote.statedir import REVOCATIONS, StateDir
+
+RANK = """
+import sys, time, timeweave
+def compute(group, state):
+    print("step", file=sys.stderr)
+    time.sleep(0.1)
+    group.barrier()
+place = {"state_dir": sys.argv[1], "host": "r0s0", "ranks": [0], "size": 1, "launch": "train"}
+timeweave.run(timeweave.State(), compute, lambda state, update: None, **place)
+"""
 
 
 def bar_notes(state):
@@ -42,6 +54,23 @@ def test_the_hosts_remember_a_revocation_through_a_power_cut_and_a_restore(tmp_p
             admits(bob, timeout_s=6)
         with service.agents(["r0s0"]):
             assert (admits(bob), admits(ann)) == (False, True)
+
+
+@pytest.mark.cluster
+def test_a_rank_under_run_ends_once_its_grant_is_revoked(tmp_path, monkeypatch):
+    monkeypatch.setenv("CACHE_DIRECTORY", str(tmp_path / "cache"))
+    with (
+        LocalService(tmp_path, leaf_spine(1, 2, 1), "--workers=1") as service,
+        service.agents(["r0s0"]),
+    ):
+        words = [sys.executable, "-c", RANK, service.state.grant("bob", tmp_path / "bob").path]
+        with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as rank:
+            try:
+                assert "step\n" in rank.stderr
+                command(service.state, "revoke", "bob")
+                assert "has been revoked" in rank.communicate(timeout=30)[1].splitlines()[-1]
+            finally:
+                rank.kill()
 
 
 def test_revoke_fails_if_only_the_store_has_it_and_any_command_repeats_its_note(tmp_path):

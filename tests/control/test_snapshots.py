@@ -28,15 +28,16 @@ class Launch:
             self.beat(*range(6))
             assert self.go_on(0, 1, 2, 3, generation=-1) is True
 
-    def beat(self, *hosts):
+    def beat(self, *hosts, deaf=False):
         for host in 2 * hosts:  # the first may be answered by a question
             beat = Heartbeat(Registration(self.service.hosts[host], 1, "127.0.0.1", 1), Counters())
             self.witnesses[host].fill_in(beat)
             answer = self.service.call("POST", "/v1/agents/heartbeat", beat, into=HeartbeatAnswer)
-            self.witnesses[host].hear(answer)
+            if answer.asks or not deaf:
+                self.witnesses[host].hear(answer)
 
-    def go_on(self, *ranks, generation=0, deaf=(), **fields):
-        """True, or why not. The `deaf` miss their admission."""
+    def go_on(self, *ranks, generation=0, deaf=(), stale="", **fields):
+        """True, or why not, unless that is `stale`. The `deaf` miss their admission."""
 
         def ask(rank):
             host = self.service.hosts[rank]
@@ -46,7 +47,9 @@ class Launch:
             answer = Controllers(self.service.state).call("POST", PATH, join, into=Answer)
             if answer.membership and rank not in deaf:
                 self.witnesses[rank].note_entry(answer.membership)
-            reasons = (words for words in (UNHEARD, RESTORED) if words in answer.waiting)
+            reasons = (
+                words for words in (UNHEARD, RESTORED) if words in answer.waiting and words != stale
+            )
             return bool(answer.membership) or next(reasons, "")
 
         def ask_all():
@@ -86,12 +89,13 @@ def is_original(origin, position):
 )
 def test_the_rest_do_not_go_on_after_a_rollback(launch, first, second, fields):
     with launch.rolled_back():
+        launch.beat(0, 1, 2, 3, deaf=True)
         assert launch.go_on(*first, **fields) is True
     with launch.service.running():
         launch.beat(*second)
         assert launch.go_on(*second, **fields) == UNHEARD
         launch.beat(*first)
-        assert launch.go_on(*second, **fields) == RESTORED
+        assert launch.go_on(*second, stale=UNHEARD, **fields) == RESTORED
 
 
 def test_a_host_outside_the_launch_can_tell_of_the_rollback(launch):
@@ -115,7 +119,7 @@ def test_under_run_silent_hosts_outside_the_launch_may_be_its_replacements(launc
         launch.beat(1, 2, 3, 4)
         assert launch.go_on(1, 2, 3, admit=True) == UNHEARD
         launch.beat(5)
-        assert launch.go_on(1, 2, 3, admit=True) is True
+        assert launch.go_on(1, 2, 3, stale=UNHEARD, admit=True) is True
 
 
 @pytest.mark.xfail(reason="no host that is heard knows of the lost generations", strict=True)

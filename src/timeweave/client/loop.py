@@ -28,6 +28,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from timeweave.agent.ipc import MAX_TIMEOUT_S
+from timeweave.client.agent_socket import Revoked
 from timeweave.client.environment import Identity, count_spares
 from timeweave.client.group import Group, connect
 from timeweave.client.idle import Deserted, Idle
@@ -217,7 +218,11 @@ def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch:
                 raise Forgotten(str(error)) from None
             if joiner.answer.running or (joiner.answer.may_admit and due_s == -inf):
                 due_s = time.monotonic() + timeout_s
-            if joiner.answer.final or isinstance(error, Deserted) or time.monotonic() > due_s:
+            if (
+                joiner.answer.final
+                or isinstance(error, Deserted | Revoked)
+                or time.monotonic() > due_s
+            ):
                 raise
             if has_launch and not joiner.answer.left_out and str(error) != told:
                 log.warning("the job cannot go on yet: %s", told := str(error))
