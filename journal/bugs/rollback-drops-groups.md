@@ -7,6 +7,9 @@ Found by a tester, a model that had written none of the code. `schedule collect`
 **Fix.** It names a plan for every group, and the same for its previous answer. Each submit's answer is kept under the version that it printed. A rollback pins all of those plans, or is refused.
 A single schedule replaces the one group with its collective, hosts and ranks.
 
+**A fault of the fix.** 400 pins on 2,048 hosts take four minutes to verify on a new topology, and each held its group to the old wiring until then.
+A pin that has waited for 10 s is now set aside until its turn.
+
 **Cost.** A schedule that matches no group is refused, where it used to reshape the job. 0.5.0 did not store a job's earlier groups, so `rollback JOB` across the upgrade is refused for such a job.
 
-**Test.** The first five in `tests/control/test_whole_jobs.py`.
+**Test.** `test_a_rollback_returns_every_group`, and the five after it, in `tests/control/test_whole_jobs.py`.

@@ -90,14 +90,15 @@ def test_a_further_try_gets_the_first_ones_answer_even_from_the_next_leader(tmp_
         unsent = Held(service, "DELETE", "/v1/jobs/kept")
         assert removal.send() == (200, {"removed": True})
         assert removal.send()[0] == STALE
-        assert submit.send(submit.mark())[0] == 200
+        first = submit.send(submit.mark())
+        assert first[0] == 200
         service.submit("train", size=2 * SIZE)
     with service.running():
         assert unsent.send()[0] == STALE
         assert removal.send(removal.mark()) == (200, {"removed": True})
         assert submit.send(submit.mark())[1]["name"] == "kept"
         service.submit("kept", size=2 * SIZE)
-        assert submit.send(submit.mark())[0] == 409
+        assert submit.send(submit.mark()) == first
         jobs = service.settle()
         assert [jobs[name].plans[0].size for name in ("train", "kept")] == [2 * SIZE] * 2
 

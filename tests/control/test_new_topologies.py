@@ -1,11 +1,14 @@
 """A topology may not strand a job, and a leader works before it has one."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.service import Root
 from tests.control.conftest import ScriptedService
 from tests.control.test_operator import SIZE, apply
 from timeweave.control.groups.rendezvous import Rendezvous
@@ -64,3 +67,49 @@ def test_a_leader_with_no_topology_says_that_it_leads(tmp_path):
     with service.running():
         assert b"timeweave_leader 1.0" in service.call("GET", "/metrics", into=bytes)
         assert service.command("status")["hosts"] == []
+
+
+@pytest.mark.parametrize("change", ["drain", "topology"])
+def test_a_sparse_job_keeps_the_pairs_that_it_has(service, change):
+    apply(service, cabled("ab", "bc"))
+    matrix = bytes([0, 200, 0, 0, 0, 200, 0, 0, 0])
+    service.submit("train", ranks=(1, 1, 1), matrix=matrix, no_relay=("b",))
+    apply(service, cabled("ab", "bc", "cd"))
+    service.command("drain", "c:d")
+    with pytest.raises(Refused, match="disconnect"):
+        if change == "drain":
+            service.call("POST", "/v1/drains", {"target": "b:c"})
+        else:
+            apply(service, cabled("ab", "cd", "bd"))
+
+
+DISPATCH = {"collective": "dispatch", "experts": 64, "top_k": 2, "tokens": 64, "token_bytes": 512}
+
+
+@pytest.mark.parametrize(
+    "workload",
+    [
+        {"groups": [{"collective": "all-to-all", "size": SIZE, "hosts": ["a", "b"]}]},
+        DISPATCH | {"hosts_per_group": 2},
+    ],
+    ids=["in no group", "in a later dispatch"],
+)
+def test_every_host_of_a_submitted_job_is_kept(service, tmp_path, workload):
+    apply(service, cabled("ab", "bc", "cd"))
+    (tmp_path / "workload.json").write_text(json.dumps(workload | {"hosts": list("abcd")}))
+    version = service.command("job", "submit", "train", tmp_path)["version"]
+    for _ in range(2):
+        with pytest.raises(Refused, match="has ranks on 'd'"):
+            apply(service, cabled("ab", "bc"))
+        service.command("schedule", "rollback", version)
+
+
+def test_a_group_that_asks_for_no_schedule_is_kept_whole(service):
+    apply(service, cabled("ab", "bc"))
+    root = Root(SimpleNamespace(topology=cabled("ab", "bc"), call=service.call), "idle", ["a", "c"])
+    service.roots.append(root)
+    root.in_use = ["inherited"]
+    root.sync()
+    assert "disconnect" in service.command("drain", "b:c", fails=True)
+    with pytest.raises(Refused, match="has ranks on 'c'"):
+        apply(service, cabled("ab"))

@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -14,11 +15,11 @@ from timeweave.control import leader
 from timeweave.control.api import server
 from timeweave.control.planning import batches, needs, pins, versions
 from timeweave.control.storage.files import LocalDisk
-from timeweave.errors import Unavailable
+from timeweave.errors import TimeweaveError, Unavailable
 from timeweave.model.schedule_file import encode_schedule
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
-from timeweave.remote.admin import Collect, Drain, GroupRequest, JobInfo, Rollback
+from timeweave.remote.admin import Collect, Drain, GroupRequest, JobInfo, JobRequest, Rollback
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import PlanKey
 
@@ -275,3 +276,36 @@ def test_commands_that_race_never_split_a_job_or_end_the_term(service, monkeypat
     with ThreadPoolExecutor(3) as threads:
         list(threads.map(operate, (random.Random(3 * seed + n) for n in range(3))))
     assert all(plan.version for plan in service.settle()["train"].plans) and term() == before
+
+
+@pytest.mark.parametrize("wait", [True, False])
+def test_a_further_try_gets_the_first_answer_though_the_job_has_changed(service, monkeypatch, wait):
+    async def answer_but_lose_the_first(entry, leader, request):
+        if not entry.resumes:
+            return await answer(entry, leader, request)
+        answers.append(await answer(entry, leader, request))
+        if len(answers) == 1:
+            later = JobRequest("all-to-all", size=2 * SIZE)
+            await leader.submits.submit("train", later, leader.changes.begin())
+            raise Unavailable("lost")
+        return answers[-1]
+
+    answers, answer = [], server._answer
+    monkeypatch.setattr(server, "_answer", answer_but_lose_the_first)
+    assert submit(service, 1, 1, wait=wait) == answers[0]
+    assert sizes_of(shown(service)) == [2]
+
+
+def test_a_pin_returns_with_its_file(service, tmp_path):
+    def is_pinned():
+        with suppress(TimeweaveError):
+            service.call("GET", f"/v1/schedules/{version}", into=bytes, timeout_s=0.2)
+        return service.status().jobs[0].pinned
+
+    version = upload(service, (0, 8), 1).version
+    file = service.folder / "data/blobs" / version
+    file.rename(tmp_path / version)
+    eventually(lambda: not is_pinned(), timeout_s=60)
+    service.settle()
+    (tmp_path / version).rename(file)
+    eventually(is_pinned, timeout_s=60)

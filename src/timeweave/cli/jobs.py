@@ -75,7 +75,7 @@ def submit(
 
     Hosts are matched by name. The links and rates are the running cluster's.
     """
-    from timeweave.control.state.demands import request_for
+    from timeweave.control.state.demands import request_for, side_by_side
     from timeweave.model.topology_file import FILE_NAMES, decode_topology
     from timeweave.model.workload_file import avoided_pairs, load_calls, load_run
     from timeweave.remote.messages import Cluster
@@ -84,9 +84,11 @@ def submit(
     has_own = any((workload_dir / file).exists() for file in FILE_NAMES)
     topology = decode_topology(bytes(cluster.topology))
     workload = load_calls(workload_dir, None if has_own else topology)
-    weight = weight or load_run(workload_dir, workload.topology).weight
+    run = load_run(workload_dir, workload.topology)
     request = request_for(workload, topology, avoided_pairs(workload_dir))
-    request = msgspec.structs.replace(request, weight=weight, wait=not no_wait)
+    if run.side_by_side[1:]:
+        request = side_by_side(request, workload.topology, run.side_by_side)
+    request = msgspec.structs.replace(request, weight=weight or run.weight, wait=not no_wait)
     service.show_job(service.call("PUT", _job_path(name), request, into=admin.JobInfo))
 
 

@@ -36,6 +36,7 @@ from timeweave.remote.messages import GroupOrders, PlanKey
 
 MAX_HISTORY = 32
 MAX_LINES = 4096
+ANY_CALL = PlanKey("all-to-all", 1, varying=True, direct=True)
 
 K = TypeVar("K")
 
@@ -105,6 +106,7 @@ class Assignments:
         self._unplaced: dict[str, None] = {}  # groups
         self._epoch, self._wiring, self._reviewed_s = -1, "", 0.0
         self._crowds, self._working = np.zeros(0, int), np.zeros(0)
+        self._lost: set[str] = set()  # versions, at the last look
         self._largest: set[str] = set()  # jobs, at the last review
 
     def update(self) -> None:
@@ -162,9 +164,13 @@ class Assignments:
             self._due[need] = None
 
     def replace_lost(self) -> None:
-        """No disk has these versions' files any more."""
-        if lost := self._catalog.blobs.lost:
+        """Leave the versions whose files no disk has, and return to those that are back."""
+        before, lost = self._lost, set(self._catalog.blobs.lost)
+        self._lost = lost
+        if lost:
             self._due.update((n, None) for n in self.needs.values() if n.told[0] in lost)
+        for key in (key for version in before - lost for key in self._keys_of.get(version, ())):
+            self._plans[key] = None
 
     def needs_of(self, demand: Demand) -> list[Need]:
         self.update()
@@ -212,13 +218,22 @@ class Assignments:
     def at_stake(self) -> list[tuple[str, Demand, bool]]:
         """Each job's demands, and whether only a silent group has it, which may just be paused."""
         self.update()
-        silent = map(self.demands_of, self._groups.silent())
-        paused = {(job, demand) for job, demands in silent for demand in demands.values()}
-        stakes = [(*key, key not in self.needs) for key in (*self.needs, *paused)]
-        for name, job in self._catalog.jobs.items():
-            for request in job.requests[:-1]:
+        stakes = [(job, demand, False) for job, demand in self.needs]
+        idle = [(it.group, False) for it in self.served.values() if not it.needs]
+        for group, silent in (*idle, *((it, True) for it in self._groups.silent())):
+            job, demands = self.demands_of(replace(group, keys=group.keys or (ANY_CALL,)))
+            stakes += ((job, it, silent and (job, it) not in self.needs) for it in demands.values())
+        for name, record in self._catalog.jobs.items():
+            for request in record.requests[:-1]:
                 stakes += ((name, it, False) for it in self._catalog.company(name, request).demands)
         return stakes
+
+    def named_hosts(self) -> Iterator[tuple[str, tuple[str, ...]]]:
+        """Those that a submitted job has, or has asked for, outside of its groups."""
+        for name, job in self._catalog.jobs.items():
+            yield name, job.answer.other_hosts
+            for request in job.requests:
+                yield name, self._catalog.company(name, request).other_hosts
 
     def silent_hosts(self, job: str) -> list[str]:
         hosts = dict.fromkeys(h for demand in self.active[job].submitted for h in demand.hosts)
@@ -421,7 +436,7 @@ class Assignments:
             self._due.update(dict.fromkeys(stale))  # their links may have changed
             return
         chosen = filter(None, (needs[it].plan for it in wanted.demands))
-        answer = Answer(tuple(plan.key for plan in chosen), wanted.shape)
+        answer = Answer(tuple(plan.key for plan in chosen), wanted.shape, 0, wanted.other_hosts)
         plans = [self._catalog.plans[key] for key in answer.plans]
         self._catalog.answers[row_of(name, answer.version)] = answer
         self.give(name, replace(record, answered=record.latest, pins=()), answer, plans)

@@ -191,13 +191,13 @@ class Choices:
                 raise Refused(now.broken_link(plan), 409)
             pins.append(Pin(plan.key, now.basis()))
         if whole:
-            plans, shape, lead = chosen, whole.shape, whole.lead
+            plans, lead = chosen, whole.lead
             pins.insert(0, pins.pop(lead))
         else:
-            plans, shape = [catalog.plans[key] for key in job.answer.plans], job.answer.shape
+            plans = [catalog.plans[key] for key in job.answer.plans]
             lead = self._place_of(name, job, chosen[0].demand)
             plans[lead : lead + 1] = chosen
-        answer = Answer(tuple(plan.key for plan in plans), shape, lead)
+        answer = replace(whole or job.answer, plans=tuple(plan.key for plan in plans), lead=lead)
         if not lead:
             catalog.answers[row_of(name, answer.version)] = answer
         job = replace(job, answered=Request("", job.weight, catalog.stamp()), pins=tuple(pins))

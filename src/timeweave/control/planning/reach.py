@@ -31,6 +31,7 @@ class Reach:
     spared: tuple[str, ...] = ()  # its drained hosts, which relay nothing
     burdened: int = 0  # or how many it has, if nothing else joins it
     switched: bool = False  # it claims only its own hosts' ports, and links between switches
+    pairs: np.ndarray | None = None  # its `joined_pairs`, if it is not connected
 
     @property
     def cut_off(self) -> bool:
@@ -42,7 +43,12 @@ class Reach:
             self.cut_off > other.cut_off
             or self.connected < other.connected
             or self.burdened > other.burdened
+            or (self.pairs is not None and other.joins_more_than(self.pairs))
         )
+
+    def joins_more_than(self, pairs: np.ndarray) -> bool:
+        """Whether it has a pair that these lack. They must lack some."""
+        return self.pairs is None or bool((self.pairs & ~pairs).any())
 
 
 class Reaches:
@@ -84,7 +90,8 @@ class Reaches:
             if (links := claim(topology, hosts, usable, no_relay)) is not None:
                 return Reach(np.flatnonzero(links), hope, True, spared, len(drained) - len(spared))
         # A sparse matrix may still have a schedule; otherwise the planner names the host.
-        return Reach(np.flatnonzero(usable), Hope.SILENT_HOSTS, connected=False)
+        pairs = joined_pairs(topology, hosts, usable, barred)
+        return Reach(np.flatnonzero(usable), Hope.SILENT_HOSTS, connected=False, pairs=pairs)
 
     def _forget_outdated(self) -> None:
         cluster = self._cluster
@@ -110,7 +117,7 @@ def claim(
     """
     nodes = np.arange(len(topology.names))
     member, switch = np.isin(nodes, hosts, kind="table"), nodes >= len(topology.hosts)
-    relays = switch | ~np.isin(nodes, [*no_relay, *np.flatnonzero(topology.relay_buffer == 0)])
+    relays = _relays(topology, no_relay)
     tail, head = topology.tail, topology.head
     if len(hosts) == 1:
         return np.zeros_like(usable)
@@ -133,6 +140,25 @@ def claim(
         return links
     relayed, complete = _shortest_paths(topology, hosts, usable, transit=relays)
     return links | relayed if complete else None
+
+
+def joined_pairs(
+    topology: Topology, hosts: Sequence[int], usable: np.ndarray, no_relay: Sequence[int]
+) -> np.ndarray:
+    """For each of the hosts, in the order of their names, a bit for each that can reach it."""
+    hosts, lower = (
+        sorted(hosts, key=topology.names.__getitem__),
+        np.minimum(topology.tail, topology.head),
+    )
+    offered = _Offered(topology, usable, (lower >= len(topology.hosts)) & (topology.rate > 0))
+    tail, head, transit = offered.graph(_relays(topology, no_relay))
+    return np.bitwise_or.reduce([level[hosts] for level in _levels(tail, head, hosts, transit)])
+
+
+def _relays(topology: Topology, no_relay: Sequence[int]) -> np.ndarray:
+    nodes = np.arange(len(topology.names))
+    barred = np.isin(nodes, [*no_relay, *np.flatnonzero(topology.relay_buffer == 0)])
+    return (nodes >= len(topology.hosts)) | ~barred
 
 
 def _as_near(
@@ -185,13 +211,19 @@ class _Offered:
         ends = np.maximum(topology.tail, topology.head)[self._ports]
         self._leaves: list[int] = np.unique(ends[ends >= count]).tolist()
 
+    def graph(self, relays: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """Its arcs' tails and heads, and whether a path may pass through each node."""
+        count = len(self._topology.hosts)
+        transit = np.arange(2 * len(self._topology.names) + len(self._leaves)) >= count
+        transit[:count] = relays[:count]
+        tail, head = (np.array([arc[end] for arc in self._arcs], np.int64) for end in (0, 1))
+        return tail, head, transit
+
     def between(self, hosts: Sequence[int], relays: np.ndarray) -> np.ndarray | None:
         """The links of the paths with the fewest routes, or None if some pair has no path."""
         topology, arcs = self._topology, self._arcs
         count = len(topology.hosts)
-        transit = np.arange(2 * len(topology.names) + len(self._leaves)) >= count
-        transit[:count] = relays[:count]
-        tail, head = (np.array([arc[end] for arc in arcs], np.int64) for end in (0, 1))
+        tail, head, transit = self.graph(relays)
         on_path, complete = _on_shortest_paths(tail, head, hosts, transit)
         if not complete:
             return None

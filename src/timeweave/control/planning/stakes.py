@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from timeweave.control.planning.assignment import Assignments
-from timeweave.control.planning.reach import claim
+from timeweave.control.planning.reach import Reach, claim, joined_pairs
 from timeweave.control.state import drains
 from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.records import ClusterSettings, Demand
@@ -25,18 +25,19 @@ def check_jobs_fit(cluster: ClusterState, assignments: Assignments, topology: To
     ranks = {host.name: host.ranks for host in topology.hosts}
     recabling = Recabling(cluster.topology, topology)
     outlook = _Outlook(topology, replace(cluster.settings, **carried))
-    by_place = {it[1].place: it for it in reversed(assignments.at_stake())}
-    for job, demand, silent in by_place.values():
-        for host in demand.hosts:
-            if not ranks.get(host):
-                advice = "" if silent else "; reshape it first"
-                raise refusal(f"the job {job!r} has ranks on {host!r}{advice}", silent)
+    stakes = {it[1].place: it for it in reversed(assignments.at_stake())}.values()
+    seats = [(job, demand.hosts, silent) for job, demand, silent in stakes]
+    for job, hosts, silent in [*((*it, False) for it in assignments.named_hosts()), *seats]:
+        if host := next((it for it in hosts if not ranks.get(it)), ""):
+            advice = "" if silent else "; reshape it first"
+            raise refusal(f"the job {job!r} has ranks on {host!r}{advice}", silent)
+    for job, demand, silent in stakes:
         try:
             avoided = recabling.follow_all(demand.avoid_links)
         except InDoubt as doubt:
             advice = "submit it without that first"
             raise Refused(f"the job {job!r} avoids {doubt}; {advice}", 409) from None
-        if not outlook.joins(demand, avoided) and assignments.reaches.of(demand).connected:
+        if outlook.parts(demand, avoided, assignments.reaches.of(demand)):
             cause = "no route that it may use, and no relay with a buffer, would join them"
             raise refusal(f"that would disconnect the hosts of the job {job!r}: {cause}", silent)
 
@@ -54,7 +55,8 @@ class _Outlook:
         unavoided = (topology.rate > 0) & ~drains.closed(self._names, settings)
         self._open: dict[tuple[NamedLink, ...], np.ndarray] = {(): unavoided}
 
-    def joins(self, demand: Demand, avoided: tuple[NamedLink, ...]) -> bool:
+    def parts(self, demand: Demand, avoided: tuple[NamedLink, ...], now: Reach) -> bool:
+        """Whether two of its hosts that are joined now would not be."""
         topology, index = self._topology, self._topology.index
         if avoided not in self._open:
             entries = set(avoided)
@@ -65,4 +67,6 @@ class _Outlook:
         shunned[barred + [index[it] for it in self._settings.drained_hosts if it in index]] = True
         shunned[hosts] = False
         usable = self._open[avoided] & ~(shunned[topology.tail] | shunned[topology.head])
-        return claim(topology, hosts, usable, barred) is not None
+        if claim(topology, hosts, usable, barred) is not None:
+            return False
+        return now.joins_more_than(joined_pairs(topology, hosts, usable, barred))

@@ -34,6 +34,8 @@ MAX_PROMISED = 256  # of one job's unanswered requests, to go back to
 MAX_REQUEST_BYTES = 128 << 20  # of its demands, each with the job's `no_relay` and `avoid_links`
 CHECKED_AT_ONCE_LINKS = 1024  # without a thread, which would cost more than the check
 
+Outcome = str | JobInfo  # which request it became, until it has its answer
+
 
 class Submits:
     def __init__(
@@ -51,8 +53,10 @@ class Submits:
         check_name(name)
         if change.outcome is None:
             receipt = await self._store(name, asked, change)
+        elif isinstance(first := msgspec.json.decode(change.outcome, type=Outcome), JobInfo):
+            return first
         else:
-            receipt = msgspec.json.decode(change.outcome, type=str)
+            receipt = first
         tag, _, stamp = receipt.partition("@")
         request = Request(tag, submitted_at=float(stamp or 0))
         while True:
@@ -68,7 +72,7 @@ class Submits:
             info = self._jobs.info(name, review=False)
             self._catalog.acknowledge(self._catalog.plans[key] for key in job.answer.plans)
             if info.pending or all([await self._is_kept(it) for it in job.answer.versions]):
-                return info
+                return change.conclude(info)
             self._ask_again(name, request)
 
     async def _store(self, name: str, asked: JobRequest, change: Change) -> str:
@@ -104,7 +108,8 @@ class Submits:
         """Its answer has lost a file."""
         catalog, job = self._catalog, self._catalog.jobs.get(name)
         if job and not job.requests and job.answered.covers(request):
-            company = Company(job.answer.shape, tuple(catalog.demands_in(job.answer)))
+            demands = tuple(catalog.demands_in(job.answer))
+            company = Company(job.answer.shape, demands, job.answer.other_hosts)
             catalog.requests[row_of(name, request.tag)] = company
             catalog.put_job(name, replace(job, requests=(job.answered,)))
 
@@ -147,7 +152,8 @@ class Submits:
                 require(hosts.issuperset(demand.hosts), "it has a host that the job has not")
             demands.append(replace(demand, avoid_links=whole.avoid_links, no_relay=whole.no_relay))
             await asyncio.sleep(0)  # thousands would hold the leader up
-        return Company(whole.shape, tuple(dict.fromkeys(demands)))
+        others = hosts.difference(*(it.hosts for it in demands)) if request.hosts else ()
+        return Company(whole.shape, tuple(dict.fromkeys(demands)), tuple(sorted(others)))
 
     async def _demand(self, request: JobRequest) -> Demand:
         self._cluster.require_topology()

@@ -112,10 +112,19 @@ class Change:
         if subject and not overtaken:
             changes.latest_by_subject[subject] = self._issued_ns
         if attempt:
-            packed = zlib.compress(msgspec.json.encode(outcome), 1)
-            keep_s = attempt.left_s + SLACK_S
-            changes.receipts[attempt.lane] = Receipt(attempt.number, packed, keep_s)
+            self._store(attempt, outcome)
         return outcome
+
+    def conclude(self, answer: T) -> T:
+        """For a request that had more to do after its change. Further tries now get this."""
+        receipt = self._changes.receipts.get(self._try.lane) if self._try else None
+        if self._try and receipt and receipt.number == self._try.number:
+            self._store(self._try, answer)
+        return answer
+
+    def _store(self, attempt: Try, outcome: object) -> None:
+        packed, keep_s = zlib.compress(msgspec.json.encode(outcome), 1), attempt.left_s + SLACK_S
+        self._changes.receipts[attempt.lane] = Receipt(attempt.number, packed, keep_s)
 
     def _is_old(self) -> bool:
         return _now_ns() > self._issued_ns + CONCURRENT_NS

@@ -92,6 +92,20 @@ def request_for(
     return JobRequest(**fields)
 
 
+def side_by_side(
+    request: JobRequest, topology: Topology, groups: Iterable[Iterable[int]]
+) -> JobRequest:
+    """The same dispatch, in each of these groups of hosts."""
+    assert request.experts
+    calls = []
+    for hosts in ([topology.hosts[it] for it in group] for group in groups):
+        names, ranks = tuple(it.name for it in hosts), tuple(it.ranks for it in hosts)
+        size = request.experts.size(sum(ranks))
+        calls.append(GroupRequest("all-to-all", names, ranks, size, None, True, request.experts))
+    names, ranks = sum((it.hosts for it in calls), ()), sum((it.ranks for it in calls), ())
+    return replace(request, hosts=names, ranks=ranks, groups=tuple(calls))
+
+
 def _group_request(workload: Workload) -> GroupRequest:
     it, matrix = demand_of(dataclasses.replace(workload, avoid_links=()))
     return GroupRequest(

@@ -20,6 +20,7 @@ class Company(msgspec.Struct, frozen=True, dict=True):
 
     shape: str  # of all the job's hosts and ranks; empty if it has no groups
     demands: tuple[Demand, ...]
+    other_hosts: tuple[str, ...] = ()  # the job's that are in no group
 
     @cached_property
     def members(self) -> frozenset[Demand]:
@@ -47,6 +48,7 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
     plans: tuple[str, ...] = ()  # their keys
     shape: str = ""  # as in `Company`
     lead: int = 0  # the plan whose version names it: the first, or one that was pinned alone
+    other_hosts: tuple[str, ...] = ()  # as in `Company`
     partial: bool = False  # it had further groups, of which release 0.5 kept no list
 
     @cached_property
