@@ -99,6 +99,29 @@ def test_a_rank_that_leaves_the_loop_alone_is_replaced(bed, how):
     assert habits(bed, "one_leaves", how) == {"0 raised", *others}
 
 
+def ways(bed, *words, spares=1) -> set[str]:
+    return lines(bed, *words, spares=spares, script="parallel_ways.py")
+
+
+def test_pipelines_and_fsdps_options_outlive_failed_steps_and_a_rank(bed):
+    expected = ways(bed, "plain", spares=0)
+    assert len(expected) == 5 * 4 and ways(bed, "struck") == expected
+
+
+@pytest.mark.parametrize("how", ["before_the_step", "after_the_step", "and_stays_busy"])
+def test_a_rank_that_breaks_alone_meets_no_call_of_a_step(bed, how, tmp_path):
+    others = {f"{launched_as} 24.0" for launched_as in range(2, 6)}
+    assert ways(bed, "one_breaks", how, tmp_path / "done") == {"0 raised", *others}
+
+
+def test_calls_are_allowed_after_all_ranks_data_has_run_out_in_a_step(bed):
+    ways(bed, "data_runs_out", spares=0)
+
+
+def test_ddp_on_ranks_that_were_seeded_differently_is_refused(bed):
+    ways(bed, "refused", spares=0)
+
+
 def test_gradients_that_could_not_be_kept_are_refused(bed):
     habits(bed, "unreduced_gradients", spares=0)
 

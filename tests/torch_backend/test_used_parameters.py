@@ -36,3 +36,13 @@ def test_ddp_sees_it_and_the_programs_hooks_do_not(model):
     assert model.reducer._get_local_used_map().tolist() == [1, 1]
     model(torch.ones(2)).sum().backward()
     assert len(seen) == 6
+
+
+def test_an_optimizer_whose_step_makes_calls_is_refused(model):
+    from torch.distributed.optim import ZeroRedundancyOptimizer
+
+    from timeweave.client.torch.saving import Saver
+
+    optimizer = ZeroRedundancyOptimizer(model.parameters(), torch.optim.Adam)
+    with pytest.raises(ValueError, match=r"state\['zero'\] is a ZeroRedundancyOptimizer"):
+        Saver(None, {"zero": optimizer}, None)

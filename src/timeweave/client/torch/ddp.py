@@ -2,7 +2,6 @@
 
 Its record of that can be neither read nor set, and a failure clears it. So this keeps a second one,
 as part of the state, and marks those parameters again by a backward pass that adds nothing.
-The state also has whether the next pass broadcasts the buffers, which depends on the last one.
 """
 
 from __future__ import annotations
@@ -22,24 +21,18 @@ from torch.nn.parallel import DistributedDataParallel
 class UsedParameters:
     def __init__(self, module: DistributedDataParallel) -> None:
         self._parameters = [each for each in module.parameters() if each.requires_grad]
-        self._module = module
-        self.clear()
+        self.set([])
         module.register_forward_hook(self._after_forward)
         self._handles = [  # DDP keeps these nodes alive
             get_gradient_edge(each).node.register_hook(partial(self._after_gradient, index))
             for index, each in enumerate(self._parameters)
         ]
 
-    def get(self) -> tuple[list[int], bool]:
-        return sorted(self._used), self._module.require_forward_param_sync
+    def get(self) -> list[int]:
+        return sorted(self._used)
 
-    def set(self, values: tuple[list[int], bool]) -> None:
-        used, self._module.require_forward_param_sync = values
+    def set(self, used: list[int]) -> None:
         self._used, self._will_reduce = set(used), False
-
-    def clear(self) -> None:
-        """As in a new process."""
-        self.set(([], True))
 
     @torch.enable_grad()
     def remind(self) -> None:

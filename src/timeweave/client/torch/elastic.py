@@ -12,19 +12,19 @@ from datetime import timedelta
 from types import TracebackType
 from typing import Any
 
+import numpy as np
 import torch.distributed as dist
-from torch.nn.parallel import DistributedDataParallel
 
 from timeweave.client.loop import Loop, joined, read_steps
 from timeweave.client.parting import digest_replicas
 from timeweave.client.state import Sharding, State
-from timeweave.client.torch import NAME
+from timeweave.client.torch import NAME, training
 from timeweave.client.torch.collectives import subgroup_apart
-from timeweave.client.torch.ddp import UsedParameters
+from timeweave.client.torch.leaving import Leaving
+from timeweave.client.torch.pipelines import Pipelines
 from timeweave.client.torch.restarting import restarter
 from timeweave.client.torch.runner import Runner
-from timeweave.client.torch.saving import state_of
-from timeweave.client.torch.training import clear_gradients, forget_pass, layers_of, with_contents
+from timeweave.client.torch.saving import Saver
 from timeweave.errors import CollectiveError, InputError
 
 OUTSIDE = "a spare could not repeat a call outside a step: make it inside `with step:`"
@@ -55,6 +55,7 @@ class Job:
         self._generation = -1  # whose subgroups the process groups use
         self._loop: Loop | None = None
         self._digests: list[int] | None = None  # as the loop was left: ranks may then part ways
+        self._leaving: Leaving | None = None
         keywords = {"arrival_timeout_s": timeout.total_seconds()} | keywords
         with ExitStack() as stack:
             restart = restarter() if may_restart else None
@@ -95,48 +96,45 @@ class Job:
         """
 
         def load(_: State) -> int | None:
-            assert restore
-            self._renew(objects)
-            clear_gradients(objects)
-            for layer, mode in modes.items():  # as on a spare
-                layer.training = mode
-            for used in uses:
-                used.clear()
+            """Into the state as it was given, which is all that a spare has."""
+            assert restore and given is not None
+            self._renew()
+            saver.load(given)
             with self._calling():
-                return restore()
+                number = restore()
+            saver.strangers.accept()
+            return number
 
         if self._loop:
             raise InputError("a Job makes its steps only once: put all epochs in one loop")
-        named = {**(replicated or {}), **(sharded or {})}
-        objects = with_contents([named[name] for name in sorted(named, key=str)])
-        modes = {layer: layer.training for layer in layers_of(objects)}
-        uses = [UsedParameters(it) for it in modes if isinstance(it, DistributedDataParallel)]
-        state, family = state_of(replicated, sharded, shard_of, uses), self._group._family
+        saver, family = Saver(replicated, sharded, shard_of), self._group._family
+        state, pipelines = saver.state, Pipelines(saver)
+        given = np.concatenate(saver.image()) if restore else None
         family.is_applying = family.is_setting_up = False
         self._loop = loop = Loop(
             self._group, state, read_steps(steps), load if restore else None, *self._options
         )
-        with closing(loop):
+        with closing(loop), pipelines.watching():
             generation = -1
             while loop.begin_step():
-                self._renew(objects)
-                step = Step(state.step, generation != self._generation, self._try(loop, objects))
+                self._renew()
+                step = Step(state.step, generation != self._generation, self._try(loop, saver))
                 generation = self._generation
-                for used in uses if step.is_restored else ():
+                pipelines.begin_step(step.is_restored)
+                for used in saver.uses if step.is_restored else ():
                     used.remind()
+                family.is_applying = True  # which refuses calls until the step is entered
                 try:
                     yield step
                 except GeneratorExit:  # a `break`, or an exception that may be this rank's alone
-                    family.is_applying = self._generation != self._group.generation
-                    family.refusal = UNRECOVERED
-                    self._digests = digest_replicas(self._group, state)
+                    self._leave(state)
                     raise
                 if not step.outcome:
                     raise InputError(
                         "every step must be entered once, by `with step:`, and the loop cannot go "
                         "on after an exception has left that block"
                     )
-        self._renew(objects)
+        self._renew()
 
     def close(self) -> None:
         self._stack.close()
@@ -149,25 +147,43 @@ class Job:
     ) -> None:
         self._stack.__exit__(kind, error, traceback)
 
+    def _leave(self, state: State) -> None:
+        """Later calls go to new subgroups, where they cannot meet those of a step."""
+        if not self._runners:  # the `Job` was closed before its iterator
+            return
+        self._digests = digest_replicas(self._group, state)
+        self._group._family.is_applying = False
+        if self._generation != self._group.generation:
+            self._abort_calls(UNRECOVERED)
+        else:
+            for runner in self._runners:
+                self._runners[runner] += ", after the steps"
+                runner.renew(self._group)
+        self._leaving = Leaving(self._group, state.step, self._abort_calls)
+
     def _end(self, kind: type | None, *_: object) -> None:
+        if self._leaving:
+            self._leaving.give_up(kind) if kind else self._leaving.wait()
         if self._loop and kind is None:
             self._loop.end_early(self._digests)
 
     @contextmanager
-    def _try(self, loop: Loop, objects: list[Any]) -> Iterator[list[bool]]:
+    def _try(self, loop: Loop, saver: Saver) -> Iterator[list[bool]]:
         """Yields a list, which is then given whether the step counts."""
         outcome: list[bool] = []
+        self._group._family.is_applying = False
         try:
             with self._calling():
                 yield outcome
+                if not saver.state.step:
+                    training.compare_weights(saver.trained)
         except CollectiveError as error:
             loop.fail(error)
             outcome.append(False)
         else:
             outcome.append(loop.commit())
         if not outcome[0]:
-            forget_pass(objects)
-            clear_gradients(objects)
+            saver.forget_pass()
 
     @contextmanager
     def _calling(self) -> Iterator[None]:
@@ -181,21 +197,24 @@ class Job:
             self._group._finish_calls()
         except BaseException as error:
             broken = next((runner for runner in self._runners if runner.group.failure), None)
-            for runner in self._runners:
-                runner.group._channel.begin_abort(f"aborted: {error}")
-            for runner in self._runners:
-                runner.group.abort(str(error))
+            self._abort_calls(str(error))
             for runner in self._runners:
                 runner.close()
             if broken and type(error) is RuntimeError:  # as it comes through C++
                 broken.check()
             raise
 
-    def _renew(self, objects: list[Any]) -> None:
+    def _abort_calls(self, reason: str) -> None:
+        groups = [runner.group for runner in self._runners.copy()]
+        for group in groups:
+            group._channel.begin_abort(f"aborted: {reason}")
+        for group in groups:
+            group.abort(reason)
+
+    def _renew(self) -> None:
         if self._generation != self._group.generation:
             for runner in self._runners:
                 runner.renew(self._group)
-            forget_pass(objects)
             self._generation = self._group.generation
 
 

@@ -1,30 +1,35 @@
-"""Makes a `State` of objects that have a `state_dict`."""
+"""Makes a `State` of a trainer's objects.
+
+A named object's `state_dict` is in the section that the program chose for it. The last section is
+each rank's own. It has whatever a pass may change, and all that no `state_dict` shows.
+"""
 
 from __future__ import annotations
 
-import io
-import pickle
+import gc
 import random
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping
 from functools import partial
-from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.distributed.device_mesh import DeviceMesh
-from torch.distributed.tensor import DTensor
-from xxhash import xxh3_64_intdigest
+from torch.distributed.fsdp import FSDPModule
+from torch.optim import Optimizer
+from torch.utils._pytree import tree_leaves
+from torch.utils.hooks import RemovableHandle
 
 from timeweave.client.state import Section, Sharding, ShardOf, State, divide, one_each
 from timeweave.client.torch import training
-from timeweave.client.torch.ddp import UsedParameters
+from timeweave.client.torch.census import all_instances
+from timeweave.client.torch.contents import Contents, Shown
+from timeweave.client.torch.fields import TRAINED
+from timeweave.client.torch.layout import elements_id, local, storage_id
+from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, to_pieces
+from timeweave.client.torch.unnamed import Strangers, adopt_kin
 from timeweave.errors import InputError
-
-WORD_BYTES = 8
-
-_meshes: dict[int, DeviceMesh] = {}  # of this process, by a name that all of their ranks share
+from timeweave.signals import raise_if_handlers
 
 
 class Entry(NamedTuple):
@@ -32,120 +37,226 @@ class Entry(NamedTuple):
     set: Callable[[Any], object]
 
 
-GLOBAL_GENERATORS = {
+def _skip_hook_ids(used: int) -> None:
+    RemovableHandle.next_id = max(RemovableHandle.next_id, used)
+
+
+GLOBALS = {
     "torch.random": Entry(torch.get_rng_state, torch.set_rng_state),
     "numpy.random": Entry(np.random.get_state, np.random.set_state),
     "random": Entry(random.getstate, random.setstate),
+    "hooks": Entry(lambda: RemovableHandle.next_id, _skip_hook_ids),
 }
 
 
-def state_of(
-    replicated: Mapping[str, Any] | None,
-    sharded: Mapping[str, Any] | None,
-    shard_of: Sharding,
-    uses: Sequence[UsedParameters] = (),
-) -> State:
-    """Whatever a pass may change is each rank's own: buffers, modes, generators, gradients."""
-    ways, objects = divide(replicated, sharded, shard_of), {**(replicated or {}), **(sharded or {})}
-    entries = {way: [(it, _entry(it, objects[it])) for it in names] for way, names in ways.items()}
-    own = entries[one_each] = entries.pop(one_each, [])  # so that it is loaded last
-    listed = training.with_contents([objects[name] for name in sorted(objects)])
-    own += GLOBAL_GENERATORS.items()
-    own += (("used parameters", Entry(each.get, each.set)) for each in uses)
-    layers = (training.Layers(it) for it in listed if isinstance(it, nn.Module))
-    own += (("buffers", Entry(each.get, each.set)) for each in layers)
-    settings = map(training.Settings, training.plain_optimizers(listed))
-    own += (("settings", Entry(each.get, each.set)) for each in settings)
-    # They come last, when a `state_dict` or its loading has made FSDP show its sharded parameters.
-    gradients = Entry(partial(training.gradients, listed), partial(training.set_gradients, listed))
-    own.append(("gradients", gradients))
-    state = State()
-    state.sections = [Objects(named, way) for way, named in entries.items()]
-    return state
+class Saver:
+    def __init__(
+        self,
+        replicated: Mapping[str, Any] | None,
+        sharded: Mapping[str, Any] | None,
+        shard_of: Sharding,
+    ) -> None:
+        ways, given = (
+            divide(replicated, sharded, shard_of),
+            {**(replicated or {}), **(sharded or {})},
+        )
+        self._named = {name: given[name] for name in sorted(given)}
+        self._entries = {name: _entry(name, it) for name, it in self._named.items()}
+        self._saved: dict[str, Split] = {}  # until the last section has been saved too
+        self._loaded: dict[str, Split] = {}  # or loaded
+        self._withheld: dict[str, dict[int, Tensor]] = {}
+        roots = training.with_contents({f"state[{n!r}]": it for n, it in self._named.items()})
+        for path, it in roots.items():
+            training.refuse_unfit(path, it)
+        gc.collect()
+        self.trained = alive = all_instances(*TRAINED)
+        self._show(list(self._named))
+        self._storages = self._shown_storages()
+        self._contents = Contents(roots, self._shown())
+        adopt_kin(self._contents, alive, self._storages)
+        self.trained = self._contents.trained
+        self.strangers = Strangers(alive, self._is_saved)
+        self.uses = self._contents.uses
+        self.own = [*GLOBALS.values(), *(Entry(each.get, each.set) for each in self.uses)]
+        own = ways.pop(one_each, [])
+        self.state = State()
+        self.state.sections = [
+            *(_Objects(names, way, self._get, self._loaded.update) for way, names in ways.items()),
+            _Objects(own, one_each, self._get_own, self._set_all),
+        ]
+        self.image()  # which finds the meshes, and any object that cannot be saved
 
+    def image(self) -> list[np.ndarray]:
+        """The pieces of one of the whole state, for this process alone."""
+        return to_pieces(self._get_all(list(self._named)))
 
-class Objects(Section):
-    """An image is a count, that many lengths, a pickle, and the bytes of its tensors."""
+    def load(self, image: np.ndarray) -> None:
+        self._set_all(from_image(image))
 
-    varies = True  # an optimizer's state appears at its first step
+    def image_of_pass(self) -> np.ndarray:
+        """Of what a pass can change. It may be taken and loaded within a step."""
+        generators = [each.get() for name, each in GLOBALS.items() if name != "hooks"]
+        return np.concatenate(to_pieces((generators, self._contents.get({}))))
 
-    def __init__(self, entries: list[tuple[str, Entry]], shard_of: ShardOf) -> None:
-        super().__init__([name for name, _ in entries], shard_of)
-        self._entries = [entry for _, entry in entries]
-        self._pickle()  # which finds the meshes, and any object that cannot be saved
-
-    def save(self, allocate: Callable[[int], np.ndarray]) -> int:
-        pieces = self._pickle()
-        lengths = np.array([len(pieces), *map(len, pieces)], np.int64)
-        data = allocate(lengths.nbytes + int(lengths[1:].sum()))
-        np.concatenate([lengths.view(np.uint8), *pieces], out=data)
-        return len(data)
-
-    def load(self, data: np.ndarray) -> None:
-        start = WORD_BYTES * (1 + int(data[:WORD_BYTES].view(np.int64)[0]))
-        edges = np.cumsum([start, *data[WORD_BYTES:start].view(np.int64)])
-        text, *buffers = (data[low:high].copy() for low, high in pairwise(edges))
-        values = pickle.loads(text.data, buffers=buffers)
-        for entry, value in zip(self._entries, values, strict=True):
+    def undo_pass(self, image: np.ndarray) -> None:
+        generators, contents = from_image(image)
+        self._contents.set(contents, {})
+        for entry, value in zip(GLOBALS.values(), generators, strict=False):
             entry.set(value)
 
-    def _pickle(self) -> list[np.ndarray]:
-        text, buffers = io.BytesIO(), list[pickle.PickleBuffer]()
-        pickler = _Pickler(text, protocol=5, buffer_callback=buffers.append)
-        pickler.fast = True  # so that equal values give equal bytes, whichever objects they share
-        try:
-            pickler.dump([entry.get() for entry in self._entries])
-        except (pickle.PicklingError, TypeError, ValueError, AttributeError) as error:
-            raise InputError(f"one of {self.name} cannot be saved: {error}") from error
-        views = text.getbuffer(), *(buffer.raw() for buffer in buffers)
-        return [np.frombuffer(view, np.uint8) for view in views]
+    def forget_pass(self) -> None:
+        others = [it for it in self.strangers.alive if isinstance(it, FSDPModule)]
+        training.forget_pass(self.trained + others)
+
+    def _get(self, names: list[str]) -> dict[str, Split]:
+        """Without the tensors that are each rank's own."""
+        self._show(names)
+        shared = {}
+        for name in names:
+            text, tensors = self._saved[name]
+            own = self._withheld[name] = self._buffers_among(tensors, self._named[name])
+            shared[name] = Split(text, [None if n in own else it for n, it in enumerate(tensors)])
+        return shared
+
+    def _get_own(self, names: list[str]) -> Any:
+        values = self._get_all(names)
+        self.strangers.check()
+        return values
+
+    def _get_all(self, names: list[str]) -> Any:
+        """These, and all that `_get` has left out."""
+        self._show(names)
+        training.refuse_unreduced(self.trained)
+        withheld = {name: own for name, own in self._withheld.items() if name not in names}
+        splits = {name: it for name, it in self._saved.items() if name not in withheld}
+        contents, self._storages = self._contents.get(self._shown()), self._shown_storages()
+        self._saved, self._withheld = {}, {}
+        return splits, withheld, contents, [entry.get() for entry in self.own]
+
+    def _set_all(self, values: Any) -> None:
+        splits, withheld, contents, own = values
+        splits = self._loaded | splits
+        self._loaded.clear()
+        shown = {name: split.tensors for name, split in splits.items()}
+        for name, tensors in withheld.items():
+            for number, tensor in tensors.items():
+                shown[name][number] = tensor
+        self.forget_pass()
+        self._contents.set(contents, shown)  # so that each `load_state_dict` finds what it expects
+        with training.seeming_started(self.trained):
+            for name, entry in self._entries.items():
+                value = splits[name].joined()
+                if _rest_of(name) in splits:
+                    value.update(splits[_rest_of(name)].joined())
+                entry.set(value)
+        self._contents.set(contents, shown)  # since they round moments, and replace what is shared
+        for entry, value in zip(self.own, own, strict=True):
+            entry.set(value)
+
+    def _show(self, names: list[str]) -> None:
+        with training.seeming_started(self.trained):
+            for name in names:
+                try:
+                    value = self._entries[name].get()
+                    if isinstance(self._named[name], nn.Module):
+                        rest = [key for key in value if not isinstance(value[key], nn.Parameter)]
+                        self._saved[_rest_of(name)] = Split.of(
+                            {key: value.pop(key) for key in rest}
+                        )
+                    self._saved[name] = Split.of(value)
+                except CANNOT_PICKLE as error:
+                    raise_if_handlers(error)
+                    raise InputError(f"state[{name!r}] cannot be saved: {error}") from error
+
+    def _shown(self) -> dict[Hashable, Shown]:
+        """By `elements_id`, and DTensors by their own id too."""
+        shown: dict[Hashable, Shown] = {}
+        for name, split in self._saved.items():
+            for number, tensor in enumerate(split.tensors):
+                shown[elements_id(tensor)] = shown[id(tensor)] = Shown(name, number)
+        return shown
+
+    def _shown_storages(self) -> dict[int, str]:
+        return {
+            storage_id(tensor): f"tensor {number} of state[{name!r}]"
+            for name, split in self._saved.items()
+            for number, tensor in enumerate(split.tensors)
+        }
+
+    def _is_saved(self, it: Any) -> bool:
+        contents = self._contents
+        if isinstance(it, Tensor):
+            return (key := storage_id(it)) in self._storages or key in contents.storages.paths
+        return id(it) in contents.paths or id(it) in contents.made
+
+    def _buffers_among(self, tensors: list[Tensor], it: Any) -> dict[int, Tensor]:
+        """In a wrapper's `state_dict`. A copy of one is known only by its shape."""
+        if isinstance(it, (*TRAINED, Tensor, torch.Generator)):
+            return {}
+        layers = self._of_kind(nn.Module)
+        buffers = {storage_id(each) for layer in layers for each in layer.buffers(recurse=False)}
+        held = (each for each in training.with_contents({"": it}).values())
+        models = (each for each in held if isinstance(each, nn.Module))
+        shapes = {(each.shape, each.dtype) for model in models for each in model.buffers()}
+        others = [each for layer in layers for each in layer.parameters(recurse=False)]
+        for optimizer in self._of_kind(Optimizer) if shapes else ():
+            others += tree_leaves(list(vars(optimizer).get("state", {}).values()))
+        shared = {storage_id(each) for each in others if isinstance(each, Tensor)}
+        return {
+            number: tensor
+            for number, tensor in enumerate(tensors)
+            if (key := storage_id(local(tensor))) in buffers
+            or ((tensor.shape, tensor.dtype) in shapes and key not in shared)
+        }
+
+    def _of_kind(self, kind: type) -> list[Any]:
+        return [it for it in self.trained if isinstance(it, kind)]
 
 
-class _Pickler(pickle.Pickler):
-    def reducer_override(self, value: Any) -> Any:
-        if isinstance(value, DTensor):
-            mesh = value.device_mesh
-            name = next((name for name, known in _meshes.items() if known is mesh), None)
-            if name is None:  # a replica's mesh has other ranks, in the same pattern
-                pattern = mesh.mesh_dim_names, (mesh.mesh - mesh.mesh.min()).tolist()
-                _meshes[name := xxh3_64_intdigest(repr(pattern).encode())] = mesh
-            return _dtensor, (
-                value._local_tensor,
-                name,
-                value.placements,
-                value.shape,
-                value.stride(),
-            )
-        if isinstance(value, Tensor):
-            # A fused optimizer takes its moments to lie in memory as their parameter does.
-            order = () if value.is_contiguous() else value.dim_order()
-            laid = value.detach().permute(order) if order else value.detach()
-            flat = laid.contiguous().as_strided([value.numel()], [1])
-            return _tensor, (flat.view(torch.uint8).numpy(), value.dtype, laid.shape, order)
-        return NotImplemented
+class _Objects(Section):
+    varies = True  # an optimizer's state appears at its first step
+
+    def __init__(
+        self,
+        names: list[str],
+        shard_of: ShardOf,
+        get: Callable[[list[str]], Any],
+        put: Callable[[Any], object],
+    ) -> None:
+        super().__init__(names or ["each rank's own part"], shard_of)
+        self._get, self._put = partial(get, names), put
+
+    def save(self, allocate: Callable[[int], np.ndarray]) -> int:
+        pieces = to_pieces(self._get())
+        return len(np.concatenate(pieces, out=allocate(sum(map(len, pieces)))))
+
+    def load(self, data: np.ndarray) -> None:
+        self._put(from_image(data))
 
 
-def _tensor(data: np.ndarray, dtype: torch.dtype, shape: torch.Size, order: Any) -> Tensor:
-    flat = torch.empty(shape.numel(), dtype=dtype, device="cpu")
-    flat.view(torch.uint8).numpy()[:] = data
-    return flat.view(shape).movedim(tuple(range(len(order))), order).detach()
-
-
-def _dtensor(local: Tensor, mesh: int, placements: Any, shape: torch.Size, stride: Any) -> Tensor:
-    return DTensor.from_local(local, _meshes[mesh], placements, shape=shape, stride=stride)
+def _rest_of(name: str) -> str:
+    """Names a module's buffers and extra state."""
+    return f"{name}, without its parameters"
 
 
 def _entry(name: str, it: Any) -> Entry:
     if isinstance(it, nn.Module):
-        parameters = partial(training.state_dict, it, of_parameters=True)
-        return Entry(parameters, partial(training.load_parameters, name, it))
+        return Entry(partial(it.state_dict, keep_vars=True), partial(_load_module, name, it))
     if isinstance(it, Tensor):
-        return Entry(it.detach, lambda value: it.detach().copy_(value))
+        return Entry(lambda: it, lambda _: None)  # `Contents` puts it back
     if isinstance(it, torch.Generator):
         return Entry(it.get_state, it.set_state)
     if hasattr(it, "state_dict") and hasattr(it, "load_state_dict"):
-        return Entry(it.state_dict, partial(training.load_exactly, it))
+        return Entry(it.state_dict, it.load_state_dict)
     raise InputError(
         f"state[{name!r}] is a {type(it).__name__}: it must be a tensor or a torch.Generator, "
         "or have state_dict() and load_state_dict()"
     )
+
+
+def _load_module(name: str, module: nn.Module, values: dict[str, Any]) -> None:
+    if ignored := getattr(module.load_state_dict(values, strict=False), "unexpected_keys", ()):
+        raise InputError(
+            f"state[{name!r}] cannot be put back: its state_dict() gives {ignored[0]!r}, which its "
+            "load_state_dict() does not take"
+        )

@@ -1,0 +1,304 @@
+"""All that a trainer's modules and optimizers hold, whether or not a `state_dict` shows it.
+
+What they hold as the loop begins is *given*. A spare has built the same, so a given object is known
+in every process by its path, such as `model._modules['norm']._buffers`.
+
+1. A given object is put back in place, so the program's references to it stay good.
+2. An image has each field that is no longer the given one, and the elements of every tensor.
+3. Elements that a `state_dict` has shown are in that one's image, and are only pointed to.
+4. What cannot be saved is refused, by its path, after the step that stored it.
+"""
+
+from __future__ import annotations
+
+import importlib
+import io
+import marshal
+import pickle
+from collections import deque
+from collections.abc import Hashable, Iterable, Mapping
+from operator import is_
+from types import CellType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+from weakref import ref
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.distributed.device_mesh import DeviceMesh
+from torch.optim import Optimizer
+
+from timeweave.client.torch import layout, training
+from timeweave.client.torch.ddp import UsedParameters
+from timeweave.client.torch.fields import TRAINED, Access, Fields, access_to, write_tensor
+from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh
+from timeweave.errors import InputError
+
+ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, torch.dtype, torch.device})
+# These end with their generation, or are made again when `step.is_restored`.
+PASSING = "timeweave.", "torch.utils.data.dataloader", "torch.distributed.pipelining"
+
+
+class Shown(NamedTuple):
+    """A tensor of a `state_dict`."""
+
+    entry: str
+    number: int
+
+
+class Record(NamedTuple):
+    """Of a tensor."""
+
+    path: str | None  # if it is given
+    place: layout.Place | None  # if it is plain
+    value: Tensor | Shown | None  # None for a frozen parameter that is as it was given
+
+
+class Change(NamedTuple):
+    removed: list[Any]
+    values: Fields
+    order: list[Any] | None  # of the keys, unless new ones simply follow the given
+
+
+class _Given(NamedTuple):
+    it: Any
+    access: Access
+    fields: Fields
+
+
+class _Slot(int):
+    """In a pickle, the tensor of the record with this number."""
+
+
+class Contents:
+    def __init__(self, roots: Mapping[str, Any], shown: Mapping[Hashable, Shown]) -> None:
+        """It does not look into roots that only their own `state_dict` understands."""
+        self.paths: dict[int, str] = {}  # by id
+        self.storages = layout.Storages()
+        self.made: set[int] = set()  # the ids of the other objects in the last image
+        self.uses: list[UsedParameters] = []
+        self._objects: dict[str, Any] = {}
+        self._given: dict[str, _Given] = {}
+        self._frozen: dict[str, Tensor] = {}
+        self._shown, self._fsdps = set(shown), set[int]()
+        for path, it in roots.items():
+            if not isinstance(it, (*TRAINED, Tensor)):
+                self.paths[id(it)], self._objects[path] = path, it
+        self.add(roots.items())
+
+    @property
+    def trained(self) -> list[Any]:
+        return [each.it for each in self._given.values() if isinstance(each.it, TRAINED)]
+
+    def add(self, roots: Iterable[tuple[str, Any]]) -> None:
+        waiting = deque(roots)
+        while waiting:
+            path, it = waiting.popleft()
+            self._objects[path] = it
+            if id(it) in self.paths:
+                continue
+            self.paths[id(it)] = path
+            training.refuse_unfit(path, it)
+            if isinstance(it, nn.parallel.DistributedDataParallel):
+                self.uses.append(UsedParameters(it))  # now, so that its hook counts as given
+            if not (access := access_to(it.__class__)) or _is_trainer(it, held := access.read(it)):
+                continue
+            if id(it) not in self._fsdps:
+                self._given[path] = _Given(it, access, held)
+            if isinstance(it, Tensor):
+                self._add_tensor(path, it)
+            self._fsdps |= training.tables_of_fsdp(it)
+            waiting += ((f"{path}.fsdp[{n}]", of) for n, of in enumerate(training.fsdp_parts(it)))
+            is_data = len(held) > training.MOST_SEARCHED and not isinstance(
+                next(iter(held)), Tensor
+            )
+            for number, (key, value) in enumerate(held.items() if access.label else ()):
+                if isinstance(value, nn.Module | Tensor) if is_data else type(value) not in ATOMS:
+                    step = access.label.format(key if isinstance(key, str) else number)
+                    waiting.append((path + step, value))
+
+    def get(self, shown: Mapping[Hashable, Shown]) -> tuple[bytes, list[Record]]:
+        changes = {
+            path: change
+            for path, (it, access, fields) in self._given.items()
+            if (change := _change(fields, access.read(it)))
+        }
+        try:
+            text, pickler = self._pickle(changes)
+        except CANNOT_PICKLE as error:
+            raise InputError(
+                f"{self._blame(changes)} has changed in the loop, and could not be put back after "
+                f"a failure ({error}): set it before the loop, or keep it outside the model"
+            ) from error
+        self.made, numbers = pickler.made, dict[int, int]()
+
+        def record(path: str | None, tensor: Tensor) -> Record:
+            place = self.storages.place_of(tensor, numbers) if layout.is_plain(tensor) else None
+            if path in self._frozen and _have_equal_bits(self._frozen[path], tensor):
+                return Record(path, place, None)
+            is_whole = place or path or tensor is layout.local(tensor)
+            key = layout.elements_id(tensor) if is_whole else id(tensor)
+            return Record(path, place, shown.get(key, tensor))
+
+        tensors = [(path, it) for path, (it, *_) in self._given.items() if isinstance(it, Tensor)]
+        records = [record(None, tensor) for tensor in pickler.tensors]
+        return text, records + [record(*each) for each in tensors if not layout.is_hollow(each[1])]
+
+    @torch.no_grad()
+    def set(self, saved: tuple[bytes, list[Record]], shown: Mapping[str, list[Tensor]]) -> None:
+        (text, records), loader = saved, self.storages.loader()
+
+        def put(path: str | None, place: layout.Place | None, value: Any) -> Tensor:
+            old = self._find(path) if path else None
+            if isinstance(value, Shown):
+                value = shown[value.entry][value.number]
+            elif path and value is None:
+                value = self._frozen[path]
+            if place:
+                return loader.put(layout.local(value), place, old)
+            return value.clone() if old is None else layout.local(old).copy_(layout.local(value))
+
+        tensors = [put(*record) for record in reversed(records)][::-1]  # the given ones first
+        unpickler: Any = _Unpickler(io.BytesIO(text))
+        unpickler.find = lambda key: tensors[key] if isinstance(key, int) else self._find(key)
+        changes = unpickler.load()
+        for path in changes:
+            self._find(path)
+        for path, (it, access, fields) in self._given.items():
+            fields = _changed(fields, changes[path]) if path in changes else fields
+            if _change(fields, access.read(it)):
+                access.write(it, fields)
+
+    def _add_tensor(self, path: str, tensor: Tensor) -> None:
+        self.storages.add(path, tensor)
+        is_frozen = isinstance(tensor, nn.Parameter) and not tensor.requires_grad
+        has_bits = layout.is_plain(own := layout.local(tensor)) and not layout.is_hollow(own)
+        if is_frozen and has_bits and layout.elements_id(tensor) not in self._shown:
+            self._frozen[path] = own.detach().clone()
+
+    def _find(self, path: str) -> Any:
+        if path not in self._objects:
+            raise InputError(f"{path} is missing here: a spare must build what its rank had built")
+        return self._objects[path]
+
+    def _pickle(self, value: Any) -> tuple[bytes, _Pickler]:
+        (pickler := _Pickler(text := io.BytesIO(), self.paths)).dump(value)
+        return text.getvalue(), pickler
+
+    def _blame(self, changes: dict[str, Change]) -> str:
+        for path, change in changes.items():
+            for key, value in change.values.items():
+                try:
+                    self._pickle((key, value))
+                except CANNOT_PICKLE:
+                    return path + self._given[path].access.label.format(key)
+        return "a part of the model"
+
+
+def _is_trainer(it: Any, fields: Fields) -> bool:
+    """A model may point back to the object that runs the loop, which is no part of it."""
+    is_plain = "__class__" in fields and not isinstance(it, TRAINED)
+    return is_plain and any(isinstance(value, Optimizer) for value in fields.values())
+
+
+def _have_equal_bits(kept: Tensor, tensor: Tensor) -> bool:
+    is_alike = (kept.shape, kept.dtype) == ((own := layout.local(tensor)).shape, own.dtype)
+    return is_alike and np.array_equal(layout.bytes_of(kept), layout.bytes_of(own))
+
+
+def _change(old: Fields, new: Fields) -> Change | None:
+    if len(old) == len(new) and all(map(is_, (*old, *old.values()), (*new, *new.values()))):
+        return None
+    values = {key: value for key, value in new.items() if key not in old or old[key] is not value}
+    change = Change([key for key in old if key not in new], values, None)
+    places = {key: place for place, key in enumerate(_changed(old, change))}
+    is_in_order = all(places[key] == place for place, key in enumerate(new))
+    return change if is_in_order else change._replace(order=list(new))
+
+
+def _changed(old: Fields, change: Change) -> Fields:
+    new = old | change.values
+    for key in change.removed:
+        new.pop(key, None)
+    return (
+        new if change.order is None else {key: new[key] for key in change.order if key in new} | new
+    )
+
+
+class _Pickler(pickle.Pickler):
+    def __init__(self, text: io.BytesIO, paths: dict[int, str]) -> None:
+        super().__init__(text, protocol=5)
+        self._paths, self.tensors, self.made = paths, list[Tensor](), set[int]()
+
+    def persistent_id(self, value: Any) -> str | int | None:
+        return int(value) if type(value) is _Slot else self._paths.get(id(value))
+
+    def reducer_override(self, value: Any) -> Any:
+        self.made.add(id(value))
+        if isinstance(value, Change):
+            return NotImplemented
+        if isinstance(value, Tensor):
+            return self._reduce_tensor(value)
+        if isinstance(value, DeviceMesh):
+            return reduce_mesh(value)
+        if isinstance(value, dist.ProcessGroup):
+            return _group, (value.group_name,)
+        if isinstance(value, dist.Work) or str(type(value).__module__).startswith(PASSING):
+            return type(None), ()
+        if isinstance(value, ModuleType):
+            return importlib.import_module, (value.__name__,)
+        if type(value) is ref:
+            return ref, (set() if (target := value()) is None else target,)
+        if isinstance(value, FunctionType) and "<" in value.__qualname__:
+            return self._reduce_closure(value)
+        return NotImplemented
+
+    def _reduce_tensor(self, tensor: Tensor) -> Any:
+        if layout.is_hollow(tensor):
+            return _hollow, (tensor.shape, tensor.dtype)
+        self.tensors.append(tensor)
+        slot, access = _Slot(len(self.tensors) - 1), access_to(Tensor)
+        assert access
+        if not layout.is_plain(tensor):
+            return _of_class, (slot, None)
+        return _of_class, (slot, type(tensor)), access.read(tensor), None, None, write_tensor
+
+    def _reduce_closure(self, it: FunctionType) -> Any:
+        """Libraries add such hooks in a model's first pass. A copy must not hide a variable."""
+        held = [cell.cell_contents for cell in it.__closure__ or ()]
+        for value in *held, *(it.__defaults__ or ()):
+            is_constant = type(value) in ATOMS or isinstance(value, type | FunctionType)
+            if not (is_constant or id(getattr(value, "__self__", value)) in self._paths):
+                raise pickle.PicklingError(
+                    f"{it.__qualname__} holds a {type(value).__name__} that is not in the state"
+                )
+        code, home = marshal.dumps(it.__code__), it.__globals__["__name__"]
+        return _closure, (code, home, held, it.__defaults__, it.__kwdefaults__)
+
+
+class _Unpickler(pickle.Unpickler):
+    find: Any
+
+    def persistent_load(self, key: Any) -> Any:
+        return self.find(key)
+
+
+def _of_class(tensor: Tensor, kind: type | None) -> Tensor:
+    return tensor if kind in (None, Tensor) else Tensor._make_subclass(kind, tensor)
+
+
+def _group(name: str) -> dist.ProcessGroup:
+    return dist.distributed_c10d._resolve_process_group(name)
+
+
+def _hollow(shape: torch.Size, dtype: torch.dtype) -> Tensor:
+    (tensor := torch.empty(shape, dtype=dtype, device="cpu")).untyped_storage().resize_(0)
+    return tensor
+
+
+def _closure(code: bytes, home: str, held: list[Any], defaults: Any, named: Any) -> FunctionType:
+    names, cells = vars(importlib.import_module(home)), tuple(map(CellType, held))
+    function = FunctionType(marshal.loads(code), names, None, defaults, cells)
+    function.__kwdefaults__ = named
+    return function

@@ -1,0 +1,187 @@
+"""Reads what any object of a trainer's holds as a dict, and writes such a dict back in place."""
+
+from __future__ import annotations
+
+import random
+import sys
+from argparse import Namespace
+from collections import UserDict, UserList, deque
+from collections.abc import Callable
+from enum import Enum
+from functools import cache, partial
+from types import MemberDescriptorType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.distributed.fsdp._fully_shard._fsdp_param_group import FSDPParamGroup
+from torch.distributed.fsdp._fully_shard._fsdp_state import FSDPStateContext
+from torch.nn.parallel import DistributedDataParallel
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils.data import DataLoader, Dataset
+
+Fields = dict[Any, Any]
+
+TRAINED = nn.Module, Optimizer, LRScheduler, torch.amp.GradScaler
+
+# The rest of what these hold belongs to their process, and `training.forget_pass` resets it.
+_SETTINGS = {
+    DistributedDataParallel: "training _modules _buffers _forward_hooks _forward_pre_hooks "
+    "_comm_hooks require_backward_grad_sync require_forward_param_sync",
+    FSDPParamGroup: "_partial_reduce_output reduce_grads all_reduce_grads reshard_after_backward "
+    "gradient_divide_factor",
+    FSDPStateContext: "is_last_backward",
+    torch.amp.GradScaler: "_scale _growth_tracker _init_scale _init_growth_tracker _growth_factor "
+    "_backoff_factor _growth_interval",
+}
+_OF_LEAVES = "requires_grad", "grad", "_backward_hooks", "_post_accumulate_grad_hooks"
+_LIBRARIES = sys.stdlib_module_names | {"torch", "numpy", "timeweave"}
+_PLAIN_MODULES = "torch.distributed.algorithms.ddp_comm_hooks", "torch.nn.utils"
+
+
+class Access(NamedTuple):
+    read: Callable[[Any], Fields]
+    write: Callable[[Any, Fields], object]
+    label: str = ".{}"  # of a field, in a path
+
+
+@cache
+def access_to(kind: type) -> Access | None:
+    """None for what is constant or belongs to the process: a function, a file, a process group."""
+    for base, names in _SETTINGS.items():
+        if issubclass(kind, base):
+            return Access(partial(_read_named, names.split()), _write_named)
+    for bases, access in _BY_TYPE:
+        if issubclass(kind, bases):
+            return access
+    home = str(kind.__module__)
+    is_foreign = home.partition(".")[0] in _LIBRARIES and not home.startswith(_PLAIN_MODULES)
+    return None if is_foreign else _ATTRIBUTES
+
+
+def attributes(it: Any) -> Fields:
+    found = dict(vars(it)) if type(it).__dictoffset__ else {}
+    for name, slot in _slots(type(it)).items():  # type: ignore[arg-type]
+        try:
+            found[name] = slot.__get__(it)
+        except AttributeError:
+            continue
+    return found
+
+
+@cache
+def _slots(kind: type) -> dict[str, MemberDescriptorType]:
+    members = (vars(base).items() for base in kind.__mro__ if "__slots__" in vars(base))
+    return {name: it for some in members for name, it in some if type(it) is MemberDescriptorType}
+
+
+def _read_object(it: Any) -> Fields:
+    return {"__class__": type(it)} | attributes(it)
+
+
+def _write_object(it: Any, fields: Fields) -> None:
+    fields = dict(fields)
+    if (kind := fields.pop("__class__")) is not type(it):
+        it.__class__ = kind
+    held = attributes(it)
+    for name, slot in _slots(kind).items():
+        if name in fields:
+            slot.__set__(it, fields.pop(name))
+        elif name in held:
+            slot.__delete__(it)
+    if kind.__dictoffset__:
+        _write_dict(vars(it), fields)
+
+
+def _read_optimizer(it: Optimizer) -> Fields:
+    """A scheduler wraps its `step`, only to warn of calls in the wrong order."""
+    return {name: value for name, value in _read_object(it).items() if name != "step"}
+
+
+def _write_optimizer(it: Optimizer, fields: Fields) -> None:
+    _write_object(it, fields | {name: value for name, value in vars(it).items() if name == "step"})
+
+
+def _read_named(names: Any, it: Any) -> Fields:
+    return {name: getattr(it, name) for name in names if hasattr(it, name)}
+
+
+def _write_named(it: Any, fields: Fields) -> None:
+    for name, value in fields.items():
+        if not hasattr(it, name) or getattr(it, name) is not value:
+            setattr(it, name, value)
+
+
+def _read_scripted(it: Any) -> Fields:
+    return dict(it._modules.items()) | _read_named(sorted(it._concrete_type.get_attributes()), it)
+
+
+def _read_tensor(it: Tensor) -> Fields:
+    return vars(it) | {name: getattr(it, name) for name in (_OF_LEAVES if it.is_leaf else ())}
+
+
+def write_tensor(it: Tensor, fields: Fields) -> None:
+    for name in vars(it).keys() - fields.keys():
+        delattr(it, name)
+    fields = dict(fields)
+    for name in _OF_LEAVES[2:]:  # a table of hooks cannot be taken away again
+        if fields.get(name) is None:
+            fields.pop(name, None)
+            (getattr(it, name) or {}).clear()
+    _write_named(it, fields)
+
+
+def _write_dict(it: Any, fields: Fields) -> None:
+    it.clear()
+    for key, value in fields.items():
+        it[key] = value
+
+
+def _write_sequence(it: Any, fields: Fields) -> None:
+    it.clear()
+    it.extend(fields.values())
+
+
+def _write_set(it: Any, fields: Fields) -> None:
+    it.clear()
+    it.update(fields)
+
+
+def _read_array(it: np.ndarray) -> Fields:
+    return {"state": it.copy()} if it.flags.writeable else {}
+
+
+def _write_array(it: np.ndarray, fields: Fields) -> None:
+    if fields:
+        it[...] = fields["state"]
+
+
+def _whole(get: Callable[[Any], Any], put: Callable[[Any, Any], object]) -> Access:
+    return Access(lambda it: {"state": get(it)}, lambda it, fields: put(it, fields["state"]), "")
+
+
+def _items(it: Any) -> Fields:
+    return dict(enumerate(it))
+
+
+_ATTRIBUTES = Access(_read_object, _write_object)
+_BY_TYPE: list[tuple[Any, Access | None]] = [
+    ((type, ModuleType, Enum, Dataset, DataLoader, np.memmap), None),
+    (Tensor, Access(_read_tensor, write_tensor)),
+    (torch.jit.RecursiveScriptModule, Access(_read_scripted, _write_named)),
+    (Optimizer, Access(_read_optimizer, _write_optimizer)),
+    ((*TRAINED, SimpleNamespace, Namespace, UserDict, UserList), _ATTRIBUTES),
+    (dict, Access(lambda it: dict(it.items()), _write_dict, "[{!r}]")),
+    ((list, deque, bytearray), Access(_items, _write_sequence, "[{!r}]")),
+    (tuple, Access(_items, lambda *_: None, "[{!r}]")),
+    (set, Access(dict.fromkeys, _write_set, "")),
+    (np.ndarray, Access(_read_array, _write_array, "")),
+    (torch.Generator, _whole(torch.Generator.get_state, torch.Generator.set_state)),
+    (random.SystemRandom, None),
+    (random.Random, _whole(random.Random.getstate, random.Random.setstate)),
+    (np.random.RandomState, _whole(lambda it: it.get_state(), lambda it, new: it.set_state(new))),
+    (np.random.BitGenerator, Access(partial(_read_named, ["state"]), _write_named, "")),
+    (np.random.Generator, Access(partial(_read_named, ["bit_generator"]), _write_named)),
+]

@@ -1,0 +1,209 @@
+"""Trainers that keep something from step to step which no `state_dict` shows, or not rightly."""
+
+import copy
+import random
+from dataclasses import dataclass
+from types import SimpleNamespace
+
+import numpy as np
+import torch
+from torch import nn
+from torch.ao import quantization
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+from torch.nn.utils import prune
+
+
+class Trainer:
+    def __init__(self):
+        torch.manual_seed(0)
+        self.model = nn.Sequential(nn.Linear(4, 4), self.layer(), nn.Linear(4, 4))
+        self.optimizer = torch.optim.AdamW(self.model.parameters(), 0.1)
+        self.prepare()
+
+    def layer(self):
+        return nn.BatchNorm1d(4)
+
+    def prepare(self):
+        pass
+
+    def named(self):
+        return {"model": self.model, "optimizer": self.optimizer}
+
+    def compute(self, number):
+        self.model(torch.randn(3, 4)).pow(3).sum().backward()
+
+    def apply(self, number):
+        self.optimizer.step()
+        self.model.zero_grad()
+        if number == 1:
+            self.change()
+
+    def change(self):
+        pass
+
+
+class Counting(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.calls, self.seen, self.notes = 0, [], SimpleNamespace(total=np.zeros(1))
+        self.mean, self.own = torch.zeros(4), torch.Generator().manual_seed(1)
+        self.others = np.random.default_rng(1), random.Random(1)
+
+    def forward(self, rows):
+        self.calls += 1
+        self.seen.append(sum(each.random() for each in self.others))
+        self.notes.total += torch.rand((), generator=self.own).item()
+        self.mean.data += rows.detach().mean(0)
+        self.late, self.last = getattr(self, "late", 0) + 1, rows
+        return rows * (self.calls + sum(self.seen) + self.notes.total[0] + self.late) + self.mean
+
+
+class CountsInAttributes(Trainer):
+    layer = staticmethod(Counting)
+
+
+class HasAScriptedLayer(Trainer):
+    def layer(self):
+        return torch.jit.script(nn.BatchNorm1d(4))
+
+
+class HasATracedLayer(Trainer):
+    def layer(self):
+        return torch.jit.trace(nn.BatchNorm1d(4), torch.randn(3, 4))
+
+
+class NormsAWeight(Trainer):
+    def layer(self):
+        return nn.utils.spectral_norm(nn.Linear(4, 4))
+
+
+class ResizesBuffers(Trainer):
+    def layer(self):
+        inner = nn.Sequential(quantization.QuantStub(), nn.Linear(4, 4))
+        inner.qconfig = quantization.get_default_qat_qconfig("x86")
+        return quantization.prepare_qat(inner)
+
+
+class KeepsGradientsInOneTensor(Trainer):
+    def prepare(self):
+        self.flat = torch.zeros(48)
+        self.attach()
+
+    def attach(self):
+        parameters = list(self.model.parameters())
+        for each, part in zip(parameters, self.flat.split([16, 4, 4, 4, 16, 4]), strict=True):
+            each.grad = part.view_as(each)
+
+    def apply(self, number):
+        self.flat /= 3
+        self.optimizer.step()
+        self.flat.zero_()
+
+
+class DoesSoFromItsFirstStep(KeepsGradientsInOneTensor):
+    def prepare(self):
+        self.flat = torch.zeros(48)
+
+    def named(self):
+        return super().named() | {"flat": self.flat}
+
+    def compute(self, number):
+        if not number:
+            self.attach()
+        super().compute(number)
+
+
+class HasSparseMoments(Trainer):
+    def prepare(self):
+        self.model = nn.Embedding(9, 4, sparse=True)
+        self.optimizer = torch.optim.SGD(self.model.parameters(), 0.1, momentum=0.9)
+
+    def compute(self, number):
+        self.model(torch.randint(9, (5,))).square().sum().backward()
+
+
+class AddsAGroup(Trainer):
+    def prepare(self):
+        self.optimizer = torch.optim.AdamW(self.model[2].parameters(), 0.1)
+
+    def change(self):
+        self.optimizer.add_param_group({"params": self.model[0].parameters(), "lr": 0.01})
+
+
+class AddsALayer(Trainer):
+    def change(self):
+        self.model.append(nn.Linear(4, 4))
+        self.optimizer.add_param_group({"params": self.model[3].parameters()})
+
+
+class AddsHooks(Trainer):
+    def change(self):
+        factor = 0.5
+        self.model[0].register_forward_hook(lambda layer, rows, out: out.tanh() * factor)
+        self.model[2].bias.register_hook(lambda gradient: -gradient)
+
+
+class Prunes(Trainer):
+    def change(self):
+        prune.l1_unstructured(self.model[0], "weight", 0.5)
+
+
+@dataclass(slots=True)
+class Slotted:
+    model: nn.Module
+    optimizer: torch.optim.Optimizer
+
+    def state_dict(self):
+        return copy.deepcopy([self.model.state_dict(), self.optimizer.state_dict()])
+
+    def load_state_dict(self, values):
+        self.model.load_state_dict(values[0])
+        self.optimizer.load_state_dict(values[1])
+
+
+class NamesAWrapperWithSlots(Trainer):
+    def named(self):
+        return {"all": Slotted(self.model, self.optimizer)}
+
+
+class NamesOnlyClosures(Trainer):
+    """They are those that `torch.distributed.checkpoint` teaches. One weight is never used."""
+
+    def layer(self):
+        (layer := nn.BatchNorm1d(4)).unused = nn.Parameter(torch.ones(2))
+        return layer
+
+    def named(self):
+        def load(values):
+            set_state_dict(*both, model_state_dict=values[0], optim_state_dict=values[1])
+
+        both = self.model, self.optimizer
+        return {
+            "all": SimpleNamespace(state_dict=lambda: get_state_dict(*both), load_state_dict=load)
+        }
+
+
+class NamesOnlyItsModel(Trainer):
+    def prepare(self):
+        self.schedule = torch.optim.lr_scheduler.LambdaLR(self.optimizer, lambda n: 1 / (1 + n))
+
+    def named(self):
+        return {"model": self.model}
+
+    def apply(self, number):
+        super().apply(number)
+        self.schedule.step()
+
+
+class NamesOnlyItsOptimizer(Trainer):
+    def prepare(self):
+        self.model[0].requires_grad_(False)
+
+    def named(self):
+        return {"optimizer": self.optimizer}
+
+    def change(self):
+        self.model[0].requires_grad_(True)
+
+
+KINDS = [*Trainer.__subclasses__(), DoesSoFromItsFirstStep]
