@@ -206,4 +206,39 @@ class NamesOnlyItsOptimizer(Trainer):
         self.model[0].requires_grad_(True)
 
 
+class DefaultsMissingKeys(Trainer):
+    def prepare(self):
+        def default(layer, values, prefix, *_):
+            values.setdefault(prefix + "bias", torch.zeros(4))
+
+        self.model[0].register_load_state_dict_pre_hook(default)
+
+
+class IsLazy(Trainer):
+    def layer(self):
+        return nn.Sequential(nn.LazyLinear(4), nn.LazyBatchNorm1d())
+
+
+class Stages(SimpleNamespace):
+    def state_dict(self):
+        return dict(vars(self))
+
+    def load_state_dict(self, values):
+        vars(self).update(values)
+
+
+class SharesObjectsBetweenStages(Trainer):
+    def prepare(self):
+        self.generator, drawn = np.random.default_rng(0), []
+        self.stages = [Stages(generator=self.generator, drawn=drawn) for _ in range(2)]
+
+    def named(self):
+        return super().named() | dict(zip("ab", self.stages, strict=True))
+
+    def compute(self, number):
+        for stage in self.stages:
+            stage.drawn.append(stage.generator.random() * self.generator.random())
+        (self.model(torch.randn(3, 4)) - sum(stage.drawn)).pow(3).sum().backward()
+
+
 KINDS = [*Trainer.__subclasses__(), DoesSoFromItsFirstStep]

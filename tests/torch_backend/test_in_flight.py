@@ -9,7 +9,7 @@ import pytest
 
 from tests.client.scripted import ScriptedAgent
 from tests.waiting import eventually
-from timeweave import CollectiveError
+from timeweave import CollectiveError, OutcomeUnknown
 from timeweave.agent import ipc
 from timeweave.remote.statedir import StateDir
 
@@ -138,6 +138,17 @@ def test_a_tensor_is_free_again_once_the_program_knows_of_the_failure(agent, gro
     work = direct(process_group(other_agent), tensor, filled(1))
     other_agent.commit()
     assert work.wait() and tensor.tolist() == [7] * 8
+
+
+@pytest.mark.parametrize("call", KINDS)
+def test_a_result_that_is_in_doubt_is_exact(agent, group, call):
+    work = call(group, out := filled(0), filled(1))
+    agent.view(agent.receive().buffers[0].out)[:] = 7
+    agent.send(ipc.Held(0, "v", False))
+    agent.send(ipc.Failed("host b is dead", certain=False))
+    with pytest.raises(OutcomeUnknown):
+        work.wait()
+    assert out.tolist() == [7] * 8
 
 
 @pytest.mark.parametrize("call", KINDS)

@@ -74,6 +74,7 @@ def test_equal_sets_have_equal_images():
     def image(members):
         it = SimpleNamespace(state_dict=lambda: [members], load_state_dict=loaded.extend)
         load(saver := Saver({"it": it}, None, None), images := save(saver))
+        load(saver, images)
         return images[0].tobytes()
 
     loaded, first, second = [], set((0, 8)), set((8, 0))  # noqa: C405
@@ -112,9 +113,17 @@ def test_an_optimizer_that_the_loop_has_made_is_refused():
         save(saver)
 
 
-def test_a_lazy_module_is_refused_with_advice():
-    with pytest.raises(InputError, match="once before the loop"):
-        Saver({"model": torch.nn.LazyLinear(2)}, None, None)
+def test_an_undisturbed_job_calls_no_loading_of_the_programs():
+    saver = Saver({"it": (it := keeping.Stages(seen=(seen := [])))}, None, None)
+    load(saver, save(saver))
+    assert it.seen is seen
+
+
+def test_a_model_whose_ddp_is_hidden_is_refused():
+    from torch.distributed._composable import replicate
+
+    with pytest.raises(InputError, match=r"'model'.*replicate\(\)"):
+        Saver({"model": replicate(torch.nn.Linear(2, 2))}, None, None)
 
 
 def test_a_module_that_would_ignore_its_own_saved_parameters_is_refused():

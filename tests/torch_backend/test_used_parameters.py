@@ -46,3 +46,9 @@ def test_an_optimizer_whose_step_makes_calls_is_refused(model):
     optimizer = ZeroRedundancyOptimizer(model.parameters(), torch.optim.Adam)
     with pytest.raises(ValueError, match=r"state\['zero'\] is a ZeroRedundancyOptimizer"):
         Saver(None, {"zero": optimizer}, None)
+
+
+def test_an_unnamed_ddp_of_a_named_model_is_found(model):
+    from timeweave.client.torch.saving import Saver
+
+    assert model in Saver({"model": model.module}, None, None).trained

@@ -141,8 +141,8 @@ class Collectives:
         for flat, row in zip(whole, self._by_place(data_rows), strict=True):
             pack(row, flat)
         if op in BITWISE:  # agents do not combine these, so each rank combines its own block
-            pending = self.start.all_to_all(whole, whole)
-            return Part(pending, lambda: unpack(BITWISE[op].reduce(whole), outs))
+            pending = self.start.all_to_all(terms := np.empty_like(whole), whole)
+            return Part(pending, lambda: unpack(BITWISE[op].reduce(terms), outs))
         shard = np.empty_like(whole[0])
         pending = self.start.reduce_scatter(shard, whole, op, self.reproducible)
         return Part(pending, lambda: unpack(shard, outs))

@@ -27,15 +27,15 @@ import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 from torch.distributed.device_mesh import DeviceMesh
+from torch.nn.parameter import is_lazy
 from torch.optim import Optimizer
 
 from timeweave.client.torch import layout, training
 from timeweave.client.torch.ddp import UsedParameters
-from timeweave.client.torch.fields import TRAINED, Access, Fields, access_to, write_tensor
-from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh
+from timeweave.client.torch.fields import ATOMS, TRAINED, Access, Fields, access_to, write_tensor
+from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh, unpickle
 from timeweave.errors import InputError
 
-ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, torch.dtype, torch.device})
 # These end with their generation, or are made again when `step.is_restored`.
 PASSING = "timeweave.", "torch.utils.data.dataloader", "torch.distributed.pipelining"
 
@@ -52,11 +52,11 @@ class Record(NamedTuple):
 
     path: str | None  # if it is given
     place: layout.Place | None  # if it is plain
-    value: Tensor | Shown | None  # None for a frozen parameter that is as it was given
+    value: Tensor | Shown | None  # None for a frozen or lazy one that is as it was given
 
 
 class Change(NamedTuple):
-    removed: list[Any]
+    removed: list[tuple[int, Any]]  # keys, with their places
     values: Fields
     order: list[Any] | None  # of the keys, unless new ones simply follow the given
 
@@ -81,6 +81,7 @@ class Contents:
         self._objects: dict[str, Any] = {}
         self._given: dict[str, _Given] = {}
         self._frozen: dict[str, Tensor] = {}
+        self._lazy: dict[str, type] = {}
         self._shown, self._fsdps = set(shown), set[int]()
         for path, it in roots.items():
             if not isinstance(it, (*TRAINED, Tensor)):
@@ -135,7 +136,8 @@ class Contents:
 
         def record(path: str | None, tensor: Tensor) -> Record:
             place = self.storages.place_of(tensor, numbers) if layout.is_plain(tensor) else None
-            if path in self._frozen and _have_equal_bits(self._frozen[path], tensor):
+            is_frozen = path in self._frozen and _have_equal_bits(self._frozen[path], tensor)
+            if is_frozen or (path and is_lazy(tensor)):
                 return Record(path, place, None)
             is_whole = place or path or tensor is layout.local(tensor)
             key = layout.elements_id(tensor) if is_whole else id(tensor)
@@ -150,34 +152,39 @@ class Contents:
         (text, records), loader = saved, self.storages.loader()
 
         def put(path: str | None, place: layout.Place | None, value: Any) -> Tensor:
-            old = self._find(path) if path else None
+            old: Any = self.find(path) if path else None
             if isinstance(value, Shown):
                 value = shown[value.entry][value.number]
+            elif path in self._lazy and value is None:
+                old.data, old.__class__ = torch.empty(0, dtype=old.dtype), self._lazy[path]
+                return old
             elif path and value is None:
                 value = self._frozen[path]
+            if is_lazy(old):
+                old.materialize(value.shape)
             if place:
                 return loader.put(layout.local(value), place, old)
             return value.clone() if old is None else layout.local(old).copy_(layout.local(value))
 
         tensors = [put(*record) for record in reversed(records)][::-1]  # the given ones first
-        unpickler: Any = _Unpickler(io.BytesIO(text))
-        unpickler.find = lambda key: tensors[key] if isinstance(key, int) else self._find(key)
-        changes = unpickler.load()
+        changes = unpickle(text, lambda it: tensors[it] if isinstance(it, int) else self.find(it))
         for path in changes:
-            self._find(path)
+            self.find(path)
         for path, (it, access, fields) in self._given.items():
             fields = _changed(fields, changes[path]) if path in changes else fields
             if _change(fields, access.read(it)):
                 access.write(it, fields)
 
     def _add_tensor(self, path: str, tensor: Tensor) -> None:
+        if is_lazy(tensor):
+            self._lazy[path] = type(tensor)
         self.storages.add(path, tensor)
         is_frozen = isinstance(tensor, nn.Parameter) and not tensor.requires_grad
         has_bits = layout.is_plain(own := layout.local(tensor)) and not layout.is_hollow(own)
         if is_frozen and has_bits and layout.elements_id(tensor) not in self._shown:
             self._frozen[path] = own.detach().clone()
 
-    def _find(self, path: str) -> Any:
+    def find(self, path: str) -> Any:
         if path not in self._objects:
             raise InputError(f"{path} is missing here: a spare must build what its rank had built")
         return self._objects[path]
@@ -211,16 +218,16 @@ def _change(old: Fields, new: Fields) -> Change | None:
     if len(old) == len(new) and all(map(is_, (*old, *old.values()), (*new, *new.values()))):
         return None
     values = {key: value for key, value in new.items() if key not in old or old[key] is not value}
-    change = Change([key for key in old if key not in new], values, None)
+    change = Change([(n, key) for n, key in enumerate(old) if key not in new], values, None)
     places = {key: place for place, key in enumerate(_changed(old, change))}
     is_in_order = all(places[key] == place for place, key in enumerate(new))
     return change if is_in_order else change._replace(order=list(new))
 
 
 def _changed(old: Fields, change: Change) -> Fields:
-    new = old | change.values
-    for key in change.removed:
-        new.pop(key, None)
+    new, keys = old | change.values, list(old)
+    for place, key in change.removed:  # each process numbers its hooks for itself
+        new.pop(keys[place] if type(key) is int else key, None)
     return (
         new if change.order is None else {key: new[key] for key in change.order if key in new} | new
     )
@@ -275,13 +282,6 @@ class _Pickler(pickle.Pickler):
                 )
         code, home = marshal.dumps(it.__code__), it.__globals__["__name__"]
         return _closure, (code, home, held, it.__defaults__, it.__kwdefaults__)
-
-
-class _Unpickler(pickle.Unpickler):
-    find: Any
-
-    def persistent_load(self, key: Any) -> Any:
-        return self.find(key)
 
 
 def _of_class(tensor: Tensor, kind: type | None) -> Tensor:

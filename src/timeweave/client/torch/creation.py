@@ -9,7 +9,7 @@ import torch.distributed as dist
 from torch.distributed import distributed_c10d as c10d
 
 from timeweave.client.arguments import RefusedCall
-from timeweave.client.torch import NAME, Options, priority_in
+from timeweave.client.torch import NAME, Options, priority_in, through_cpp
 from timeweave.client.torch.compiling import register_kernels
 from timeweave.client.torch.devices import MixedProcessGroup
 from timeweave.client.torch.launching import launch
@@ -30,6 +30,7 @@ def create(options: Any, caller: Mapping[str, Any]) -> dist.ProcessGroup:
         return _group_of(others, options, options.store, caller)  # which refuses other devices
 
     register_kernels()
+    through_cpp.install()
     world, ranks = dist.group.WORLD, options.global_ranks_in_group
     given = caller["backend_options"]
     silence_s = given.silence_s if isinstance(given, Options) else None

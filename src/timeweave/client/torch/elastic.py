@@ -99,7 +99,9 @@ class Job:
             """Into the state as it was given, which is all that a spare has."""
             assert restore and given is not None
             self._renew()
-            saver.load(given)
+            if saver.is_used:
+                saver.load(given)
+            saver.is_used = True
             with self._calling():
                 number = restore()
             saver.strangers.accept()

@@ -24,6 +24,8 @@ from torch.utils.data import DataLoader, Dataset
 
 Fields = dict[Any, Any]
 
+ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, torch.dtype, torch.device})
+GENERATORS = torch.Generator, random.Random, np.random.Generator, np.random.RandomState
 TRAINED = nn.Module, Optimizer, LRScheduler, torch.amp.GradScaler
 
 # The rest of what these hold belongs to their process, and `training.forget_pass` resets it.

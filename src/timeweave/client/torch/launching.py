@@ -5,17 +5,20 @@ from __future__ import annotations
 import hashlib
 import secrets
 import time
+from contextlib import closing, suppress
 from datetime import timedelta
 
 import torch.distributed as dist
 
 from timeweave.client.arguments import RefusedCall
 from timeweave.client.group import connect
+from timeweave.client.torch.deadlock import Deadlocks
 from timeweave.client.torch.runner import Runner
 from timeweave.errors import CollectiveError, InputError
 from timeweave.remote.rendezvous import name_ranks, renumber
 
 CONNECT_S = 30.0  # the ranks have just met, so this is time for the agents and the controllers
+RELAUNCH_S, LAST_TRY_S = 28.0, 4.0  # so that a loss ends either within 30 s
 SHORTEST_POLL_S, LONGEST_POLL_S = 1e-4, 0.02
 
 
@@ -30,7 +33,30 @@ def launch(
     """Blocks until all have come."""
     name = agree_on_launch(store, rank, global_ranks, timeout)
     runner = _connect(name, CONNECT_S, rank, global_ranks, timeout, silence_s, priority)
-    return runner, dist.PrefixStore(name, store)
+    Deadlocks(runner, own_store := dist.PrefixStore(name, store))
+    return runner, own_store
+
+
+def shrink(old: Runner, kept: list[int], global_ranks: list[int]) -> Runner:
+    """Those ranks first meet in the old launch, which can tell one that is late from a lost one.
+
+    The error for a lost one also names those that were left out, so that the caller can try again.
+    """
+    shared, rank = (old.group._request.group, kept), kept.index(old.rank)
+    meeting = old.part(kept, "shrinking", old.timeout)
+    assert meeting
+    with closing(meeting.group):
+        del meeting.kin[meeting]
+        try:
+            meeting.group.barrier()
+        except CollectiveError as failure:
+            error = meeting.explain(failure)
+            with suppress(CollectiveError):  # only an agent was lost, and it is back
+                return relaunch(old, shared, rank, global_ranks, timedelta(seconds=LAST_TRY_S))
+            left_out = set(old.global_ranks).difference(meeting.global_ranks)
+            error.ranks = tuple(sorted(left_out.union(error.ranks)))
+            raise error from None
+        return relaunch(old, shared, rank, global_ranks, timedelta(seconds=RELAUNCH_S))
 
 
 def relaunch(

@@ -19,6 +19,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import partial
+from typing import TYPE_CHECKING
 
 from torch import Tensor
 
@@ -30,6 +31,9 @@ from timeweave.client.torch.unfinished import Unfinished
 from timeweave.client.torch.usher import Usher, Wake
 from timeweave.client.torch.work import Obstacles, Work
 from timeweave.errors import InputError
+
+if TYPE_CHECKING:
+    from timeweave.client.torch.runner import Runner
 
 MAX_OPEN_PARTS = 48  # with those of one more call, fewer than a group takes before it blocks
 MAX_FAILED_CALLS = 1024
@@ -61,6 +65,11 @@ def admit(work: Work) -> Obstacles:
                 "a signal's handler cannot use a tensor of the call that it interrupted"
             )
     return obstacles
+
+
+def open_calls() -> dict[int, Runner]:
+    """The group of each, by a number that no other call gets."""
+    return {n: work.runner for work, n in _unfinished.numbers.copy().items() if not work.has_ended}
 
 
 def wait_until_written(tensor: Tensor) -> None:

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import io
 import pickle
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -19,6 +19,7 @@ from torch.distributed.tensor import DTensor
 from xxhash import xxh3_64_intdigest
 
 from timeweave.client.torch.census import all_instances
+from timeweave.client.torch.fields import ATOMS, access_to
 from timeweave.client.torch.layout import bytes_of, is_plain
 from timeweave.errors import InputError
 
@@ -52,37 +53,54 @@ class Split(NamedTuple):
     text: bytes
     tensors: list[Any]
 
-    @staticmethod
-    def of(value: Any) -> Split:
-        pickler = _Splitter(text := io.BytesIO())
-        pickler.dump(value)
-        return Split(text.getvalue(), pickler.tensors)
+    def joined(self, find: Callable[[str], Any]) -> Any:
+        """`find` gives the objects that were left out."""
 
-    def joined(self) -> Any:
-        return _Joiner(self.text, self.tensors).load()
+        def resolve(key: Any) -> Any:
+            if isinstance(key, tuple):
+                return key[0](key[1])
+            return self.tensors[key] if isinstance(key, int) else find(key)
+
+        return unpickle(self.text, resolve)
+
+
+def split(value: Any, left_out: Mapping[int, str], met: list[Any]) -> Split:
+    """`left_out` names objects by their ids. `met` is given each other one that can change."""
+    (pickler := _Splitter(text := io.BytesIO(), left_out, met)).dump(value)
+    return Split(text.getvalue(), pickler.tensors)
+
+
+def unpickle(text: bytes, resolve: Callable[[Any], Any]) -> Any:
+    (unpickler := _Unpickler(io.BytesIO(text))).resolve = resolve
+    return unpickler.load()
 
 
 class _Splitter(pickle.Pickler):
-    def __init__(self, text: io.BytesIO) -> None:
+    def __init__(self, text: io.BytesIO, left_out: Mapping[int, str], met: list[Any]) -> None:
         super().__init__(text, protocol=5)
         self.fast, self.tensors = True, list[Tensor]()
+        self._left_out, self._met = left_out, met
 
     def persistent_id(self, value: Any) -> Any:
-        if (kind := type(value)) in (set, frozenset):  # each process has its own order of strings
-            return kind, sorted(value, key=lambda member: Split.of(member).text)
-        if Tensor not in kind.__mro__:
+        if (kind := value.__class__) in ATOMS:
             return None
-        self.tensors.append(value)
-        return len(self.tensors) - 1
+        if id(value) in self._left_out:
+            return self._left_out[id(value)]
+        if access_to(kind) and not isinstance(value, tuple):
+            self._met.append(value)
+        if Tensor in kind.__mro__:
+            self.tensors.append(value)
+            return len(self.tensors) - 1
+        if kind in (set, frozenset):  # each process has its own order of strings
+            return kind, sorted(value, key=lambda member: split(member, {}, []).text)
+        return None
 
 
-class _Joiner(pickle.Unpickler):
-    def __init__(self, text: bytes, tensors: Sequence[Tensor]) -> None:
-        super().__init__(io.BytesIO(text))
-        self._tensors = tensors
+class _Unpickler(pickle.Unpickler):
+    resolve: Callable[[Any], Any]
 
     def persistent_load(self, key: Any) -> Any:
-        return self._tensors[key] if isinstance(key, int) else key[0](key[1])
+        return self.resolve(key)
 
 
 class _ValuePickler(pickle.Pickler):
@@ -91,6 +109,8 @@ class _ValuePickler(pickle.Pickler):
             return reduce_mesh(value)
         if not isinstance(value, Tensor):
             return NotImplemented
+        if torch.nn.parameter.is_lazy(value):
+            return type(value), ()
         if isinstance(value, DTensor):
             where = value.device_mesh, value.placements
             return _dtensor, (value._local_tensor, *where, value.shape, value.stride())

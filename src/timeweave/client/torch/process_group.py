@@ -9,6 +9,7 @@ from __future__ import annotations
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from datetime import timedelta
 from functools import partial, wraps
 from itertools import islice
 from operator import index
@@ -24,7 +25,7 @@ from timeweave.client.torch import NAME, dispatcher, priority_in, sparse, terms
 from timeweave.client.torch.collectives import Collectives, Part, Row
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.durations import Duration, as_timedelta
-from timeweave.client.torch.launching import launch, relaunch
+from timeweave.client.torch.launching import RELAUNCH_S, launch, relaunch, shrink
 from timeweave.client.torch.monitored import monitored_barrier
 from timeweave.client.torch.observers import Hook, Observers
 from timeweave.client.torch.operands import Tensors
@@ -357,8 +358,7 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         names = [old.global_ranks[rank] for rank in kept]
         if self is dist.group.WORLD:
             names = list(range(len(kept)))
-        shared = old.group._request.group, kept
-        runner = relaunch(old, shared, kept.index(old.rank), names, old.timeout)
+        runner = shrink(old, kept, names)
         return TimeweaveProcessGroup(runner, dist.PrefixStore("shrunk", self._store))
 
     def get_reconfigure_handle(self) -> str:
@@ -373,7 +373,9 @@ class TimeweaveProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         old.abort()
         old.shutdown()
         rank, names = handles.index(self._handle), list(range(len(handles)))
-        new = relaunch(old, (opts.uuid, handles), rank, names, opts.timeout or old.timeout)
+        # Nothing tells a process that is late from one that is lost, since any may be new.
+        within = opts.timeout or min(old.timeout, timedelta(seconds=RELAUNCH_S))
+        new = relaunch(old, (opts.uuid, handles), rank, names, within)
         new.log.name, new.log.description = old.log.name, old.log.description
         self._runner, self._rank, self._size = new, rank, len(names)
         return self.barrier()

@@ -17,6 +17,7 @@ from timeweave.client.arguments import RefusedCall
 from timeweave.client.group import Group
 from timeweave.client.route import without_reform
 from timeweave.client.torch import dispatcher, entering, registry, terms
+from timeweave.client.torch.alarms import Alarms, cause_in
 from timeweave.client.torch.collectives import Collectives, Part, subgroup_apart
 from timeweave.client.torch.entering import enters
 from timeweave.client.torch.local.neighbours import Neighbours
@@ -49,6 +50,8 @@ class Runner:
         """`ranks` has PyTorch's number for each of the group's; it indexes `global_ranks`."""
         self.global_ranks, self.pid = global_ranks, os.getpid()
         self.kin = {self: ""}  # the open process groups of its launch, each with its name
+        self.alarms = Alarms(self.kin)
+        self.blocked: tuple[int, float] | None = None  # in which collective, and since when
         self.log = Log(global_ranks)
         in_order = global_ranks == sorted(global_ranks)
         self._among = "" if in_order else f" among {terms.abridge(str(global_ranks))}"
@@ -106,6 +109,9 @@ class Runner:
         names = [self._names[place] for place in places]
         runner = Runner(group, [numbers[member] for member in group.members], names, timeout)
         runner.kin, self.kin[runner] = self.kin, name
+        runner.alarms = self.alarms
+        if not group._family.is_under_run:  # a `Job` aborts all of its groups
+            self.alarms.start()
         return runner
 
     def check(self) -> None:
@@ -312,6 +318,9 @@ class Runner:
         explained = type(error)(text).with_fields(group._pairs.cause)
         names = dict(zip(group.members, self._names, strict=True))
         explained.ranks = tuple(sorted(names[rank] for rank in explained.ranks if rank in names))
+        if loss := cause_in(text):
+            explained = type(error)(text).with_fields(loss)
+        self.alarms.note(self, explained)
         return explained
 
     def _send(self, work: Work, place: int, tag: int) -> None:

@@ -8,8 +8,10 @@ from __future__ import annotations
 
 import gc
 import random
-from collections.abc import Callable, Hashable, Mapping
-from functools import partial
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterator, Mapping
+from contextlib import contextmanager
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,14 +21,15 @@ from torch.distributed.fsdp import FSDPModule
 from torch.optim import Optimizer
 from torch.utils._pytree import tree_leaves
 from torch.utils.hooks import RemovableHandle
+from xxhash import xxh3_64_intdigest
 
 from timeweave.client.state import Section, Sharding, ShardOf, State, divide, one_each
 from timeweave.client.torch import training
 from timeweave.client.torch.census import all_instances
 from timeweave.client.torch.contents import Contents, Shown
-from timeweave.client.torch.fields import TRAINED
+from timeweave.client.torch.fields import GENERATORS, TRAINED
 from timeweave.client.torch.layout import elements_id, local, storage_id
-from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, to_pieces
+from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, split, to_pieces
 from timeweave.client.torch.unnamed import Strangers, adopt_kin
 from timeweave.errors import InputError
 from timeweave.signals import raise_if_handlers
@@ -70,20 +73,28 @@ class Saver:
             training.refuse_unfit(path, it)
         gc.collect()
         self.trained = alive = all_instances(*TRAINED)
-        self._show(list(self._named))
+        self._parts: dict[str, dict[int, str]] = {}  # the paths of each state_dict's given objects
+        met = self._show(list(self._named))
         self._storages = self._shown_storages()
         self._contents = Contents(roots, self._shown())
+        for name, objects in met.items():  # whoever else holds one must go on sharing it
+            found = [it for it in objects if isinstance(it, GENERATORS + TRAINED)]
+            paths = {f"part {n} of state[{name!r}]": it for n, it in enumerate(found)}
+            self._contents.add(paths.items())
+            self._parts[name] = {id(it): path for path, it in paths.items()}
         adopt_kin(self._contents, alive, self._storages)
         self.trained = self._contents.trained
         self.strangers = Strangers(alive, self._is_saved)
         self.uses = self._contents.uses
         self.own = [*GLOBALS.values(), *(Entry(each.get, each.set) for each in self.uses)]
         own = ways.pop(one_each, [])
-        self.state = State()
-        self.state.sections = [
+        self.state, self.is_used = State(), False  # until then it is as it was given
+        self._sections = [
             *(_Objects(names, way, self._get, self._loaded.update) for way, names in ways.items()),
-            _Objects(own, one_each, self._get_own, self._set_all),
+            _Objects(own, one_each, self._get_own, self._set_own),
         ]
+        self.state.sections = list(self._sections)
+        self._saved = {}
         self.image()  # which finds the meshes, and any object that cannot be saved
 
     def image(self) -> list[np.ndarray]:
@@ -133,54 +144,77 @@ class Saver:
         self._saved, self._withheld = {}, {}
         return splits, withheld, contents, [entry.get() for entry in self.own]
 
-    def _set_all(self, values: Any) -> None:
+    def _set_own(self, values: Any) -> None:
+        """An undisturbed job loads only modules, to try them. Other loading may not be undone."""
+        is_unchanged = all(each.is_unchanged for each in self._sections)
+        self._set_all(values, nn.Module if is_unchanged else object)
+
+    def _set_all(self, values: Any, kind: type = object) -> None:
         splits, withheld, contents, own = values
         splits = self._loaded | splits
         self._loaded.clear()
-        shown = {name: split.tensors for name, split in splits.items()}
+        self.is_used = True
+        for section in self._sections:
+            section.digest = None
+        shown = {name: it.tensors for name, it in splits.items()}
         for name, tensors in withheld.items():
             for number, tensor in tensors.items():
                 shown[name][number] = tensor
+
+        @cache
+        def find(path: str) -> Any:
+            return splits[path].joined(find) if path in splits else self._contents.find(path)
+
         self.forget_pass()
         self._contents.set(contents, shown)  # so that each `load_state_dict` finds what it expects
         with training.seeming_started(self.trained):
             for name, entry in self._entries.items():
-                value = splits[name].joined()
+                value = find(name)
                 if _rest_of(name) in splits:
-                    value.update(splits[_rest_of(name)].joined())
-                entry.set(value)
+                    value.update(find(_rest_of(name)))
+                if isinstance(self._named[name], kind):
+                    entry.set(value)
         self._contents.set(contents, shown)  # since they round moments, and replace what is shared
         for entry, value in zip(self.own, own, strict=True):
             entry.set(value)
 
-    def _show(self, names: list[str]) -> None:
+    def _show(self, names: list[str]) -> dict[str, list[Any]]:
+        """Returns the objects in each `state_dict`. One that is there twice is the rank's own."""
+        values, met = {}, {name: list[Any]() for name in names}
         with training.seeming_started(self.trained):
             for name in names:
-                try:
-                    value = self._entries[name].get()
+                with _saving(name):
+                    values[name] = value = self._entries[name].get()
                     if isinstance(self._named[name], nn.Module):
-                        rest = [key for key in value if not isinstance(value[key], nn.Parameter)]
-                        self._saved[_rest_of(name)] = Split.of(
-                            {key: value.pop(key) for key in rest}
-                        )
-                    self._saved[name] = Split.of(value)
-                except CANNOT_PICKLE as error:
-                    raise_if_handlers(error)
-                    raise InputError(f"state[{name!r}] cannot be saved: {error}") from error
+                        keys = [key for key in value if not isinstance(value[key], nn.Parameter)]
+                        self._saved[_rest_of(name)] = split({k: value.pop(k) for k in keys}, {}, [])
+                    self._saved[name] = split(value, self._parts.get(name, {}), met[name])
+        custom = [name for name in names if not isinstance(self._named[name], TRAINED)]
+        counts = Counter(id(it) for name in custom for it in met[name])
+        shared = {id(it): it for name in custom for it in met[name] if counts[id(it)] > 1}
+        paths = {key: f"object {n} of {names}" for n, key in enumerate(shared)}
+        given = {k: path for name in custom for k, path in self._parts.get(name, {}).items()}
+        left_out = paths | given
+        for key, it in shared.items():
+            path = left_out.pop(key)
+            self._saved[path], left_out[key] = split(it, left_out, []), path
+        for name in custom if shared else ():
+            self._saved[name] = split(values[name], left_out, [])
+        return met
 
     def _shown(self) -> dict[Hashable, Shown]:
         """By `elements_id`, and DTensors by their own id too."""
         shown: dict[Hashable, Shown] = {}
-        for name, split in self._saved.items():
-            for number, tensor in enumerate(split.tensors):
+        for name, (_, tensors) in self._saved.items():
+            for number, tensor in enumerate(tensors):
                 shown[elements_id(tensor)] = shown[id(tensor)] = Shown(name, number)
         return shown
 
     def _shown_storages(self) -> dict[int, str]:
         return {
             storage_id(tensor): f"tensor {number} of state[{name!r}]"
-            for name, split in self._saved.items()
-            for number, tensor in enumerate(split.tensors)
+            for name, (_, tensors) in self._saved.items()
+            for number, tensor in enumerate(tensors)
         }
 
     def _is_saved(self, it: Any) -> bool:
@@ -225,13 +259,28 @@ class _Objects(Section):
     ) -> None:
         super().__init__(names or ["each rank's own part"], shard_of)
         self._get, self._put = partial(get, names), put
+        self.digest: int | None = None  # of its last image, until the first is loaded
+        self.is_unchanged = self._has_loaded = False  # the first: by loading that image
 
     def save(self, allocate: Callable[[int], np.ndarray]) -> int:
         pieces = to_pieces(self._get())
-        return len(np.concatenate(pieces, out=allocate(sum(map(len, pieces)))))
+        data = np.concatenate(pieces, out=allocate(sum(map(len, pieces))))
+        self.digest = None if self._has_loaded else xxh3_64_intdigest(data.data)
+        return len(data)
 
     def load(self, data: np.ndarray) -> None:
+        self.is_unchanged = not self._has_loaded and self.digest == xxh3_64_intdigest(data.data)
+        self._has_loaded = True
         self._put(from_image(data))
+
+
+@contextmanager
+def _saving(name: str) -> Iterator[None]:
+    try:
+        yield
+    except CANNOT_PICKLE as error:
+        raise_if_handlers(error)
+        raise InputError(f"state[{name!r}] cannot be saved: {error}") from error
 
 
 def _rest_of(name: str) -> str:

@@ -20,6 +20,7 @@ from timeweave.client.torch.fields import attributes
 from timeweave.client.torch.layout import bytes_of, is_plain
 from timeweave.errors import InputError, StateError
 
+COMPOSABLE = "torch.distributed._composable.replicate"
 MOST_SEARCHED = 1024  # items; a longer list or dict holds data, and not models
 
 
@@ -57,8 +58,11 @@ def refuse_unfit(path: str, it: Any) -> None:
             f"{path} is a ZeroRedundancyOptimizer, whose step makes collective calls while it "
             "changes the parameters: shard the optimizer with FSDP2 instead"
         )
-    if nn.parameter.is_lazy(it):
-        raise InputError(f"{path} has no shape yet: run its lazy module once before the loop")
+    if isinstance(it, nn.Module) and COMPOSABLE in (kind.__module__ for kind in type(it).__mro__):
+        raise InputError(
+            f"{path} has been through replicate(), which hides what a failed pass leaves: wrap it "
+            "in DistributedDataParallel instead"
+        )
 
 
 @contextmanager

@@ -14,14 +14,15 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from timeweave.client.arguments import overlap
 from timeweave.client.bell import Bell
 from timeweave.client.pending import Receipt
-from timeweave.client.torch import entering, registry
+from timeweave.client.torch import entering, registry, through_cpp
 from timeweave.client.torch.collectives import Part
 from timeweave.client.torch.compiling import never_compiled
 from timeweave.client.torch.durations import Duration, as_timedelta
 from timeweave.client.torch.entering import enters, may_enter
-from timeweave.client.torch.operands import Operands
+from timeweave.client.torch.operands import Footprint, Operands
 from timeweave.client.torch.recorder import Entry
 from timeweave.client.torch.usher import POLL_S, Wake
 from timeweave.errors import CollectiveError, OutcomeUnknown
@@ -29,6 +30,8 @@ from timeweave.signals import raise_if_handlers
 
 if TYPE_CHECKING:
     from timeweave.client.torch.runner import Runner
+
+FUTURE_THREAD = "timeweave-future"
 
 Obstacles = list[tuple["Work", bool]]  # earlier calls on its memory, and whether each must succeed
 
@@ -43,7 +46,7 @@ class Work(dist.Work):  # type: ignore[misc]
     parts: Sequence[Part] = ()
     timeout: timedelta | None = None  # the call's own, in place of the process group's
     entry: Entry | None = None
-    has_ended = excused = False
+    has_ended = excused = _holds_result = False
     error: Exception | None = None
     # Only a message has this. It says why it can no longer succeed, which the group's failure
     # need not: one rank's exit leaves the others their messages.
@@ -108,6 +111,7 @@ class Work(dist.Work):  # type: ignore[misc]
 
         def complete() -> None:
             if self.error:
+                through_cpp.note(self.error)
                 inner.set_exception(self.error)
             else:
                 inner.set_result(list(self.results))
@@ -237,10 +241,7 @@ class Work(dist.Work):  # type: ignore[misc]
             if self.has_ended:
                 return
             try:
-                self.receipts = [part.pending.wait() for part in self.parts]
-                for part in self.parts:
-                    if part.deliver:
-                        part.deliver()
+                self._deliver()
             except Exception as error:
                 raise_if_handlers(error)
                 failure, self.error = error, self.runner.explain(error)
@@ -248,11 +249,33 @@ class Work(dist.Work):  # type: ignore[misc]
         if failure:  # this waits for the group's thread, which may want the lock
             self.runner.tell_others(failure)
 
+    def _deliver(self) -> None:
+        """A result that is in doubt is written too, unless it would replace the input."""
+        try:
+            self.receipts = [part.pending.wait() for part in self.parts[::-1]][::-1]
+        except OutcomeUnknown:  # and no earlier part can have fared worse
+            outs, datas = (Footprint(it).arrays for it in (self.outs, self.operands.datas))
+            if not (self.runner._local or (self.is_packed and overlap(outs, datas))):
+                self._write_results()
+            raise
+        self._write_results()
+
+    def _write_results(self) -> None:
+        for part in self.parts:
+            if part.deliver:
+                part.deliver()
+        self._holds_result = True
+
     @enters
     def _wait(self, timeout: timedelta | None) -> None:
         if timeout and not self.ends_within(timeout.total_seconds()):
             self.time_out(timeout)
-        self.join()
+        try:
+            if self.entry and not self.doom:
+                self.runner.blocked = self.entry.sequence[0], time.monotonic()
+            self.join()
+        finally:
+            self.runner.blocked = None
 
     def _wait_nested(self) -> None:
         """No other rank is left waiting if this gives up, so the group stays whole."""
@@ -289,7 +312,7 @@ class Work(dist.Work):  # type: ignore[misc]
         """With the lock held."""
         order = self.runner.order
         if self.error:
-            order.mark_failed(self, isinstance(self.error, OutcomeUnknown) and not self.is_packed)
+            order.mark_failed(self, self._holds_result)
         if self.entry:
             self.entry.end(failed=self.error is not None)
         actions, self._actions, self.has_ended = self._actions, [], True
@@ -315,6 +338,6 @@ def _on_own_thread(complete: Callable[[], None]) -> None:
     fork. The thread is no daemon, since one that is inside PyTorch at the exit aborts the process.
     """
     try:
-        threading.Thread(target=complete, name="timeweave-future", daemon=False).start()
+        threading.Thread(target=complete, name=FUTURE_THREAD, daemon=False).start()
     except RuntimeError:  # there is no thread to be had
         complete()

@@ -1,0 +1,116 @@
+"""Finds ranks that are blocked in each other's groups, as after calls in opposite orders.
+
+A rank is *stuck* if it has long waited for a collective, and has no other thread that could make a
+call. It then puts in the store how many calls it has made in each group. A rank that is stuck in a
+group's nth call needs each member that has made fewer. A ring of such needs can never open, however
+old its entries are: each of its ranks had to return before the one behind it could.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable
+from functools import cache
+
+import msgspec
+import torch.distributed as dist
+
+from timeweave.client.torch.runner import Runner
+from timeweave.client.torch.work import FUTURE_THREAD
+
+LOOK_S, STUCK_S = 1.0, 10.0
+# These libraries' threads make no call.
+HARMLESS = "timeweave.", "multiprocessing.queues", "tqdm.", "torch.utils.data."
+
+
+class Stuck(msgspec.Struct):
+    group: str
+    number: int  # of the call
+    members: list[int]  # global ranks
+    counts: dict[str, int]
+
+
+def ring_through(own: int, entry_of: Callable[[int], Stuck | None]) -> list[int]:
+    """Empty if there is none."""
+    paths, seen = [[own]], {own}
+    for path in paths:
+        stuck = entry_of(path[-1])
+        assert stuck
+        for rank in stuck.members:
+            if (it := entry_of(rank)) and it.counts.get(stuck.group, 0) < stuck.number:
+                if rank == own:
+                    return path
+                paths += [] if rank in seen else [[*path, rank]]
+                seen.add(rank)
+    return []
+
+
+class Deadlocks:
+    """One launch's, in one process. It has its own thread, since the store's host may be frozen."""
+
+    def __init__(self, world: Runner, store: dist.Store) -> None:
+        self._kin, self._own = world.kin, world.global_ranks[world.rank]
+        self._store = dist.PrefixStore("stuck", store)
+        threading.Thread(target=self._watch, name="timeweave-deadlocks", daemon=True).start()
+
+    def _watch(self) -> None:
+        looked_s = None
+        while self._kin:
+            time.sleep(LOOK_S)
+            for runner in list(self._kin) if len(self._kin) > 1 else ():
+                number, since_s = runner.blocked or (0, looked_s)
+                if since_s and looked_s != since_s < time.monotonic() - STUCK_S and _is_alone():
+                    looked_s = since_s
+                    with contextlib.suppress(dist.DistError):
+                        self._look(runner, number, since_s)
+
+    def _look(self, runner: Runner, number: int, since_s: float) -> None:
+        store, name = self._store, _name(runner)
+        counts = {_name(each): each.log.collectives for each in list(self._kin)}
+        if runner.blocked != (number, since_s):
+            return
+        entry = Stuck(name, number, runner.global_ranks, counts)
+        store.set(str(self._own), msgspec.json.encode(entry))
+
+        @cache
+        def entry_of(rank: int) -> Stuck | None:
+            is_there = store.check([key := str(rank)])
+            return msgspec.json.decode(store.get(key), type=Stuck) if is_there else None
+
+        # Reading is slow, and needless while all wait in one group, as for a checkpoint.
+        for key in name, "any":
+            store.add(key, 1)
+        has_read = False
+        while runner.blocked == (number, since_s):
+            if not has_read and (has_read := store.add("any", 0) > store.add(name, 0)):
+                _break(runner, ring_through(self._own, entry_of))
+            time.sleep(LOOK_S)
+        for key in "any", name:
+            store.add(key, -1)
+
+
+def _break(runner: Runner, ring: list[int]) -> None:
+    if ring:
+        runner.group.abort(
+            f"the global ranks {sorted(ring)} wait for each other in different groups: their "
+            "blocking calls are in opposite orders"
+        )
+
+
+def _name(runner: Runner) -> str:
+    return runner.group._request.group
+
+
+def _is_alone() -> bool:
+    """Whether the program has only its main thread."""
+    return all(it is threading.main_thread() or _is_harmless(it) for it in threading.enumerate())
+
+
+def _is_harmless(thread: threading.Thread) -> bool:
+    """A future's thread runs the program's callbacks."""
+    runs = getattr(thread, "_target", None) or thread
+    return thread.name != FUTURE_THREAD and str(getattr(runs, "__module__", "")).startswith(
+        HARMLESS
+    )

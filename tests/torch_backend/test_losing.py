@@ -1,0 +1,34 @@
+"""Failures that once left some rank waiting for its group's timeout."""
+
+import sys
+
+import pytest
+
+from tests.torch_backend.test_backend import HERE, pytestmark, run
+from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.testbed import api
+
+pytestmark = [*pytestmark, pytest.mark.any_torch]
+
+
+@pytest.fixture(scope="module")
+def bed(tmp_path_factory):
+    links = tuple(Link(host, "switch", 100, 1) for host in "abcd")
+    star = Topology(tuple(map(Host, "abcd")), links, (Switch("switch"),))
+    with api.up(star, tmp_path_factory.mktemp("state"), shaped=False, workers=1) as bed:
+        yield bed
+
+
+def output(bed, folder, program):
+    return run(bed, folder, [sys.executable, HERE / "losing.py", program, folder])
+
+
+@pytest.mark.parametrize(
+    "program", ["ddp_shrinks_by_two", "a_distant_rank_hears", "survivors_keep_their_groups"]
+)
+def test_after_a_loss(bed, tmp_path, program):
+    output(bed, tmp_path, program)
+
+
+def test_blocking_calls_in_opposite_orders_fail_before_their_timeout(bed, tmp_path):
+    assert "[0, 1, 2, 3] wait for each other" in output(bed, tmp_path, "opposite_orders")
