@@ -1,5 +1,6 @@
 """The errors that users see. The command line prints any of them as one line, with no traceback."""
 
+from collections.abc import Callable
 from typing import Any, Self
 
 
@@ -35,8 +36,20 @@ class CollectiveError(TimeweaveError, RuntimeError):
 class OutcomeUnknown(CollectiveError):
     """This rank holds its result but could not learn whether the step committed."""
 
+    __slots__ = ("_claim",)  # so that it is not pickled
+
     result: object = None  # of a call that returns its result: a dispatch or a combine
-    counted: bool | None = None  # whether its call counts, once a reform has settled that
+    _counts: bool | None = None
+
+    @property
+    def counted(self) -> bool | None:
+        """Whether its call counts, once a reform has settled that."""
+        claim = getattr(self, "_claim", None)
+        return claim() if claim else self._counts
+
+    def settle(self, counts: bool | None, claim: Callable[[], bool] | None = None) -> None:
+        """For the group's own use. `claim` answers in its place, and may write a result first."""
+        self._claim, self._counts = claim, counts
 
 
 class JobEnded(CollectiveError):

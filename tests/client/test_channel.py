@@ -184,10 +184,12 @@ def test_a_rank_short_of_memory_goes_on_only_with_the_result_that_counts(
     sent.set()
     with pytest.raises(OutcomeUnknown):
         pending.wait()
-    with pytest.raises(CollectiveError, match="no memory to complete"):
-        reform(agent, state, 0)
+    outcome = reform(agent, state, 0)[0]
+    for answer in "counted", "committed_step":
+        with pytest.raises(CollectiveError, match="no memory to complete"):
+            getattr(outcome, answer)
     monkeypatch.setattr(operations.Operation, "deliver", deliver)
-    assert agent.group.reform().counted
+    assert outcome.counted
     assert out.tolist() == [7] * 8
 
 

@@ -109,11 +109,11 @@ class Calls:
                 outs = per_rank("out", out, count)
                 datas = per_rank("data", data, count)
             channel.check()
-            if channel.hazards.calls:
-                channel.hazards.wait(outs, datas)
-                channel.wait_for_room()
+            channel.hazards.enter(outs, datas)
+            channel.wait_for_room()
             operation = channel.programs.apply(kind, outs, datas, options, self.label)
             pending = channel.submit(operation, self._awaited)
+            self._family.has_aborted = False
             if channel.ledger.met.errors:
                 channel.ledger.met.note_start()
             return pending

@@ -53,7 +53,7 @@ OWN_AGENT_S = 1.5  # beyond a short limit on silence, since other hosts can give
 DOUBT_S = 4.0  # after a resumption, for which a failure may be another restart in disguise
 JUST_STEPPED_S = 5.0
 PARENT_READ_S = 0.1  # for a parent group's thread to read what has come
-OWN_VERDICT_S = 2.0  # for which a new subgroup goes on after its step of `run` has failed
+OWN_VERDICT_S = 2.0  # for which a subgroup goes on after its step of `run` has failed
 MAX_OPEN_CALLS = 64  # a further one waits, which bounds the scratch memory and the agent's queue
 FORKED = "a group cannot be used in a process forked from its own"
 
@@ -177,14 +177,6 @@ class Channel:
         if self._wishes.hurry:
             return self.failure or self._wishes.reason
         return None if self.departure and not self.failed_calls else self.failure
-
-    @property
-    def is_near_a_failure(self) -> bool:
-        """Whether it or a parent has failed, and not just lost a rank that nobody has missed."""
-        return any(
-            each.failure_of_messages or (each.failure and each.ledger.met.has_seen)
-            for each in (self, *self._ancestors())
-        )
 
     @property
     def has_left_a_resumption(self) -> bool:
@@ -594,11 +586,11 @@ class Channel:
         return [self._parent, *self._parent._ancestors()] if self._parent else []
 
     def _failed_launch(self, for_s: float) -> Channel | None:
-        """The launch's own group, if that has failed in the step of `run` that made this subgroup.
+        """For a subgroup: the launch's own group, if that has failed in a step of `run`.
 
-        A rank that died before it made the subgroup would be missed here only after its silence.
+        That step is lost, and this subgroup might hear of the fault late or never.
         """
-        if not self.is_new_subgroup:
+        if not self._parent:
             return None
         launch = self._ancestors()[-1]
         is_due = launch.has_step_to_commit and time.monotonic() >= launch._clocks.failed_s + for_s
@@ -755,6 +747,8 @@ class Channel:
             if on_failure := self.on_failure:
                 on_failure()
             self.ledger.fail(calls, bool(verdict and verdict.certain), agent_let_go)
+            for result in self.ledger.withheld(math.inf):
+                self.hazards.watch(result)
         finally:
             errors = self.ledger.errors(calls, reason, self._family.in_doubt)
             for call, error in zip(calls, errors, strict=True):

@@ -49,30 +49,20 @@ class Descendants:
         self._known: dict[Descendant, set[str]] = {}  # oldest first, with the parents that asked
         self._tidy_at = 2 * MAX_ENDED
         self._closed: dict[Pairs, str] = {}  # with the names of their groups
-        self._in_order: set[Pairs] = set()  # those that had not failed
 
-    def bequeath(self, group: str, pairs: Pairs, has_failed: bool) -> None:
-        """A closed subgroup cannot reform, so a parent must settle and hand over its messages.
-
-        One that has not failed may be closed on the way to a reform. But if the program makes
-        another subgroup, it has done with those messages.
-        """
+    def bequeath(self, group: str, pairs: Pairs) -> None:
+        """A closed subgroup cannot reform, so a parent must settle and hand over its messages."""
         if pairs.has_unreceived or pairs.doubts():
             self._closed[pairs] = group
-            if not (has_failed or pairs.doubts()):
-                self._in_order.add(pairs)
+        if pairs.doubts():
             self.forget([e for e in self._closed.copy() if not e.has_unreceived][:-MAX_ENDED])
 
     def closed_below(self, group: str) -> list[Pairs]:
         return [each for each, name in self._closed.copy().items() if name.startswith(f"{group}/")]
 
-    def note_subgroup(self) -> None:
-        self.forget(list(self._in_order))
-
     def forget(self, settled: Iterable[Pairs]) -> None:
         for each in settled:
             self._closed.pop(each, None)
-            self._in_order.discard(each)
 
     def add(self, descendant: Descendant) -> None:
         self._known[descendant] = set()
@@ -108,4 +98,4 @@ class Descendants:
         for each in doubted:
             self._known.get(each, set()).add(group)
             if each.key in steps:
-                each.ledger.settle(steps[each.key], by_parent=True)
+                each.ledger.settle(steps[each.key])

@@ -23,6 +23,7 @@ from timeweave.errors import OutcomeUnknown
 from timeweave.remote.rendezvous import without_numbers
 
 MAX_ELSEWHERE = 256  # errors in subgroups that the program has left behind
+NOBODY_KNOWS = "the controllers and the ranks that are left no longer know how its step ended"
 
 _order = itertools.count(1)
 
@@ -51,25 +52,11 @@ class Entry(NamedTuple):
     book: Book
     number: float  # infinite for one that never began
     order: int = 0  # in which errors were met
+    is_past: bool = False  # by rule 4
 
     @property
     def verdict(self) -> bool | None:
         return self.book.verdict(self.number)
-
-
-class _NoCalls:
-    """A program that means no call expects to hear that it counts."""
-
-    unreachable: tuple[str, ...] = ()
-    met: ErrorsMet
-
-    def verdict(self, number: float) -> bool:
-        return True
-
-    has_returned = verdict
-
-
-NO_CALL = Entry(_NoCalls(), 0)
 
 
 class Unknown:
@@ -170,7 +157,7 @@ class ErrorsMet:
         for each, entry in self.errors.copy().items():
             is_ahead = each.asker == self.name and not (each.is_own or each.past)
             if is_ahead and (each.thread == thread or not each.has_raised):
-                self.errors[each._replace(past=entry.order)] = entry
+                self.errors[each._replace(past=entry.order)] = entry._replace(is_past=True)
                 self.errors.pop(each, None)
 
     def _forget_earlier_generations(self) -> None:
@@ -181,13 +168,23 @@ class ErrorsMet:
         self._raised.discard((id(book), number))
         self._drop(lambda _, entry: entry.book is book and entry.number == number)
 
+    def _unanswered(self) -> Errors:
+        return {each: it for each, it in self._met().items() if it.order > each.source._reformed}
+
+    def _met(self) -> Errors:
+        return {each: it for each, it in self.errors.copy().items() if each.asker == self.name}
+
+    @property
+    def is_answered(self) -> bool:
+        """Whether subgroups' reforms have answered every error."""
+        return not self._unanswered()
+
     def in_question(self) -> list[Entry]:
         """Rules 1 to 4. An error that a subgroup's reform has answered yields to any other."""
-        met = {each: entry for each, entry in self.errors.copy().items() if each.asker == self.name}
-        met = {each: it for each, it in met.items() if it.order > each.source._reformed} or met
+        met = self._unanswered() or self._met()
         if any(each.has_raised and not each.past for each in met):
             return [entry for each, entry in met.items() if each.has_raised]
-        return [*met.values(), *[NO_CALL] * all(each.past for each in met)] if met else []
+        return list(met.values())
 
     def close(self, by_reform: bool = False) -> None:
         """The next generation may have begun."""

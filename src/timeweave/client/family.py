@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import sys
+
 from timeweave.client.descendants import Descendants
 from timeweave.client.errors_met import Errors
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
@@ -11,6 +13,8 @@ class Family:
     def __init__(self) -> None:
         self.errors: Errors = {}  # that the program has seen
         self.descendants = Descendants()
+        self.handled_at_connect = sys.exception()  # which is therefore no reason for a reform
+        self.has_aborted = False  # some group, and has begun no call since
         self.is_under_run = False  # so the program may not reform
         self.is_applying = False  # `run` has called `apply`
         self.refusal = "apply() must be local: make this call in compute()"  # for a call meanwhile

@@ -5,15 +5,17 @@ from __future__ import annotations
 import functools
 import hashlib
 import itertools
+import logging
 import operator
 import os
+import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from math import inf
 from types import TracebackType
-from typing import Any, Concatenate, Literal, NoReturn, ParamSpec, TypeVar, cast
+from typing import Any, Concatenate, Literal, NoReturn, ParamSpec, TypeVar
 
 import msgspec
 import numpy as np
@@ -25,23 +27,25 @@ from timeweave.client.arguments import Arrays, dtype_name, read_rank
 from timeweave.client.bell import Shielded
 from timeweave.client.calls import Calls
 from timeweave.client.channel import Channel
+from timeweave.client.counting import Meant
 from timeweave.client.descendants import Descendant
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.environment import Identity, identify
-from timeweave.client.errors_met import Book, ErrorsMet, Unknown
+from timeweave.client.errors_met import ErrorsMet
 from timeweave.client.experts.calls import TokenCalls
 from timeweave.client.experts.handle import Handle
 from timeweave.client.experts.starting import Starts
 from timeweave.client.family import Family
-from timeweave.client.hazards import CLOSED, Hazards, own_calls
+from timeweave.client.hazards import Hazards, own_calls
 from timeweave.client.joining import Admission, Joiner, Seat
 from timeweave.client.ledger import Ledger
 from timeweave.client.memory import allocate
+from timeweave.client.nesting import is_from_a_call
 from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
 from timeweave.client.reformed import Reformed, Removed
 from timeweave.client.transfer import Transfer
-from timeweave.errors import CollectiveError, InputError
+from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.membership import (
     LEAST_PRIORITY,
     LEAST_SILENCE_S,
@@ -64,9 +68,7 @@ from timeweave.remote.rendezvous import (
 P = ParamSpec("P")
 T = TypeVar("T")
 
-DIFFERING = "the program may mean several calls, and only some count: ask each one's error"
-BUFFER_CHANGED = "it does for the others, but its buffer here has changed, and was left alone"
-UNSETTLED = "it is a subgroup's, whose own reform() settles it"
+log = logging.getLogger(__name__)
 
 _open_groups: set[Group] = set()
 
@@ -218,6 +220,8 @@ class Group:
         self._is_submitted = admission[1].is_submitted
         self._admission: Admission | None = None  # these two until a reform has returned
         self._entering: Shielded[Reformed] | None = None
+        self._untold: Reformed | None = None  # the outcome of one that was interrupted
+        self._meant = Meant([])  # by its `counted`
         self._orphans: list[Pairs] = []  # the messages of closed subgroups that it asks about
         self._doubted: list[Descendant] = []  # and the subgroups' steps
         self._closed = self._has_bequeathed = False  # they differ if `close` is interrupted
@@ -233,6 +237,9 @@ class Group:
         seat.arrival_timeout_s = timeout_s
         self._joiner.enter(agent)
         self._subgroup_counts: Counter[str] = Counter()
+        self._gave_up = False  # the program has aborted, or reforms after an exception of its own
+        self._knows_of_doubt = False  # a reform has told it that nobody can know its last verdict
+        self._discards_unseen = False  # it has not, and has gone on as asked
         self.generation = seat.first.generation - answer.resumptions
         self.members, self.ranks = seat.members, seat.ranks
         self.hosts = tuple(member.host for member in seat.first.members for _ in member.ranks)
@@ -424,7 +431,6 @@ class Group:
             return None
         digest = hashlib.sha256(msgspec.json.encode([name, sorted(chosen)])).hexdigest()[:12]
         self._subgroup_counts[digest] += 1
-        self._descendants.note_subgroup()
         stem = subgroup_stem(self._channel.seat.first, self.generation)
         group = f"{stem}.{digest}.{self._subgroup_counts[digest]}"
         channel, timeout_s = self._channel, _read_timeout(timeout_s)
@@ -511,7 +517,16 @@ class Group:
             raise Removed("reform(admit=True)" if admit else "reform(has_state=...)")
         if self._family.is_under_run:
             raise InputError("timeweave.run reforms by itself: let the error leave compute()")
-        return self._reform(min_size, discard=discard)
+        if (error := sys.exception()) is not None and error is not self._family.handled_at_connect:
+            self._gave_up |= not is_from_a_call(error)
+        if not (discard and (self._knows_of_doubt or self._discards_unseen)):
+            try:
+                return self._reform(min_size)
+            except OutcomeUnknown:
+                self._knows_of_doubt, self._discards_unseen = not discard, discard
+                if not discard:
+                    raise
+        return self._reform(min_size, discard=True)
 
     def _reform(
         self,
@@ -535,7 +550,7 @@ class Group:
             )
             entering = self._entering = Shielded(self._enter_reformed)
         try:
-            outcome, self._entering = entering.result(), None
+            outcome, self._entering, self._untold = entering.result(), None, None
             return outcome
         except BaseException:
             self._entering = entering  # the next reform() completes this one
@@ -553,7 +568,10 @@ class Group:
         old.close()
         self._complete_closes()
         blames = (each.book.unreachable for each in reversed(old.ledger.met.in_question()))
-        self._doubted = self._descendants.doubted(self._request.group, self._books_in_doubt())
+        tree = list(self._tree())
+        gave_up = self._gave_up or (self._family.has_aborted and any(it._gave_up for it in tree))
+        self._meant = meant = Meant.find([(it._channel.ledger, it._pairs) for it in tree], gave_up)
+        self._doubted = self._descendants.doubted(self._request.group, meant.books_in_doubt())
         questions = tuple(each.question() for each in self._doubted)
         self._orphans = self._descendants.closed_below(self._request.group)
         theirs = (each for orphan in self._orphans for each in orphan.questions())
@@ -566,6 +584,7 @@ class Group:
             messages=pairs.last_messages(),
             doubts=pairs.doubts(),
             departure=departure,
+            lost_call=meant.has_lost_a_call,
             unused=old.seat.offspring.usable(),
             subgroups=self._descendants.reports(self._request.group),
             questions=questions + pairs.questions(),
@@ -586,62 +605,63 @@ class Group:
                 subgroup.close()
             subgroup._complete_closes()
 
-    def _books_in_doubt(self) -> list[Book]:
-        entries = self._channel.ledger.met.in_question()
-        return [each.book for each in entries if each.verdict is None]
+    def _tree(self) -> Iterator[Group]:
+        """This group, and then the subgroups that the program has made."""
+        yield self
+        for subgroup in self._subgroups:
+            if not family_of(subgroup._request.group):
+                yield from subgroup._tree()
 
     def _enter_reformed(self) -> Reformed:
         assert self._admission
         old, (agent, answer) = self._channel, self._admission
         if (settled_step := answer.settled_step) is not None:
-            try:
-                old.ledger.settle(settled_step)
-                self._descendants.settle(self._request.group, answer.subgroup_steps, self._doubted)
-            except MemoryError as error:
-                raise CollectiveError("no memory to complete a call that counts") from error
+            old.ledger.settle(settled_step)
+            if self._discards_unseen:
+                old.ledger.leave_in_doubt(settled_step)
+            self._descendants.settle(self._request.group, answer.subgroup_steps, self._doubted)
             self._pairs.settle(answer.messages)
         unreceived = self._pairs.unreceived(answer.messages)
         theirs = tuple(m for each in self._orphans for m in each.settle_by(answer.subgroup_steps))
-        counted, result = self._counted(), self._result(settled_step)
+        if untold := self._untold:
+            unreceived = untold.unreceived + unreceived
+            theirs = untold.unreceived_in_subgroups + theirs
+        counted, its_results = self._meant.counted((old.ledger, self._pairs), answer.lost_call)
+        results = () if settled_step is None else old.ledger.withheld(settled_step)
+        for each in results if self._family.is_under_run else ():  # which holds the step's buffers
+            each.claim()
+        rest = counted, self._result(settled_step), unreceived, theirs, results, its_results
         self._forget_failures()
+        for group in self._tree():
+            group._gave_up, group._channel.ledger.seen = False, group._channel.ledger.whole_step
+            group._pairs.forget_unseen()
         self._enter(agent, answer, old.seat.arrival_timeout_s)
         old.ledger.met.close(by_reform=True)
         self._descendants.forget(self._orphans)
-        self._orphans, self._doubted = [], []
+        self._orphans, self._doubted, self._meant = [], [], Meant([])
         self._admission, step = None, self._channel.seat.first.committed_step
-        return Reformed(self.members, self.generation, step, counted, result, unreceived, theirs)
-
-    def _counted(self) -> bool:
-        ledger = self._channel.ledger
-        entries = ledger.met.in_question()
-        if any(isinstance(it.book, Ledger) and it.book.lacks_result(it.number) for it in entries):
-            return cast(bool, Unknown(BUFFER_CHANGED))
-        verdicts = {each.verdict for each in entries}
-        if verdicts <= {True} or verdicts == {False}:
-            return False not in verdicts
-        unsettled = [each.book for each in entries if each.verdict is None]
-        if {ledger, self._pairs}.intersection(unsettled):
-            return cast(bool, Unknown("the controllers no longer know how its generation ended"))
-        return cast(bool, Unknown(UNSETTLED if unsettled else DIFFERING))
+        self._untold = outcome = Reformed(self.members, self.generation, step, *rest)
+        return outcome
 
     def _result(self, settled_step: int | None) -> Any:
         """Of a dispatch or combine that raised and counts, here or else in a subgroup."""
         ledger = self._channel.ledger
         results = [ledger.result_up_to(-1 if settled_step is None else settled_step)]
-        for each in ledger.met.in_question():
+        for each in self._meant.entries:
             if isinstance(each.book, Ledger) and each.verdict:
                 results.append(each.book.result_up_to(each.book.step_of(each.number)))
         return next((each for each in results if each is not None), None)
 
     def _forget_failures(self) -> None:
-        """A program that has met an error now repeats what has failed, on the same buffers.
+        """A program that has met an error, or given up, repeats its calls on the same buffers.
 
         One that has met none would read a failed output as a result.
         """
         repeats = self._channel.ledger.met.has_seen or self._family.is_under_run
+        repeats |= self._meant.gave_up
         self._hazards.close(self._channel)
         if repeats:
-            self._hazards.forget(CLOSED)
+            self._hazards.forget_closed()
         self._forget_failures_below(repeats)
 
     def _forget_failures_below(self, repeats: bool) -> None:
@@ -677,6 +697,7 @@ class Group:
 
     def abort(self, reason: str = "no reason given") -> None:
         """Break the group now, from any thread. Every rank's calls fail, naming this rank."""
+        self._gave_up = self._family.has_aborted = True
         self._channel.abort(f"aborted: {reason}")
         self._pairs.abort(reason)
 
@@ -684,11 +705,10 @@ class Group:
         """Wait for calls in flight, then leave this group and its subgroups."""
         self._closed = True
         _open_groups.discard(self)
-        has_failed = self._pairs.is_stopping or self._channel.is_near_a_failure
-        has_failed |= bool(self._family.errors)  # as in a sibling
         self._pairs.close()
-        if not self._has_bequeathed and self.can_reform and "/" in self._request.group:
-            self._descendants.bequeath(self._request.group, self._pairs, has_failed)
+        is_asked = self.can_reform and not self._family.is_under_run  # which repeats whole steps
+        if not self._has_bequeathed and is_asked and "/" in self._request.group:
+            self._descendants.bequeath(self._request.group, self._pairs)
         is_first_close, self._has_bequeathed = not self._has_bequeathed, True
         for subgroup in self._subgroups:
             subgroup.close()
@@ -697,7 +717,12 @@ class Group:
         if is_first_close and (failure := self._failure_of_a_call):
             self._family.closed_after = failure
         if not _open_groups and "/" not in self._request.group:  # no call can follow
-            self._hazards.forget(CLOSED)
+            self._hazards.forget_closed()
+        if is_first_close and "/" not in self._request.group:
+            closed = self._pairs, *self._descendants.closed_below(self._request.group)
+            if any(each.has_unreceived for each in closed):
+                log.warning("rank %d has left with messages that no receive took", self.rank)
+            self._descendants.forget(closed)
         self._channel.ledger.met.close()
         self._joiner.close()
 

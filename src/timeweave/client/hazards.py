@@ -1,100 +1,160 @@
-"""Keeps calls that share memory in order, in all of a process's groups.
+"""Keeps calls and messages that share memory in order, in all of a process's groups.
 
 Two rules make any chain of calls safe to repeat from the first that failed. A call that shares
-written bytes with an earlier one starts only once that has succeeded. And the marking of a failed
-call's output spares every byte that a call which has yet to succeed would read.
+written bytes with an earlier one uses them only once that has succeeded. And the marking of a
+failed call's output spares every byte that a call which has yet to succeed would read.
 """
 
 from __future__ import annotations
 
 import os
+import weakref
 from functools import cache
-from weakref import WeakSet
+from typing import TYPE_CHECKING, TypeAlias
 
 import numpy as np
 
 from timeweave.client.arguments import overlap, poison
 from timeweave.client.ledger import OpenCall
-from timeweave.client.operations import Operation
-from timeweave.client.programs import Arguments, Program
+from timeweave.client.remains import Remains
+from timeweave.client.spans import Spans
+from timeweave.client.withheld import Withheld
 from timeweave.errors import CollectiveError
 
+if TYPE_CHECKING:
+    from timeweave.client.transfer import Transfer
+
+Use: TypeAlias = "OpenCall | Transfer"
+
 MAX_SPARED = 1024  # past this, a program that calls on and on gets its outputs back unmarked
-MAX_CLOSED = 1024  # failed calls of closed groups, each of which keeps its buffers
-CLOSED = object()  # in place of such a call's group
+MAX_REMAINS = 1024
+EARLIER_FAILED = "an earlier call on the same buffer failed"
 
 
-class Uses(dict[OpenCall, object]):
-    """A process's calls, open or failed, each with its group."""
+class Uses:
+    """A process's calls and messages, open or failed, each with its group."""
+
+    def __init__(self) -> None:
+        self.calls: dict[OpenCall, object] = {}
+        self.transfers: dict[Transfer, tuple[object, dict[Transfer, None]]] = {}  # and its bucket
+        self.sends: Spans[Transfer] = Spans()
+        self.receives: Spans[Transfer] = Spans()
+        self.remains: dict[Remains, None] = {}  # of closed groups
+        self.withheld: set[weakref.ref[Withheld]] = set()
+
+
+def _conflicts(earlier: Use | Remains, outs: list[np.ndarray], datas: list[np.ndarray]) -> bool:
+    return overlap(earlier.outs, outs + datas) or overlap(earlier.datas, outs)
 
 
 class Hazards:
     """One connection's view, which its subgroups share."""
 
-    def __init__(self, calls: dict[OpenCall, object]) -> None:
-        self.calls = calls  # all of the process's, open or failed, each with its group
+    def __init__(self, uses: Uses) -> None:
+        self._uses, self.calls = uses, uses.calls
         # A program that connects again after a failure repeats what failed, as after a reform.
-        self._bygone = WeakSet(call for call in calls.copy() if call.pending.outcome)
+        self._bygone: weakref.WeakSet[Use | Remains] = weakref.WeakSet(uses.remains.copy())
+        self._bygone.update(each for each in uses.calls.copy() if each.pending.outcome)
+        self._bygone.update(each for each in uses.transfers.copy() if each.outcome)
         self._spared: dict[object, list[np.ndarray]] = {}  # the inputs of calls that never started
 
-    def wait(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> None:
+    def enter(
+        self, outs: list[np.ndarray], datas: list[np.ndarray], waits: bool = True
+    ) -> list[Use]:
         """Let calls end if they write what a new one uses, or read what it writes.
 
+        Unless it `waits`, it returns those that are open, and the new call must see to that.
         Raises CollectiveError if one fails, unless the thread that started it has caught that.
         """
-        used = outs + datas
-        for call, owner in self.calls.copy().items():
-            earlier, pending = call.operation, call.pending
-            if not (pending.has_raised or call in self._bygone) and (
-                overlap(earlier.outs, used) or overlap(earlier.datas, outs)
-            ):
-                pending.let_end()
-                if isinstance(pending.outcome, CollectiveError):
-                    if owner is CLOSED:
-                        self.calls.pop(call, None)
-                    raise CollectiveError(
-                        f"an earlier call on the same buffer failed: {pending.outcome}"
-                    )
+        uses, earlier = self._uses, []
+        if not (uses.calls or uses.transfers or uses.remains or uses.withheld):
+            return []
+        for remains in uses.remains.copy():
+            if remains not in self._bygone and _conflicts(remains, outs, datas):
+                uses.remains.pop(remains, None)
+                self._spared[None] = remains.outs + remains.datas
+                raise CollectiveError(f"{EARLIER_FAILED}: {remains.failure}")
+        for each in self._near(outs, datas):
+            pending = each.pending
+            if not (pending.has_raised or each in self._bygone) and _conflicts(each, outs, datas):
+                if waits:
+                    pending.let_end()
+                if isinstance(outcome := pending.outcome, CollectiveError):
+                    raise CollectiveError(f"{EARLIER_FAILED}: {outcome}")
+                earlier += [] if outcome else [each]
+        for reference in uses.withheld.copy():
+            if (result := reference()) and overlap(result.outs, outs + datas):
+                result.forfeit()
+        return earlier
+
+    def _near(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> list[Use]:
+        uses, near = self._uses, list[Use](self.calls.copy())
+        if uses.transfers:
+            near += (each for array in outs + datas for each in uses.receives.near(array))
+            near += (each for array in outs for each in uses.sends.near(array))
+        return near
+
+    def add(self, transfer: Transfer, group: object) -> None:
+        if transfer.array.size:
+            spans = self._uses.receives if transfer.incoming else self._uses.sends
+            self._uses.transfers[transfer] = group, (bucket := spans.bucket(transfer.array))
+            bucket[transfer] = None
+
+    def remove(self, transfer: Transfer) -> None:
+        if listed := self._uses.transfers.get(transfer):
+            listed[1].pop(transfer, None)
+            self._uses.transfers.pop(transfer, None)
+
+    def watch(self, result: Withheld) -> None:
+        """A later call on its buffer takes that back."""
+        self._uses.withheld.add(weakref.ref(result, self._uses.withheld.discard))
 
     def mark_refused(self, group: object, outs: list[np.ndarray], datas: list[np.ndarray]) -> None:
         """Poison the outputs of a call that did not start."""
-        if sum(map(len, self._spared.values())) >= MAX_SPARED:
-            return
-        self._spared.setdefault(group, []).extend(datas)
+        if sum(map(len, self._spared.values())) < MAX_SPARED:
+            self._spared.setdefault(group, []).extend(datas)
+            self.mark(outs)
+
+    def mark(self, outs: list[np.ndarray], failed: Transfer | None = None) -> None:
+        """Poison a failed call's outputs, but for what earlier calls need."""
         kept = [array for arrays in self._spared.copy().values() for array in arrays]
-        for call in self.calls.copy():
-            earlier = call.operation
-            if call.pending.outcome is None:
-                outs = [out for out in outs if not overlap([out], earlier.outs + earlier.datas)]
-            kept += earlier.datas + (earlier.outs if call.delivered else [])
+        for remains in self._uses.remains.copy():
+            kept += [] if remains in self._bygone else remains.outs + remains.datas
+        for each in failed.earlier if failed else self._near(outs, []):
+            if each.pending.outcome is None:
+                outs = [out for out in outs if not overlap([out], each.outs + each.datas)]
+            has_failed = isinstance(each.pending.outcome, CollectiveError)
+            kept += each.datas + (each.outs if each.delivered and has_failed else [])
         poison(outs, kept)
 
-    def forget(self, group: object) -> None:
-        """The program repeats what has failed in it, or in all that are CLOSED."""
+    def forget(self, group: object) -> list[Use]:
+        """The program repeats what has failed in it. Returns those."""
         self._spared.pop(group, None)
-        for call, owner in self.calls.copy().items():
-            if owner is group:
-                self.calls.pop(call, None)
+        calls = [each for each, owner in self.calls.copy().items() if owner is group]
+        for call in calls:
+            self.calls.pop(call, None)
+        return [*calls, *self.forget_transfers(group)]
+
+    def forget_transfers(self, group: object) -> list[Transfer]:
+        transfers = [each for each, its in self._uses.transfers.copy().items() if its[0] is group]
+        for transfer in transfers:
+            self.remove(transfer)
+        return transfers
+
+    def forget_closed(self) -> None:
+        self._uses.remains.clear()
+        self._spared.pop(None, None)
 
     def close(self, group: object) -> None:
         """Closing raises nothing, so a failure that has not raised is kept until it has once."""
-        self._spared.pop(group, None)
-        for call, owner in self.calls.copy().items():
-            if owner is group:
-                self.calls.pop(call, None)
-                if not call.pending.has_raised:
-                    self.calls[call] = CLOSED
-                    _keep_only_buffers(call)
-        closed = [call for call, owner in self.calls.copy().items() if owner is CLOSED]
-        for call in closed[:-MAX_CLOSED]:
-            self.calls.pop(call, None)
-
-
-def _keep_only_buffers(call: OpenCall) -> None:
-    """Unless a parent's reform may yet deliver its result, from its scratch memory."""
-    if type(call.pending.outcome) is CollectiveError:
-        buffers = Arguments(call.operation.outs, call.operation.datas, [], [], False)
-        call.operation = Operation(Program(), None, buffers)
+        remains = self._uses.remains
+        for each in self.forget(group):
+            if not each.pending.has_raised:
+                failure = str(each.pending.outcome or "its group was closed")
+                remains[Remains(each.outs, each.datas, failure)] = None
+        for count, its in enumerate(reversed(remains.copy())):
+            if count >= MAX_REMAINS or not (its.outs or its.datas):
+                remains.pop(its, None)
 
 
 @cache

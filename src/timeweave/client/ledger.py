@@ -21,17 +21,18 @@ import contextlib
 from collections import deque
 from collections.abc import Callable, Iterator
 from math import inf
-from typing import Any
+from typing import Any, cast
 
+import numpy as np
 from msgspec.structs import replace
-from xxhash import xxh3_64_intdigest
 
 from timeweave.agent import ipc
-from timeweave.client.arguments import has_gaps, poison
-from timeweave.client.errors_met import ErrorsMet, Way
+from timeweave.client.arguments import poison
+from timeweave.client.errors_met import NOBODY_KNOWS, ErrorsMet, Unknown, Way
 from timeweave.client.memory import take_back
 from timeweave.client.operations import Operation
 from timeweave.client.pending import Pending, Receipt
+from timeweave.client.withheld import Withheld
 from timeweave.errors import CollectiveError, OutcomeUnknown
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Membership
@@ -47,18 +48,15 @@ class OpenCall:
         self.held: list[ipc.Held] = []
         self.packable_bytes = self.saved_bytes = 0
         self.delivered = False
-        self.left_as: list[int] | None = None  # its `digests` when it raised, if not delivered
-
-    def digests(self) -> list[int] | None:
-        """Of the buffers, but for those whose gaps are not the call's."""
-        outs = (out for out in self.operation.outs if not has_gaps(out.dtype))
-        with contextlib.suppress(MemoryError):
-            return [xxh3_64_intdigest(out.ravel().view("u1").data) for out in outs]
-        return None
+        self.withheld: Withheld | None = None  # if it has raised OutcomeUnknown undelivered
 
     @property
-    def is_reused(self) -> bool:
-        return self.left_as is not None and self.digests() != self.left_as
+    def outs(self) -> list[np.ndarray]:
+        return self.operation.outs
+
+    @property
+    def datas(self) -> list[np.ndarray]:
+        return self.operation.datas
 
     def deliver(self) -> None:
         if not self.delivered:
@@ -76,6 +74,8 @@ class Ledger:
     def __init__(self, committed_step: int) -> None:
         self.returned = self.committed = self.held = self.numbered = committed_step
         self.whole_step = committed_step  # the number of the latest call that can count
+        self.seen: float = committed_step  # that of the latest whose success the program has seen
+        self.awaited: float = committed_step  # that of the latest given to a `join` with a timeout
         self._skipped = 0  # places
         self.met = ErrorsMet()
         self.unreachable: tuple[str, ...] = ()
@@ -88,6 +88,7 @@ class Ledger:
         self.unreturned: dict[float, list[Any]] = {}  # tokens' results, until their calls return
         self._certain = False
         self._last_possible: float = inf  # no later step counts
+        self._unknowable: set[float] = set()  # steps
         self._settled = False
 
     @property
@@ -133,9 +134,17 @@ class Ledger:
 
     def verdict(self, number: float) -> bool | None:
         """Whether that call counts, or None while that is not known."""
-        if (step := self.step_of(number)) == inf or step > self._last_possible:
+        if (step := self.step_of(number)) in self._unknowable:
+            return None
+        if step == inf or step > self._last_possible:
             return False
         return True if self._settled or step <= self.returned else None
+
+    def unseen(self) -> list[float]:
+        """Numbers that stand for all the calls whose ends the program has not seen."""
+        numbers = [self.returned + self._skipped, *(call.pending.number for call in self.unknown)]
+        numbers.append(self.whole_step)
+        return [each for each in numbers if self.seen < each <= self.whole_step]
 
     def result_up_to(self, settled_step: float) -> Any:
         """Of the dispatch or combine that raised, if it counts."""
@@ -192,8 +201,10 @@ class Ledger:
         if not agent_let_go:  # it may wake and go on using them
             take_back(region for call in calls for region in call.operation.lent)
         for call in self.unknown:
-            if not call.operation.overwrites_input:
-                with contextlib.suppress(MemoryError):  # `settle` cannot succeed without it
+            with contextlib.suppress(MemoryError):  # it is withheld then
+                if call.operation.overwrites_input:
+                    call.operation.deliver_apart()
+                else:
                     call.deliver()
         for call in calls:
             call.operation.cancel()
@@ -202,7 +213,7 @@ class Ledger:
                 call.operation.own_blocks.cancel()
             poison(call.operation.outs, call.operation.datas)
         for call in self.unknown:
-            call.left_as = None if call.delivered else call.digests()
+            call.withheld = None if call.delivered else Withheld(call.operation)
 
     def errors(
         self, calls: list[OpenCall], reason: str, in_doubt: Callable[[str, str], OutcomeUnknown]
@@ -217,17 +228,24 @@ class Ledger:
     def has_doubts(self) -> bool:
         return bool(self.unknown) and not self._settled
 
-    def lacks_result(self, number: float) -> bool:
-        """Whether that call counts, but a parent's reform has spared its buffer."""
-        left = [call.last_step for call in self.unknown if not call.delivered]
-        return bool(self.verdict(number)) and self.step_of(number) in left
+    def withheld(self, step: float) -> tuple[Withheld, ...]:
+        """The results up to that step which are not in their buffers."""
+        return tuple(it.withheld for it in self.unknown if it.withheld and it.last_step <= step)
 
-    def settle(self, settled_step: int, by_parent: bool = False) -> None:
-        """Complete the calls that count. A parent may reform long after a buffer is used again."""
+    def settle(self, settled_step: int) -> None:
         for call in self.unknown:
-            if call.last_step <= settled_step and not (by_parent and call.is_reused):
-                call.deliver()
+            counts, result = call.last_step <= settled_step, call.withheld
+            if result and not counts:
+                result.forfeit()
             if isinstance(error := call.pending.outcome, OutcomeUnknown):
-                error.counted = call.last_step <= settled_step
+                error.settle(counts, result.claim if result and counts else None)
         self._last_possible = min(settled_step, max(self.progress.held, self.returned))
         self._settled, self.unreachable = True, ()
+
+    def leave_in_doubt(self, settled_step: int) -> None:
+        """The group has gone on from this step, though lost ranks may have returned from more."""
+        for call in self.unknown:
+            if call.last_step > settled_step:
+                self._unknowable.add(call.last_step)
+                if isinstance(error := call.pending.outcome, OutcomeUnknown):
+                    error.settle(None, lambda: cast(bool, Unknown(NOBODY_KNOWS)))

@@ -91,6 +91,15 @@ class Operation:
         if self.program.finish:
             self.program.finish()
 
+    def deliver_apart(self) -> None:
+        """The same for those of a process's ranks whose outputs overwrite no input."""
+        apart = [not arguments.overlap([out], self.datas) for out in self.outs]
+        if any(apart):
+            if then := self.program.steps[-1].then:
+                then()
+            stores = (each for each in self.program.stores if apart[each.position])
+            copying.copy([(_part(self.outs, each), each.twin) for each in stores])
+
 
 def _feeders(fed: dict[int, Fed], arrays: list[np.ndarray], is_input: bool) -> dict[int, Feeder]:
     return {

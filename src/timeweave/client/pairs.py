@@ -15,6 +15,8 @@ message aside and takes the next. Routes share nothing, so no order of calls can
    for the routes that it has not made.
 5. A route that one end has made cannot outlast an agent's restart without the other, which may
    never use it. So once the group has resumed, that end makes it too.
+6. A receive whose array is in use takes its message all the same, or two ranks that each send and
+   then receive in place would wait for each other. It writes once the earlier calls have succeeded.
 
 No signal's handler may interrupt the bookkeeping, so a caller leaves it to a thread of the group.
 """
@@ -37,16 +39,17 @@ import numpy as np
 
 from timeweave.agent import ipc
 from timeweave.client.agent_socket import AgentSocket
-from timeweave.client.arguments import RefusedCall, check_buffers, per_rank, poison, read_rank
+from timeweave.client.arguments import RefusedCall, check_buffers, per_rank, read_rank
 from timeweave.client.bell import Bell
 from timeweave.client.channel import FORKED, Channel
 from timeweave.client.copying import copy
 from timeweave.client.descendants import Descendant
 from timeweave.client.errors_met import Way
+from timeweave.client.hazards import EARLIER_FAILED, Use
 from timeweave.client.joining import GREETING_S
-from timeweave.client.pending import Receipt
+from timeweave.client.pending import Notifier, Receipt
 from timeweave.client.route import ABORTED, Failure, Route, like
-from timeweave.client.transfer import CHECK_S, Transfer, Unreceived
+from timeweave.client.transfer import CHECK_S, Arrival, Transfer, Unreceived
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
@@ -58,6 +61,7 @@ if TYPE_CHECKING:
 DEPARTURE_GRACE_S = 25.0  # for a receive from any rank, once one of them has exited
 LEAST_TIMEOUT_S = 2 * CHECK_S  # an agent says no sooner that the other end has called
 SWEEP_S = 5.0  # between looks for memory that the routes no longer need
+MAX_UNSEEN = 4096  # transfers that are remembered until the program sees their ends
 FAREWELL = "it has no more messages"
 
 
@@ -71,12 +75,12 @@ class Pairs:
     """One process's messages in one generation of a group."""
 
     def __init__(self, group: Group, channel: Channel) -> None:
-        self.group, self._channel = group, channel
+        self.group, self._channel, self.hazards = group, channel, channel.hazards
         self._lock = threading.Lock()
         self._later: list[Callable[[], object]] = []
         self._routes: dict[tuple[int, bool], Route] = {}  # by peer, and whether it is incoming
         self._receives: list[Transfer] = []  # in the order of their calls
-        self._set_aside: list[tuple[int, int, np.ndarray, Receipt]] = []  # in order of arrival
+        self._set_aside: list[Arrival] = []  # in order of arrival
         self._exits: list[_Exit] = []  # that a receive from any rank has met
         self.failure: str | None = None
         self._met_failure = ""  # which is about to be that
@@ -87,6 +91,8 @@ class Pairs:
         self._settled = self._was_ended = False
         self._lost: set[int] = set()  # those that failed and do not count
         self._unfinished: set[int] = set()
+        self._unseen: set[int] = set()  # those whose ends the program has not looked at
+        self._was_cancelled = False  # by `close`, with nothing wrong
         self._doubts: dict[Message, Transfer] = {}
         self._untaken: dict[Message, Unreceived] = {}  # in doubt too, but with no receive
         self._family = route_family(channel.seat.first, group.generation)
@@ -122,16 +128,69 @@ class Pairs:
             call = "recv" if incoming else "send"
             group.abort(f"could not call {call}: {error}")
             raise RefusedCall(f"{call} on rank {group.rank}: {error}") from None
-        if reason := self.failure or self._group_failure or self._met_failure:
-            poison(arrays if incoming else [], [])
-            self._follow_group()
-            raise group._family.broken(reason)
+        outs, datas = (arrays, []) if incoming else ([], arrays)
+        try:
+            self._check_open()
+            earlier = self._follow_earlier(outs, datas)
+            self._check_open()
+        except CollectiveError:
+            self.hazards.mark_refused(self._channel, outs, datas)
+            raise
         transfer = Transfer(self, arrays[0], peer, int(tag), incoming)
-        self.numbered = max(self.numbered, transfer.number)
-        self._hand_over(lambda: self._post(transfer), even_if_failed=True)
+        try:
+            transfer.earlier, transfer.behind = earlier, dict.fromkeys(earlier)
+            self.hazards.add(transfer, self._channel)
+            if len(self._unseen) < MAX_UNSEEN:
+                self._unseen.add(transfer.number)
+            self.numbered = max(self.numbered, transfer.number)
+            self._hand_over(lambda: self._post(transfer), even_if_failed=True)
+        except BaseException:  # it may never be posted, and so never end
+            self.hazards.remove(transfer)
+            raise
+        for each in earlier:
+            each.pending.add_done_callback(partial(self._hear_of_earlier, transfer, each))
+        group._family.has_aborted = False
         if self.met.errors:
             self.met.note_start()
         return transfer
+
+    def _check_open(self) -> None:
+        if reason := self.failure or self._group_failure or self._met_failure:
+            self._follow_group()
+            raise self.group._family.broken(reason)
+
+    def _follow_earlier(self, outs: list[np.ndarray], datas: list[np.ndarray]) -> list[Use]:
+        """A send waits here, as a collective does. Returns those that a receive is behind."""
+        try:
+            return self.hazards.enter(outs, datas, waits=not outs)
+        except CollectiveError as error:
+            self._channel.failed_calls += 1
+            self.group.abort(f"could not call {'recv' if outs else 'send'}: {error}")
+            raise
+
+    def _hear_of_earlier(self, receive: Transfer, earlier: Use, ended: Notifier) -> None:
+        if isinstance(ended.outcome, Receipt):
+            self._hand_over(partial(self._release, receive, earlier))
+        else:
+            failure = Failure(f"{EARLIER_FAILED}: {ended.outcome}")
+            self._hand_over(partial(self._fail_if_open, receive, failure))
+
+    def _release(self, receive: Transfer, earlier: Use) -> None:
+        """Rule 6."""
+        receive.behind.pop(earlier, None)
+        if receive.arrival and not receive.behind and receive in self._receives:
+            self._give(receive, receive.arrival)
+
+    def note_seen(self, number: int) -> None:
+        self._unseen.discard(number)
+
+    def unseen(self) -> list[float]:
+        """The numbers of those that ended unseen, other than by a close while all was well."""
+        ignored = self._lost if self._was_cancelled or not self.failure else ()
+        return list(self._unseen.difference(self._unfinished, ignored))
+
+    def forget_unseen(self) -> None:
+        self._unseen.intersection_update(self._unfinished)
 
     def let_end(self) -> None:
         """Block until every transfer that has been started has ended, well or badly."""
@@ -163,9 +222,12 @@ class Pairs:
     def close(self) -> None:
         """Transfers that are still open fail, since nobody may ever answer them."""
         self._follow_group()
+        self._was_cancelled |= not (self._was_ended or self.failure or self._met_failure)
         farewell = shorten(FAREWELL + self.met.why_leaving)
         self._end_all("the group is closed", Failure(farewell, departure=Departure.FINISHED))
         self._drain()
+        if self._was_cancelled:  # as a receive that only listens is, whose array the next may use
+            self.hazards.forget_transfers(self._channel)
         self._closed, self._channel.on_failure, self._channel.on_resumed = True, None, None
         self._errands.put(None)
 
@@ -238,10 +300,6 @@ class Pairs:
         return messages
 
     @property
-    def is_stopping(self) -> bool:
-        return self._was_ended or bool(self.failure)
-
-    @property
     def has_unreceived(self) -> bool:
         return bool(self._set_aside or self._untaken)
 
@@ -251,14 +309,14 @@ class Pairs:
             self._lost.discard(self._doubts[message].number)
         for transfer in self._doubts.values():
             if isinstance(transfer.outcome, OutcomeUnknown):
-                transfer.outcome.counted = transfer.counted
+                transfer.outcome.settle(transfer.counted)
         self._settled, self.unreachable = True, ()
 
     def unreceived(self, counted: Collection[Message]) -> tuple[Unreceived, ...]:
         """Each source's in the order of their sending."""
         sure = (
-            Unreceived(self._members[source], tag, payload.tobytes())
-            for source, tag, payload, _ in self._set_aside
+            Unreceived(self._members[each.source], each.tag, each.payload.tobytes())
+            for each in self._set_aside
         )
         return *sure, *(each for key, each in self._untaken.items() if key in counted)
 
@@ -357,6 +415,8 @@ class Pairs:
     def check(self, transfer: Transfer, waited_since_s: float | None = None) -> None:
         """Break the group if an open transfer has no hope left."""
         self._channel.check_process()
+        if transfer.arrival:
+            return
         now, timeout_s, reason = time.monotonic(), self.group.arrival_timeout_s, ""
         for heard_s, fault_s, gone in self._exits if transfer.peer is None else ():
             since_s = fault_s if transfer.started_s < heard_s else transfer.started_s
@@ -417,7 +477,7 @@ class Pairs:
         message = self._message(route, number)
         if route.incoming:
             transfer = self._receive_for(route.peer, tag)
-            if not transfer or not self._fill(transfer, route.peer, payload):
+            if not transfer or transfer.behind or not self._fill(transfer, route.peer, payload):
                 self._untaken[message] = Unreceived(message.source, tag, payload.tobytes())
                 return
         else:
@@ -431,16 +491,17 @@ class Pairs:
         return next((each for each in self._receives if each.answers(source, tag)), None)
 
     def listens_to(self, peer: int) -> bool:
-        return any(each.peer in (peer, None) for each in self._receives)
+        return any(each.peer in (peer, None) for each in self._listening())
+
+    def _listening(self) -> Iterator[Transfer]:
+        return (each for each in self._receives if not each.arrival)
 
     def arrived(self, source: int, tag: int, payload: np.ndarray, receipt: Receipt) -> None:
         """It counts, so it is kept before anything that could fail."""
-        self._set_aside.append((source, tag, payload, receipt))
+        self._set_aside.append(arrival := Arrival(source, tag, payload, receipt))
         receive = self._receive_for(source, tag)
-        if receive and self._deliver(receive, source, payload, receipt):
-            self._set_aside.pop()
-        else:
-            self._set_aside[-1] = source, tag, payload.copy(), receipt
+        if not (receive and self._give(receive, arrival)):
+            arrival.payload = payload.copy()
 
     @property
     def cause(self) -> Cause:
@@ -467,10 +528,9 @@ class Pairs:
             return
         if transfer.incoming:
             self._receives.append(transfer)
-            for index, (source, tag, payload, receipt) in enumerate(self._set_aside):
-                if transfer.answers(source, tag):
-                    if self._deliver(transfer, source, payload, receipt):
-                        del self._set_aside[index]
+            for arrival in self._set_aside:
+                if not arrival.is_taken and transfer.answers(arrival.source, arrival.tag):
+                    self._give(transfer, arrival)
                     return
         elif peer == group.rank:
             with self._answering(transfer, "cannot copy the message"):
@@ -505,11 +565,14 @@ class Pairs:
                 self.end(transfer, CollectiveError(f"{problem}: {error}"))
             raise
 
-    def _deliver(
-        self, receive: Transfer, source: int, payload: np.ndarray, receipt: Receipt
-    ) -> bool:
-        if fits := self._fill(receive, source, payload):
-            self.end(receive, receipt)
+    def _give(self, receive: Transfer, arrival: Arrival) -> bool:
+        """Whether the message is in the receive's array now."""
+        if receive.behind:
+            receive.peer, receive.arrival, arrival.is_taken = arrival.source, arrival, True
+            return False
+        if fits := self._fill(receive, arrival.source, arrival.payload):
+            self._set_aside.remove(arrival)
+            self.end(receive, arrival.receipt)
         return fits
 
     def _fill(self, receive: Transfer, source: int, payload: np.ndarray) -> bool:
@@ -527,7 +590,7 @@ class Pairs:
 
     def _lose(self, route: Route, failure: Failure) -> None:
         """A route's end is a failure only if some transfer needed it."""
-        sources = {each.peer for each in self._receives} if route.incoming else set()
+        sources = {each.peer for each in self._listening()} if route.incoming else set()
         if route.queue or route.peer in sources:
             self._fail_on(route, failure)
         if None in sources and not self.failure:
@@ -539,7 +602,7 @@ class Pairs:
 
     def _fail_on(self, route: Route, failure: Failure) -> None:
         """Nobody may ever wait for what needs that route, as for a receive that only listens."""
-        needed = [each for each in self._receives if route.incoming and each.peer == route.peer]
+        needed = [each for each in self._listening() if route.incoming and each.peer == route.peer]
         if not failure.departure or any(each.is_awaited for each in (*needed, *route.queue)):
             self._fail(failure)
             return

@@ -69,11 +69,13 @@ class Notifier:
     """An outcome that is set once, and the callbacks that wait for it."""
 
     _was_interrupted = False  # in a wait
+    has_raised = False  # to the thread that started it, which then decides what follows
 
     def __init__(self) -> None:
         # These two are for the group's own use.
         self.outcome: Receipt | CollectiveError | None = None
         self.callbacks: list[Callable[[Any], object]] = []
+        self._starter = threading.get_ident()
 
     def add_done_callback(self, callback: Callable[[Self], object]) -> None:
         """Run `callback` on the group's own thread when the call ends, or here if it has ended.
@@ -105,6 +107,10 @@ class Notifier:
                     raise
                 log.exception("a call's callback failed")
 
+    def _note_raising(self) -> None:
+        if threading.get_ident() == self._starter and not _is_calling_back():
+            self.has_raised = True
+
     def _on_exception(self, error: BaseException) -> None:
         """In a wait. Call it through `super()`, which makes the wait a closure.
 
@@ -127,9 +133,7 @@ class Pending(Notifier):
     def __init__(self, channel: Channel) -> None:
         self._channel, self._starter = channel, threading.get_ident()
         self.outcome, self.callbacks = None, []  # in place of a call, on every call's path
-        # These two are for the group's own use.
-        self.has_raised = False  # to the thread that started it, which then decides what follows
-        self.number: float = inf  # in its ledger
+        self.number: float = inf  # in its ledger, for the group's own use
 
     @property
     def step(self) -> float:
@@ -141,12 +145,16 @@ class Pending(Notifier):
             self._note_look()
         elif outcome is None:
             self._channel.check_process()
-        elif self._was_interrupted:
+        else:
             self._note_success()
         return outcome is not None
 
     def _note_success(self) -> None:
-        self._channel.ledger.met.retract(self._channel.ledger, self.number)
+        ledger = self._channel.ledger
+        if ledger.seen < self.number < inf:
+            ledger.seen = self.number
+        if self._was_interrupted:
+            ledger.met.retract(ledger, self.number)
 
     def _note_look(self) -> None:
         ledger = self._channel.ledger
@@ -167,12 +175,10 @@ class Pending(Notifier):
             if self.outcome is None:
                 self._channel.wait_for(self, None)
             if type(outcome := self.outcome) is Receipt:
-                if self._was_interrupted:
-                    self._note_success()
+                self._note_success()
                 return outcome
             assert isinstance(outcome, CollectiveError)
-            if threading.get_ident() == self._starter and not _is_calling_back():
-                self.has_raised = True
+            self._note_raising()
             raise outcome
         except BaseException as error:
             super()._on_exception(error)
@@ -187,6 +193,8 @@ class Pending(Notifier):
         """Block until the call ends, well or badly. False if it has not after `timeout_s`."""
         try:
             self.let_end(timeout_s)
+            if timeout_s and self.number < inf:
+                self._channel.ledger.awaited = self.number
             return self.done()
         except BaseException as error:
             super()._on_exception(error)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
 from timeweave.client.transfer import Unreceived
+from timeweave.client.withheld import Withheld
 from timeweave.errors import InputError
 
 
@@ -23,11 +24,32 @@ class Reformed:
 
     members: tuple[int, ...]  # the id of each rank
     generation: int
-    committed_step: int  # the last step that counts; compare it with a receipt's `step`
-    counted: bool  # the first call that raised here counts after all, or none raised
-    result: Any = field(default=None, compare=False, repr=False)  # of such a dispatch or combine
-    unreceived: tuple[Unreceived, ...] = field(default=(), repr=False)  # messages that count
-    unreceived_in_subgroups: tuple[Unreceived, ...] = field(default=(), repr=False)  # closed ones
+    _step: int
+    _counted: bool
+    result: Any = field(default=None, compare=False)  # of a dispatch or combine that is `counted`
+    unreceived: tuple[Unreceived, ...] = ()  # messages that count
+    unreceived_in_subgroups: tuple[Unreceived, ...] = ()  # closed ones
+    _results_to_step: tuple[Withheld, ...] = field(default=(), compare=False)
+    _counted_results: tuple[Withheld, ...] = field(default=(), compare=False)
+
+    @property
+    def committed_step(self) -> int:
+        """The last step that counts; compare it with a receipt's `step`."""
+        for result in self._results_to_step:
+            result.claim()
+        return self._step
+
+    @property
+    def counted(self) -> bool:
+        """Whether the call that failed here counts after all."""
+        claims = [result.claim() for result in self._counted_results]
+        return next((each for each in claims if each is not True), self._counted)
+
+    def __repr__(self) -> str:
+        return (
+            f"Reformed(members={self.members}, generation={self.generation}, "
+            f"committed_step={self._step}, counted={self._counted})"
+        )
 
     @property
     def newcomers(self) -> NoReturn:

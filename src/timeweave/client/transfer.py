@@ -3,19 +3,20 @@
 from __future__ import annotations
 
 import time
+from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
-from timeweave.client.arguments import poison
 from timeweave.client.bell import Bell
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.errors_met import Way
 from timeweave.client.pending import Notifier, Receipt
-from timeweave.errors import CollectiveError
+from timeweave.errors import CollectiveError, OutcomeUnknown
 
 if TYPE_CHECKING:
     from timeweave.client.group import Group
+    from timeweave.client.hazards import Use
     from timeweave.client.pairs import Pairs
     from timeweave.client.route import Failure
 
@@ -34,6 +35,17 @@ class Unreceived(_Message):
     subgroup: Group | None = None  # the closed one that it was sent in, if a parent hands it over
 
 
+@dataclass(eq=False, slots=True)
+class Arrival:
+    """A message that counts, and is not yet in a receive's array."""
+
+    source: int
+    tag: int
+    payload: np.ndarray
+    receipt: Receipt
+    is_taken: bool = False  # by a receive whose array is still in use
+
+
 class Transfer(Notifier):
     """A send or a receive in flight. Until it is done, leave its array alone."""
 
@@ -44,11 +56,24 @@ class Transfer(Notifier):
         self.array, self.tag, self.incoming = array, tag, incoming
         self.peer = peer  # in a receive from any rank, None until the message has come
         self.counted = False  # it has returned, or a reform has found that it counts
-        # These two are for the group's own use.
+        # The rest are for the group's own use.
+        self.outs, self.datas = ([array], []) if incoming else ([], [array])
+        self.earlier: list[Use] = []  # the calls that were using its array as it began
+        self.behind: dict[Use, None] = {}  # those that have yet to succeed, before it may write
+        self.arrival: Arrival | None = None  # its message, if that has come meanwhile
         self.unmet: Failure | None = None  # that has ended this, but not yet the others
         self.is_awaited = False
         self.started_s, self.number = time.monotonic(), next(pairs.numbers)
         self._pairs, self._bell = pairs, Bell()
+
+    @property
+    def pending(self) -> Transfer:
+        """For the group's own use, as is `delivered`: the same as a collective's."""
+        return self
+
+    @property
+    def delivered(self) -> bool:
+        return isinstance(self.outcome, OutcomeUnknown)
 
     def done(self) -> bool:
         if self.outcome is None:
@@ -60,8 +85,10 @@ class Transfer(Notifier):
             self._pairs.met.note(way := self._way_of_looking, self._pairs, self.number)
             if way is not Way.IN_CALLBACK:
                 self._pairs.meet(self)
-        elif outcome and self._was_interrupted:
-            self._pairs.met.retract(self._pairs, self.number)
+        elif outcome:
+            self._pairs.note_seen(self.number)
+            if self._was_interrupted:
+                self._pairs.met.retract(self._pairs, self.number)
         return outcome
 
     @property
@@ -82,19 +109,35 @@ class Transfer(Notifier):
         assert self.outcome
         if self._way_of_looking is not Way.IN_CALLBACK:
             self._pairs.note_raised_at(self.number)
+        self._note_raising()
         raise self.outcome
 
     @tries_from_entry
     def join(self) -> None:
         """Block until it ends, well or badly. The arrival timeout counts from now."""
         try:
-            since_s = time.monotonic()
-            while not self._bell.until(lambda: self.outcome is not None, CHECK_S):
-                self._pairs.check(self, since_s)
+            self._await_end()
             self._look()
         except BaseException as interruption:
             super()._on_exception(interruption)
             raise
+
+    def let_end(self) -> None:
+        """For the group's own use: `join` within another call, which is then the one to raise."""
+        if self.outcome is None and self._way_of_looking is Way.IN_CALLBACK:
+            raise CollectiveError(f"a callback cannot wait for the {self}, which uses its buffer")
+        self._await_end()
+
+    def _await_end(self) -> None:
+        since_s = time.monotonic()
+        while not self._bell.until(lambda: self.outcome is not None, CHECK_S):
+            self.check(since_s)
+
+    def check(self, waited_since_s: float) -> None:
+        """For the group's own use. A wait for a receive is one for those ahead of it too."""
+        for each in (*self.behind.copy(), self):
+            if isinstance(each, Transfer) and each.outcome is None:
+                each._pairs.check(each, waited_since_s)
 
     def _abort_for(self, interruption: BaseException) -> None:
         self._pairs.note_raised_at(self.number)
@@ -103,15 +146,18 @@ class Transfer(Notifier):
 
     def finish(self, outcome: Receipt | CollectiveError) -> None:
         """For the group's own use."""
-        if self.incoming and type(outcome) is CollectiveError:
-            poison([self.array], [])
+        if isinstance(outcome, Receipt):
+            self._pairs.hazards.remove(self)
+        elif type(outcome) is CollectiveError and self.incoming:
+            self._pairs.hazards.mark(self.outs, self)
+        self.earlier, self.behind, self.arrival = [], {}, None
         self.counted, self.outcome = isinstance(outcome, Receipt), outcome
         self._bell.ring()
         self.run_callbacks(on_own_thread=True)
 
     def answers(self, source: int, tag: int) -> bool:
         """For the group's own use: whether this receive takes such a message."""
-        return self.tag == tag and self.peer in (source, None)
+        return self.tag == tag and self.peer in (source, None) and not self.arrival
 
     def __str__(self) -> str:
         peer = "any rank" if self.peer is None else self._pairs.name(self.peer)

@@ -63,7 +63,7 @@ def expected(order: tuple[Event, ...], end: str) -> bool | None:
         None if each.call == "receive" and each.group != "own" and end == "open" else each.counts
         for each in firsts.values()
     }
-    return None if len(verdicts) > 1 else next(iter(verdicts), True)
+    return None if len(verdicts) > 1 else next(iter(verdicts), None)  # some have failed unseen
 
 
 def _open_calls(group) -> dict:

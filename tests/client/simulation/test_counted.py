@@ -104,10 +104,10 @@ def test_a_closed_subgroups_call_is_settled_though_the_parents_has_raised(met, m
         group.abort()
         error_of(group.barrier)
         part.close()
-        return verdict(group.reform()), getattr(error, "counted", None), total[0]
+        return verdict(group.reform()), group.rank and verdict(error), total[0]
 
     told = False if met == "polled" else "unknown"  # two calls have raised, and one counts
-    assert run(work, monkeypatch) == (told, True, 7 if met == "reused" else 2)
+    assert run(work, monkeypatch) == ((told, "unknown", 7) if met == "reused" else (told, True, 2))
 
 
 def test_a_message_is_kept_though_a_parent_makes_a_call_before_it_reforms():
@@ -184,10 +184,10 @@ def test_a_send_just_after_a_failed_receive_is_refused_and_hides_nothing():
             error_of(receive.wait)
             error_of(part.isend, np.zeros(1), 0)
         part.close()
-        return group.reform().counted
+        return verdict(group.reform())
 
     with staged(3) as stage:
-        assert stage.results(stage.launch(work, range(3))) == [True, False, True]
+        assert stage.results(stage.launch(work, range(3))) == ["unknown", False, "unknown"]
 
 
 def test_an_old_error_in_a_subgroup_does_not_answer_for_a_failure_that_is_polled(monkeypatch):
@@ -215,7 +215,7 @@ def test_a_parents_reform_writes_no_result_over_a_buffer_that_has_changed(reform
         told = [verdict(group.reform()), weights[0]]
         return [*told, verdict(part.reform()), weights[0]] if reforms_too else told
 
-    assert run(work, monkeypatch) == ["unknown", 1001, *[True, 2] * reforms_too]
+    assert run(work, monkeypatch) == ["unknown", 1001] * (1 + reforms_too)
 
 
 @pytest.mark.parametrize("met", ["settled", "tolerated", "in a callback"])
@@ -248,3 +248,85 @@ def test_nor_does_one_that_counts_answer_for_a_later_one_there(monkeypatch):
         return verdict(group.reform())
 
     assert run(work, monkeypatch) == "unknown"
+
+
+@pytest.mark.parametrize("failing", [{1}, {0, 1}])
+@pytest.mark.parametrize("how", ["argument", "abort", "join", "done", "receive"])
+def test_a_step_that_a_rank_gives_up_does_not_count(how, failing):
+    def step(group):
+        if group.rank not in failing:
+            stage.sleep(3)
+            group.barrier()
+        elif how == "abort":
+            return group.abort()
+        elif how == "receive":
+            assert not group.irecv(np.zeros(1), 1 - group.rank).done()
+        elif how != "argument" and group.rank:
+            pending = group.start.barrier()
+            pending.join(1) if how == "join" else pending.done()
+            group.abort()
+        raise TimeoutError
+
+    def work(group):
+        group.barrier()
+        stage.sleep(1)
+        try:
+            step(group)
+        except (CollectiveError, TimeoutError):
+            return verdict(group.reform())
+        return verdict(group.reform())
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2))) == [False, False]
+
+
+@pytest.mark.parametrize("waited", [True, False])
+def test_a_call_that_succeeds_after_the_programs_exception_is_not_denied(waited):
+    def work(group):
+        stage.sleep(3 * group.rank)
+        try:
+            pending = group.start.barrier()
+            if group.rank:
+                pending.wait()
+                group.barrier()
+            assert not (waited and pending.join(1))
+            raise TimeoutError
+        except (CollectiveError, TimeoutError):
+            return verdict(group.reform())
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2))) == [waited or "unknown", False]
+
+
+def test_a_rank_that_reforms_in_place_of_its_call_is_not_told_that_it_counts():
+    def work(group):
+        if group.rank:
+            error_of(group.barrier)
+        return verdict(group.reform()), verdict(group.reform())
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2))) == [("unknown", True), (False, True)]
+
+
+@pytest.mark.parametrize("was_told", [True, False])
+def test_a_step_is_not_discarded_in_silence(was_told, monkeypatch):
+    def work(group):
+        if group.rank:
+            group.barrier()
+            stage.cluster.world.after(1, stage.kill, group.rank, programs[group.rank])
+            return "returned"
+        error = error_of(group.barrier)
+        if was_told:
+            assert isinstance(error_of(group.reform, 1), OutcomeUnknown)
+        outcome = group.reform(1, discard=True)
+        return verdict(outcome), verdict(error), outcome.committed_step
+
+    def all_but_one(client, step, real=clients.Connection.decided):
+        stage.cluster.agents["h0"].cut_s = stage.kernel.now()
+        return client._node.site.host != "h0" and real(client, step)
+
+    monkeypatch.setattr(clients.Connection, "decided", all_but_one)
+    with staged(3) as stage:
+        told = False if was_told else "unknown"
+        programs = stage.launch(work, range(3))
+        assert stage.results(programs) == [(told, told, -1), "returned", "returned"]

@@ -143,7 +143,7 @@ def test_a_parents_reform_hands_over_what_is_left_in_a_closed_subgroup(then):
 
     with staged(2) as stage:
         found = stage.results(stage.launch(work, range(2)))
-    assert found == [(((1, 1, b"\x01"),) * (then != "subgroup"), ()), ((), ())]
+    assert found == [(((1, 1, b"\x01"),), ()), ((), ())]
 
 
 @pytest.mark.parametrize("goes_on", [False, True])

@@ -1,8 +1,5 @@
 """Stories that still go wrong."""
 
-import gc
-import weakref
-
 import numpy as np
 import pytest
 
@@ -31,19 +28,3 @@ def test_no_unused_route_needs_a_controller_long_after_a_restart(why):
         stage.kernel.run(15)
         stage.cluster.pause_leader(40)
         require(stage.results(programs[:2]) == [True] * 2, "the receive failed")
-
-
-@still_open("it stays a hazard for a later call, and so keeps the array")
-def test_a_closed_subgroups_failed_call_keeps_no_array_that_the_program_has_dropped():
-    def work(group):
-        with group.subgroup([group.rank, 1]) as part:
-            array = np.ones(1)
-            part.start.all_reduce(array, array)
-            part.abort()
-        array = weakref.ref(array)
-        stage.sleep(60)
-        gc.collect()
-        return array() is None
-
-    with staged(2) as stage:
-        require(stage.results(stage.launch(work, range(2)))[0], "the array is kept")

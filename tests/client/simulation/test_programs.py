@@ -54,11 +54,11 @@ def a_subgroups_call_raises_and_its_parent_reforms():
         with group.subgroup(range(3)) as part:
             part.abort() if group.rank == 0 else fails(add_up, part)
         group.subgroup(range(3), "another").barrier()
-        return group.reform().counted, group.reform().counted
+        return str(group.reform().counted), group.reform().counted
 
     with staged(3) as stage:
         found = stage.results(stage.launch(work, range(3)))
-    expect(found, (True, True), (False, True), (False, True))
+    expect(found, ("Unknown", True), ("False", True), ("False", True))
 
 
 def a_subgroups_step_is_in_doubt_and_its_parent_reforms():
@@ -93,14 +93,16 @@ def a_call_from_before_the_reform_raises():
     def work(group):
         if group.rank == 0:
             group.abort()
-            return [group.reform().counted for _ in range(2)]
+            return [str(group.reform().counted) for _ in range(2)]
         pending = group.start.barrier()
         first = group.reform().counted
         fails(pending.wait)
-        return [first, group.reform().counted]
+        return [str(first), str(group.reform().counted)]
 
     with staged(2) as stage:
-        expect(stage.results(stage.launch(work, range(2))), [True, True], [True, False])
+        expect(
+            stage.results(stage.launch(work, range(2))), ["False", "Unknown"], ["Unknown", "False"]
+        )
 
 
 def an_old_subgroups_call_has_failed_unseen():

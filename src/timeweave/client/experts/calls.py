@@ -104,12 +104,11 @@ def start_step(calls: Calls, request: Request | None) -> Pending:
 
 def guarded(calls: Calls, name: str, given: Sequence[Any], call: Callable[[], Any]) -> Any:
     """Whatever stops this rank between two steps breaks the group, as it does in a step."""
-    if (hazards := calls._channel.hazards).calls:  # they may write what this one reads
-        lists = (each if isinstance(each, list | tuple) else [each] for each in given)
-        try:
-            hazards.wait([], [each for each in chain(*lists) if isinstance(each, np.ndarray)])
-        except BaseException as error:
-            calls.refuse(name, error, [], [])
+    lists = (each if isinstance(each, list | tuple) else [each] for each in given)
+    try:
+        calls._channel.hazards.enter([], [it for it in chain(*lists) if isinstance(it, np.ndarray)])
+    except BaseException as error:
+        calls.refuse(name, error, [], [])
     try:
         return call()
     except CollectiveError:
@@ -170,6 +169,9 @@ class TokenCalls:
             self._check(handle)
             given = expert_ids is not None or placement is not None or by_expert > handle.by_expert
             require(not given, "a handle fixes expert_ids, placement and by_expert: give none")
+            fixed = handle.placement.count
+            if num_experts is not None and num_experts != fixed:
+                raise InputError(f"num_experts is {num_experts}, but the handle is for {fixed}")
         xs = arguments.read_rows("x", x, count, handle.token_counts if handle else ())
         lengths = [len(each) for each in xs]
         sides = {

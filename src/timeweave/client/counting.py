@@ -1,0 +1,77 @@
+"""What a reform's `counted` says. No I/O.
+
+It is about the calls whose errors the program has met (see `errors_met`). If it has met none:
+
+1. It is about a call that the program has given up waiting for.
+2. Otherwise the program may mean any call whose end it has not seen, or no call. All must agree.
+3. "No call" is false after the program's own exception or abort, which has kept it from its next
+   call. In a planned reform it is true, but if another rank has lost a call it could be either.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, NamedTuple, cast
+
+from timeweave.client.errors_met import NOBODY_KNOWS, Book, Entry, Unknown
+from timeweave.client.ledger import Ledger
+from timeweave.client.withheld import TAKEN_BACK, Withheld
+
+if TYPE_CHECKING:
+    from timeweave.client.pairs import Pairs
+
+DIFFERING = "the program may mean several calls, and only some count: ask each one's error"
+NONE_RAISED = "none raised here, and the program may mean a call that counts or one that does not"
+UNSETTLED = "it is a subgroup's, whose own reform() settles it"
+
+
+class Meant(NamedTuple):
+    """What the program may mean."""
+
+    entries: list[Entry]
+    no_call: bool = False
+    gave_up: bool = False
+
+    @classmethod
+    def find(cls, books: Sequence[tuple[Ledger, Pairs]], gave_up: bool) -> Meant:
+        """`books` are the group's, and then its subgroups'."""
+        met = books[0][0].met
+        if entries := met.in_question():
+            is_stale = all(each.is_past for each in entries) or (gave_up and met.is_answered)
+            return cls(entries, is_stale, gave_up)
+        if awaited := [Entry(it, it.awaited) for it, _ in books if it.awaited > it.seen]:
+            return cls(awaited, gave_up=True)
+        unseen = [Entry(it, number) for both in books for it in both for number in it.unseen()]
+        return cls(unseen, True, gave_up)
+
+    @property
+    def has_lost_a_call(self) -> bool:
+        return any(each.verdict is False and not each.is_past for each in self.entries)
+
+    def books_in_doubt(self) -> list[Book]:
+        return [each.book for each in self.entries if each.verdict is None]
+
+    def counted(self, own: Sequence[Book], lost_call: bool) -> tuple[bool, tuple[Withheld, ...]]:
+        """Also the results that must be written first. `lost_call` is whether any rank has."""
+        verdicts = {each.verdict for each in self.entries}
+        if self.no_call and self.gave_up:
+            verdicts.add(False)
+        elif self.no_call:
+            verdicts |= {True, not lost_call}
+        if verdicts == {False}:
+            return False, ()
+        if verdicts == {True}:
+            results = [(each, it) for each in self.entries for it in _results(each)]
+            if not any(each.is_past for each, _ in results):
+                return True, tuple(it for _, it in results)
+            reason = TAKEN_BACK
+        elif unsettled := self.books_in_doubt():
+            reason = NOBODY_KNOWS if set(own).intersection(unsettled) else UNSETTLED
+        else:
+            reason = NONE_RAISED if self.no_call else DIFFERING
+        return cast(bool, Unknown(reason)), ()
+
+
+def _results(entry: Entry) -> tuple[Withheld, ...]:
+    book = entry.book
+    return book.withheld(book.step_of(entry.number)) if isinstance(book, Ledger) else ()
