@@ -7,6 +7,7 @@ import pytest
 from click.testing import CliRunner
 
 from tests.client.ranks import Job, everywhere, run_checked, succeed
+from tests.waiting import eventually
 from timeweave import CollectiveError, InputError
 from timeweave.cli import main
 from timeweave.client.environment import identify
@@ -112,6 +113,8 @@ def test_an_operator_can_look_up_the_id_that_was_drawn(bed):
         assert groups[0].launch_id in CliRunner().invoke(main, words).output
         (listed,) = json.loads(CliRunner().invoke(main, [*words, "--json"]).output)
         assert (listed["launch_id"], listed["size"]) == (groups[1].launch_id, 2)
+        assert not listed["ended"]
+    eventually(lambda: CliRunner().invoke(main, words).output.endswith("ended\n"))
 
 
 @pytest.mark.cluster

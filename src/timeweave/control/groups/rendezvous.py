@@ -72,6 +72,7 @@ from timeweave.remote.rendezvous import (
     launch_name,
     lineage,
     name_ranks,
+    route_family,
 )
 
 MAX_MEETINGS = 8192
@@ -170,11 +171,32 @@ class Rendezvous:
                 record.membership.generation - record.resumptions,
                 record.launch_size,
                 tuple(sorted({*range(record.launch_size)} - ranks_of(record.membership.members))),
-                record.ended is not None,
+                record.ended is not None or await self._has_closed(record),
                 tuple(meetings.get(record.membership.group, Meeting()).spare_hosts(drained)),
             )
             for record in await self._archive.launches()
         ]
+
+    async def _has_closed(self, record: Record) -> bool:
+        """Whether every rank of its latest generation has left in order."""
+        membership, ranks = record.membership, frozenset(ranks_of(record.membership.members))
+        family = route_family(membership, membership.generation - record.resumptions)
+        return bool(ranks) and await self._farewells.among(family, ranks) == ranks
+
+    async def _require_open(self, join: Join) -> None:
+        """A drained host takes no new job. One with spares moves off it by itself.
+
+        A running job may launch again, as PyTorch does for each process group.
+        """
+        is_new = join.generation < 0 and join.launch_size and not (join.spares or join.withdrawn)
+        if not is_new or join.host not in self._drained() or self._is_submitted(join.job):
+            return
+        for its in (record.membership for record in await self._archive.launches()):
+            if its.job == join.job and (
+                its.group == join.group or any(it.host == join.host for it in its.members)
+            ):
+                return
+        raise InputError(f"{join.host!r} is drained: launch on other hosts, or undo the drain")
 
     def spares(self) -> dict[str, list[str]]:
         """By job, the hosts that wait as spares now."""
@@ -258,6 +280,7 @@ class Rendezvous:
     ) -> list[bytes | TimeweaveError]:
         if _is_aside(joins[0]):
             return await asyncio.gather(*(self._answer_aside(join, hold_s) for join in joins))
+        await self._require_open(joins[0])
         group = joins[0].group
         meeting = self._meetings.get(group) or self._open(group)
         refused: dict[str, InputError] = {}  # by ticket

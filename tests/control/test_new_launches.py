@@ -1,0 +1,28 @@
+"""A drained host takes no new job, even one that was never submitted."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.client.test_rendezvous import ask, request
+from timeweave.control.groups.rendezvous import Rendezvous
+from timeweave.control.storage.sqlite_store import SqliteStore
+from timeweave.errors import InputError
+
+
+def test_only_a_job_that_has_had_a_drained_host_may_launch_there():
+    async def scenario():
+        drained, first = set(), request(0, 1)
+        rendezvous = Rendezvous(
+            SqliteStore(":memory:"), drained=lambda: drained, is_submitted="planned".__eq__
+        )
+        await ask(rendezvous, [first])
+        drained.add(first.host)
+        with pytest.raises(InputError, match="'h0' is drained"):
+            await ask(rendezvous, [replace(first, job="new", group="new")])
+        for job in first.job, "planned":
+            (answer,) = await ask(rendezvous, [replace(first, job=job, group=job)])
+            assert answer.membership
+
+    asyncio.run(scenario())
