@@ -17,7 +17,7 @@ Kind = Literal[
     "no-schedule",
     "other",
 ]
-MOST_NAMED = 256  # of each of ranks, hosts and links
+MOST_NAMED = 256  # links; and, between agents, ranks that are not all of their hosts'
 
 
 class Cause(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):

@@ -30,7 +30,7 @@ def spelled_out(verdict: Verdict, roster: Roster, slow_links: Callable[[], list[
     ranks = cause.ranks or tuple(rank for each in culprits for rank in each.ranks)
     hosts = tuple(each.host for each in culprits)
     links = tuple(slow_links()) if cause.kind in ("slow", "silent") else ()
-    return Cause(cause.kind, ranks[:MOST_NAMED], hosts[:MOST_NAMED], links[:MOST_NAMED])
+    return Cause(cause.kind, ranks, hosts, links[:MOST_NAMED])
 
 
 def name_slow_links(links: list[str]) -> str:
