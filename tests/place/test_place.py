@@ -181,3 +181,10 @@ def test_every_fabric_that_can_seat_the_job_is_searched(own, old_ranks):
     before, after = place(Workload(topology, "all-to-all", own, (ranks,) * 3, 6 << 20), range(12))
     assert before.workload.hosts == own
     assert (min(after.workload.hosts) >= 8) == (ranks == 1)
+
+
+def test_hosts_that_only_a_relay_with_no_buffer_joins_are_not_proposed():
+    hosts = (*map(Host, "abcd"), Host("m", ranks=0, relay_buffer_bytes=0))
+    links = (*(Link(name, "s", 25) for name in "abm"), Link("c", "m", 400), Link("d", "m", 400))
+    job = Workload(Topology(hosts, links, (Switch("s"),)), "all-to-all", (0, 1), (1, 1), 1 << 24)
+    assert set(place(job, range(5))[1].workload.hosts) == {0, 1}

@@ -179,6 +179,16 @@ def a_route_outlives_its_backward_pass(new_group):
             assert (x.grad == 3 * size).all() and (results.grad == 2).all()
 
 
+def padding_reaches_no_gradient(new_group):
+    where = {"num_experts": size, "group": new_group(), "by_expert": True, "expert_alignment": 16}
+    rows, ids, weights, route = experts.dispatch(
+        torch.ones(3, 4), EVERYONE, torch.ones(3, size), **where
+    )
+    rows[ids < 0] = weights[ids < 0] = torch.nan
+    experts.combine(rows.requires_grad_(), route, weights.requires_grad_()).sum().backward()
+    assert weights.grad.equal(4.0 * (ids >= 0)) and rows.grad[:, 0].equal(1.0 * (ids >= 0))
+
+
 def two_uses_of_a_route_go_backward_in_turn(new_group):
     x = torch.ones(3, 4, requires_grad=True)
     first = experts.dispatch(x.exp(), EVERYONE, num_experts=size, group=new_group())

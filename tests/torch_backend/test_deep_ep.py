@@ -34,6 +34,7 @@ def faults(bed, tmp_path_factory):  # noqa: F811
         "a_handle_keeps_its_own_ids",
         "weights_on_some_ranks_fail_all",
         "what_is_missing_is_refused_by_name",
+        "padding_reaches_no_gradient",
         "a_route_outlives_its_backward_pass",
     ],
 )

@@ -17,6 +17,7 @@ from timeweave.model.documents import require
 from timeweave.model.workload import Workload
 from timeweave.model.workload_checks import check_workload
 from timeweave.plan.api import bound_s, certificate
+from timeweave.plan.build import relay_room
 from timeweave.plan.options import Options
 from timeweave.plan.place.anneal import Problem, anneal
 from timeweave.plan.place.bottlenecks import Bottlenecks, label_islands
@@ -207,8 +208,10 @@ class _Search:
         """The planner's bound. It has no deadline, since a hurried bound would flatter."""
         if job.moves_nothing:
             return Placement(job, 0.0, roles), np.zeros(0)
-        proof = certificate(check_workload(replace(job, varying=False)), Options())
-        return Placement(job, lower_bound(job, proof), roles), proof
+        barred = np.flatnonzero(~job.may_relay | (relay_room(job) == 0)).tolist()
+        real = check_workload(replace(job, varying=False, no_relay=tuple(barred)))
+        proof = certificate(real, Options())
+        return Placement(job, lower_bound(real, proof), roles), proof
 
 
 def _solve(problem: Problem, current: np.ndarray, attempt: int) -> np.ndarray:

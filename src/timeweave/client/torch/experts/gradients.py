@@ -61,9 +61,12 @@ def unweighted(
     if weights is None:
         return rows, None
     wide, by_weight = rows.to(torch.promote_types(rows.dtype, torch.float32)), None
+    is_idle = (wide == 0).all(dim=1)  # as padding is, whose result and weight may be anything
     if results is not None:
-        by_weight = (wide * results.conj()).sum(dim=1).real.to(weights.dtype)
-    return (wide * weights[:, None]).to(rows.dtype), by_weight
+        by_weight = (
+            (wide * results.conj()).sum(dim=1).real.masked_fill(is_idle, 0).to(weights.dtype)
+        )
+    return (wide * weights.masked_fill(is_idle, 0)[:, None]).to(rows.dtype), by_weight
 
 
 def _summable(gradient: Tensor) -> Tensor:
