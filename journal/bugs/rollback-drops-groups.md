@@ -10,6 +10,6 @@ A single schedule replaces the one group with its collective, hosts and ranks.
 **A fault of the fix.** 400 pins on 2,048 hosts take four minutes to verify on a new topology, and each held its group to the old wiring until then.
 A pin that has waited for 10 s is now set aside until its turn.
 
-**Cost.** A schedule that matches no group is refused, where it used to reshape the job. 0.5.0 did not store a job's earlier groups, so `rollback JOB` across the upgrade is refused for such a job.
+**Cost.** A schedule for other hosts than the job's is refused, where it used to reshape the job. 0.5.0 did not store a job's earlier groups, so `rollback JOB` across the upgrade is refused for such a job.
 
 **Test.** `test_a_rollback_returns_every_group`, and the five after it, in `tests/control/test_whole_jobs.py`.

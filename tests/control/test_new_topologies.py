@@ -113,3 +113,11 @@ def test_a_group_that_asks_for_no_schedule_is_kept_whole(service):
     assert "disconnect" in service.command("drain", "b:c", fails=True)
     with pytest.raises(Refused, match="has ranks on 'c'"):
         apply(service, cabled("ab"))
+
+
+def test_a_host_keeps_as_many_ranks_as_a_job_has_there(service):
+    apply(service, cabled("ab", ranks=4))
+    service.submit("train", size=SIZE, ranks=(1, 3))
+    apply(service, cabled("ab", ranks=3))
+    with pytest.raises(Refused, match="has 3 ranks on 'b'"):
+        apply(service, cabled("ab", ranks=2))

@@ -309,3 +309,31 @@ def test_a_pin_returns_with_its_file(service, tmp_path):
     service.settle()
     (tmp_path / version).rename(file)
     eventually(is_pinned, timeout_s=60)
+
+
+def test_a_subgroups_pin_leaves_the_jobs_workload_and_limits(service):
+    link = service.topology.links[service.links_of(service.hosts[0])[0] // 2]
+    service.submit("train", size=SIZE, avoid_links=((link.tail, link.head, 0),))
+    root = service.root("train", service.hosts[:2], PlanKey("all-to-all", 16 * SIZE))
+    assert service.command("schedule", "rollback", root.next_version())["pinned"]
+    service.roots.pop().leave()
+    assert sizes_of(shown(service)) == [1, 16]
+    with pytest.raises(Refused, match="avoid_links"):
+        upload(service, (0, 9), 2)
+    assert sizes_of(upload(service, (1, 9), 2)) == [1, 2]
+
+
+def test_any_collective_on_a_jobs_hosts_is_published_for_that_job(service):
+    version = service.submit("gone", "all-gather", size=SIZE).version
+    file = service.call("GET", f"/v1/schedules/{version}", into=bytes)
+    service.command("job", "remove", "gone")
+    service.submit("train", size=SIZE)
+    assert service.call("POST", "/v1/schedules", file)["name"] == "train"
+
+
+def test_a_job_that_only_runs_can_be_shown_and_pinned_on_a_drained_host(service):
+    for name in "a{b}", "train":
+        version = service.root(name, service.hosts[:2], PlanKey("all-to-all", SIZE)).next_version()
+        assert service.command("job", "show", name)["name"] == name
+    service.command("drain", service.hosts[0])
+    assert service.command("schedule", "rollback", "train", version)["pinned"]

@@ -162,7 +162,8 @@ class _Api:
         app.router.add_get("/v1/schedules/{version}/slices/{host:.+}", self._slice)
         app.router.add_get(LINE_PATH, self._line, allow_head=False)
         for entry in ENDPOINTS:
-            route = app.router.add_route(entry.method, entry.path, partial(self._as_leader, entry))
+            path = entry.path.replace("}", ":[^/]+}")  # by default, a name could have no braces
+            route = app.router.add_route(entry.method, path, partial(self._as_leader, entry))
             if entry.for_launches:
                 self._for_launches.add(route)
         return app

@@ -167,14 +167,17 @@ class Choices:
     def _job_on(self, demand: Demand, owners: list[str]) -> str:
         """The one job that an upload is evidently meant for. `owners` have had this version."""
         self._planning.refresh()
-        shape = (demand.collective, demand.hosts, demand.ranks)
-        names = {
-            name
-            for name, job in self._assignments.active.items()
-            if any((d.collective, d.hosts, d.ranks) == shape for d in job.needs)
+        active = self._assignments.active.items()
+        calls = {
+            (n, d.collective) for n, job in active for d in job.needs if d.shape == demand.shape
         }
+        names = {name for name, collective in calls if collective == demand.collective}
         if owner := next((it for it in owners if it in (names or self._assignments.active)), ""):
             return owner
+        wholes = (
+            name for name, job in self._catalog.jobs.items() if job.answer.shape == demand.shape
+        )
+        names = names or {name for name, _ in calls}.union(wholes)
         require(len(names) < 2, f"name the job: it could be {' or '.join(sorted(names))}")
         return min(names, default=DEFAULT_JOB)
 
@@ -184,42 +187,67 @@ class Choices:
         """`chosen` has a plan for each of those of `whole`, or else just one."""
         self._planning.refresh()
         catalog, job = self._catalog, self._jobs.admit(name, [it.demand for it in chosen])
-        pins = []
         for plan in chosen:
-            now = self._assignments.alone(plan.demand)
-            if now.breaks(plan):
+            if (now := self._assignments.alone(plan.demand)).breaks(plan):
                 raise Refused(now.broken_link(plan), 409)
-            pins.append(Pin(plan.key, now.basis()))
-        if whole:
-            plans, lead = chosen, whole.lead
-            pins.insert(0, pins.pop(lead))
-        else:
-            plans = [catalog.plans[key] for key in job.answer.plans]
-            lead = self._place_of(name, job, chosen[0].demand)
-            plans[lead : lead + 1] = chosen
-        answer = replace(whole or job.answer, plans=tuple(plan.key for plan in plans), lead=lead)
+        answer, plans = (whole, chosen) if whole else self._with_one(name, job, chosen[0])
+        answer, lead = replace(answer, plans=tuple(plan.key for plan in plans)), answer.lead
+        pinned = [plans[lead], *(it for it in plans if whole and it is not plans[lead])]
+        pins = [Pin(it.key, self._assignments.alone(it.demand).basis()) for it in pinned]
         if not lead:
             catalog.answers[row_of(name, answer.version)] = answer
         job = replace(job, answered=Request("", job.weight, catalog.stamp()), pins=tuple(pins))
         self._assignments.give(name, job, answer, plans)
         return self._keep_pins(name, answer if as_previous else None)  # a repeat goes no further
 
-    def _place_of(self, name: str, job: Job, demand: Demand) -> int:
-        """Which of a job's plans a single schedule replaces. It never drops a group."""
+    def _with_one(self, name: str, job: Job, plan: Plan) -> tuple[Answer, list[Plan]]:
+        """A job's plans once a single one is pinned. It never drops a group."""
         if any(self._catalog.company(name, it).shape for it in job.requests):
             raise Refused(f"the groups of the job {name!r} are still being planned", 409)
-        if not job.answer.shape:
-            return 0
-        groups = self._catalog.demands_in(job.answer)
-        likeness = [_likeness(group, demand) for group in groups]
+        own = job.answer.plans[: len(job.answer.plans) - job.answer.has_extra]
+        plans = [self._catalog.plans[key] for key in own]
+        lead = self._place_of(name, job, [it.demand for it in plans], plan) if plans else 0
+        if lead or job.answer.shape:
+            plan = self._within(plans[0].demand, plan)
+        answer = replace(job.answer, lead=lead, has_extra=0 < lead == len(plans))
+        return answer, [*plans[:lead], plan, *plans[lead + 1 :]]
+
+    def _place_of(self, name: str, job: Job, own: list[Demand], plan: Plan) -> int:
+        """Which of a job's own calls it is for. One past the last, if for another that it makes."""
+        demand, has_groups = plan.demand, bool(job.answer.shape)
+        if demand in own:
+            return own.index(demand)
+        running = [it.demand for it in self._assignments.active[name].needs.values() if it.groups]
+        if demand in running:
+            return len(own)
+        likeness = [_likeness(it, demand) for it in own]
         call = f"{demand.collective} on {shorten(compress(demand.hosts))}"
-        if not (best := max(likeness))[0]:
+        if (best := max(likeness))[0]:
+            if likeness.count(best) > 1:
+                cause = f"has more than one {call}: submit it with this schedule's workload first"
+                raise Refused(f"the job {name!r} {cause}", 409)
+            return likeness.index(best)
+        hosts = set(job.answer.other_hosts).union(*(it.hosts for it in own))
+        is_part = hosts.issuperset(demand.hosts) and (has_groups or demand.shape != own[0].shape)
+        if is_part or any(_likeness(it, demand)[0] for it in running):
+            return len(own)
+        if has_groups:
             cause = f"has groups, but no {call}: submit it with that group first"
             raise Refused(f"the job {name!r} {cause}", 409)
-        if likeness.count(best) > 1:
-            cause = f"has more than one {call}: submit it with this schedule's workload first"
-            raise Refused(f"the job {name!r} {cause}", 409)
-        return likeness.index(best)
+        return 0
+
+    def _within(self, limits: Demand, plan: Plan) -> Plan:
+        """A job's `avoid_links` and `no_relay` hold for each of its parts."""
+        demand, index = plan.demand, self._cluster.topology.index
+        for field in "avoid_links", "no_relay":
+            if not (entries := set(getattr(demand, field))).issuperset(getattr(limits, field)):
+                demand = replace(
+                    demand, **{field: tuple(sorted(entries.union(getattr(limits, field))))}
+                )
+        relays = any(index.get(host, -1) in plan.facts.relays for host in limits.no_relay)
+        if demand != plan.demand and (relays or self._assignments.alone(demand).breaks(plan)):
+            raise Refused("it does not keep to the job's `avoid_links` and `no_relay`", 409)
+        return replace(plan, demand=demand)
 
 
 def _likeness(group: Demand, demand: Demand) -> tuple[bool, ...]:

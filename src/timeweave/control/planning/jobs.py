@@ -133,6 +133,8 @@ class Jobs:
         require(name in jobs or len(jobs) < MAX_JOBS, f"there are {MAX_JOBS} jobs; remove some")
         job = jobs.get(name, Job())
         had = self._catalog.demands_in(job.answer)
+        if active := self._assignments.active.get(name):
+            had += (demand for demand, need in active.needs.items() if need.groups)
         closed = self._cluster.drained_hosts.difference(*(it.hosts for it in had))
         for demand in demands:
             for host, ranks in zip(find_hosts(topology, demand.hosts), demand.ranks, strict=True):

@@ -40,7 +40,10 @@ async def migrate_jobs(catalog: Catalog) -> None:
     plans = sorted(catalog.plans.values(), key=lambda plan: plan.published_at) if olds else []
     catalog.acknowledge(plan for plan in plans if plan.job in grouped)  # any may have been
     latest = {plan.demand: plan for plan in plans}
+    by_version = {plan.version: plan for plan in plans}
     for name, old in olds.items():
+        for version in () if old.company else by_version.keys() & old.history:
+            catalog.answers[row_of(name, version)] = Answer((by_version[version].key,))
         catalog.put_job(name, _migrated(catalog, name, old, latest))
 
 
