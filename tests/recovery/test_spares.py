@@ -135,3 +135,15 @@ def test_a_program_that_knows_nothing_of_spares_exits_with_0_on_them(tmp_path):
         command = [sys.executable, str(ROOT / "examples/elastic.py")]
         assert scene.bed.launch(command, spares=1, stdout=out).wait(120) == {0: 0, 1: 0, 2: 0}
     assert (tmp_path / "out").read_text().count("[3. 1.]") == 2
+
+
+def passes_the_shard_of_its_first_rank(rank):
+    state = timeweave.State(sharded={"own": np.array([rank.id])})
+    timeweave.run(state, lambda group, _: group.barrier(), lambda *_: None, 2)
+    rank.say("end", [state.rank, state["own"].item()])
+
+
+def test_a_process_with_several_ranks_holds_the_shard_of_its_first(tmp_path):
+    with star(tmp_path, 2, ranks=2, shaped=False) as scene:
+        scene.launch(passes_the_shard_of_its_first_rank, per_host=True)
+        assert scene.each("end", [0, 2]) == [[0, 0], [2, 2]]

@@ -47,6 +47,7 @@ log = logging.getLogger(__name__)
 
 BUSY_S = 1.5 * POLL_S
 EXIT_S = 0.25  # in which a process that is ending has closed all of its sockets
+SLOW_EXIT_S = 8.0  # the longest pause between two looks for the exit of a rank under `run`
 ANSWERS_BYTES = 1 << 20  # Linux usually grants 416 KiB, twice what a rank's open calls can be owed
 BEATS_BYTES = 16 << 10  # of that
 EXITED = "has left: its process exited or closed the group"
@@ -74,6 +75,7 @@ class Connection:
         self.ranks: tuple[int, ...] = ()
         self.ended = False  # that generation has
         self.departed = False  # it has aborted or is joining, which is no reason to wait for it
+        self._generation: int | None = None  # that it attached to, as its program counts
         self._troubled_s = -inf
         self._busy_timer: asyncio.TimerHandle | None = None
         self.joining = False  # it has been welcomed, and has not attached
@@ -253,10 +255,16 @@ class Connection:
         """Between two generations, nobody else would notice."""
         if not pulse.has_ended():
             if again_after_s:
-                self._loop.call_later(again_after_s, self._look_for_exit, pulse)
+                # `run` closes its group first, and a reform may wait for what the process holds.
+                is_awaited = self._request and self._request.custody and again_after_s < SLOW_EXIT_S
+                then_s = 2 * again_after_s if is_awaited else 0.0
+                self._loop.call_later(again_after_s, self._look_for_exit, pulse, then_s)
             return
         if self.membership:
             self._door.reporter.note_exit(self.membership, self.ranks)
+            if self._generation is not None and "/" not in self.membership.group:
+                processes = self._node.services.processes
+                processes.note_exit(launch_of(self.membership), self.ranks, self._generation)
         if self.joining and (request := self._request):
             withdrawal = replace(request, withdrawn=True, failure="")
             self._door.ask(withdrawal, partial(self._leave_if_admitted, request.ranks))
@@ -357,7 +365,8 @@ class Connection:
                 self._memory.unshare(message.segment)
             case ipc.Abort() if self._member:
                 reason, blamed = _gave_up(message), self._known(message.unreachable)
-                self._member.leave(self, reason, message.resumable, blamed, message.departure)
+                how = message.resumable, blamed, message.departure, message.cause
+                self._member.leave(self, reason, *how)
                 if not message.resumable:
                     self.departed = True
                     self._let_go()
@@ -489,6 +498,7 @@ class Connection:
             options = attach.can_reform, attach.clocks, attach.priority
             self._member = self._node.attach(self, membership, attach.ranks, timeout_s, *options)
             self.joining, self.membership, self.ranks = False, membership, attach.ranks
+            self._generation = attach.generation
             if attach.clocks.away_s:
                 self.resumed_s = time.monotonic()
             self._door.reporter.attached(membership.group, attach.ranks)

@@ -141,6 +141,7 @@ class Abort(msgspec.Struct, tag=True):
     resumable: bool = False  # these three as in Failed
     unreachable: tuple[str, ...] = ()
     departure: Departure = Departure.NONE
+    cause: Cause | None = None  # of the failure that it passes on
 
 
 class EndMessages(msgspec.Struct, tag=True):

@@ -310,8 +310,12 @@ class Channel:
         what_it_did: str,
         unreachable: tuple[str, ...] = (),
         departure: Departure = Departure.NONE,
+        cause: Cause | None = None,
     ) -> str:
-        """For each of many groups before any `abort`, so that all wait for their agent at once."""
+        """For each of many groups before any `abort`, so that all wait for their agent at once.
+
+        With a `cause`, the other ranks' errors name that in place of this rank.
+        """
         what_it_did = sendable(what_it_did)
         reason = f"{self.seat.who} {what_it_did}"
         self._wishes.aborted_s = min(self._wishes.aborted_s, time.monotonic())
@@ -320,7 +324,7 @@ class Channel:
             self._wishes.departure, self._wishes.reason = departure, reason
             # The agent names the rank.
             words = f"it {what_it_did}"[: ipc.MAX_REASON_LENGTH]
-            self.agent.offer(ipc.Abort(words, False, unreachable, departure))
+            self.agent.offer(ipc.Abort(words, False, unreachable, departure, cause))
         self._wishes.hurry = True
         if on_failure := self.on_failure:
             on_failure()

@@ -534,10 +534,8 @@ class Group:
         *,
         admit: bool = False,
         discard: bool = False,
-        parts: int = 0,
-        holds: tuple[int, ...] = (),
     ) -> Reformed:
-        """`admit`, `parts` and `holds` are for `run`, and as in `Join`."""
+        """`admit` is for `run`, and as in `Join`."""
         self._channel.check_process()
         if self._closed:
             raise CollectiveError("the group is closed")
@@ -546,7 +544,7 @@ class Group:
         entering = self._entering
         if entering is None or entering.error or (not self._admission and self._has_been_used):
             self._admission = self._admission or self._ask_to_reform(
-                min_size=min_size, admit=admit, discard=discard, parts=parts, holds=holds
+                min_size=min_size, admit=admit, discard=discard
             )
             entering = self._entering = Shielded(self._enter_reformed)
         try:

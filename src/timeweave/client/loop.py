@@ -22,7 +22,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache, partial
 from math import inf
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -47,6 +47,7 @@ from timeweave.errors import (
     SpareUnused,
     StateError,
 )
+from timeweave.model.cause import MOST_NAMED, Cause, Kind
 from timeweave.model.custody import NOT_HELD, Custody, Number
 from timeweave.model.membership import SILENCE_S
 from timeweave.remote.rendezvous import NO_RECORD, Answer, Join, name_ranks
@@ -253,7 +254,7 @@ class Loop:
         self._lookout: Lookout | None = None  # once this generation has begun
         self._coming = NOT_HELD  # the number that the step being committed leads to
         self._has_ended = self._is_computing = False
-        self._failures = 0  # since the last step
+        self._failures, self._failing_s = 0, inf  # since the last step, and when the first was
         self._unfit: tuple[int, ...] = ()  # as in `Custody`
         group._family.is_under_run = True
         if group._is_first and group.rank == 0:
@@ -319,13 +320,19 @@ class Loop:
 
     def fail(self, error: CollectiveError) -> float:
         """Go on to the next generation, or raise. Returns the group's last step that counts."""
-        self._failures += 1
+        self._failures, now_s = self._failures + 1, time.monotonic()
         if isinstance(error, InputError) or self.group._closed:
             raise error
-        if self._failures >= MAX_FAILURES:
+        self._failing_s = now_s if self._failures == 1 else self._failing_s
+        # With a short limit on silence, one cut that splits the group fails many steps.
+        may_heal = error.kind == "silent" and now_s < self._failing_s + self._rejoin_timeout_s
+        if self._failures >= MAX_FAILURES and not may_heal:
             raise CollectiveError(
-                f"step {self.state.step} failed {MAX_FAILURES} times in a row: {error}"
+                f"step {self.state.step} failed {self._failures} times in a row: {error}"
             ).with_fields(error) from error
+        cause = Cause(cast(Kind, error.kind), error.ranks, error.hosts[:MOST_NAMED])
+        cause = cause if len(cause.ranks) <= MOST_NAMED else replace(cause, ranks=())
+        self.group._channel.begin_abort(f"aborted: {error}", cause=cause)
         self.group.abort(str(error))
         if self._on_failure:
             self._on_failure(error)

@@ -39,6 +39,7 @@ from timeweave.remote.rendezvous import POLL_S, RESTING, Join
 ASK_EVERY_S = 0.5
 UNSEEN_S = 3.0  # in which an agent tells the controllers of a rank that rests
 UNANSWERED_S = 30.0  # after which no controller is taken to mean no further run
+BEHIND = "the job is in a later run(), so %d earlier call(s) here return with no state"
 
 log = logging.getLogger(__name__)
 
@@ -111,14 +112,13 @@ def run(
                 raise SpareUnused(str(error)) if course.first.spares else error from None
             if present <= course.run:
                 continue
-            log.warning("the job is in a later run(), so this one returns with no state")
             state.pass_over(steps)
             course.finish(has_taken_part=False)
         except TimeweaveError:
             raise
-        except BaseException:
+        except BaseException as error:
             if course:
-                course.interrupt(last)
+                course.interrupt(inf if isinstance(error, StopIteration) else last)
             raise
         else:
             course.finish(has_taken_part=True)
@@ -142,6 +142,7 @@ class Course:
 
     def _start_afresh(self) -> None:
         self.run = 0  # that it is in, or asks for next
+        self._present = 0  # the run that the job was last heard to be in
         self._place = self.first  # its ranks, and the generation that it was last in
         self._group: Group | None = None
         self._keeper: Callable[[], Keeper | None] = lambda: None  # of the last run
@@ -173,6 +174,8 @@ class Course:
         timeout_s: float,
     ) -> Group:
         """`first` has the keywords of this call."""
+        if self.run < self._present:
+            raise JobEnded("its run has ended")
         since_s, place, keeper = time.monotonic(), self._place, self._kept(state)
         if keeper:
             keeper.reopen()
@@ -241,12 +244,17 @@ class Course:
 
     def await_next_run(self, timeout_s: float) -> int | None:
         """The run that the job is in, or None if its ranks exit, or begin none in time."""
+        if self.run < self._present:
+            return self._present
         joiner, question = Joiner(self._identity), replace(self._place, asks_run=True)
         start_s = answered_s = seen_s = time.monotonic()
         with closing(joiner):
             while True:
                 answer, now_s = joiner.ask_once(question, POLL_S), time.monotonic()
                 if answer.running:
+                    if (behind := answer.run - self.run) > 0:
+                        log.warning(BEHIND, behind)
+                    self._present = answer.run
                     return answer.run
                 answered_s = now_s if answer.noted else answered_s
                 seen_s = now_s if answer.resting or not answer.noted else seen_s

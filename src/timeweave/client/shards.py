@@ -175,6 +175,8 @@ class Shards(Keeper):
         if (number := self.state.number) != NOT_HELD:
             changes = [shelf.keep_again(number) for shelf in self._shelves]
             self._changed = number if any(changes) else self._changed
+            for shelf in self._shelves:
+                shelf.drop_untrue(self._changed)
 
     def held(self, numbers: Collection[Number]) -> tuple[Held, ...]:
         """Until they have compared, all processes are taken to have as many ranks as this one."""

@@ -12,7 +12,8 @@ import msgspec
 from cachetools import FIFOCache, TTLCache
 
 from timeweave.errors import InputError
-from timeweave.model.membership import Membership
+from timeweave.model.cause import Cause
+from timeweave.model.membership import Departure, Membership
 from timeweave.protocol import datagrams
 from timeweave.protocol.advice import Message as SteerMessage
 from timeweave.protocol.agree import limits
@@ -245,14 +246,23 @@ class Node:
             absence.arrival_timeout_s = callers.arrival_timeout_s
             absence.called = not absence.absent
             if not summons.way_back:  # others hear from its root, which knows what has committed
-                absence.fault = self._unmade.verdict_for(summons)
+                absence.fault = self._why_unmade(summons)
         elif closed := self._closed.get(summons.group):
             absence.fault = closed.verdict
-        elif verdict := self._unmade.verdict_for(summons):
+        elif verdict := self._why_unmade(summons):
             absence.fault = verdict
         elif not summons.position and summons.group not in self._founding:
             self._founding[summons.group], absence.wants_membership = None, True
         return absence
+
+    def _why_unmade(self, summons: Summons) -> Verdict | None:
+        """If a rank of this host will never make that route or subgroup."""
+        if verdict := self._unmade.verdict_for(summons):
+            return verdict
+        if ids := self.services.processes.exited(summons.launch, summons.ranks, summons.generation):
+            reason = f"a rank on host {self.site.host} has left: it has exited"
+            return Verdict(reason, departure=Departure.EXITED, cause=Cause("left", ids))
+        return None
 
     def _busy_in(self, client: Client) -> str:
         """The group in which a client's process has a call open."""

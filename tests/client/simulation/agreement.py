@@ -49,7 +49,11 @@ class Node:
         self.site = SimpleNamespace(host=agent.host, incarnation=agent.pid, fabric=fabric)
         self.services = SimpleNamespace(
             processes=SimpleNamespace(
-                attach=self._hold, replace=lambda *_: None, detach=self.detach, gone=self._gone
+                attach=self._hold,
+                replace=lambda *_: None,
+                detach=self.detach,
+                gone=self._gone,
+                note_exit=lambda *_: None,
             )
         )
         self.known: list[Generation] = []
@@ -136,7 +140,9 @@ class Generation:
             if not self.verdict:
                 self._begin()
 
-    def leave(self, client, reason, resumable=False, blamed=(), departure=Departure.NONE) -> None:
+    def leave(
+        self, client, reason, resumable=False, blamed=(), departure=Departure.NONE, cause=None
+    ) -> None:
         if (seat := self._clients.get(client)) and not hasattr(seat, "has_left"):
             seat.has_left = True  # its first reason stands
             words = f"rank {self._order.index(seat.ranks[0])} on host {seat.agent.host} {reason}"

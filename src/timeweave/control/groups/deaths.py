@@ -26,6 +26,7 @@ PROMPT_S = HEARTBEAT_EVERY_S + SILENCE_S / 2  # a later closing may be a live ag
 RESTART_S = 22.0  # for which ranks wait for an agent that has stopped in order
 GRACE_S = 2.5  # in which a live agent, or a rank on its host, would have been heard again
 ORPHANS_S = 0.3  # in which ranks that have outlived their agent say so
+SURVIVORS_S = 5.0  # in which the slowest of them have, such as those that were about to reform
 
 
 def _table() -> TTLCache:
@@ -49,6 +50,8 @@ class Deaths:
         self._latest: dict[str, tuple[int, float]] = {}  # each host's, and since when
         self._orderly: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # agents that stopped so
         self._outlived: TTLCache[int, None] = _table()  # agents, by some of their ranks
+        self._survived: LRUCache[int, None] = LRUCache(MAX_ENTRIES)  # the same, for good
+        self._just_ended: TTLCache[str, int] = TTLCache(MAX_ENTRIES, SURVIVORS_S, time.monotonic)
 
     def hear_agent(self, host: str, incarnation: int, connection: object, stopping: bool) -> bool:
         """Returns whether `connection` is new, and so has yet to be watched."""
@@ -76,7 +79,7 @@ class Deaths:
             return
         del self._heard[incarnation]
         if now_s < heard_s + PROMPT_S:
-            self._ended_s[incarnation] = now_s
+            self._ended_s[incarnation], self._just_ended[host] = now_s, incarnation
             if not in_order:
                 self._closed[incarnation] = now_s, host, self._stopped.get(host, frozenset())
 
@@ -86,7 +89,8 @@ class Deaths:
     def note_orphan(self, join: Join) -> None:
         """One that is stranded has found no agent, which shows a crash from before this term."""
         now_s, incarnation = time.monotonic(), join.incarnation
-        self._outlived[incarnation] = None
+        self._outlived[incarnation] = self._survived[incarnation] = None
+        self._note_survivor(join)
         if join.stranded and join.host not in self._latest:
             self._latest[join.host], self._ended_s[incarnation] = (incarnation, now_s), now_s
             self._closed[incarnation] = now_s, join.host, frozenset()
@@ -102,8 +106,12 @@ class Deaths:
 
     def took_its_ranks(self, incarnation: int) -> bool:
         """It has crashed, and no rank says that it has outlived it."""
-        is_missed = incarnation in self._outlived or incarnation in self._orderly
-        return not is_missed and self.has_ended(incarnation)
+        is_missed = incarnation in self._survived or incarnation in self._orderly
+        return not is_missed and self.has_ended(incarnation, SURVIVORS_S)
+
+    def _note_survivor(self, sign: Join) -> None:
+        if (ended := self._just_ended.get(sign.host)) and self.has_ended(ended, ORPHANS_S):
+            self._survived[ended] = None
 
     def is_connected(self, incarnation: int) -> bool:
         """So it is not restarting, though it may be frozen or cut off."""
@@ -117,6 +125,8 @@ class Deaths:
         if not join.launch_size:
             return
         self.hear_of([join])
+        if not join.ready and join.generation >= 0:
+            self._note_survivor(join)
         key = join.group, join.ranks[0]
         _, before = self._lines.pop(key, (0.0, None))
         if not (line and join.resuming and not join.ready):

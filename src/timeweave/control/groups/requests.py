@@ -53,6 +53,9 @@ def _numbers_in(join: Join) -> list[int]:
     numbers = [join.incarnation, join.generation, join.protocol, join.ends or 0]
     numbers += join.progress.committed, join.progress.held
     numbers += chain(*join.first_members, *join.messages, *join.doubts, join.unused or ())
+    numbers += join.run, join.most_ranks
+    if join.custody:
+        numbers += chain(join.custody.floor, *(each.number for each in join.custody.held))
     for each in join.subgroups:
         numbers += each.key, each.progress.committed
     for question in join.questions:

@@ -50,7 +50,8 @@ class Spares:
         host_of = {rank: each.host for each in holders for rank in each.ranks}
         taken = {*host_of.values(), *self._drained}
         due = [place for place in self._places if not host_of.keys() >= set(place)]
-        due = due or [place for place in self._places if host_of[place[0]] in self._drained][:1]
+        if not due and len(self._places) > 1:  # since a member must stay to hand over the state
+            due = [place for place in self._places if host_of[place[0]] in self._drained][:1]
         seated: list[Join] = []
         for place in due:
             own = next((host_of[rank] for rank in place if rank in host_of), "")

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree.callers import tell
 from timeweave.protocol.agree.context import Context, Services
@@ -143,9 +144,11 @@ class Group:
         resumable: bool = False,
         blamed: tuple[str, ...] = (),
         departure: Departure = Departure.NONE,
+        cause: Cause | None = None,
     ) -> None:
         if not self.verdict:
-            self._run(self.member.leave, client, Verdict(reason, blamed, resumable, departure))
+            verdict = Verdict(reason, blamed, resumable, departure, cause=cause or Cause())
+            self._run(self.member.leave, client, verdict)
 
     def give_up(self, reason: str) -> None:
         """As at a deadline of its own. The root, if this is it, ends the group itself."""

@@ -164,6 +164,7 @@ class Member:
         if client in self.callers.ranks:
             reason = f"{self.callers.name(client)} {verdict.reason}"
             own = Cause("left" if verdict.departure else "aborted", self.callers.ids(client))
+            own = own if verdict.cause.kind == "other" else verdict.cause
             self._break(replace(verdict, reason=reason, cause=SILENT if verdict.blamed else own))
 
     def retire(self, reason: str) -> None:

@@ -10,7 +10,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable
 from math import inf
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 
 from timeweave.model.membership import Membership
 from timeweave.protocol.liveness import timing
@@ -51,6 +51,8 @@ class Processes:
         self._left_s: dict[Rank, float] = {}
         self._doubts: dict[Rank, float] = {}
         self._entered: LRUCache[Rank, list[int]] = LRUCache(REMEMBERED_RANKS)  # ascending
+        self._exited: TTLCache[Rank, int]  # the generation in which each one's process ended
+        self._exited = TTLCache(REMEMBERED_RANKS, timing.LEFT_S, clock.now)
         self._asked_s = -inf
         self._tempos = Tempos()
 
@@ -93,6 +95,13 @@ class Processes:
                 self._left_s[rank] = self._alive_s.pop(rank)
         while len(self._left_s) > REMEMBERED_RANKS:
             del self._left_s[next(iter(self._left_s))]
+
+    def note_exit(self, launch: str, ids: Iterable[int], generation: int) -> None:
+        self._exited.update({(launch, i): generation for i in ids})
+
+    def exited(self, launch: str, ids: Iterable[int], generation: int | None) -> tuple[int, ...]:
+        """Those of these ranks that will never make a subgroup of that generation."""
+        return tuple(i for i in ids if self._exited.get((launch, i), -1) == generation)
 
     @property
     def doubts(self) -> dict[Rank, float]:
