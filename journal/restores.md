@@ -33,6 +33,6 @@ Subgroups have no record until they reform, so a missing record proves nothing. 
 the generation that was confirmed. An older one may have ranks that nobody has asked. At first those of the confirmed generation counted too, but a half that
 went on and closed before the restore leaves no trace, and the other half then went on as well.
 
-**What is left.** A rollback to a snapshot of a running controller, or of a whole machine, is not noticed unless the operator deletes `origin`.
+**What was left.** A rollback to a snapshot was not noticed. [The hosts are now asked](bugs/snapshot-goes-on-twice.md).
 
 **Tests.** `tests/client/simulation/test_lost_records.py` and `tests/storage/test_epochs.py`.
