@@ -8,3 +8,4 @@ A model that read the manual listed it. The call does raise, and so do later cal
 Marking after it ends would erase its result, or write to a tensor that the program has already been given back. Failing it too would break a group that has lost nobody.
 
 **Test.** `test_a_failed_call_spares_what_a_healthy_one_has_yet_to_read` in `tests/torch_backend/test_queued.py` shows what marking would break.
+`test_a_failed_calls_output_is_marked_though_another_reads_it` there is expected to fail.

@@ -214,6 +214,30 @@ class DefaultsMissingKeys(Trainer):
         self.model[0].register_load_state_dict_pre_hook(default)
 
 
+class GrowsATensor(Trainer):
+    def prepare(self):
+        self.history = torch.ones(1)
+
+    def named(self):
+        return super().named() | {"history": self.history}
+
+    def compute(self, number):
+        self.history.data = torch.cat([self.history, torch.rand(1)])
+        (self.model(torch.randn(3, 4)) - self.history.sum()).pow(3).sum().backward()
+
+
+class SavesAReferenceToItsOptimizer(Trainer):
+    def prepare(self):
+        self.warm_up = Stages(then=torch.optim.lr_scheduler.ExponentialLR(self.optimizer, 0.5))
+
+    def named(self):
+        return super().named() | {"warm up": self.warm_up}
+
+    def apply(self, number):
+        super().apply(number)
+        self.warm_up.then.step()
+
+
 class IsLazy(Trainer):
     def layer(self):
         return nn.Sequential(nn.LazyLinear(4), nn.LazyBatchNorm1d())

@@ -17,7 +17,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.pipelining import PipelineStage, Schedule1F1B
 
-from timeweave import CollectiveError, JobEnded, StateError
+from timeweave import CollectiveError, InputError, JobEnded, StateError
 from timeweave.client.torch.elastic import Job
 
 STEPS = 6
@@ -159,6 +159,17 @@ def data_runs_out():
                 break
         dist.all_reduce(total := torch.ones(1))
         assert total == 4
+        sys.exit(0)
+
+
+def calls_inside_a_host():
+    with pytest.raises(InputError, match="inside `with step:`"), Job() as job:
+        host = init_device_mesh("cpu", (2, 2)).get_group(1)
+        for step in job.steps(1):
+            with step:
+                for _ in range(5):
+                    dist.all_reduce(torch.ones(1), group=host)
+            dist.all_reduce(torch.ones(1), group=host)
 
 
 def refused():

@@ -115,7 +115,12 @@ def test_a_rank_that_breaks_alone_meets_no_call_of_a_step(bed, how, tmp_path):
 
 
 def test_calls_are_allowed_after_all_ranks_data_has_run_out_in_a_step(bed):
-    ways(bed, "data_runs_out", spares=0)
+    """They then call `sys.exit(0)`, which releases the spares too."""
+    ways(bed, "data_runs_out")
+
+
+def test_a_call_outside_a_step_is_refused_inside_one_host_too(bed):
+    ways(bed, "calls_inside_a_host", spares=0)
 
 
 def test_ddp_on_ranks_that_were_seeded_differently_is_refused(bed):

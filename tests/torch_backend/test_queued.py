@@ -146,6 +146,15 @@ def test_a_failed_call_spares_what_a_healthy_one_has_yet_to_read(agent, group, o
     assert sent_by(other_agent) == [1] * 8
 
 
+@pytest.mark.xfail(strict=True, reason="the mark would be sent by a call that succeeds")
+def test_a_failed_calls_output_is_marked_though_another_reads_it(agent, group, other_agent, other):
+    direct(other, filled(0), shared := filled(1))
+    failing = direct(group, shared, filled(2))
+    agent.send(ipc.Failed("host b is dead"))
+    eventually(failing.is_completed, timeout_s=10)
+    assert shared.tolist() == [255] * 8
+
+
 def test_a_chained_error_keeps_its_global_ranks(agent, group, other_agent):
     from timeweave.client.torch.process_group import TimeweaveProcessGroup
     from timeweave.client.torch.runner import Runner

@@ -94,6 +94,22 @@ def test_what_could_not_be_put_back_is_refused_by_its_path():
         save(saver)
 
 
+@pytest.mark.xfail(strict=True, reason="a Job cannot tell such a variable from a log")
+def test_a_variable_that_is_not_named_is_put_back():
+    calls, model = [], torch.nn.Identity()
+    model.register_forward_hook(lambda *given: calls.append(1) or given[2] * len(calls))
+    images = save(saver := Saver({"model": model}, None, None))
+    first = model(torch.ones(()))
+    load(saver, images)
+    assert model(torch.ones(())) == first
+
+
+def test_an_iterator_in_a_module_is_refused():
+    (model := torch.nn.Identity()).rates = iter([0.1, 0.2])
+    with pytest.raises(InputError, match=r"state\['model'\]\.rates is an iterator"):
+        Saver({"model": model}, None, None)
+
+
 def test_an_unnamed_module_may_run_but_not_change():
     teacher = torch.nn.BatchNorm1d(4).eval()
     _, saver = begin(keeping.Trainer)

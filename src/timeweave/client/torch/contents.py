@@ -125,6 +125,9 @@ class Contents:
             for path, (it, access, fields) in self._given.items()
             if (change := _change(fields, access.read(it)))
         }
+        for values in (change.values for change in changes.values()):
+            for key in [key for key in values if type(key) is str and _is_passing(values[key])]:
+                del values[key]
         try:
             text, pickler = self._pickle(changes)
         except CANNOT_PICKLE as error:
@@ -203,6 +206,11 @@ class Contents:
         return "a part of the model"
 
 
+def _is_passing(value: Any) -> bool:
+    """An attribute that holds one is put back as it was given. Elsewhere it becomes None."""
+    return isinstance(value, dist.Work) or str(type(value).__module__).startswith(PASSING)
+
+
 def _is_trainer(it: Any, fields: Fields) -> bool:
     """A model may point back to the object that runs the loop, which is no part of it."""
     is_plain = "__class__" in fields and not isinstance(it, TRAINED)
@@ -251,7 +259,7 @@ class _Pickler(pickle.Pickler):
             return reduce_mesh(value)
         if isinstance(value, dist.ProcessGroup):
             return _group, (value.group_name,)
-        if isinstance(value, dist.Work) or str(type(value).__module__).startswith(PASSING):
+        if _is_passing(value):
             return type(None), ()
         if isinstance(value, ModuleType):
             return importlib.import_module, (value.__name__,)

@@ -7,7 +7,7 @@ device meshes and wrapped models never notice that a spare has taken a host's pl
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from datetime import timedelta
 from types import TracebackType
 from typing import Any
@@ -147,7 +147,11 @@ class Job:
     def __exit__(
         self, kind: type | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
-        self._stack.__exit__(kind, error, traceback)
+        if type(error) is SystemExit and not error.code:  # no failure, so the spares are released
+            with suppress(CollectiveError):
+                self.close()
+        else:
+            self._stack.__exit__(kind, error, traceback)
 
     def _leave(self, state: State) -> None:
         """Later calls go to new subgroups, where they cannot meet those of a step."""

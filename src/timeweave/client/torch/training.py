@@ -58,6 +58,12 @@ def refuse_unfit(path: str, it: Any) -> None:
             f"{path} is a ZeroRedundancyOptimizer, whose step makes collective calls while it "
             "changes the parameters: shard the optimizer with FSDP2 instead"
         )
+    for name, value in vars(it).items() if isinstance(it, nn.Module | Optimizer) else ():
+        is_iterator = isinstance(value, Iterator) and getattr(value, "gi_frame", True)
+        if is_iterator and type(value).__module__ in ("builtins", "itertools"):
+            raise InputError(
+                f"{path}.{name} is an iterator, which cannot be put back: keep a count"
+            )
     if isinstance(it, nn.Module) and COMPOSABLE in (kind.__module__ for kind in type(it).__mro__):
         raise InputError(
             f"{path} has been through replicate(), which hides what a failed pass leaves: wrap it "

@@ -252,6 +252,7 @@ class Neighbours:
 
         if os.getpid() != self._pid:
             return fall_back()  # which refuses a forked child
+        self.group._family.check_call()
         if self._number and not _succeeds(self._latest):
             return fall_back()  # which refuses a broken group
         self._latest = None
