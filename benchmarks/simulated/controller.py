@@ -103,6 +103,14 @@ class Blobs:
         return self._files[name]
 
 
+class EmptyStore:
+    async def get(self, key: str) -> None:
+        return None
+
+    async def revision(self) -> int:
+        return 0
+
+
 class UnsavedCatalog(Catalog):
     def write(self, key: str, value: bytes | None) -> None:
         pass
@@ -115,7 +123,9 @@ class Controller:
     def __init__(self, loop: EventLoop) -> None:
         blobs, self._loop = Blobs(), loop
         self._slices = Slices(blobs, Pool(1))
-        self.leader = Leader(0, UnsavedCatalog(Storage(None, blobs)), Pool(4), self._slices, 60.0)
+        self.leader = Leader(
+            0, UnsavedCatalog(Storage(EmptyStore(), blobs)), Pool(4), self._slices, 60.0
+        )
         self._following: dict[int, asyncio.Task] = {}  # by group
         self._fetching: set[tuple[int, str]] = set()
 
