@@ -34,3 +34,14 @@ That breaks the promise that a late rank is told of the end within 30 s, for any
 
 A replacement can join only through the call that has the present run's code, so its earlier calls must return. Giving them the job's present state was the other way,
 but `steps=state.step + N` would then differ from the members'.
+
+## Costs
+
+Four ranks and a spare on an unshaped testbed with four cores, 32 MiB of state for each rank, and steps of one barrier. Each figure is the median of three alternating runs, beside other load.
+
+| State | Step in 0.5.0, and now | A rank's memory | From a kill to the next step |
+|---|---|---|---|
+| Replicated | 1.3 ms; 7.1 ms | 80 MiB; 112 MiB | 0.53 s; 0.46 s |
+| Sharded, with copies | 40 ms; 37 ms | 207 MiB; 208 MiB | 0.47 s; 0.44 s |
+
+The added time and memory are the copy that undoes a step. Shards that need no copies now keep two images too, which was not measured.
