@@ -1,4 +1,4 @@
-"""Tells the errors of a signal's handler from the system's.
+"""Tells the errors of a signal's handler from the system's, and keeps SIGPIPE from the program.
 
 A handler runs between any two bytecodes of the main thread. A watchdog's raises `TimeoutError`,
 which is an `OSError`, so code that handles those must let it through.
@@ -49,6 +49,20 @@ def ignoring_system_errors(*others: type[Exception]) -> Iterator[None]:
         yield
     except kinds as error:
         raise_if_handlers(error)
+
+
+@contextlib.contextmanager
+def without_sigpipe() -> Iterator[None]:
+    """The program may have it at its default, and OpenSSL cannot send with MSG_NOSIGNAL."""
+    pipe = {signal.SIGPIPE}
+    was_blocked = pipe <= signal.pthread_sigmask(signal.SIG_BLOCK, ())
+    try:
+        signal.pthread_sigmask(signal.SIG_BLOCK, pipe)
+        yield
+    finally:
+        if not was_blocked:
+            signal.sigtimedwait(pipe, 0)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, pipe)
 
 
 def _code_of(handler: object) -> CodeType | None:

@@ -36,7 +36,7 @@ from timeweave.remote.line import LINE_PATH, OK
 from timeweave.remote.release import PROTOCOL, PROTOCOL_HEADER, UNSTATED, mismatch
 from timeweave.remote.rendezvous import Answer
 from timeweave.remote.statedir import StateDir
-from timeweave.signals import ignoring_system_errors, raise_if_handlers
+from timeweave.signals import ignoring_system_errors, raise_if_handlers, without_sigpipe
 
 HEARTBEAT_S = 0.5
 SILENCE_S = 2.0
@@ -335,6 +335,7 @@ class Controllers:
                 return response, data
         return self._exchange(index, request, marks, silence_s, deadline)
 
+    @without_sigpipe()
     def _exchange(
         self,
         index: int,
