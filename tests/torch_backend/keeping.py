@@ -3,6 +3,7 @@
 import copy
 import random
 from dataclasses import dataclass
+from itertools import islice
 from types import SimpleNamespace
 
 import numpy as np
@@ -236,6 +237,34 @@ class SavesAReferenceToItsOptimizer(Trainer):
     def apply(self, number):
         super().apply(number)
         self.warm_up.then.step()
+
+
+class ResumingLoader(torch.utils.data.DataLoader):
+    """Like torchdata's, it makes its iterator only once that is needed."""
+
+    taken, batches = 0, None
+
+    def __next__(self):
+        self.taken = self.state_dict() + 1
+        return next(self.batches)
+
+    def state_dict(self):
+        self.batches = self.batches or islice(self, self.taken, None)
+        return self.taken
+
+    def load_state_dict(self, taken):
+        self.taken, self.batches = taken, None
+
+
+class ResumesItsLoader(Trainer):
+    def prepare(self):
+        self.loader = ResumingLoader(torch.randn(30, 4), 3)
+
+    def named(self):
+        return super().named() | {"loader": self.loader}
+
+    def compute(self, number):
+        self.model(next(self.loader) + torch.randn(3, 4)).pow(3).sum().backward()
 
 
 class IsLazy(Trainer):

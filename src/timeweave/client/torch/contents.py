@@ -32,7 +32,15 @@ from torch.optim import Optimizer
 
 from timeweave.client.torch import layout, training
 from timeweave.client.torch.ddp import UsedParameters
-from timeweave.client.torch.fields import ATOMS, TRAINED, Access, Fields, access_to, write_tensor
+from timeweave.client.torch.fields import (
+    ATOMS,
+    GENERATORS,
+    TRAINED,
+    Access,
+    Fields,
+    access_to,
+    write_tensor,
+)
 from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh, unpickle
 from timeweave.errors import InputError
 
@@ -84,7 +92,7 @@ class Contents:
         self._lazy: dict[str, type] = {}
         self._shown, self._fsdps = set(shown), set[int]()
         for path, it in roots.items():
-            if not isinstance(it, (*TRAINED, Tensor)):
+            if not isinstance(it, (*TRAINED, *GENERATORS, Tensor)):
                 self.paths[id(it)], self._objects[path] = path, it
         self.add(roots.items())
 

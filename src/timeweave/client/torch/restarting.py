@@ -28,6 +28,13 @@ def restarter() -> Callable[[], None] | None:
     return _restart if is_script and not own_endings().total() else None
 
 
+def _first_folder() -> str:
+    """The program may have left it before importing this. Python has joined it to the script."""
+    path = str(sys.modules["__main__"].__file__)
+    folder = path.removesuffix(os.sep + sys.argv[0])
+    return _FOLDER if folder == path else folder or os.sep
+
+
 def _restart() -> None:
     log.warning("a spare has taken this process's rank, so it starts again, as a spare")
     for child in multiprocessing.active_children():  # such as a data loader's workers
@@ -35,5 +42,5 @@ def _restart() -> None:
     for stream in sys.stdout, sys.stderr:
         with contextlib.suppress(OSError, ValueError, AttributeError):
             stream.flush()
-    os.chdir(_FOLDER)
+    os.chdir(_first_folder())
     os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], _ENVIRONMENT)

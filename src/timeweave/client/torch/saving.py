@@ -20,6 +20,7 @@ from torch import Tensor, nn
 from torch.distributed.fsdp import FSDPModule
 from torch.optim import Optimizer
 from torch.utils._pytree import tree_leaves
+from torch.utils.data import DataLoader
 from torch.utils.hooks import RemovableHandle
 from xxhash import xxh3_64_intdigest
 
@@ -82,6 +83,8 @@ class Saver:
             paths = {f"part {n} of state[{name!r}]": it for n, it in enumerate(found)}
             self._contents.add(paths.items())
             self._parts[name] = {id(it): path for path, it in paths.items()}
+        self._loaders = {path: it for path, it in roots.items() if isinstance(it, DataLoader)}
+        self._contents.add((f"{at}.generator", it.generator) for at, it in self._loaders.items())
         adopt_kin(self._contents, alive, self._storages)
         self.trained = self._contents.trained
         self.strangers = Strangers(alive, self._is_saved)
@@ -174,6 +177,8 @@ class Saver:
                     value.update(find(_rest_of(name)))
                 if isinstance(self._named[name], kind):
                     entry.set(value)
+        for loader in self._loaders.values():
+            loader.state_dict()  # which makes its iterator now, so that the seed it draws is undone
         self._contents.set(contents, shown)  # since they round moments, and replace what is shared
         for entry, value in zip(self.own, own, strict=True):
             entry.set(value)
