@@ -208,6 +208,8 @@ class Joiner:
         notice, is_gone = self.crash_notice, not self.has_agent and self._silent_s == math.inf
         if notice and is_gone and notice.generation == request.generation:
             self.ask_once(notice, GREETING_S)
+        elif is_gone and request.custody and request.generation >= 0:  # it did not see the crash
+            self.ask_once(replace(_without_lists(request), orphaned=True), GREETING_S)
         return None
 
     def _ask_for_time(self, request: Join) -> Answer | None:

@@ -132,8 +132,6 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     lost_call: bool = False  # it has made one that does not count
     frozen: tuple[int, ...] = ()  # the rank ids that its agent blamed, on hosts that are well
     orphaned: bool = False  # it only says that it has outlived its agent
-    parts: int = 0  # of its job's state, each of which some rank that goes on must hold
-    holds: tuple[int, ...] = ()  # those that it does
     # The rest is for `run`.
     custody: Custody | None = None
     most_ranks: int = 0  # that its process can take
@@ -252,7 +250,7 @@ class LaunchInfo(msgspec.Struct, frozen=True):
     generation: int
     size: int  # as it was launched
     missing: tuple[int, ...]  # the rank ids that its latest generation lacks
-    ended: bool  # as `run` says; other launches never do
+    ended: bool  # as `run` says, or since all of its ranks have closed it
     spares: tuple[str, ...] = ()  # the hosts that wait as its spares now
 
 

@@ -12,6 +12,7 @@ from random import Random
 from tests.client.simulation import story
 from tests.client.simulation.sharded import sharded, strike
 from tests.simulation.job import require
+from timeweave.client.shards import choose_wards
 
 DEADLY = "kill", "kill", "exit"
 PASSING = "freeze", "freeze", "unplug", "crash", "drain", "drain"
@@ -24,7 +25,8 @@ def run_story(seed: int) -> None:
 
     def fault(kind: str) -> None:
         for_s = random.choice([30, 45] if kind == "unplug" else [0.5, 5, 25, 45])
-        strike(job, kind, random.choice([*job.hosts, *job.present]), for_s)
+        is_aimed = aims and random.random() < 0.8
+        strike(job, kind, aims.pop() if is_aimed else random.choice(job.hosts), for_s)
 
     def episode(kinds: list[str]) -> None:
         fault(kinds.pop())
@@ -40,6 +42,9 @@ def run_story(seed: int) -> None:
             kinds = [random.choice(DEADLY + DEADLY + PASSING)]
             kinds += random.choices(PASSING, k=random.choice([1, 1, 2]))
             random.shuffle(kinds)
+            places = {rank: (int(host[1:]) % 2, host) for rank, host in enumerate(job.present)}
+            pair = random.choice(list(choose_wards(list(places), places)[0].items()))
+            aims = [job.present[rank] for rank in pair]  # the two holders of one shard
             job.run(random.random())
             job.at_next(random.choice(["now", "apply", "copy"]), partial(episode, kinds))
             job.make_steps(8)

@@ -7,6 +7,7 @@ import pytest
 
 import timeweave
 from tests.client.simulation import paired
+from tests.client.simulation.kernel import OWNER
 from tests.client.simulation.programs import Script, keywords, staged
 from tests.client.simulation.sharded import sharded, strike
 from tests.client.simulation.test_run import Launch, add_up, between_parts, parts
@@ -35,6 +36,18 @@ def test_a_reform_waits_for_the_last_holder(first, second, for_s, spares):
         job.make_steps(3)
 
 
+@pytest.mark.parametrize("busy_s", [0, 50])
+def test_so_it_does_for_one_whose_agent_dies_just_after_the_failure(busy_s):
+    def on_failure(_):
+        if OWNER.get().host == "h3":
+            strike(job, "crash", "h3", 70)
+            job.kernel.block(busy_s)
+
+    with sharded(spares=2, on_failure=on_failure) as job:
+        strike(job, "kill", "h2")
+        job.make_steps(3)
+
+
 def test_a_holder_that_never_returns_is_given_up_for_the_checkpoint():
     with sharded(spares=2, rejoin_timeout_s=60) as job:
         strike(job, "freeze", "h3")
@@ -44,11 +57,12 @@ def test_a_holder_that_never_returns_is_given_up_for_the_checkpoint():
         job.make_steps(3, within_s=20)
 
 
-def test_a_former_members_old_images_do_not_end_the_wait():
+@pytest.mark.parametrize("other", ["h0", "h1", "h2"])
+def test_a_former_members_old_images_do_not_end_the_wait(other):
     with sharded(spares=1) as job:
         strike(job, "freeze", "h3", 30)
         job.run(35)
-        for host in "h2", "h4":
+        for host in other, "h4":
             strike(job, "freeze", host, 40)
         job.make_steps(3)
 
@@ -335,3 +349,10 @@ def test_copies_wait_as_long_as_the_group_does():
         failures = []
         scripts = [Script(stage.cluster, lambda rank=rank: main(rank)) for rank in range(2)]
         assert stage.results(scripts) == [None] * 2 and not failures
+
+
+@pytest.mark.xfail(strict=True, reason="no member would stay to hand over the state")
+def test_a_drain_moves_a_job_of_one_host_to_its_spare():
+    with sharded(hosts=1) as job:
+        strike(job, "drain", "h0")
+        assert job.run(30, lambda: job.present == ("h1",))
