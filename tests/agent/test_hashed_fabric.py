@@ -1,9 +1,15 @@
 """Real agents on a testbed whose switches hash."""
 
 import json
+import os
 import re
+import subprocess
 import sys
+import time
+from contextlib import suppress
+from pathlib import Path
 
+import numpy as np
 import pytest
 from click.testing import CliRunner
 
@@ -114,3 +120,37 @@ def test_steps_go_on_when_a_firewall_shuts_the_ports_that_were_learned(tmp_path)
         in_hosts(bed, program("nft"), "insert rule ip wall in tcp sport 61000-65535 drop")
         step(bed, 3)
         eventually(lambda: "fail from source ports" in status(bed), timeout_s=60)
+
+
+def cable_bytes(bed):
+    """What each cable has carried, both ways together."""
+    namespaces, sent = {}, [0] * len(bed.topology.links)
+    for path in Path(f"/proc/{bed.describe().pid}/fd").iterdir():
+        with suppress(OSError):
+            namespaces[os.readlink(path)] = path
+    for path in (path for name, path in namespaces.items() if name.startswith("net:")):
+        user = ["-U", "--preserve-credentials", f"-t{path.parts[2]}"] * bool(os.getuid())
+        table = subprocess.run(
+            ["nsenter", *user, f"--net={path}", "cat", "/proc/net/dev"], capture_output=True
+        ).stdout
+        for cable, counts in re.findall(rb"\b(?:link|port|peer)(\d+):(.*)", table):
+            sent[int(cable)] += int(counts.split()[8])
+    return np.array(sent)
+
+
+def test_frames_leave_a_drained_uplink_long_before_routes_are_known(tmp_path):
+    def is_spared():
+        before = cable_bytes(bed)
+        time.sleep(3)
+        drained, *others = (cable_bytes(bed) - before)[uplinks]
+        return drained < 0.01 * sum(others)
+
+    with (
+        api.up(leaves(2, 4, 12), tmp_path, slowdown=2000, workers=2) as bed,
+        bed.launch([sys.executable, "-c", STEPS, "100000"]),
+    ):
+        eventually(lambda: cable_bytes(bed)[8:20].sum() > 20 << 20, timeout_s=60)
+        uplinks = 8 + np.argsort(-cable_bytes(bed)[8:20])
+        drain = ["drain", f"L0:S{uplinks[0] - 8}", f"--dir={bed.folder}"]
+        assert CliRunner().invoke(main, drain).exit_code == 0
+        eventually(is_spared, timeout_s=30)

@@ -111,6 +111,21 @@ def test_a_dead_switch_moves_only_the_routes_that_crossed_it(service):
     assert versions(service, roots) == healthy
 
 
+def test_shares_fit_the_links_after_a_drain_and_after_its_end(service):
+    def fullest():
+        plans = service.settle()["job"].plans
+        rates = sum(service.schedule(it.version).workload.rate for it in plans)
+        return (rates / (service.topology.rate / 1000)).max()
+
+    pairs = [(one, other) for one in service.hosts[:8] for other in service.hosts[8:]]
+    groups = tuple(GroupRequest("all-to-all", it, size=SIZE) for it in pairs)
+    service.submit("job", size=0, groups=groups)
+    trunks = [f"{k.tail}:{k.head}" for k in service.topology.links if k.tail not in service.hosts]
+    for trunk, *undo in (0,), (-1,), (0, "--undo"), (-1, "--undo"):
+        service.command("drain", trunks[trunk], *undo)
+        assert fullest() <= 1.05
+
+
 def test_a_slow_link_gets_less_of_the_flow(service):
     roots = start(service, SUMS, across(service))
     before = sum(service.schedule(it).link_bytes for it in versions(service, roots))

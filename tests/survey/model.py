@@ -2,6 +2,7 @@
 
 from collections import Counter
 from ipaddress import IPv4Address
+from itertools import takewhile
 from random import Random
 from zlib import adler32
 
@@ -84,7 +85,8 @@ class Model:
             for node in (self.table.tail[route[0]], *(self.table.head[k] for k in route))
         )
         if any(link >> 1 in self.dead for link in (*route, *back)):
-            return wire.Trail(None, [None])
+            passed = takewhile(lambda link: self.answers and link >> 1 not in self.dead, route[:-1])
+            return wire.Trail(None, [*map(self.address, passed), None])
         self.datagrams[target] += target not in self.no_udp
         if target in self.no_tcp:
             return wire.Trail(None, [None])

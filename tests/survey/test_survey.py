@@ -112,6 +112,51 @@ def test_a_dead_switch_is_named_as_one_cause():
     assert model.survey(stated)[1].notes == [f"Nothing crosses {name}: a whole switch seems dead."]
 
 
+def missing(report):
+    assert {each.kind for each in report.differences} <= {"missing"}
+    return [f"{each.tail}:{each.head}" for each in report.differences]
+
+
+@pytest.mark.parametrize("count", [2, 3])
+def test_a_dead_switch_s_cables_are_left_out(count):
+    stated = addressed(leaves(count))
+    dead = [k for k, link in enumerate(stated.links) if link.head == "S1"]
+    found, report = Model(stated, dead=dead).survey(stated)
+    assert missing(report) == [f"L{leaf}:S1" for leaf in range(count)]
+    assert len(found.links) == len(stated.links) - count
+
+
+@pytest.mark.parametrize("has_addresses", [False, True])
+def test_one_cut_uplink_of_two_leaves_is_no_dead_spine(has_addresses):
+    stated = addressed(leaves(2)) if has_addresses else leaves(2)
+    _, report = Model(stated, dead=[9]).survey(stated)
+    assert (missing(report), report.unreached, report.notes) == (["L0:S1"], ["L1:S1"], [])
+
+
+@pytest.mark.parametrize("has_addresses", [False, True])
+def test_a_dead_one_of_two_parallel_uplinks_lowers_their_sum(has_addresses):
+    stated = fabric([*leaves(3, 3).links, Link("L0", "S0", 60, 3)])
+    stated = addressed(stated) if has_addresses else stated
+    found, report = Model(stated, dead=[9]).survey(stated)
+    assert sum(k.gbps for k in found.links if (k.tail, k.head) == ("L0", "S0")) == 60
+    assert {(each.tail, each.head) for each in report.differences} == {("L0", "S0")}
+
+
+def test_a_flow_whose_answers_were_lost_does_not_vouch_for_a_dead_cable():
+    class Lossy(Model):
+        def trail(self, flow):
+            trail = super().trail(flow)
+            return trail if next(flows) % 40 else msgspec.structs.replace(trail, hops=[None])
+
+    flows = count()
+    assert missing(Lossy(leaves(), dead=[15]).survey(leaves())[1]) == ["L1:S1"]
+
+
+def test_a_port_that_is_slower_one_way_makes_no_bond():
+    stated = changed(leaves(3, 2), c1={"back_gbps": 50}, c2={"back_gbps": 50})
+    assert Model(stated).survey(stated)[1].differences == []
+
+
 def test_a_dead_cable_and_a_moved_one_are_named():
     stated = leaves()
     truth = changed(stated, c1={"head": "L2"})
@@ -176,8 +221,8 @@ def test_the_command_measures_real_links(tmp_path):
         bed.fault(Fault("cut-link", tail="h5", head="L2"))
         done = CliRunner().invoke(main, ["survey", f"--dir={bed.folder}", f"-o{output}", "--json"])
     assert done.exit_code == 0, done.output
-    missing = [each for each in json.loads(done.stdout)["differences"] if each["kind"] != "rate"]
-    assert [(each["kind"], each["from"]) for each in missing] == [("missing", "h5")]
+    gone = [each for each in json.loads(done.stdout)["differences"] if each["kind"] != "rate"]
+    assert [(each["kind"], each["from"]) for each in gone] == [("missing", "h5")]
     rates = [link.gbps for link in load_topology(output).links]
     assert rates == pytest.approx([100] * 5 + [30] + [60] * 5, rel=0.1)
 

@@ -41,6 +41,17 @@ def bound_socket(flow: Flow) -> socket.socket:
     return sock
 
 
+async def writable(sock: socket.socket, wait_s: float) -> None:
+    """Until its connecting has ended, well or badly. Raises TimeoutError."""
+    loop, settled = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_writer(sock.fileno(), settled.set)
+    try:
+        async with asyncio.timeout(wait_s):
+            await settled.wait()
+    finally:
+        loop.remove_writer(sock.fileno())
+
+
 async def probe(flow: Flow, hops: int, wait_s: float) -> str | None:
     """The address of the switch `hops` links away, or the destination if it is no further.
 
@@ -51,15 +62,10 @@ async def probe(flow: Flow, hops: int, wait_s: float) -> str | None:
         sock.setsockopt(socket.IPPROTO_IP, IP_RECVERR, 1)
         with suppress(BlockingIOError):
             sock.connect(flow[2:])
-        loop, settled = asyncio.get_running_loop(), asyncio.Event()
-        loop.add_writer(sock.fileno(), settled.set)
         try:
-            async with asyncio.timeout(wait_s):
-                await settled.wait()
+            await writable(sock, wait_s)
         except TimeoutError:
             return None
-        finally:
-            loop.remove_writer(sock.fileno())
         cause = sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
         try:  # whatever the cause, since Linux queues an answer before it sets that
             _, notes, _, _ = sock.recvmsg(0, 256, socket.MSG_ERRQUEUE)

@@ -159,7 +159,7 @@ async def _follow(flow: Flow, order: survey.Follow, delay_s: float) -> survey.Tr
             taken_s = time.monotonic() - began_s
             trail.round_trip_s = min(trail.round_trip_s or taken_s, taken_s)
             trail.mtu = trail.mtu or await _packet_bytes(sock, TRIES * order.wait_s)
-    while trail.round_trip_s and len(trail.hops) < MAX_SWITCHES:
+    while len(trail.hops) < MAX_SWITCHES:  # even if it is dead, to show how far it gets
         address = None
         for _ in range(TRIES):
             with suppress(OSError):

@@ -48,6 +48,12 @@ class Schedule:
         return self.workload.topology.tail[ports][self.send_route]
 
     @property
+    def messages_s(self) -> np.ndarray:
+        """For each host, the least time from the start of its first send to that of its last."""
+        sends = np.bincount(self.send_source, minlength=1)
+        return (sends - 1).clip(0) * self.workload.send_cost_s
+
+    @property
     def route_bytes(self) -> np.ndarray:
         routes = len(self.route_offsets) - 1
         return np.bincount(self.send_route, self.chunk_bytes[self.send_chunk], routes)

@@ -34,6 +34,7 @@ _COLUMN_LIMITS = dict.fromkeys(INTEGER_COLUMNS, limits.MAX_SENDS) | {
     "matrix": limits.MAX_MATRIX_RANKS**2,
 }
 _SHARED_LIMITS = _COLUMN_LIMITS | SHARE_LIMITS | {"topology": limits.MAX_TEXT_BYTES // 8}
+_NO_COST_S = 0.0  # msgspec omits a default only if it is this very object
 _packed: tuple[Topology | None, bytes] = None, b""  # the latest whole of a share
 _decoded = lru_cache(maxsize=2)(decode_topology)  # a cluster's small jobs all carry the same one
 
@@ -50,6 +51,7 @@ class _WorkloadFields(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=
     message_cost_s: float
     experts: Experts | None = None
     rule: Rule | None = None
+    stream_cost_s: float = _NO_COST_S
 
 
 class _ScheduleFields(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -170,6 +172,7 @@ def _fields_of(workload: Workload, with_topology: bool) -> _WorkloadFields:
         float(workload.message_cost_s),
         workload.experts,
         workload.rule,
+        float(workload.stream_cost_s) or _NO_COST_S,
     )
 
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Literal
 
@@ -36,6 +36,21 @@ class Workload:
     message_cost_s: float = 0.0  # how long each send keeps its sender busy before the next starts
     experts: Experts | None = None  # the all-to-all is a dispatch of tokens, and their combine
     rule: Rule | None = None  # for those tokens; the planner adds it
+    stream_cost_s: float = 0.0  # the message cost, where it holds only for a host's sends in total
+
+    def as_streams(self) -> Workload:
+        """For agents, which start all of a stage's sends at once, a frame at a time."""
+        return replace(self, message_cost_s=0.0, stream_cost_s=self.send_cost_s)
+
+    def costed_like(self, other: Workload) -> Workload:
+        costs = other.message_cost_s, other.stream_cost_s
+        if costs == (self.message_cost_s, self.stream_cost_s):
+            return self
+        return replace(self, message_cost_s=costs[0], stream_cost_s=costs[1])
+
+    @property
+    def send_cost_s(self) -> float:
+        return max(self.message_cost_s, self.stream_cost_s)
 
     @property
     def domains(self) -> tuple[int, ...]:

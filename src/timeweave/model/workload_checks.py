@@ -20,8 +20,9 @@ def check_workload(workload: Workload) -> Workload:
     """Return the workload if some schedule could serve it, else raise `InputError`."""
     _check_members(workload)
     _check_volume(workload)
+    costs_s = workload.message_cost_s, workload.stream_cost_s
     require(
-        0 <= workload.message_cost_s <= MAX_MESSAGE_COST_S,
+        all(0 <= cost_s <= MAX_MESSAGE_COST_S for cost_s in costs_s),
         f"the message cost must be from 0 to {MAX_MESSAGE_COST_S:g} s",
     )
     _check_reachable(workload)

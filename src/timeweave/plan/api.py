@@ -107,6 +107,9 @@ def plan(workload: Workload, options: Options = NO_OPTIONS) -> tuple[Schedule, V
         schedule = empty_schedule(workload)
         return schedule, verify(schedule)
     require_memory(workload.collective, count_sends(workload, options))
+    if workload.stream_cost_s:  # it is that of a schedule for agents
+        workload = replace(workload, message_cost_s=workload.send_cost_s, stream_cost_s=0.0)
+        options = replace(options, streamed=True)
     workload = ruled(workload, options)
     options = options.leaving(CLOSING_S_PER_SEND * deliveries(workload) * (options.chunks or 1))
     if wide := _if_wide(workload, options):

@@ -210,13 +210,10 @@ def _lifted(schedule: Schedule, workload: Workload) -> Schedule:
     part = schedule.workload.topology
     if not isinstance(part, Part):
         return schedule
-    cost_s = schedule.workload.message_cost_s  # a stream has none
     number = np.append(part.nodes, -1)
     return replace(
         schedule,
-        workload=replace(workload, message_cost_s=cost_s)
-        if cost_s != workload.message_cost_s
-        else workload,
+        workload=workload.costed_like(schedule.workload),
         chunk_origin=number[schedule.chunk_origin],
         chunk_target=number[schedule.chunk_target],
         route_links=part.whole_link[schedule.route_links],

@@ -28,7 +28,7 @@ class Options:
     previous: Schedule | None = None  # one that is running: an all-to-all keeps most of its routes
     exact: bool = False  # also solve the whole integer program, which only a few hosts allow
     # It is for agents, which send all the repeats of a chunk as one stream. A schedule may then
-    # repeat although messages have a cost, and holds its workload without that cost.
+    # repeat although messages have a cost, which then counts only in total.
     streamed: bool = False
     thrifty: bool = False  # others share its links, so trees spare them at some cost in time alone
     cut_short: Event = field(default_factory=Event)  # set once a stage has stopped for lack of time

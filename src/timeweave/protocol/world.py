@@ -28,10 +28,10 @@ class World(Protocol):
     def datagrams(self, lanes: Sequence[Lane], data: bytes) -> None:
         """Send the same on each lane. Any may be lost, repeated or late."""
 
-    def blind_share(self, lanes: Sequence[Lane], must_steer: bool) -> float:
+    def blind_share(self, lanes: Sequence[Lane], spared: frozenset[int]) -> float:
         """Of these lanes, if switches hash on them, the share that may not take their routes.
 
-        It seeks their ports if that is cheap, or if it must.
+        It seeks their ports if that is cheap, or if frames must keep off some `spared` links.
         """
 
     def hold_routes(self, holds: bool) -> None:

@@ -176,11 +176,10 @@ def explain(schedule: Schedule, verdict: Verdict, measured: Measured | None = No
     if not verdict.sends:
         none, idle = np.zeros(0, np.int64), np.zeros((len(healthy), 1))
         return Explanation(schedule, verdict, "nothing", {}, none, idle, healthy, {}, [], None)
-    sender = schedule.send_source
     floors_s: dict[Limit, float] = {
         "links": transfer_bound(workload, schedule.certificate),
         "latency": flight_bound(workload),
-        "message cost": float(np.bincount(sender).max() - 1) * workload.message_cost_s,
+        "message cost": float(schedule.messages_s.max()),
     }
     limit = max(floors_s, key=floors_s.__getitem__)
     weight = _bottleneck_weights(schedule)

@@ -18,11 +18,12 @@ class Bonds:
     """Only flows that cross no trunk count, so it knows nothing of bonds between switches."""
 
     def __init__(self, ways: Mapping[Course, Way]) -> None:
-        self._cables = {
-            course: frozenset(link >> 1 for (link,) in way)
+        self._links = {
+            course: [link for (link,) in way]
             for course, way in ways.items()
             if len(way) <= 2 and all(len(bundle) == 1 for bundle in way)
         }
+        self._cables = {c: frozenset(k >> 1 for k in links) for c, links in self._links.items()}
         self.ports = frozenset[int]().union(*self._cables.values())
         self._alone: dict[Course, Delivery] = {}
 
@@ -44,19 +45,17 @@ class Bonds:
         self._alone |= deliveries
 
     def sizes(self, rate: Mapping[int, float]) -> dict[int, int]:
-        """The cables in each port that the flows speak of, if ports have these bytes a second."""
-        alone: dict[int, list[Delivery]] = defaultdict(list)
+        """The cables in each port that the flows speak of, if links have these bytes a second."""
+        alone: dict[int, list[tuple[float, bool]]] = defaultdict(list)
         for course, delivery in self._alone.items():
-            cables = self._cables[course]
-            least = min(rate.get(cable, 0) for cable in cables)
-            for cable in (
-                each for each in cables if 0 < rate.get(each, 0) * (1 - TOLERANCE) <= least
-            ):
-                alone[cable].append(delivery)
+            links = self._links[course]
+            least = min(rate.get(link, 0) for link in links)
+            for link in (k for k in links if 0 < rate.get(k, 0) * (1 - TOLERANCE) <= least):
+                alone[link >> 1].append((delivery.bytes_per_s / rate[link], delivery.held_back))
         found = {}
-        for cable, deliveries in alone.items():
-            best = max(deliveries, key=lambda each: each.bytes_per_s)
-            share = rate[cable] / best.bytes_per_s if best.held_back else 0
+        for cable, fills in alone.items():
+            fill, held_back = max(fills)
+            share = 1 / fill if held_back else 0
             if 0 < (size := round(share)) <= MOST_FOUND and abs(share / size - 1) <= TOLERANCE:
                 found[cable] = size
         return found

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import pairwise
 from socket import inet_aton
 from typing import TypeVar
@@ -54,14 +54,18 @@ class Cabling:
                 )
         self.seen = {link >> 1 for way in self.ways.values() for hop in way for link in hop}
         witnesses = [c for c in courses if c in self.ways or (c.trail and not c.is_alive)]
+        self._working = self.seen | set(() if self.blindness else self._probed(courses))
         self.missing = self._unseen(witnesses, lambda cable: [cable])
         self.dead_switches = self._unseen(witnesses, self.cables.__getitem__)
         self.dead_switches &= {switch.name for switch in topology.switches}
-        self.dead_switches -= {name for cable in self.seen for name in self.cables[cable]}
+        answering = {name for cable in self._working for name in self.cables[cable]}
+        self.dead_switches -= answering
         for course in (course for course in alive if course not in self.ways):
             crossed = {link >> 1 for route in course.expected for link in route[1:-1]}
-            self.missing -= crossed
+            self.missing -= {k for k in crossed if not answering.issuperset(self.cables[k])}
             self.dead_switches -= {name for cable in crossed for name in self.cables[cable]}
+        tried = {link >> 1 for course in witnesses for route in course.expected for link in route}
+        self.missing |= {k for k in tried if not self.dead_switches.isdisjoint(self.cables[k])}
 
     @property
     def unreached(self) -> set[int]:
@@ -138,7 +142,7 @@ class Cabling:
         chosen = [link for link in links if all(link in route for route in course.expected)]
         if course.expected and len(chosen) == 1:
             return (chosen[0],)
-        if len(heard) > 1 and (link := self._locations.link_to(address)) in links:
+        if heard and (link := self._locations.link_to(address)) in links:
             return (link,)
         return (links[heard.index(address)],) if len(heard) == len(links) else tuple(links)
 
@@ -149,6 +153,19 @@ class Cabling:
         self._between[head, tail].append(link + 1)
         return link
 
+    def _probed(self, courses: Sequence[Course]) -> Iterator[int]:
+        """The cables that dead flows' probes crossed, to addresses that no live flow met."""
+        met = {address for course in courses for address in course.hops or ()}
+        head = self._locations.table.head
+        for course in courses:
+            hops = course.trail.hops if course.trail and not course.is_alive else []
+            for address, links in zip(hops, zip(*course.expected, strict=True), strict=False):
+                if address and address not in met:
+                    switch = switch_at(self._locations, address)
+                    cables = {k >> 1 for k in links if switch in (None, head[k])} - self.seen
+                    if len(cables) == 1:
+                        yield from cables
+
     def _unseen(self, courses: list[Course], parts: Callable[[int], Iterable[T]]) -> set[T]:
         """A flow bears witness against a part if the rest of a route through it is known to work.
 
@@ -158,7 +175,7 @@ class Cabling:
         unseen_by_luck: dict[T, float] = defaultdict(lambda: 1.0)
         for course in courses:
             for route in course.expected:
-                unseen = [set(parts(link >> 1)) for link in route if link >> 1 not in self.seen]
+                unseen = [set(parts(k >> 1)) for k in route if k >> 1 not in self._working]
                 for part in set.intersection(*unseen) if unseen else ():
                     ways = len(course.expected)
                     unseen_by_luck[part] *= 1 - 0.5 / ways if ways > 1 else LOST_BY_CHANCE

@@ -8,7 +8,7 @@ that share little else, and a round holds as many such floods as leave each othe
 from __future__ import annotations
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from math import inf
 from statistics import median
 
@@ -33,6 +33,12 @@ def _cable(bundle: Bundle) -> Bundle:
 
 def differs(rate: float, stated: float) -> bool:
     return abs(rate - stated) > TOLERANCE * stated
+
+
+def lack_flows(ways: Iterable[Way]) -> bool:
+    """Whether some bundle has too few for a low rate to be believed."""
+    flows = Counter(bundle for way in ways for bundle in way if bundle[1:])
+    return any(count < 2 * FLOWS_PER_HASHED_LINK * len(bundle) for bundle, count in flows.items())
 
 
 class Rates:

@@ -30,7 +30,7 @@ from timeweave.survey.cabling import Cabling
 from timeweave.survey.courses import Course, Courses, Port
 from timeweave.survey.distances import too_long_to_fill, unstated_latencies_s
 from timeweave.survey.outcome import Outcome, Report
-from timeweave.survey.rates import Rates
+from timeweave.survey.rates import Rates, lack_flows
 from timeweave.survey.switches import switch_at
 
 Send = Callable[[wire.Round], dict[str, wire.Finding]]
@@ -129,8 +129,12 @@ class Survey:
             }
             stated = len(locations.topology.links)
             is_settled = cabling.cables == cables or len(cabling.cables) == stated
-            is_thin = cabling.blindness and cables is None  # a bundle needs many flows
-            if is_settled and not is_thin and (not cabling.unreached or cables):
+            is_thin = cables is None if cabling.blindness else lack_flows(cabling.ways.values())
+            if (
+                is_settled
+                and not is_thin
+                and (cables or not (cabling.unreached or cabling.dead_switches))
+            ):
                 break
             cables = cabling.cables
         if repeats := courses.repeats(tried, switches):
@@ -209,23 +213,20 @@ class Survey:
         }
         bundles = {bundle for way in ways.values() for bundle in way}
         guesses = {b: sum(rate[k] for k in b if k < len(rate)) for b in bundles}
-        bonds, by_cable = Bonds(ways), dict(enumerate(rate[::2]))
+        bonds, by_link = Bonds(ways), dict(enumerate(rate))
         for flows in bonds.rounds():
             self._say(f"Flooding ports with one flow each, {len(flows):,} in all")
             least_rate = min(guesses[b] or inf for course in flows for b in ways[course])
             bonds.record(self._flood(flows, least_rate, 1))
         # A bond is filled only by many flows. So is a port that may be one, or may just be slow.
         sizes = {cable: link.bond for cable, link in enumerate(stated.links)}
-        sizes |= {cable: size for cable, size in bonds.sizes(by_cable).items() if size > 1}
+        sizes |= {cable: size for cable, size in bonds.sizes(by_link).items() if size > 1}
         while True:
             rates = Rates(ways, guesses, sizes, self._long_flows)
             for number, (flows, least_rate, care) in enumerate(rates.rounds(), 1):
                 self._say(f"Round {number}: flooding links with {len(flows):,} flows")
                 rates.record(self._flood(flows, least_rate, care))
-            carried = {
-                k: max(rates.carried.get((2 * k + b,), 0) for b in (0, 1)) for k in bonds.ports
-            }
-            found = bonds.sizes(carried)
+            found = bonds.sizes(_port_rates(bonds.ports, rates, by_link))
             if all(size <= sizes.get(cable, 1) for cable, size in found.items()):
                 return rates, found
             sizes |= dict.fromkeys(bonds.ports, max(*found.values(), *sizes.values(), 1))
@@ -264,6 +265,18 @@ class Survey:
             if isinstance(finding, wire.Trouble):
                 self._notes.append(f"{host}: {finding.cause}.")
         return {host: finding for host, finding in findings.items() if isinstance(finding, kind)}
+
+
+def _port_rates(
+    ports: Iterable[int], rates: Rates, stated: Mapping[int, float]
+) -> dict[int, float]:
+    """By link. One that was not filled is taken to be like its way back, if it is stated to be."""
+    exact = {bundle for bundle, (_, is_exact) in rates.findings().items() if is_exact}
+    found = {}
+    for link in (2 * port + back for port in ports for back in (0, 1)):
+        is_own = (link,) in exact or stated.get(link) != stated.get(link ^ 1)
+        found[link] = max(rates.carried.get((k,), 0) for k in (link, link if is_own else link ^ 1))
+    return found
 
 
 def _by_host(courses: Iterable[Course]) -> dict[str, list[Course]]:

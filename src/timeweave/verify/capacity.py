@@ -50,6 +50,18 @@ def check_capacity(
     return int(fullest), int(widest)
 
 
+def check_streams(schedule: Schedule, finish_s: float) -> None:
+    """Sends that start together still cost their host its time."""
+    workload = schedule.workload
+    if workload.stream_cost_s and (late := schedule.messages_s > finish_s * (1 + RATE_SLACK)).any():
+        host = int(late.argmax())
+        sends = np.count_nonzero(schedule.send_source == host)
+        raise InvalidSchedule(
+            f"{workload.topology.names[host]} cannot start its {sends:,} sends by the end, "
+            f"at the message cost of {workload.send_cost_s * 1e6:g} us"
+        )
+
+
 def _check_window(
     schedule: Schedule,
     ends: RouteEnds,

@@ -14,7 +14,7 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.share import Share
 from timeweave.model.topology import PS_PER_S
 from timeweave.verify.bound import lower_bound
-from timeweave.verify.capacity import RATE_SLACK, check_capacity
+from timeweave.verify.capacity import RATE_SLACK, check_capacity, check_streams
 from timeweave.verify.columns import checked_columns, insist
 from timeweave.verify.delivery import check_delivery
 from timeweave.verify.experts import check_pairs, check_rule, expected_bound
@@ -83,6 +83,7 @@ def verify(schedule: Schedule) -> Verdict:
             finish_ps += (schedule.repeats - 1) * schedule.period_ps
         held, routes = check_capacity(swept, ends, effects, waiting, windows.result(), pool)
         finish_s, bound_s = finish_ps / PS_PER_S, bound.result()
+    check_streams(schedule, finish_s)
     insist(bound_s > 0, "the certificate proves no bound above zero")
     insist(bound_s <= finish_s * (1 + RATE_SLACK), "the schedule finishes before its lower bound")
     if workload.experts:  # another rule could send other bytes, so only tokens bound it

@@ -22,6 +22,7 @@ from timeweave.agent.ecmp.book import Ends
 from timeweave.agent.ecmp.leisure import Leisure
 from timeweave.agent.ecmp.race import Race
 from timeweave.agent.ecmp.service import Steering
+from timeweave.agent.ecmp.sparing import Sparing
 from timeweave.agent.ecmp.strands import Strands
 from timeweave.agent.lanes import unpack_lane
 from timeweave.agent.port_rules import separate_ports
@@ -64,6 +65,7 @@ class Dialer:
         self._loop = asyncio.get_running_loop()
         self.is_paused: Callable[[], bool] = lambda: False  # while a survey probes
         self._steering: Steering | None = None
+        self._sparing: Sparing | None = None
         self._locations: Locations | None = None
         self._shares_a_port, self._strands = False, Strands()
         self._told_to_hold: bool | None = None  # until a coordinator says
@@ -96,6 +98,7 @@ class Dialer:
             self._handshake_s = max(FIRST_HANDSHAKE_S, ROUND_TRIP_LINKS * longest_s)
             self._steering.on_change = self._on_change
             self._steering.tracer.is_paused = self.is_paused
+            self._sparing = Sparing(self._steering, self._strands, self._pump, self._attach)
 
     def check_ports(self) -> bool:
         """Whether Linux uses one interface for several ports, after this agent did what it may."""
@@ -107,7 +110,9 @@ class Dialer:
     def close(self) -> None:
         if self._steering:
             self._steering.close()
-        self._steering = self._told_to_hold = None
+        if self._sparing:
+            self._sparing.close()
+        self._steering = self._sparing = self._told_to_hold = None
         self._ends.clear()
         self._lanes.clear()
         self._unanswered.clear()
@@ -137,20 +142,22 @@ class Dialer:
             self._race(lane, done)
             return
         try:
-            self._attach(lane, self._strands.dial(lane))
+            self._strands.handles[lane] = self._attach(lane, self._strands.dial(lane))
         except OSError as error:  # not at once, or a sender short of descriptors would spin
             self._loop.call_later(FIRST_HANDSHAKE_S, self._pump.reset, lane, error.errno or 0)
 
     def broken(self, lane: Lane, handle: int, cause: int) -> None:
-        self._strands.broken(lane, cause)
+        self._strands.broken(lane, handle, cause)
         connection = self._connections.get(lane)
         if connection is None or connection.handle == handle:
             self._connections.pop(lane, None)
             if race := self._races.pop(lane, None):
                 race.cancel()
 
-    def blind_share(self, lanes: Sequence[Lane], must_steer: bool) -> float:
-        self._must_steer = must_steer
+    def blind_share(self, lanes: Sequence[Lane], spared: frozenset[int]) -> float:
+        self._must_steer = bool(spared)
+        if spared and self._sparing:
+            self._sparing.spare(spared)
         if not (steering := self._steering) or not self._steers:
             return 1.0
         for lane in [lane for lane in lanes if lane not in self._wanted]:

@@ -27,6 +27,7 @@ from timeweave.agent.ecmp.tracer import NEEDS, Probe, Tracer
 from timeweave.agent.probe import FAR, probe
 from timeweave.agent.threads import crew
 from timeweave.model.addresses import reverse
+from timeweave.model.routes import Route
 from timeweave.remote.addressing import ANY
 from timeweave.remote.locations import Flow, Locations
 from timeweave.remote.obstacles import Obstacle
@@ -130,6 +131,11 @@ class Steering:
         """The source ports that take a path, which is now in use. None if none ever does."""
         search = self._search_of(ends)
         return search.use(ends, self.book.page(ends), path, stripe) if search else []
+
+    def choices(self, source: str, destination: str) -> list[Route]:
+        """The paths among which a hash chooses, between a lane's first switch and its last."""
+        links = self._links(source, destination)
+        return list(self._paths(*links)) if links else []
 
     def is_settled(self, ends: Ends, path: int) -> bool:
         """Whether a path has a port that takes it both ways, or is not going to."""

@@ -21,18 +21,21 @@ _UNANSWERED = (errno.ECONNABORTED, errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.EN
 
 class Strands:
     def __init__(self) -> None:
-        self._ports: dict[Lane, int] = {}
+        self.ports: dict[Lane, int] = {}
+        self.handles: dict[Lane, int] = {}  # of those that the pump has now
 
     def dial(self, lane: Lane) -> socket.socket:
         """Raises OSError."""
-        if port := self._ports.get(lane):
+        if port := self.ports.get(lane):
             with suppress(OSError):  # another socket has taken the port
                 return sockets.dial(lane, (unpack_lane(lane).source, port))
         sock = sockets.dial(lane)
         share_port(sock)  # Linux may give the same port to a strand with another destination
-        self._ports[lane] = sock.getsockname()[1]
+        self.ports[lane] = sock.getsockname()[1]
         return sock
 
-    def broken(self, lane: Lane, cause: int) -> None:
-        if cause not in _UNANSWERED:
-            self._ports.pop(lane, None)
+    def broken(self, lane: Lane, handle: int, cause: int) -> None:
+        if self.handles.get(lane) == handle:
+            del self.handles[lane]
+        if cause not in _UNANSWERED and lane not in self.handles:
+            self.ports.pop(lane, None)

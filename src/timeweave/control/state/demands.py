@@ -57,7 +57,7 @@ def demand_of(workload: Workload) -> tuple[Demand, bytes]:
         workload.varying,
         tuple(links[link] for link in workload.avoid_links),
         tuple(names[host] for host in workload.no_relay),
-        workload.message_cost_s or MESSAGE_COST_S,
+        workload.send_cost_s or MESSAGE_COST_S,
         workload.experts,
         matrix_size(workload),
     )

@@ -76,8 +76,10 @@ def _in_cluster(schedule: Schedule, asked: Workload) -> Schedule:
 
 
 def _is_like(before: Schedule | None, after: Schedule) -> bool:
-    """Whether the same links carry the same bytes in about the same time."""
+    """Whether the same links carry the same bytes in about the same time, on no larger shares."""
     if before is None or before.fallback or not isinstance(before.workload.topology, Share):
         return False
     shorter, longer = sorted((before.last_end_ps, after.last_end_ps))
-    return longer <= SHARE_GAIN * shorter and np.allclose(before.link_bytes, after.link_bytes)
+    fits = (before.workload.rate <= SHARE_GAIN * after.workload.rate).all()
+    is_alike = fits and longer <= SHARE_GAIN * shorter
+    return bool(is_alike) and np.allclose(before.link_bytes, after.link_bytes)

@@ -103,7 +103,7 @@ def _steadily(traffic: Traffic, certificate: np.ndarray, options: Options) -> Sc
     busy_s = untimed.link_bytes / np.where(workload.rate > 0, workload.rate, np.inf)
     if (end_ps := ceil(max(busy_s.max(), messages_s) * PS_PER_S)) > MAX_TIME_PS / 2:
         return None
-    streams = replace(workload, message_cost_s=0.0)
+    streams = workload.as_streams()
     return replace(untimed, workload=streams, send_end_ps=untimed.send_start_ps + end_ps)
 
 

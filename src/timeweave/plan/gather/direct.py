@@ -42,7 +42,7 @@ def on_joint_paths(
         (schedule,), _ = plan_jointly([workload], options)
     except InputError:
         return None
-    workload = replace(workload, message_cost_s=schedule.workload.message_cost_s)
+    workload = workload.costed_like(schedule.workload)
     return replace(schedule, workload=workload, certificate=certificate)
 
 

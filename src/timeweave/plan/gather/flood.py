@@ -131,11 +131,17 @@ def _clear_of(taken: dict[tuple[int, int], int], host: int, wanted: int, spacing
 
 @kernel
 def flood(
-    overlay: Overlay, origin: np.ndarray, size: np.ndarray, new_to: np.ndarray, rules: Rules
+    overlay: Overlay,
+    origin: np.ndarray,
+    size: np.ndarray,
+    new_to: np.ndarray,
+    stop: np.ndarray,
+    rules: Rules,
 ) -> tuple[bool, np.ndarray, np.ndarray, np.ndarray]:
     """Whether it ended in time; and by host and chunk, each send's lane (or -1), start and end.
 
     `new_to` holds, for each watched cut, the chunks that are neither inside it nor on their way.
+    It gives up once another thread sets `stop[0]`.
     """
     source, target, rate, latency = overlay.source, overlay.target, overlay.rate, overlay.latency
     first_out, lanes_out = overlay.first_out, overlay.lanes_out
@@ -198,7 +204,7 @@ def flood(
         received[host] += size[chunk]
         copies[chunk] += relays[host]
 
-    while oldest < chunks and now <= rules.last_tick:
+    while oldest < chunks and now <= rules.last_tick and not stop[0]:
         while laggard < hosts and received[laggard] + rules.window_bytes >= released_bytes:
             laggard += 1
         if released < chunks and (laggard == hosts or released == oldest):

@@ -185,10 +185,12 @@ def _put_off(
         delays[chunk] = delay
 
 
-def _grow_trees(network: Network, fabric: Fabric, chunks: Chunks, envoys: bool) -> np.ndarray:
+def _grow_trees(
+    network: Network, fabric: Fabric, chunks: Chunks, envoys: bool, most: int | None
+) -> np.ndarray:
     """By chunk. Where those are many, each tree serves a run of its origin's."""
     count = len(chunks.size)
-    run = max(CHUNKS_A_TREE * (count // MANY_CHUNKS), 1)
+    run = max(CHUNKS_A_TREE * (count // MANY_CHUNKS), count // (most or count), 1)
     first, order = group_by(chunks.origin, network.host_count)
     place = np.arange(count) - first[chunks.origin[order]]
     starts = np.flatnonzero(place % run == 0)
@@ -203,11 +205,16 @@ def _grow_trees(network: Network, fabric: Fabric, chunks: Chunks, envoys: bool) 
 
 
 def plan_layers(
-    network: Network, fabric: Fabric, chunks: Chunks, epochs: int | None, envoys: bool
+    network: Network,
+    fabric: Fabric,
+    chunks: Chunks,
+    epochs: int | None,
+    envoys: bool,
+    most_trees: int | None = None,
 ) -> Draft:
     """Trees of fewest hops or, with `envoys`, trees that first go to one host at each switch."""
     _seed()
-    trees = _grow_trees(network, fabric, chunks, envoys)
+    trees = _grow_trees(network, fabric, chunks, envoys, most_trees)
     # More epochs than a shard has chunks would leave most hosts idle in each.
     rounds = len(trees) // len(network.workload.hosts) if envoys else 0
     delays = _delays(network, chunks, trees, min(epochs or rounds + 1, rounds + 1))

@@ -50,6 +50,7 @@ MOST_HOSTS_FOR_RIVALS = 512
 CHEAP_SENDS = 2**15  # below this, finer chunks are tried even if the last were no better
 UNSEARCHED_CHUNKS = 256  # how many to make where only one size will be tried
 CHUNKS_IN_AN_EPOCH = 32
+QUICK_SENDS, HASTY_TREES = 2**17, 1024  # each takes about half a second
 FEW_EPOCHS = 32  # a flood in fewer cannot spare any to wait for latency
 CRAMPED = 256  # times that all shards would fill the smallest relay buffer
 MANY_OUTSIDERS, SCATTERED_CHUNKS = 256, 16  # beyond them, so many trees a shard go in a pipeline
@@ -189,8 +190,27 @@ class _Search:
         return sends <= USUAL_SENDS and not self.options.expired()
 
     def best(self) -> Draft:
-        """Flood lanes of the usual density; if that ends far from the bound, try other means."""
         self.sizes.cut(self.sizes.coarsest)  # refuses at once if the sends are too many
+        with self.work.timed(self.options):
+            if stopgap := self.stopgap():
+                self.work.note_draft()
+            return stopgap if stopgap and self.options.expired() else self.searched(stopgap)
+
+    def stopgap(self) -> Draft | None:
+        """A few shallow trees, where the grid that was asked for makes even one flood long."""
+        options, sizes = self.options, self.sizes
+        if options.deadline is None or not (options.chunks or options.epochs):
+            return None
+        chunks = sizes.cut(sizes.for_about(CHUNKS_IN_AN_EPOCH * (options.epochs or 1)))
+        if len(chunks.size) * self.members > QUICK_SENDS:
+            for envoys in (True, False) if len(self.fabric.edges) > 1 else (False,):
+                with suppress(InputError):
+                    grid = chunks, options.epochs
+                    return plan_layers(self.network, self.fabric, *grid, envoys, HASTY_TREES)
+        return None
+
+    def searched(self, stopgap: Draft | None) -> Draft:
+        """Flood lanes of the usual density; if that ends far from the bound, try other means."""
         best = None
         for flooder in self.flooders():
             if self.options.epochs:
@@ -200,10 +220,14 @@ class _Search:
             else:
                 draft = self.windowed(flooder, best.chunks, best.finish_ps)
             best = self.better(best, draft)
+            if stopgap and self.options.expired():
+                break
             if best is not None and self.settled(best):
                 return best
             if self.work.spent:
                 break
+        if stopgap and self.options.expired():
+            return self.better(best, stopgap) or stopgap
         try:
             rival = self.layered()
         except InputError:

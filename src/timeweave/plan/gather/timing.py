@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
+from threading import TIMEOUT_MAX, Timer
 
 import numpy as np
 
@@ -27,6 +30,27 @@ class Work:
 
     def __init__(self) -> None:
         self.floods: list[int] = []  # threads append to it
+        self.stop = np.zeros(1, bool)  # set once time is up, if there is some schedule
+        self._is_late = self._has_draft = False
+
+    @contextmanager
+    def timed(self, options: Options) -> Iterator[None]:
+        def expire() -> None:
+            options.cut_short.set()
+            self._is_late = True
+            self.stop |= self._has_draft
+
+        timer = Timer(options.left_s(), expire)
+        if options.left_s() < TIMEOUT_MAX:
+            timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+    def note_draft(self) -> None:
+        self._has_draft = True
+        self.stop |= self._is_late
 
     @property
     def spent(self) -> bool:
@@ -107,7 +131,9 @@ class Flooder:
         return draft and draft.forwards(wait[draft.route]).off_the_grid(epoch_ps, gaps)
 
     def _flood(self, overlay: Overlay, chunks: Chunks, rules: Rules) -> Draft | None:
-        count = len(chunks.size)
+        count, stop = len(chunks.size), self.work.stop
+        if stop[0]:
+            return None
         if count > MANY_CHUNKS:  # an idle lane looks through the whole window
             self.work.floods.append(count * self.network.host_count)
             window_bytes = min(rules.window_bytes, MANY_CHUNKS * int(chunks.size.max()))
@@ -115,9 +141,10 @@ class Flooder:
         new_to = np.zeros((len(self.watched.sources), count // 64 * 64 + 64), bool)
         new_to[:, :count] = self.watched.sources[:, chunks.origin]
         bits = np.packbits(new_to, axis=1, bitorder="little").view("<i8")
-        in_time, via, start, end = flood(overlay, chunks.origin, chunks.size, bits, rules)
+        in_time, via, start, end = flood(overlay, chunks.origin, chunks.size, bits, stop, rules)
         if not in_time:
             return None
+        self.work.note_draft()
         sent = self._leading_to_members(via)
         chunk = np.broadcast_to(np.arange(count), via.shape)[sent]
         route = via[sent].astype(np.int64)

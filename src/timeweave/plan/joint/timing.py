@@ -26,9 +26,7 @@ class Sends:
     ) -> None:
         """`routes` and `grains` are the flow's rows for the call's pairs."""
         self.trees, self.options, whole = trees, options, trees.grains
-        self.workload = trees.workload
-        if options.streamed:  # agents start all of a stage's sends at once, a frame at a time
-            self.workload = replace(trees.workload, message_cost_s=0.0)
+        self.workload = trees.workload.as_streams() if options.streamed else trees.workload
         self.stream, grain, self.offset, self.size = self._cut(grains)
         first_chunk = np.searchsorted(self.stream, np.arange(len(trees.stream_bytes) + 1))
         counts, self.chunk = take_rows(first_chunk, np.arange(len(grain)), trees.hop_stream)

@@ -58,7 +58,7 @@ def _size_price(sends: Number) -> Number:
 def repeat(trees: Schedule, options: Options) -> Schedule | None:
     """The same chunks and routes in a period, or None if no buffer or time could hold them.
 
-    The times of `trees` are not read. The result has no message cost: see `Options.streamed`.
+    The times of `trees` are not read. The result's sends are streams: see `Options.streamed`.
     """
     pipeline = _Pipeline(trees)
     best = pipeline.timed(SLOTS)
@@ -86,7 +86,7 @@ class _Pipeline:
         holds = np.bincount(self.parent[self.children], minlength=len(route)) > 0
         self.held = np.flatnonzero(holds & uses_buffer(self.workload)[far])
         self.holder = far[self.held]
-        self.message_s = np.bincount(sender).max() * self.workload.message_cost_s
+        self.message_s = np.bincount(sender).max() * self.workload.send_cost_s
         self.rate = np.where(self.workload.rate > 0, self.workload.rate, np.inf)
         self.buffer = np.maximum(topology.relay_buffer, 1e-9)
 
@@ -189,7 +189,7 @@ class _Pipeline:
         slot_ps = int(np.ceil(slot_ps * max(fill[:link_count].max(), 1)))
         schedule = replace(
             trees,
-            workload=replace(self.workload, message_cost_s=0.0),
+            workload=self.workload.as_streams(),
             send_start_ps=start * slot_ps,
             send_end_ps=(start + slots) * slot_ps,
             method=f"{trees.method}, repeated",

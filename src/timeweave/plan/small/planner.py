@@ -15,7 +15,7 @@ from timeweave.machine import cores
 from timeweave.model.schedule import Schedule
 from timeweave.model.topology import PS_PER_S
 from timeweave.model.workload import Workload
-from timeweave.plan.build import deliveries, relay_room
+from timeweave.plan.build import deliveries, finish_s, relay_room
 from timeweave.plan.frames import least_chunk_bytes
 from timeweave.plan.options import Options
 from timeweave.plan.small.arcs import all_joined, build_arcs, flight_s, routes_of
@@ -61,7 +61,8 @@ def retime(schedule: Schedule, options: Options, bound_s: float) -> Schedule:
     timer = Timer(schedule)
     timer.keep_order()
     _polish(timer, options, bound_s)
-    return replace(timer.schedule(), method=f"{schedule.method}, then list scheduling")
+    retimed = replace(timer.schedule(), method=f"{schedule.method}, then list scheduling")
+    return schedule if finish_s(retimed) < schedule.messages_s.max() else retimed
 
 
 class SmallPlanner:

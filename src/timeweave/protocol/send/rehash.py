@@ -26,8 +26,8 @@ TEST_GAP_S = 0.25
 TESTERS, PEERS_TRIED = 4, 8  # hosts that look for a route over a dead link in each gap
 
 
-def needs_routes(fabric: Fabric, avoided: set[int]) -> bool:
-    """Whether a hash may put frames on a link that must be spared, which no delay would show."""
+def needs_routes(fabric: Fabric, avoided: set[int]) -> frozenset[int]:
+    """The links that must be spared, and on which a hash may put frames. No delay shows that."""
     table = fabric.table
     trunks = [
         link
@@ -35,10 +35,10 @@ def needs_routes(fabric: Fabric, avoided: set[int]) -> bool:
         if min(table.tail[link], table.head[link]) >= table.host_count
     ]
     if not trunks:
-        return False
+        return frozenset()
     leaders = bundle_leaders(fabric.topology)
     others = np.bincount(np.delete(leaders, trunks), minlength=len(leaders))
-    return bool(others[leaders[trunks]].any())
+    return frozenset(link for link in trunks if others[leaders[link]])
 
 
 class Rehash:
@@ -53,18 +53,19 @@ class Rehash:
         self._random = Random(paths.me)
         self._tested_s = self._guessed_s = self._looked_s = -inf
         self._guessed_lanes, self._ignores_ports = 0, False
-        self._must_steer: tuple[set[int] | None, bool] = None, False  # with these links avoided
+        self._last_avoided: set[int] | None = None
+        self._spared = frozenset[int]()
 
     def blind_share(self) -> float:
-        if (avoided := self._avoided()) != self._must_steer[0]:
-            self._must_steer = avoided, needs_routes(self._paths.fabric, avoided)
-        if self._paths.sheaves.are_used and not self._must_steer[1]:
+        if (avoided := self._avoided()) != self._last_avoided:
+            self._last_avoided, self._spared = avoided, needs_routes(self._paths.fabric, avoided)
+        if self._paths.sheaves.are_used and not self._spared:
             return 1.0  # their strands are never steered
-        return self._world.blind_share(self._paths.lanes, self._must_steer[1])
+        return self._world.blind_share(self._paths.lanes, self._spared)
 
     def take_view(self, bundled: bool) -> None:
         self._world.hold_routes(not bundled)
-        self._paths.net.rest_sheaves(self._must_steer[1] and not bundled)
+        self._paths.net.rest_sheaves(bool(self._spared) and not bundled)
         ignored = [self._world.ignores_ports(lane) for lane in self._paths.fans.first_strands]
         self._ignores_ports = bool(ignored) and all(ignored)
         self._paths.take_for_blind(bundled, ports_count=not self._ignores_ports)
