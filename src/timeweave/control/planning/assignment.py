@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from timeweave.control.groups.coordinators import Coordinators, Footprint
 from timeweave.control.groups.running import Groups
-from timeweave.control.planning.batches import is_joint, may_join
+from timeweave.control.planning.batches import is_joint, may_join, overdrawn
 from timeweave.control.planning.conditions import Conditions
 from timeweave.control.planning.fitting import demand_for
 from timeweave.control.planning.needs import Need
@@ -50,6 +50,7 @@ class ActiveJob:
     groups: set[str] = field(default_factory=set)
     needs: dict[Demand, Need] = field(default_factory=dict)
     joint: bool = False  # its groups are planned as one flow
+    rebalanced: tuple[int, float] | None = None  # when its shares were last found too large
     rooms: Rooms = field(default_factory=Rooms)
     held: dict[Demand, str] = field(default_factory=dict)  # the plans of its record's answer
     pins: dict[Demand, Pin] = field(default_factory=dict)
@@ -103,6 +104,7 @@ class Assignments:
         self._due: dict[Need, None] = {}
         self._to_record: dict[str, None] = {}  # jobs whose answers may have changed
         self._to_review: dict[Need, None] = {}
+        self._to_sum: set[str] = set()  # jobs whose joint plans have changed
         self._unplaced: dict[str, None] = {}  # groups
         self._epoch, self._wiring, self._reviewed_s = -1, "", 0.0
         self._crowds, self._working = np.zeros(0, int), np.zeros(0)
@@ -153,7 +155,21 @@ class Assignments:
         while self._to_review and time.monotonic() - now_s < for_s:
             self._judge(next(iter(self._to_review)))
             self.update()
+        for name in list(() if self._to_review else self._to_sum):
+            self._sum_shares(name)
         return bool(self._to_review)
+
+    def _sum_shares(self, name: str) -> None:
+        """Once a job has settled, its flow gets a second look if its shares do not fit."""
+        job, cluster, plans = self.active.get(name), self._cluster, self._catalog.plans
+        if job and any(it.joint and it.priority is not None for it in job.needs.values()):
+            return
+        self._to_sum.remove(name)
+        if job and job.rebalanced != (era := (self._epoch, self.reshared_s)):
+            part = cluster.factors * self.division.job_shares(name) / cluster.settings.slowdown
+            for plan in overdrawn(job.needs.values(), cluster.topology.rate * part):
+                plans[plan.key], job.rebalanced = replace(plans[plan.key], rough=True), era
+            self.update()
 
     def review_job(self, name: str) -> None:
         self._due.update(dict.fromkeys(self.active[name].needs.values()))
@@ -414,6 +430,8 @@ class Assignments:
         told = need.plan.version if need.plan else "", need.error if need.hopeless else ""
         if told != need.told:
             need.told = told
+            if need.joint:
+                self._to_sum.add(name)
             for group in need.groups:
                 self._reissue(group)
 

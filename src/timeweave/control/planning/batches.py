@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import numpy as np
 
+from timeweave.control.planning.conditions import SHARE_GAIN
 from timeweave.control.planning.needs import Need
-from timeweave.control.state.records import Demand
+from timeweave.control.state.records import Demand, Plan
 
 # A solve of one group takes about a second for every 10,000 links, and each new sibling may cause
 # another. So a job is planned jointly from so many groups, or from so many groups times links.
@@ -66,3 +67,21 @@ def loads_of(needs: Iterable[Need], links: int) -> dict[Kind, np.ndarray]:
             used, link_bytes = need.plan.facts.link_bytes
             loads[kind][used] += link_bytes
     return loads
+
+
+def overdrawn(needs: Collection[Need], rate: np.ndarray) -> list[Plan]:
+    """The plans on links of which one kind's shares come to more than the job's `rate`.
+
+    Each flow's shares fit, but repairs and their ends leave a job with parts of several flows.
+    """
+    totals: dict[Kind, np.ndarray] = {}
+    plans = [it.plan for it in needs if it.plan and it.valid and it.plan.facts.most_load_s]
+    for plan in plans:
+        facts, kind = plan.facts, kind_of(plan.demand)
+        links, sent, busy = np.intersect1d(facts.link_bytes.at, facts.load.at, True, True)
+        if kind not in totals:
+            totals[kind] = np.zeros(len(rate))
+        busy_s = facts.load.values[busy] * facts.most_load_s
+        totals[kind][links] += facts.link_bytes.values[sent] / busy_s
+    over = {kind: total > SHARE_GAIN * rate for kind, total in totals.items()}
+    return [it for it in plans if over[kind_of(it.demand)][it.facts.used].any()]

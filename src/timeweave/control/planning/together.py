@@ -47,8 +47,8 @@ class Batch:
         rest = (it for it in others if go_together(first, it))
         planned = (it for it in rest if it.plan and it.plan.facts.wiring == wiring)
         self._kept = loads_of(planned, len(cluster.factors))
-        # The other groups' shares leave no room for what these will now put on the links.
-        self.is_late = bool(self._kept)
+        # Groups that came earlier were planned without these, and so for too much of the links.
+        self.is_late = bool(self._kept) and not all(starts.values())
 
     async def task(self, catalog: Catalog, budget_s: float, second_look: bool) -> tasks.Together:
         kinds: dict[Kind, int] = {}

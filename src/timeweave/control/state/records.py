@@ -148,6 +148,7 @@ class Facts(msgspec.Struct, frozen=True, dict=True):
     most_link_bytes: float = 0.0
     # Only if its job is planned jointly: the relay buffer that it could take on each of its hosts.
     rooms: tuple[int, ...] = ()
+    most_load_s: float = 0.0  # in a joint flow, for which its share of any link is busy
 
     @property
     def taken_rooms(self) -> tuple[int, ...]:

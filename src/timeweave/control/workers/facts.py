@@ -48,6 +48,7 @@ def joint_facts_of(
         packed_buffers=pack_sparse(buffers * (schedule.workload.topology.relay_buffer > 0)),
         packed_bytes=pack_roughly(link_bytes),
         most_link_bytes=float(link_bytes.max()),
+        most_load_s=float((link_bytes[facts.used] / schedule.workload.rate[facts.used]).max()),
     )
 
 
