@@ -337,3 +337,16 @@ def test_a_job_that_only_runs_can_be_shown_and_pinned_on_a_drained_host(service)
         assert service.command("job", "show", name)["name"] == name
     service.command("drain", service.hosts[0])
     assert service.command("schedule", "rollback", "train", version)["pinned"]
+
+
+def test_a_version_never_comes_to_stand_for_other_groups(service):
+    version = submit(service, 1, 2, 3).version
+    file = service.call("GET", f"/v1/schedules/{version}", into=bytes)
+    submit(service, 4, 4)
+    service.call("POST", "/v1/schedules?job=train", file)
+    service.command("schedule", "rollback", "train", version)
+    assert sizes_of(shown(service)) == [1, 2, 3]
+    alone = [GroupRequest("all-to-all", (host,), size=SIZE) for host in service.hosts[:2]]
+    (shared,) = {service.submit("train", groups=tuple(alone[:n])).version for n in (2, 1)}
+    submit(service, 4, 4)
+    assert "different groups" in service.command("schedule", "rollback", shared, fails=True)

@@ -86,8 +86,12 @@ class Choices:
         stored = self._catalog.answers.get(row_of(name, version))
         if as_previous and version == previous.version:
             return previous
-        if version == job.answer.version and not job.answer.lead:
+        is_present = version == job.answer.version and not job.answer.lead
+        if is_present and (not stored or stored.ambiguous or job.answered.tag):
             return job.answer
+        if stored and stored.ambiguous:
+            cause = f"submits of {name!r} with different groups were given {version}"
+            raise Refused(f"{cause}: submit the workload that you want again", 409)
         if as_previous and job.answer.shape and not stored:
             raise Refused(f"{version} is no longer the previous version of the job {name!r}", 409)
         is_previous = version == previous.version and not (previous.lead or previous.partial)
@@ -195,7 +199,7 @@ class Choices:
         pinned = [plans[lead], *(it for it in plans if whole and it is not plans[lead])]
         pins = [Pin(it.key, self._assignments.alone(it.demand).basis()) for it in pinned]
         if not lead:
-            catalog.answers[row_of(name, answer.version)] = answer
+            catalog.answers.setdefault(row_of(name, answer.version), answer)
         job = replace(job, answered=Request("", job.weight, catalog.stamp()), pins=tuple(pins))
         self._assignments.give(name, job, answer, plans)
         return self._keep_pins(name, answer if as_previous else None)  # a repeat goes no further

@@ -56,7 +56,7 @@ class Versions:
         """Those of an earlier answer."""
         if answer.partial:
             raise Refused(
-                f"an earlier release kept no list of the groups that went with {answer.version}: "
+                f"an earlier release kept no list of the groups, if any, of {answer.version}: "
                 "submit that workload again",
                 409,
             )

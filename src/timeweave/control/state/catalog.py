@@ -107,6 +107,17 @@ class Table(MutableMapping[str, T]):
             journal[name] = None
 
 
+class _Answers(Table[Answer]):
+    """Two submits that share their first group may get one version, which then names neither."""
+
+    def __setitem__(self, name: str, row: Answer) -> None:
+        known, plans = self.get(name, row), self._catalog.plans
+        before, now = ({plans[k].demand for k in it.plans if k in plans} for it in (known, row))
+        differs = len(known.plans) != len(row.plans) or not before <= now
+        ambiguous = known.ambiguous or (differs and bool(known.shape or row.shape))
+        super().__setitem__(name, msgspec.structs.replace(row, ambiguous=ambiguous))
+
+
 class Catalog:
     def __init__(self, storage: Storage) -> None:
         self.store, self.blobs = storage.store, storage.blobs
@@ -114,7 +125,7 @@ class Catalog:
         self.agents = Table(self, "agents/", Registration)
         self.jobs = Table(self, JOB_PREFIX, Job)
         self.requests = Table(self, "requests/", Company)  # the unanswered ones, by `row_of`
-        self.answers = Table(self, "answers/", Answer)  # to roll back to, likewise
+        self.answers = _Answers(self, "answers/", Answer)  # to roll back to, likewise
         self.groups = Table(self, "running/", Group)
         self.plans = Table(self, "plans/", Plan)
         self.coordinators = Table(self, "coordinators/", tuple[str, ...])  # by the host served

@@ -49,8 +49,9 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
     shape: str = ""  # as in `Company`
     lead: int = 0  # the plan whose version names it: the first, or one that was pinned alone
     other_hosts: tuple[str, ...] = ()  # as in `Company`
+    ambiguous: bool = False  # a submit with other groups was given its version too
     has_extra: bool = False  # its last plan is for a call that was only pinned
-    partial: bool = False  # it had further groups, of which release 0.5 kept no list
+    partial: bool = False  # it may have had further groups, of which release 0.5 kept no list
 
     @cached_property
     def versions(self) -> tuple[str, ...]:

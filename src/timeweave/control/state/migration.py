@@ -36,15 +36,26 @@ async def migrate_jobs(catalog: Catalog) -> None:
     for name in [name for name, job in catalog.jobs.items() if job.is_empty]:
         if entry := await catalog.store.get(JOB_PREFIX + name):
             olds[name] = msgspec.msgpack.decode(entry.value, type=OldJob)
-    grouped = {name for name, old in olds.items() if old.company}
     plans = sorted(catalog.plans.values(), key=lambda plan: plan.published_at) if olds else []
-    catalog.acknowledge(plan for plan in plans if plan.job in grouped)  # any may have been
     latest = {plan.demand: plan for plan in plans}
-    by_version = {plan.version: plan for plan in plans}
     for name, old in olds.items():
-        for version in () if old.company else by_version.keys() & old.history:
-            catalog.answers[row_of(name, version)] = Answer((by_version[version].key,))
+        _note_history(catalog, name, old, plans)
         catalog.put_job(name, _migrated(catalog, name, old, latest))
+
+
+def _note_history(catalog: Catalog, name: str, old: OldJob, plans: list[Plan]) -> None:
+    """Which versions had groups was not stored. One that may have must not pass for the job."""
+    given = {it.version: it for it in plans if it.version in (*old.history, old.previous)}
+    demands, own = {it.demand for it in given.values()}, catalog.plans.get(old.plan)
+    others = [it for it in plans if it.job == name and it.demand not in demands]
+    for version, plan in given.items():
+        if old.company and plan.demand in old.company.members:
+            continue
+        is_smaller = own is not None and set(plan.demand.hosts) < set(own.demand.hosts)
+        partial = bool(old.company or (others and is_smaller))
+        catalog.answers[row_of(name, version)] = Answer((plan.key,), partial=partial)
+        catalog.acknowledge(others if partial else ())  # any may have been given out
+    catalog.acknowledge(others if old.company else ())
 
 
 def _migrated(catalog: Catalog, name: str, old: OldJob, latest: dict[Demand, Plan]) -> Job:
@@ -69,11 +80,12 @@ def _migrated(catalog: Catalog, name: str, old: OldJob, latest: dict[Demand, Pla
         requests.pop(company.tag, None)
         requests[company.tag] = Request(company.tag, it.weight, it.submitted_at, promised=True)
     previous = old.previous or "".join(old.history[-2:-1])
+    partial = bool(old.company) or catalog.answers.get(row_of(name, previous), Answer()).partial
     return Job(
         answer,
         Request(tag, weight, old.submitted_at),
         tuple(requests.values()),
         (old.pin,) if old.pin else (),
         old.history,
-        Answer((previous,) if previous else (), partial=bool(old.company)),
+        Answer((previous,) if previous else (), partial=partial),
     )
