@@ -1,23 +1,28 @@
 """Drains, `no_relay` and relay buffers hold in a job that is planned as one flow."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 import pytest
 from msgspec.structs import replace as changed
 
+from tests.control.conftest import ScriptedService
 from tests.control.test_groups import used_links
 from tests.control.test_joint_jobs import SIZE, SUMS, few_are_many, start  # noqa: F401
-from timeweave.control.planning import batches
+from timeweave.control.groups import running
+from timeweave.control.planning import batches, queue
 from timeweave.control.planning.rooms import Rooms
+from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.records import Basis, Demand, Facts, pack_by_link, pack_sparse
 from timeweave.control.workers import tasks, worker
 from timeweave.control.workers.facts import facts_of
 from timeweave.errors import InvalidSchedule
 from timeweave.model.experts import Experts
 from timeweave.model.schedule_file import encode_schedule
+from timeweave.model.topology import Link
 from timeweave.remote.admin import Drain, GroupRequest
-from timeweave.remote.messages import PlanKey
+from timeweave.remote.messages import PlanKey, Registration
 from timeweave.verify import verify
 
 EXPERTS = Experts(64, 8, 256, 4096)
@@ -147,3 +152,40 @@ def test_a_group_that_got_a_little_less_than_its_part_is_replanned_once_there_is
     rooms.give(late, short.rooms)
     rooms.give(second, (40, 120))
     assert not rooms.offer(late, (120, 120)).suits(short)
+
+
+@pytest.fixture
+def manned(tmp_path, monkeypatch):
+    """A service whose hosts all have agents, without which none relays for others' groups."""
+    monkeypatch.setattr(ClusterState, "notice_silence", lambda _: None)
+    monkeypatch.setattr(running, "LIVE_FOR_S", np.inf)
+    monkeypatch.setattr(queue, "CALM_S", 0.0)
+    with ScriptedService(tmp_path).running() as service:
+        for host in service.hosts:
+            service.call("POST", "/v1/agents", Registration(host, 1, "127.0.0.1", 1))
+        yield service
+
+
+@pytest.mark.parametrize(
+    "groups",
+    [
+        [(0, 1, 2, 3), (0, 1, 2), (1, 2, 3, 4, 5)],
+        [(0, 5), (1, 6, 7), (2, 3, 4, 8)],
+        [(9, 10), (11, 12), (0, 5), (1, 6, 7), (2, 3, 4, 8)],
+    ],
+    ids=["members", "outsiders", "in a joint job"],
+)
+def test_groups_that_are_solved_alone_divide_every_buffer_that_they_use(manned, groups):
+    service = manned
+    room, names = 2 << 20, service.hosts
+    line = tuple(Link(one, other, 100) for one, other in pairwise(names))
+    topology = cramped(replace(service.topology, links=line, switches=()), room)
+    service.call("PUT", "/v1/topology", topology.to_json())
+    for group in groups:
+        start(service, PlanKey("reduce-scatter", 60 << 16), [[names[at] for at in group]])
+        claims = np.zeros(16)
+        for it in schedules(service):
+            holders = facts_of(it, verify(it), np.zeros(16)).relays
+            claims[holders] += it.workload.topology.relay_buffer[holders]
+        assert claims.max() <= room
+    assert claims.max() > room / 2

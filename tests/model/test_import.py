@@ -216,9 +216,31 @@ def test_a_switchs_parents_are_those_further_from_the_hosts(run):
     assert "leaf core 9" in links
 
 
-@pytest.mark.xfail(strict=True, reason="it goes by the hops to the nearest host")
 @pytest.mark.parametrize("extra", [("gpu3", "top"), ("idle", "agg")], ids=["on top", "no hosts"])
 def test_an_odd_host_or_leaf_does_not_turn_a_switch_upside_down(run, extra):
     cables = ("gpu1", "leaf"), ("gpu2", "leaf"), ("leaf", "agg"), ("agg", "top"), extra
     links, _ = run(port_list(*cables), "--uplink-gbps", "agg=100")
     assert [link for link in links or () if link.endswith(" 100")] == ["agg top 100"]
+
+
+PODS = [
+    *((f"gpu{host}", f"leaf{host // 2}") for host in range(8)),
+    *((f"leaf{leaf}", f"agg{leaf // 2}{twin}") for leaf in range(4) for twin in range(2)),
+    *((f"agg{pod}{twin}", f"core{twin}") for pod in range(2) for twin in range(2)),
+]
+
+
+@pytest.mark.parametrize(
+    "extra",
+    [[("gpu9", "core0")], [("gpu9", "agg00")], [("unused", "agg00"), ("unused", "agg01")]],
+    ids=["on top", "midway", "no hosts"],
+)
+def test_nor_does_it_among_several_pods(run, extra):
+    links, _ = run(port_list(*PODS, *extra), "--uplink-gbps", "agg00=100")
+    assert [link for link in links or () if link.endswith(" 100")] == ["agg00 core0 100"]
+
+
+def test_a_leaf_with_no_hosts_has_uplinks_like_its_namesakes(run):
+    trunks = [(f"leaf{leaf}", f"spine{spine}") for leaf in range(3) for spine in range(2)]
+    links, _ = run(port_list(*PODS[:4], *trunks), "--uplink-gbps", "leaf[0-2]=100")
+    assert sum(link.endswith(" 100") for link in links or ()) == 6

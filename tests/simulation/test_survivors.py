@@ -19,7 +19,7 @@ from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
 from timeweave.protocol.advice import Steering
 from timeweave.protocol.agree import shelf
-from timeweave.protocol.agree.predecessors import Schedules
+from timeweave.protocol.agree.predecessors import Predecessors, Schedules
 from timeweave.protocol.agree.shelf import KEEP_S
 from timeweave.protocol.agree.versions import DIRECT_KEY, Versions
 from timeweave.protocol.calls import Roster
@@ -201,6 +201,15 @@ def test_a_short_kind_that_begins_while_the_new_direct_schedule_is_fetched_moves
     assert "all-to-all 64" in versions.table.borrowed
     versions.activate(versions.table.revision, replace=True)
     assert (versions.in_use, versions.table.borrowed) == (["new"], [])
+
+
+def test_a_larger_groups_direct_schedule_stays_outdated_however_many_groups_end():
+    whole, kept = has_stepped(on_a_star()).membership, Predecessors()
+    kept.note_end(whole, Schedules("old"))
+    for generation in range(1, 100):
+        shrunk = changed(whole, members=whole.members[:-1], generation=generation)
+        assert "old" in kept.schedules_for(shrunk).outdated
+        kept.note_end(shrunk, Schedules("old"))
 
 
 def test_the_old_direct_schedule_is_still_labelled_after_a_reform_that_loses_nobody():

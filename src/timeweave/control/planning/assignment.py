@@ -25,7 +25,7 @@ from timeweave.control.planning.fitting import demand_for
 from timeweave.control.planning.needs import Need
 from timeweave.control.planning.queue import SETTLE_S, Queue
 from timeweave.control.planning.reach import Reaches
-from timeweave.control.planning.rooms import Offer, Rooms, holds_sums
+from timeweave.control.planning.rooms import Offer, Rooms, holds_sums, outside_rooms
 from timeweave.control.planning.sharing import Division, Tenant, buffer_shares, union
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
@@ -108,7 +108,7 @@ class Assignments:
         self._unplaced: dict[str, None] = {}  # groups
         self._epoch, self._wiring, self._reviewed_s = -1, "", 0.0
         self._crowds, self._working = np.zeros(0, int), np.zeros(0)
-        self._lost: set[str] = set()  # versions, at the last look
+        self._lost: set[str] = set()  # versions, at the last look or since
         self._largest: set[str] = set()  # jobs, at the last review
 
     def update(self) -> None:
@@ -204,12 +204,14 @@ class Assignments:
         return self._conditions(need.demand, shares, has_siblings, self.rooms_for(need))
 
     def rooms_for(self, need: Need) -> Offer | None:
-        if not (self.active[need.job].joint and holds_sums(need.demand)):
+        job = self.active[need.job]
+        if not (holds_sums(need.demand) and (job.joint or job.rooms.has_others(need.demand))):
             return None
         topology = self._cluster.topology
         buffers = buffer_shares(topology, self.division.job_shares(need.job))
         own = buffers[[topology.index[host] for host in need.demand.hosts]]
-        return self.active[need.job].rooms.offer(need.demand, own.tolist(), not need.joint)
+        offer = job.rooms.offer(need.demand, own.tolist(), not need.joint)
+        return offer.after(need.plan.facts) if need.plan else offer
 
     def joint_bases(self, needs: list[Need]) -> dict[Need, Basis]:
         """One flow passes through no outsider, so all of its calls can have the same factors."""
@@ -415,13 +417,14 @@ class Assignments:
         now = self.conditions(need)
         need.observe(now, requested)
         plans = sorted(self._plans_of.get(demand, {}).values(), key=lambda plan: plan.published_at)
+        self._lost |= catalog.blobs.lost  # one may be back before the next look
         plans = [it for it in plans if it.version not in catalog.blobs.lost and not it.named_on]
         if now.rooms:
             held = need.plan and need.plan.key
             plans = [it for it in plans if it.key == held or now.rooms.admits(it.facts)]
         need.choose(now, plans, None if need.requested else job.pins.get(demand))
         taken = need.plan.facts.taken_rooms if need.plan else ()
-        self._book_rooms(need, taken if taken or now.rooms else None)
+        self._book_rooms(need, taken if holds_sums(demand) else None)
         self._queue.file(need)
         if (need.requested and need.answered) or (had and need.plan and need.plan.key != had):
             self._to_record[name] = None
@@ -436,8 +439,11 @@ class Assignments:
                 self._reissue(group)
 
     def _book_rooms(self, need: Need, taken: tuple[int, ...] | None) -> None:
-        job = self.active[need.job]
-        self._due.update((job.needs[it], None) for it in job.rooms.give(need.demand, taken))
+        job, outside = self.active[need.job], {}
+        if taken is not None and need.plan:
+            outside = outside_rooms(need.plan, self._cluster.topology)
+        others = *job.rooms.give(need.demand, taken), *job.rooms.lend(need.demand, outside)
+        self._due.update((job.needs[it], None) for it in others)
 
     def _record(self, name: str) -> None:
         """Store what a job's needs have chosen: as its request's answer, once all of that has."""

@@ -19,6 +19,7 @@ from timeweave.control.planning.conditions import ROUGH_RATIO
 from timeweave.control.planning.needs import Need, Priority
 from timeweave.control.planning.pins import Pins
 from timeweave.control.planning.queue import URGENT, Effort, Queue, Solving
+from timeweave.control.planning.rooms import Offer
 from timeweave.control.planning.together import Batch, file_of
 from timeweave.control.state.catalog import Catalog, NotStored
 from timeweave.control.state.cluster import ClusterState
@@ -141,7 +142,7 @@ class Planning:
                 work = self._solve_together(solve, self._batch(solve))
             else:
                 now = self.assignments.conditions(solve.need)
-                work = self._solve(solve, now.basis(), now.rooms.safe if now.rooms else ())
+                work = self._solve(solve, now.basis(), now.rooms)
             self._tasks[solve] = solves.create_task(work)
             self._tasks[solve].add_done_callback(partial(self._finish, solve))
         if obstacle := self.queue.in_the_way():
@@ -152,7 +153,7 @@ class Planning:
         self.queue.solving.remove(solve)
         self.poke()
 
-    async def _solve(self, solve: Solving, basis: Basis, rooms: tuple[int, ...]) -> None:
+    async def _solve(self, solve: Solving, basis: Basis, rooms: Offer | None) -> None:
         kind = "fallback" if solve.fallback else solve.priority.name.lower()
         fields = {"job": solve.need.job, "kind": kind, "hosts": len(solve.demand.hosts)}
         began_s = time.monotonic()
@@ -249,15 +250,18 @@ class Planning:
         self.refresh()
 
     async def _run_worker(
-        self, solve: Solving, basis: Basis, rooms: tuple[int, ...]
+        self, solve: Solving, basis: Basis, rooms: Offer | None
     ) -> tasks.Verified:
         # A solve that ran out of time gets longer on its next tries.
         limit_s = self._solve_limit_s * 2 ** min(solve.need.failures, 3)
         if solve.fallback:
             limit_s = max(limit_s, MIN_FALLBACK_LIMIT_S)
         thrifty = self.assignments.division.has_company(solve.need.job, solve.demand.place)
+        problem = await self.problem(solve.demand, basis)
+        if rooms:
+            problem = replace(problem, rooms=rooms.safe, outside_parts=rooms.outside_parts)
         task = tasks.Solve(
-            replace(await self.problem(solve.demand, basis), rooms=rooms),
+            problem,
             solve.fallback,
             solve.effort is Effort.HASTY,
             BUDGET_PART * limit_s,

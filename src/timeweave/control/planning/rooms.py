@@ -1,18 +1,20 @@
-"""How the groups of a jointly planned job divide its part of each relay buffer.
+"""How the groups of a job divide its part of each relay buffer.
 
 A group's calls run one at a time, but different groups' run at once, whatever their kinds. So at
 every moment, the largest *room* that each group has been given on a host must sum to no more than
 the job has there. A group that comes late takes what is free, and grows as the others shrink.
 One that is solved alone takes its even part at once and never grows, since its solves are slow.
+It may also relay through hosts outside it, and takes the same part of each of those.
 """
 
 from __future__ import annotations
 
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from timeweave.control.state.records import Demand, Facts
+from timeweave.control.state.records import Demand, Facts, Place, Plan
+from timeweave.model.topology import Topology
 
 # Beyond this, no group takes over half of a buffer. Most hosts are in two groups that hold sums,
 # and the second then causes no replan.
@@ -26,13 +28,24 @@ class Offer(NamedTuple):
     free: tuple[int, ...]  # all that it may take now, if no other group grows
     safe: tuple[int, ...]  # what to plan for: it fits, in whatever order such plans are given
     is_alone: bool = False
+    outside_parts: int = 1  # what to plan for: the most groups on any other host, with its own
+    outside_groups: int = 1  # the most on those that it relays through now
+
+    def after(self, held: Facts) -> Offer:
+        """One that must shrink grows nowhere, or two groups could displace each other for ever."""
+        if not (self.is_alone and held.rooms) or self.suits(held):
+            return self
+        parts = max(self.outside_parts, held.outside_parts)
+        return self._replace(safe=tuple(map(min, self.safe, held.rooms)), outside_parts=parts)
 
     def admits(self, facts: Facts) -> bool:
         return self.is_alone or not _exceeds(facts.taken_rooms, self.free)
 
     def suits(self, facts: Facts) -> bool:
         """So every group ends with its even part, in whatever order they came."""
-        if not facts.rooms:  # it was solved before its job was planned jointly
+        if self.is_alone and not len(facts.buffers.at):
+            return True
+        if not facts.rooms or facts.outside_parts < self.outside_groups:  # it had fewer rivals
             return False
         could_grow = not self.is_alone and _exceeds(self.safe, facts.rooms)
         return not (could_grow or _exceeds(facts.taken_rooms, self.even))
@@ -43,9 +56,20 @@ def _exceeds(rooms: Sequence[int], limits: Sequence[int]) -> bool:
 
 
 def holds_sums(demand: Demand) -> bool:
-    """Whether its own hosts can need room. Joint paths pass through no others."""
+    """Whether its relays can need room. The pump itself bounds what they only pass on."""
     sums = demand.collective == "reduce-scatter" or demand.experts is not None
     return sums and len(demand.hosts) > 1
+
+
+def outside_rooms(plan: Plan, topology: Topology) -> dict[str, int]:
+    """What a plan may fill on the hosts outside its group."""
+    if plan.facts.wiring != topology.wiring:
+        return {}
+    own, (hosts, buffers) = set(plan.demand.hosts), plan.facts.buffers
+    rooms = zip(
+        (topology.names[it] for it in hosts), buffers // plan.facts.outside_parts, strict=True
+    )
+    return {host: int(room) for host, room in rooms if host not in own}
 
 
 class Rooms:
@@ -54,6 +78,12 @@ class Rooms:
     def __init__(self) -> None:
         self._taken: dict[Demand, tuple[int, ...]] = {}
         self._on: dict[str, dict[Demand, int]] = defaultdict(dict)
+        self._lent: dict[Demand, Mapping[str, int]] = {}
+        self._places: Counter[Place] = Counter()
+
+    def has_others(self, demand: Demand) -> bool:
+        """Whether another of the job's groups may hold sums."""
+        return any(place != demand.place for place in self._places)
 
     def give(self, demand: Demand, taken: tuple[int, ...] | None) -> list[Demand]:
         """With None, it no longer counts. Returns the others whose offers may have changed."""
@@ -61,7 +91,9 @@ class Rooms:
             return []
         if taken is None:
             del self._taken[demand]
+            self._places -= Counter([demand.place])
         else:
+            self._places[demand.place] += demand not in self._taken
             self._taken[demand] = taken
         for position, host in enumerate(demand.hosts):
             if taken is None:
@@ -70,10 +102,29 @@ class Rooms:
                 self._on[host][demand] = taken[position] if taken else 0
         return [other for host in demand.hosts for other in self._on[host] if other is not demand]
 
+    def lend(self, demand: Demand, rooms: Mapping[str, int]) -> list[Demand]:
+        """As `give`, for the hosts outside its group."""
+        before = self._lent.pop(demand, {})
+        if rooms:
+            self._lent[demand] = rooms
+        for host in before.keys() - rooms.keys():
+            del self._on[host][demand]
+        for host, room in rooms.items():
+            self._on[host][demand] = room
+        changed = sorted(before.items() ^ rooms.items())
+        return [other for host, _ in changed for other in self._on[host] if other is not demand]
+
     def offer(self, demand: Demand, buffers: Sequence[int], is_alone: bool = False) -> Offer:
         """`buffers` is what the job has on each of the demand's hosts."""
         even, free, safe = zip(*self._offers(demand, buffers, is_alone), strict=True)
-        return Offer(even, free, safe, is_alone)
+        if not is_alone:
+            return Offer(even, free, safe)
+        groups = {
+            host: len({demand.place, *(other.place for other in self._on[host])})
+            for host in self._on.keys() - set(demand.hosts)
+        }
+        met = max((groups[host] for host in self._lent.get(demand, ())), default=1)
+        return Offer(even, free, safe, True, max(groups.values(), default=1), met)
 
     def _offers(
         self, demand: Demand, buffers: Sequence[int], is_alone: bool

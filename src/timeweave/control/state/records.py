@@ -146,9 +146,10 @@ class Facts(msgspec.Struct, frozen=True, dict=True):
     # Only if it is part of a joint flow: what it sends on each link, and the most of that.
     packed_bytes: bytes = b""
     most_link_bytes: float = 0.0
-    # Only if its job is planned jointly: the relay buffer that it could take on each of its hosts.
+    # Only if its job's groups divide them: the relay buffer that it may take on each of its hosts.
     rooms: tuple[int, ...] = ()
     most_load_s: float = 0.0  # in a joint flow, for which its share of any link is busy
+    outside_parts: int = 1  # on other hosts than its own, it has one in so many of its `buffers`
 
     @property
     def taken_rooms(self) -> tuple[int, ...]:

@@ -49,8 +49,9 @@ def workload_for(problem: tasks.Problem, least_share: float = 0.0) -> Workload:
     shares = np.maximum(basis.shares, least_share)
     topology = with_buffer_shares(topology, shares)
     if problem.rooms and not least_share:
-        buffers = topology.relay_buffer.copy()
-        buffers[[topology.index[host] for host in problem.demand.hosts]] = problem.rooms
+        own = [topology.index[host] for host in problem.demand.hosts]
+        buffers = topology.relay_buffer // problem.outside_parts
+        buffers[own] = np.minimum(topology.relay_buffer[own], problem.rooms)
         topology = with_buffers(topology, buffers)
     part = basis.factors * shares
     closed = part == 0

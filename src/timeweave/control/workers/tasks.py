@@ -20,6 +20,7 @@ class Problem(msgspec.Struct):
     demand: Demand
     matrix: bytes
     rooms: tuple[int, ...] = ()  # if its job's groups divide the relay buffers: as in a Call
+    outside_parts: int = 1  # as in `Facts`
 
 
 class Solve(msgspec.Struct, tag=True):

@@ -70,6 +70,7 @@ def solve(task: tasks.Solve) -> tasks.Verified:
         facts = facts_of(
             schedule, verdict, buffer_shares(topology, problem.basis.shares), problem.rooms
         )
+        facts = msgspec.structs.replace(facts, outside_parts=problem.outside_parts)
     if problem.basis.no_relay:
         schedule = _unbarred(schedule, problem.demand)
     data, slices = ahead[schedule].result() if schedule in ahead else _packed(schedule, task.cut)

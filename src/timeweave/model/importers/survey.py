@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import re
-from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Sequence
+from collections import Counter
+from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
 from timeweave.model import hostlist
 from timeweave.model.documents import require, unknown
+from timeweave.model.importers.tiers import Tiers
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.topology_file import check_topology
 
@@ -30,6 +31,7 @@ class Survey:
     switches: set[str] = field(default_factory=set)
     cables: list[Cable] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)  # what was left out or assumed
+    _odd_leaves: set[str] = field(default_factory=set)
 
     def keep_hosts(self, names: Sequence[str]) -> None:
         for name in names:
@@ -52,6 +54,8 @@ class Survey:
         A host's name counts before a switch's, and a later rate before an earlier one. A rate with
         no names is for the cables that have none. Each name and each rate must come to something.
         """
+        if kind == "uplink":
+            self._find_parents(name for names, _ in rates for name in names)
         cables = [cable for cable in self.cables if self._owner(cable)[0] == kind]
         what = "host link" if kind == "host" else "uplink"
         at: dict[str, list[int]] = {}
@@ -101,26 +105,25 @@ class Survey:
         return [1 if it.lower in self.hosts else parallel[it.lower, it.upper] for it in cables]
 
     def turn_upwards(self) -> None:
-        """Make the lower end of each cable the one nearer to the hosts, or that has more."""
-        neighbours: dict[str, set[str]] = defaultdict(set)
+        """Make the lower end of each cable the child, where the file does not say which is."""
+        tiers = Tiers(self.hosts, [(cable.lower, cable.upper) for cable in self.cables])
         for cable in self.cables:
-            neighbours[cable.lower].add(cable.upper)
-            neighbours[cable.upper].add(cable.lower)
-        hops: dict[str, int] = {}
-        tier, height = self.hosts, 0
-        while tier:
-            hops.update(dict.fromkeys(tier, height))
-            tier, height = (
-                {it for name in tier for it in neighbours[name] if it not in hops},
-                height + 1,
+            cable.lower, cable.upper = sorted(
+                (cable.lower, cable.upper), key=lambda it: (tiers.level(it), natural_order(it))
             )
-        served = {name: len(neighbours[name] & self.hosts) for name in self.switches}
+        self._odd_leaves = tiers.odd_leaves
+        if tiers.idle_leaves:
+            names = brief(sorted(tiers.idle_leaves, key=natural_order))
+            self.notes.append(f"took these switches for leaves with no hosts: {names}")
 
-        def level(name: str) -> tuple[int, int, str]:
-            return hops.get(name, height), -served.get(name, 0), natural_order(name)
-
-        for cable in self.cables:
-            cable.lower, cable.upper = sorted((cable.lower, cable.upper), key=level)
+    def _find_parents(self, switches: Iterable[str]) -> None:
+        """These are said to have uplinks. If one has none, what seemed an odd leaf is above it."""
+        tops = set(switches) - {cable.lower for cable in self.cables}
+        turned = [c for c in self.cables if c.upper in tops and c.lower in self._odd_leaves]
+        for parent, child in sorted({(cable.lower, cable.upper) for cable in turned}):
+            self.notes.append(f"took {parent} for a parent of {child}, though it has hosts")
+        for cable in turned:
+            cable.lower, cable.upper = cable.upper, cable.lower
 
     def _owner(self, cable: Cable) -> tuple[Kind, str]:
         return ("host", cable.upper) if cable.lower in self.hosts else ("uplink", cable.lower)

@@ -32,7 +32,10 @@ NONE = Schedules()
 class _Launch:
     def __init__(self) -> None:
         self.latest: Membership | None = None  # of the whole launch
-        self.ended: deque[tuple[Membership, Schedules]] = deque(maxlen=limits.PREDECESSORS)
+        # Its generations, and apart from them its subgroups, of which there may be thousands.
+        self.ended: list[deque[tuple[Membership, Schedules]]] = [
+            deque(maxlen=limits.PREDECESSORS) for _ in range(2)
+        ]
 
 
 def _places(group: Membership) -> set[tuple[str, int]]:
@@ -52,7 +55,9 @@ class Predecessors:
             self._launch(group).latest = group
 
     def note_end(self, group: Membership, schedules: Schedules) -> None:
-        self._launch(group).ended.appendleft((group, schedules))
+        """What was outdated for it is so for its heirs, after its own forebears are forgotten."""
+        schedules = schedules._replace(outdated=self.schedules_for(group).outdated)
+        self._launch(group).ended[_is_subgroup(group)].appendleft((group, schedules))
 
     def schedules_for(self, group: Membership) -> Schedules:
         """None unless it has just lost ranks. The controllers have a schedule for any other."""
@@ -61,6 +66,7 @@ class Predecessors:
         found = list(self._find(group))
         larger = [each for old, each in found if old.size > group.size]
         outdated = frozenset(each.direct for each in larger)
+        outdated = outdated.union(*(each.outdated for _, each in found))
         if not found or found[0][0].size == group.size:
             return Schedules(outdated=outdated)
         direct = next((each.direct for each in larger if each.direct), "")
@@ -74,8 +80,8 @@ class Predecessors:
         if not (group.generation or latest):
             return
         places, kept = _places(group), _places(latest) if latest else set()
-        for old, schedules in launch.ended:
-            if old.size >= group.size and _is_subgroup(old) == _is_subgroup(group):
+        for old, schedules in launch.ended[_is_subgroup(group)]:
+            if old.size >= group.size:
                 theirs = _places(old)
                 if places == theirs & (places if old.group == group.group else kept):
                     yield old, schedules
