@@ -13,8 +13,11 @@ from tests.graphs import COLLECTIVES, KINDS, random_workload
 from tests.verify.test_joint_bound import mix_of
 from timeweave.cli import main
 from timeweave.errors import InvalidSchedule
+from timeweave.model.experts import Experts
 from timeweave.model.mix_file import load_plan
+from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.topology_file import save_topology
+from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_calls
 from timeweave.plan.mix.planner import plan_mix
 from timeweave.plan.mix.prices import mix_bound_s
@@ -141,3 +144,14 @@ def test_a_dispatch_has_no_gateways_without_room_and_its_bound_stays(tmp_path):
     plan, verdict = plan_mix(load_calls(with_dispatches(tmp_path, room=256 << 10)))
     assert not any(each.workload.gateways for each in plan.schedules)
     assert verdict.finish_s > 1.3 * roomy.finish_s >= 1.3 * verdict.bound_s
+
+
+@pytest.mark.parametrize("back_gbps", [None, 11])
+def test_place_and_plan_have_one_bound_for_a_dispatch(back_gbps):
+    hosts = tuple(Host(f"h{number}", 1 + 3 * (number > 0)) for number in range(4))
+    links = Link("h0", "s", 10, back_gbps=back_gbps), *(Link(it.name, "s", 400) for it in hosts[1:])
+    experts, topology = Experts(104, 8, 4096, 4096), Topology(hosts, links, (Switch("s"),))
+    call = Workload(topology, "all-to-all", (0, 1, 2, 3), (1, 4, 4, 4), experts.size(13))
+    for ranks in call.ranks, (1, 1, 1, 1):
+        mix = mix_of(replace(call, ranks=ranks, varying=True, experts=experts))
+        assert mix_bound_s(mix) == pytest.approx(plan_mix(mix)[1].bound_s)

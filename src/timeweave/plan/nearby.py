@@ -179,7 +179,7 @@ def _relays(workload: Workload) -> Iterator[np.ndarray]:
                 np.add.at(load, np.searchsorted(arcs, before[row, node] * nodes + node), 1)
                 node = before[row, node]
         used[head[load > 0]] = True
-        length *= 1 + passes[tail] * load / rate / (load / rate).max()
+        length *= 1 + passes[tail] * load / rate / ((load / rate).max() or 1)
         if number in ROUNDS:
             yield used[:count]
 

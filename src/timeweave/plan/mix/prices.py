@@ -18,7 +18,8 @@ from timeweave.errors import InputError
 from timeweave.model.mix import Mix
 from timeweave.model.workload import Workload
 from timeweave.plan import api
-from timeweave.plan.joint.cuts import divisions, tightest_cut
+from timeweave.plan.joint.cuts import divisions
+from timeweave.plan.joint.proofs import Proof
 from timeweave.plan.options import Options
 from timeweave.verify.bound import distances, lower_bound
 from timeweave.verify.joint_bound import bound_shares_s, joint_bound
@@ -56,8 +57,8 @@ def price_mix(mix: Mix, options: Options = api.NO_OPTIONS) -> Priced:
                     (trial, found_s) if found_s > bound_s else (best_price, bound_s)
                 )
 
-    cut = tightest_cut(workloads, divisions(workloads[0]))
-    consider(cut.price(workloads[0]), *_largest_gathers_cut(workloads))
+    cut = Proof(workloads, divisions(workloads[0]), options)
+    consider(cut.price, *_largest_gathers_cut(workloads))
     length = 1 / np.where(rate > 0, rate, np.inf)
     for _ in range(ROUNDS if any(each.traffic.ndim == 1 for each in workloads) else 1):
         pairs = [_as_pairs(workload, length) for workload in workloads]

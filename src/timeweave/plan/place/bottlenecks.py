@@ -38,6 +38,8 @@ class Bottlenecks:
             return
         price = certificate / (certificate * self.job.rate).sum()
         toll = np.hstack([block[self.free] for _, block in distances(self.job, price, self.free)]).T
+        joined = np.isfinite(toll)  # other pairs are only dear, since they may have no bytes
+        toll[~joined] = len(toll) * toll[joined].max(initial=0)
         self.tolls = np.concatenate([self.tolls, toll[None].astype(np.float32, order="C")])
 
     def _add_parts(self, part: np.ndarray) -> None:
