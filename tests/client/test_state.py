@@ -6,6 +6,7 @@ import pytest
 
 import timeweave
 from timeweave import InputError, State
+from timeweave.client.recovery import load
 
 
 def test_a_part_is_the_array_that_was_passed_and_is_changed_in_place():
@@ -72,8 +73,10 @@ def test_a_digest_ignores_the_padding_of_long_doubles(dtype):
 @pytest.mark.parametrize(
     "value", [np.ones(1, int), np.ones(3, int), np.full((2, 3), 0.5), [300] * 6]
 )
-def test_a_value_that_does_not_fit_its_part_is_refused(value):
+def test_a_checkpoint_that_does_not_fit_its_part_is_refused(value):
     state = State({"part": np.zeros((2, 3), np.uint8)})
     with pytest.raises(InputError, match=r"state\['part'\]"):
-        state["part"] = value
+        load(state, lambda state: state.__setitem__("part", value))
     assert not state["part"].any()
+    state["part"] = np.ones(3, int)  # elsewhere, it is numpy's assignment
+    assert state["part"].all()

@@ -30,6 +30,7 @@ from timeweave.protocol.liveness.timing import WARN_S
 from timeweave.remote.line import Kind
 from timeweave.remote.rendezvous import (
     PAUSE_S,
+    RESTING,
     Holding,
     Presence,
     PresenceAnswer,
@@ -158,7 +159,7 @@ class Reporter:
 
     def note_exit(self, its: Membership, ranks: tuple[int, ...]) -> None:
         """Their process has ended."""
-        if its.group == launch_name(its.group):
+        if its.group.removesuffix(RESTING) == launch_name(its.group):
             self._exits.append(_Bequest("", its, ranks))
             self.wake()
 

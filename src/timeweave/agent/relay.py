@@ -44,6 +44,7 @@ class _Sort(msgspec.Struct, frozen=True):
     withdrawn: bool = False
     inquiry: tuple[int, ...] = ()
     peeks: bool = False
+    asks_run: bool = False
     orphaned: bool = False
     ends: int | None = None
 

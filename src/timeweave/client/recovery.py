@@ -71,6 +71,7 @@ class Keeper(ABC):
         self.floor = NOT_HELD  # as in `Custody`
         self.code: object = None  # its run's `compute` and `apply`
         self.first_step = 0  # that they can make
+        self._left_as: object = None  # by the last run
         self.has_moved = False  # to another rank than it was launched as
         self.is_proven = False  # its state is of the job's kind
         self._is_founder = False  # it began the run, and its arrays are as they were given
@@ -128,10 +129,26 @@ class Keeper(ABC):
     def rest(self) -> None:  # noqa: B027
         """A run has ended: free what the next does not need."""
 
-    def reopen(self) -> None:
-        """Before the next run. The program may have changed the arrays since the last."""
-        if self.state.is_torn and self.state.number != NOT_HELD:  # `apply` has raised
+    def note_arrays(self, as_compared: bool = False) -> None:
+        """As a run leaves them. One that returns has just compared them."""
+        self._left_as = self._fingerprint()
+
+    def _fingerprint(self) -> object:
+        return [(part.layout, part.digest()) for part in self.state.parts]
+
+    def reopen(self, code: object) -> None:
+        """Before a further run. It can make an earlier one's steps again only as they were made."""
+        is_changed = self._left_as is not None and self._left_as != self._fingerprint()
+        is_alike = code == self.code and not is_changed
+        if self.state.is_torn and self.state.number != NOT_HELD:
+            if not is_alike:
+                raise StateError(
+                    f"apply() raised in step {self.state.step}, which may be half applied, so only "
+                    "the same run can be tried again: end a run by raising in compute()"
+                )
             self.undo()
+        self._left_as, self.code = None, code
+        self.first_step = self.first_step if is_alike else self.state.step
 
     def found(self, generation: int, has_restore: bool) -> None:
         """It begins a run with the arrays that it was given, unless they are half written."""
@@ -217,7 +234,8 @@ class Keeper(ABC):
         fallback = max(Number(*row) for row in table[:, 5:].tolist())
         are_enough = np.all if state.sections else np.any
         step = int(found.max()) if are_enough(found == found.max()) else NO_CHECKPOINT
-        is_start, is_full = self.floor.step < 0, group.size == group._identity.size
+        is_start = self.floor.step < 0 and not (group._request.run and self.floor == NOT_HELD)
+        is_full = group.size == group._identity.size
         if fallback.step > step and restores.any():
             step, self._found = fallback.step, None
             holds = self.revive(fallback)
@@ -236,7 +254,8 @@ class Keeper(ABC):
         if step < (first := first_steps.max()):
             raise self._loss(
                 f"the checkpoint is of step {step}, but up to step {first} an earlier run() had "
-                "another compute or apply: start the job again"
+                "another compute or apply, or the program then changed the state: "
+                "start the job again"
             )
         state.mark(Number(group.generation, step) if holds else NOT_HELD)
         if group.rank == 0 and not are_founders.any():
@@ -292,6 +311,13 @@ class Replicas(Keeper):
             part.array[...] = kept
         self.state.mark(self._kept_number)
 
+    def note_arrays(self, as_compared: bool = False) -> None:
+        parts = self.state.parts
+        if as_compared and all(part.compared[0] == part.number for part in parts):
+            self._left_as = [(part.layout, part.compared[1]) for part in parts]
+        else:
+            super().note_arrays()
+
     def fallback(self) -> Number:
         return self._kept_number
 
@@ -309,7 +335,12 @@ def load(state: State, restore: Restore | None) -> int:
     """Returns the step of the checkpoint that the arrays now hold. They have no number yet."""
     state.mark(NOT_HELD)
     was_torn, state.is_torn = state.is_torn, True
-    if (step := restore(state) if restore else None) is None:
+    try:
+        state.is_loading = True
+        step = restore(state) if restore else None
+    finally:
+        state.is_loading = False
+    if step is None:
         state.is_torn = was_torn
         return NO_CHECKPOINT
     if isinstance(step, bool) or not hasattr(step, "__index__") or not 0 <= step < 1 << 62:
@@ -346,7 +377,8 @@ def compare(group: Group, state: State) -> Holdings:
 
 
 def _digest(part: Part) -> int:
-    return -1 if part.number == NOT_HELD else part.digest()
+    part.compared = part.number, -1 if part.number == NOT_HELD else part.digest()
+    return part.compared[1]
 
 
 def gather(group: Group, data: np.ndarray) -> np.ndarray:

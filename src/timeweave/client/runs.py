@@ -2,11 +2,12 @@
 
 1. All of a launch's runs are generations of one group. So the next run has the last one's members,
    with the ranks that they then held, and its spares. The controllers number the runs.
-2. A run that is given the last run's `State` goes on from what is held of it, copies included.
+2. A run that is given an earlier run's `State` goes on from what is held of it, copies included.
 3. A process that the job has left behind in an earlier run returns from that run with no state,
    since only the program's later call has the code for the present one.
 4. After an exception, the next call begins a new run only if it does so on every member, and is not
-   just another try at the same `steps`. Otherwise the process goes back into the run that it left.
+   just another try with the same arguments. Otherwise the process goes back into the run that it
+   left, if it has that run's code.
 """
 
 from __future__ import annotations
@@ -32,7 +33,14 @@ from timeweave.client.joining import GREETING_S, Joiner
 from timeweave.client.loop import Loop, Update
 from timeweave.client.recovery import Keeper, Restore
 from timeweave.client.state import State
-from timeweave.errors import CollectiveError, InputError, JobEnded, SpareUnused, TimeweaveError
+from timeweave.errors import (
+    CollectiveError,
+    InputError,
+    JobEnded,
+    SpareUnused,
+    StateError,
+    TimeweaveError,
+)
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import POLL_S, RESTING, Join
 
@@ -86,7 +94,9 @@ def run(
     def join(identity: Identity, request: Join) -> Group:
         nonlocal course
         course = Course.of(identity, first := loops.first_request(identity, request, spares))
-        return course.enter(identity, first, state, last, min_size, rejoin_timeout_s)
+        return course.enter(
+            identity, first, state, (compute, apply), last, min_size, rejoin_timeout_s
+        )
 
     while True:
         try:
@@ -112,17 +122,25 @@ def run(
                 raise SpareUnused(str(error)) if course.first.spares else error from None
             if present <= course.run:
                 continue
-            state.pass_over(steps)
+            state.pass_over(course.stopped_at.get(course.run, steps))
             course.finish(has_taken_part=False)
         except TimeweaveError:
             raise
         except BaseException as error:
             if course:
-                course.interrupt(inf if isinstance(error, StopIteration) else last)
+                course.interrupt(inf if isinstance(error, StopIteration) else last, state.step)
+            if loop:
+                state.keeper.note_arrays()
             raise
         else:
             course.finish(has_taken_part=True)
+            state.keeper.note_arrays(as_compared=True)
         return
+
+
+def _sources(functions: Any) -> list[object]:
+    """The same for closures that are made anew for each try."""
+    return [getattr(each, "__code__", type(each)) for each in functions]
 
 
 @cache
@@ -146,6 +164,8 @@ class Course:
         self._place = self.first  # its ranks, and the generation that it was last in
         self._group: Group | None = None
         self._keeper: Callable[[], Keeper | None] = lambda: None  # of the last run
+        self._keepers: weakref.WeakSet[Keeper] = weakref.WeakSet()  # of all runs
+        self.stopped_at: dict[int, int] = {}  # the step at which an exception ended each run
         self._raised_at: float | None = None  # the `steps` of a run that an exception ended
         self._resting: AgentSocket | None = None
 
@@ -169,6 +189,7 @@ class Course:
         identity: Identity,
         first: Join,
         state: State,
+        code: tuple[object, ...],
         steps: float,
         min_size: int,
         timeout_s: float,
@@ -177,10 +198,14 @@ class Course:
         if self.run < self._present:
             raise JobEnded("its run has ended")
         since_s, place, keeper = time.monotonic(), self._place, self._kept(state)
+        raised_at, last = self._raised_at, self._keeper()
+        is_retry = bool(
+            keeper and keeper is last and keeper.code == code and raised_at == steps < inf
+        )
+        has_its_code = not last or _sources(last.code) == _sources(code)
         if keeper:
-            keeper.reopen()
-        raised_at, self._raised_at = self._raised_at, None
-        may_stay = raised_at is not None and not (keeper and raised_at == steps < inf)
+            keeper.reopen(code)
+        may_stay, self._raised_at = raised_at is not None and not is_retry, None
         self.run += may_stay
         if keeper and self.run > place.run:  # a step of that run cannot be made again in this one
             keeper.floor = max(keeper.floor, state.number)
@@ -191,7 +216,12 @@ class Course:
         )
 
         def ask() -> Join:
-            return replace(asked, custody=loops.custody_of(keeper, since_s, timeout_s))
+            custody = replace(
+                loops.custody_of(keeper, since_s, timeout_s),
+                first_step=keeper.first_step if keeper else 0,
+                stopped_at=self.stopped_at.get(self.run - 1, -1),
+            )
+            return replace(asked, custody=custody)
 
         try:
             self._group = loops.enter(identity, request, timeout_s, asking=ask)
@@ -199,7 +229,14 @@ class Course:
             self.first = first
             self._start_afresh()
             self._group = loops.enter(identity, first, timeout_s)
-        self.run = self._group._request.run
+        has_gone_back, self.run = self._group._request.run < self.run, self._group._request.run
+        self.stopped_at.pop(self.run, None)
+        if has_gone_back and not has_its_code:
+            self._group.close()
+            raise StateError(
+                "this rank left a run() by an exception, but the others are still in it, with "
+                "another compute or apply"
+            )
         return self._group
 
     def keeper(self, state: State, has_restore: bool, code: object) -> Keeper:
@@ -208,16 +245,15 @@ class Course:
         has_stayed = group._channel.seat.first.generation == self._place.generation + 1
         if keeper := self._kept(state):
             keeper.is_proven &= has_stayed
-            if admission.begins_run and has_stayed and code != keeper.code:
-                keeper.first_step = state.step
         else:
             is_founder = admission.is_first or (admission.begins_run and has_stayed)
             keeper = loops.new_keeper(group, state, self.first.ranks[0], is_founder, has_restore)
         state.keeper, self._keeper, keeper.code = keeper, weakref.ref(keeper), code
+        self._keepers.add(keeper)
         return keeper
 
     def _kept(self, state: State) -> Keeper | None:
-        return state.keeper if state.keeper is self._keeper() else None
+        return state.keeper if state.keeper in self._keepers else None
 
     def leave(self) -> None:
         """Its group is closed."""
@@ -231,14 +267,15 @@ class Course:
         if has_taken_part:
             self._rest()
 
-    def interrupt(self, steps: float) -> None:
+    def interrupt(self, steps: float, step: int) -> None:
         if self._place.generation >= 0:
-            self._raised_at = steps
+            self._raised_at, self.stopped_at[self.run] = steps, step
             self._rest()
 
     def miss_the_end(self) -> None:
         """If the program goes on to another run, so may the job."""
         self._raised_at, self._keeper = inf, lambda: None
+        self._keepers.clear()
         if self._place.generation < 0:
             loops.note_ending(self.first)
 

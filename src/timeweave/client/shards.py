@@ -71,7 +71,7 @@ class Shards(Keeper):
         self._shelves = [_Shelf(state, section) for section in state.sections]
         self._background: Group | None = None  # that carries this generation's copies
         self._number = NOT_HELD  # that the last comparison chose
-        self._changed = NOT_HELD  # at which the program changed the arrays, between two runs
+        self._is_reopened = False  # so the others may have changed what it has copies of
         self._first_ids: Sequence[int] = ()  # of the processes, as last compared
 
     def kind(self) -> tuple[str, str]:
@@ -80,21 +80,23 @@ class Shards(Keeper):
     def compare(self) -> Number:
         group = self.group
         self.keep()
+        changes = [field for shelf in self._shelves for field in shelf.changed]
         most = max(len(shelf.images) for shelf in self._shelves)
-        table = gather(
-            group, np.array([group.rank, group._channel.agent.rack, most, *self._changed])
-        )
+        table = gather(group, np.array([group.rank, group._channel.agent.rack, most, *changes]))
         firsts, racks, counts = table.T[:3]
         places = {
             rank: (int(racks[rank]), group.hosts[rank]) for rank in sorted({*firsts.tolist()})
         }
         self._first_ids = [group.members[rank] for rank in places]
-        changed = max(Number(*row) for row in table[:, 3:].tolist())
-        for shelf in self._shelves:
-            shelf.drop_untrue(changed)
+        for shelf, rows in zip(
+            self._shelves, np.hsplit(table[:, 3:], len(self._shelves)), strict=True
+        ):
+            shelf.drop_untrue(max(Number(*row) for row in rows.tolist()))
         whole = [shelf.compare(group, places, int(counts.max())) for shelf in self._shelves]
         self._number = max(set.intersection(*whole), default=NOT_HELD)
-        self._changed = NOT_HELD
+        self._is_reopened = False
+        for shelf in self._shelves:
+            shelf.changed = NOT_HELD
         latest = max(max(shelf.holders, default=NOT_HELD) for shelf in self._shelves)
         lacking = {
             rank for shelf in self._shelves for rank in shelf.lacking(max(latest, self.floor))
@@ -170,13 +172,12 @@ class Shards(Keeper):
         for shelf in self._shelves:
             shelf.unused.clear()
 
-    def reopen(self) -> None:
-        super().reopen()
+    def reopen(self, code: object) -> None:
+        super().reopen(code)
         if (number := self.state.number) != NOT_HELD:
-            changes = [shelf.keep_again(number) for shelf in self._shelves]
-            self._changed = number if any(changes) else self._changed
+            self._is_reopened = True
             for shelf in self._shelves:
-                shelf.drop_untrue(self._changed)
+                shelf.keep_again(number)
 
     def held(self, numbers: Collection[Number]) -> tuple[Held, ...]:
         """Until they have compared, all processes are taken to have as many ranks as this one."""
@@ -186,6 +187,7 @@ class Shards(Keeper):
         for shelf in self._shelves:
             shards = sorted(set(map(shelf.section.shard_of, first_ids)))
             had = [(image.label.number, image.label.shard) for image in shelf.images]
+            had *= not self._is_reopened
             for number, shard in had + [(number, shelf.own_shard) for number in numbers]:
                 if shard in shards:
                     parts[number].add(count + shards.index(shard))
@@ -209,6 +211,7 @@ class _Shelf:
         self.unused: list[Image] = []
         self._arriving: list[tuple[Pending, Image, Label]] = []
         self._layout = digest_of(section.layout.encode())
+        self.changed = NOT_HELD  # at which the program changed its arrays, between two runs
         # From the last comparison:
         self.holders: dict[Number, dict[int, set[int]]] = {}  # of each shard
         self.lags = False  # some shard has no replica far enough away
@@ -228,13 +231,15 @@ class _Shelf:
             image.label = Label(*number, shard, self._layout, size_bytes)
             self.images.append(image)
 
-    def keep_again(self, number: Number) -> bool:
-        """Whether the arrays have changed since they were kept at this number."""
+    def keep_again(self, number: Number) -> None:
+        """The arrays may have changed since they were kept at this number."""
         self._layout = digest_of(self.section.layout.encode())
         if old := self._find(number, self.own_shard):
             self.images.remove(old)
         self.keep(number)
-        return bool(old and _row(old) != _row(self.own_at(number)))
+        if old and _row(old) != _row(self.own_at(number)):
+            self.changed = number
+            self.drop_untrue(number)
 
     def own_at(self, number: Number) -> Image:
         image = self._find(number, self.own_shard)

@@ -50,6 +50,7 @@ class Part:
         except InputError as error:
             raise InputError(f"state[{name!r}] cannot be copied between ranks: {error}") from None
         self.name, self.array, self.number = name, array, NOT_HELD
+        self.compared = NOT_HELD, -1  # its number and digest, as the ranks last compared them
         mask = _value_mask(array.dtype)
         self._mask = None if mask.all() else mask
         self.locked = array  # what `compute` is shown, and made read-only meanwhile
@@ -208,6 +209,7 @@ class State(Mapping[str, np.ndarray]):
         self.rank = -1  # the id of this process's first rank, once `run` has given it a place
         self._step, self._is_locked = 0, False
         self.is_torn = False  # its arrays have begun to change, and may be of no one step
+        self.is_loading = False  # in `restore`
         self.keeper: Any = None  # that of its last `run`, with the copies that the next may need
 
     @property
@@ -221,15 +223,20 @@ class State(Mapping[str, np.ndarray]):
 
     def __setitem__(self, name: str, value: Any) -> None:
         """Copies `value` into the array, so that `state[name] += update` works."""
-        if value is (array := self[name]):
-            return
+        if value is not (array := self[name]):
+            if self.is_loading:
+                self._require_fit(name, array, value)
+            array[...] = value
+
+    @staticmethod
+    def _require_fit(name: str, array: np.ndarray, value: Any) -> None:
+        """A checkpoint of another model must not be spread over the array, or cut down to it."""
         given = np.asarray(value, array.dtype if array.dtype.names else None)
         if given.ndim and given.size != array.size:
             raise InputError(f"state[{name!r}] has the shape {array.shape}, not {given.shape}")
         is_narrowed = array.dtype.kind in "biu" and not np.can_cast(given.dtype, array.dtype)
         if is_narrowed and not np.array_equal(given.astype(array.dtype), given):
             raise InputError(f"state[{name!r}] is of {array.dtype}, which cannot hold these values")
-        array[...] = value
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy of it belongs to no launch."""

@@ -33,3 +33,5 @@ class Custody(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     floor: Number = NOT_HELD  # from which the last step that counts began. Any below is outdated
     wait_s: float = 0.0  # for which it would yet wait for a holder of what the others lack
     unfit: tuple[int, ...] = ()  # rank ids whose state does not fit its arrays
+    first_step: int = 0  # before which its run cannot make steps again
+    stopped_at: int = -1  # the step at which an exception ended the run before, if one did

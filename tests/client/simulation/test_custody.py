@@ -356,3 +356,11 @@ def test_a_drain_moves_a_job_of_one_host_to_its_spare():
     with sharded(hosts=1) as job:
         strike(job, "drain", "h0")
         assert job.run(30, lambda: job.present == ("h1",))
+
+
+def test_a_drained_host_keeps_its_ranks_if_the_spare_does_not_fit():
+    with staged(3) as stage:
+        scripts = list(map(uneven(stage, [1, 2, 1], spares=1), range(3)))
+        stage.kernel.run(1)
+        stage.cluster.drained.add("h1")
+        assert stage.results(scripts)[:2] == [[100], [101, 101]]

@@ -2,12 +2,15 @@
 
 import contextlib
 
+import msgspec
 import numpy as np
 import pytest
 
 import timeweave
 from tests.client.simulation.programs import Script, keywords, staged
 from timeweave import State
+from timeweave.agent import relay
+from timeweave.remote.rendezvous import Join
 
 STEPS, STEP_S, AMOUNTS = 16, 0.5, (10, 1000, 100_000)
 TOTAL = STEPS * sum(AMOUNTS)
@@ -153,3 +156,9 @@ def test_a_spare_outlasts_a_long_rest_after_the_first_run():
         job = Phases(stage, "replicated", between=lambda _: stage.sleep(40), spares=1)
         job.reach(STEPS + 2)
         assert not job.scripts[3].ended
+
+
+def test_a_host_does_not_send_a_question_about_the_run_together_with_requests_to_join():
+    join = Join("job", "group", "ticket", "h0", 1, (0,), 2)
+    bodies = map(msgspec.json.encode, [join, msgspec.structs.replace(join, asks_run=True)])
+    assert len({msgspec.json.decode(body, type=relay._Sort) for body in bodies}) == 2

@@ -123,6 +123,8 @@ class Attendance:
         since_s = max(self._term_s, max(formed_s) + ATTACHING_S)
         may_be_unheard = time.monotonic() < since_s + pause_s
         replaced = {rank for join in joins if join.generation < 0 for rank in join.ranks}
+        if is_between_runs:
+            replaced |= self._deaths.ended_resting(old, record.resumed)
         for member in absent:
             if member.host in beyond:
                 continue
@@ -170,6 +172,7 @@ class Attendance:
         heard = (j for j in joins if not j.resuming and j.incarnation == agents[j.host])
         came = {(j.host, rank) for j in heard if record.is_in_run(j) for rank in j.ranks}
         members, latest = record.membership.members, Number(record.membership.generation + 1, 0)
+        exited = self._deaths.ended_resting(record.membership, record.resumed).union(exited)
         came |= {(each.host, rank) for each in members for rank in each.ranks if rank in exited}
         return [
             Stray(Member(each.host, each.incarnation, ranks), newest)

@@ -41,7 +41,7 @@ from timeweave.control.groups.custody import Custodian, Stray, fits
 from timeweave.control.groups.muster import Contacts
 from timeweave.control.groups.spares import Place, Spares, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
-from timeweave.model.custody import NOT_HELD, Number
+from timeweave.model.custody import NOT_HELD, Custody, Number
 from timeweave.model.membership import QUORUM, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import (
@@ -57,6 +57,7 @@ GRACE_S = 2.5
 LEAST_GRACE_S = 1.25  # in which a busy rank, or its agent, says that it is alive
 REMEMBERED_GENERATIONS = 256  # besides those that a rank which was left out may come from
 REMEMBERED_LAUNCHES = 8  # under one name, whose late replacements are told that they are late
+REMEMBERED_STOPS = 4096  # runs that an exception has ended
 MAX_NAMED_HOSTS = 8
 RESTART_STEPS = 10**12  # more than a generation makes in years, and plain to see in a log
 _UNTESTED = Contacts()
@@ -106,6 +107,8 @@ class Record(msgspec.Struct, frozen=True):
     run: int = 0  # how many the launch has made before this one
     run_generation: int = 0  # its first, unless it is the first run
     last_ended: int = 0  # as `ended`, of the run before
+    first_step: int = 0  # these two as in `Custody`
+    stopped_at: dict[int, int] = {}  # by run
 
     def spares(self, joins: Iterable[Join], drained: Collection[str]) -> Spares:
         """Those of these that wait for any place."""
@@ -150,6 +153,9 @@ class Record(msgspec.Struct, frozen=True):
             run=self.run + 1,
             run_generation=generation + 1,
             ended=None,
+            floor=NOT_HELD,  # since it may have another state, of which its members will tell
+            strays=(),
+            first_step=0,
             last_ended=generation - self.resumptions + 1 if self.ended is None else self.ended,
         )
 
@@ -337,6 +343,8 @@ def _launch(
         membership=msgspec.structs.replace(following.membership, launch=min(following.tickets)),
         launch_id=launch_id,
         run=0,
+        first_step=0,
+        stopped_at={},
         first_generation=following.membership.generation,
         earlier={old: ended for old, ended in earlier if old not in ("", launch_id)},
     )
@@ -425,8 +433,21 @@ def _reform(
         reason = f"the last copy of a part of the state may be on {hosts or 'an idle host'}"
         return Wait(reason, for_holder=True)
     following = _next(record, kept, step, suspects)
+    if record.run_generation > old.generation:
+        following = _as_begun(following, [join.custody for join in members if join.custody])
     return msgspec.structs.replace(
         following, floor=custodian.floor, strays=custodian.strays(kept, away)
+    )
+
+
+def _as_begun(record: Record, told: Sequence[Custody]) -> Record:
+    """A run's first generation, with what only those who begin it can know."""
+    stops = list(record.stopped_at.items())
+    if (step := max((each.stopped_at for each in told), default=-1)) >= 0:
+        stops.append((record.run - 1, step))
+    first_step = max((each.first_step for each in told), default=0)
+    return msgspec.structs.replace(
+        record, first_step=first_step, stopped_at=dict(stops[-REMEMBERED_STOPS:])
     )
 
 
@@ -493,6 +514,8 @@ def _next(
         run=record.run,
         run_generation=record.run_generation,
         last_ended=record.last_ended,
+        first_step=record.first_step,
+        stopped_at=record.stopped_at,
         epoch=record.epoch,
         current_since=record.current_since,
         vacant=tuple(place for place in places if not present.issuperset(place)),

@@ -8,7 +8,8 @@ A *place* is the ranks of one host. It moves to another host only whole, so rank
 4. While all places are whole, one on a drained host moves likewise. Such a host takes no place.
 5. A process takes no rank whose state it has found not to fit.
 6. If the state needs it (see `custody`), rules 3 and 4 leave nobody out. Failing that, its idle
-   holders take their old places back, or any that are free, even on a drained host.
+   holders take their old places back, or any that are free, even on a drained host. They also
+   take any place that nobody else can.
 """
 
 from __future__ import annotations
@@ -69,14 +70,14 @@ class Spares:
         self, kept: list[Join], unfit: Collection[str], is_holder: Callable[[Join], bool]
     ) -> Iterator[list[Join]]:
         """The processes that the next generation could have, the most wanted first."""
-        seated = self.seat(kept, unfit)
-        if staying := _without(kept, {rank for join in seated for rank in join.ranks}):
-            yield staying + seated
-        yield self._topped_up(kept, unfit)
         hosts = [
             h for h, idle in self._idle.items() if h not in unfit and any(map(is_holder, idle))
         ]
         holders = Spares(self._places, chain(*map(self._idle.__getitem__, hosts)), ())
+        seated = self.seat(kept, unfit)
+        if staying := _without(kept, {rank for join in seated for rank in join.ranks}):
+            yield holders._topped_up(staying + seated, ())
+        yield holders._topped_up(self._topped_up(kept, unfit), ())
         yield self._topped_up(holders._topped_up(kept, ()), unfit)
         for host in hosts:
             yield self._topped_up(self._given_back(kept, host, is_holder), unfit)
