@@ -47,7 +47,7 @@ class OutcomeUnknown(CollectiveError):
         claim = getattr(self, "_claim", None)
         return claim() if claim else self._counts
 
-    def settle(self, counts: bool | None, claim: Callable[[], bool] | None = None) -> None:
+    def settle(self, counts: bool | None, claim: Callable[[], bool | None] | None = None) -> None:
         """For the group's own use. `claim` answers in its place, and may write a result first."""
         self._claim, self._counts = claim, counts
 

@@ -119,3 +119,18 @@ def test_a_calls_two_steps_share_its_timer(leads, left_s):
         watch.deadline.note_beat(ipc.Beat(29))
     watch.deadline.note_commit(leads)
     assert watch.beats_until_it_is_up(ipc.Beat(29)) == left_s
+
+
+@pytest.mark.parametrize(("cleaning_s", "lasts_s"), [(3, 26.25), (1000, 21.25)])
+def test_the_timer_leaves_time_to_mark_large_outputs(cleaning_s, lasts_s):
+    watch = Stopwatch()
+    watch.deadline.cleaning_s = cleaning_s
+    assert watch.beats_until_it_is_up(ipc.Beat(29)) == lasts_s
+
+
+def test_a_call_with_large_outputs_gives_up_on_a_frozen_agent_sooner(agent, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("timeweave.client.ledger.MARKED_BYTES_PER_S", 1)
+    pending = agent.group.start.all_to_all(np.zeros(8, np.uint8), np.ones(8, np.uint8))
+    agent.send(ipc.Beat(9, trouble="host b fell silent"))
+    pending.join()
+    assert "fell silent" in str(pending.error) and agent.group._channel._deadline.left_s > 7

@@ -76,6 +76,18 @@ def test_a_long_wait_for_a_late_rank_leaves_a_call_time_for_a_pause():
     assert not job.run(FAULT_S + 140)
 
 
+@pytest.mark.parametrize(("first", "second"), [(0, 4), (4, 0)])
+@pytest.mark.parametrize("apart_s", [2, 3])
+def test_two_pauses_while_a_rank_is_late_cost_only_time(first, second, apart_s):
+    job, late = (job := TimedJob()), job.clients[4]
+    job.network.at(FAULT_S, partial(setattr, late, "is_late", True))
+    job.network.at(FAULT_S + 45, partial(setattr, late, "is_late", False))
+    job.network.at(FAULT_S + 45, late._call)
+    job.stall(first, FAULT_S + 4, 14)
+    job.stall(second, FAULT_S + 18 + apart_s, 14)
+    assert [each.failure for each in job.run(FAULT_S + 60)] == []
+
+
 @pytest.mark.parametrize("late", [0, 4])
 @pytest.mark.parametrize("apart_s", [0, 0.3])
 def test_restarts_with_no_gap_fail_no_call_that_waits_for_a_late_rank(late, apart_s):

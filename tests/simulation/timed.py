@@ -9,6 +9,7 @@ from __future__ import annotations
 from functools import cache, partial
 from math import inf
 from random import Random
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -67,7 +68,7 @@ class TimedClient(Client):
 
     def committed(self, number: int, *_: object) -> None:
         if self in self.job.running:
-            self.deadline.note_commit()
+            self.deadline.note_commit(self._leads(number))
             self.resumed_s = -inf
             self._hear()
             super().committed(number)
@@ -104,7 +105,7 @@ class TimedClient(Client):
         moving = self._all_called > settled
         self._all_called, self.resume_by_s, self.holds = -1, inf, False
         if settled > self.seen:
-            self.deadline.note_commit()
+            self.deadline.note_commit(self._leads(settled))
         had_calls = self._made > settled + 1
         self.seen, self.number, self._made = settled, settled + 1, settled + 1 + had_calls
         clocks = self.deadline.resume(had_calls, moving, contact_s, restarted)
@@ -120,6 +121,10 @@ class TimedClient(Client):
             self.call(self.number) if self.has_calls else self._call_soon()
 
         self.host.post(attach, self.host.node)
+
+    def _leads(self, number: int) -> bool:
+        """As its call tells the agent."""
+        return any(each.leads for each in self.tamper([SimpleNamespace(step=number, leads=False)]))
 
     def all_called(self, number: int) -> None:
         self._all_called = number

@@ -138,7 +138,10 @@ class Calls:
             raise CollectiveError(f"no shared memory for {name}: {error}") from error
         if isinstance(error, CollectiveError):
             error.with_fields(channel.ledger.cause)
-        raise error
+        try:
+            raise error
+        finally:  # or its traceback would keep it, and the buffers, until a garbage collection
+            del error
 
 
 def _plain(op: Any) -> Any:

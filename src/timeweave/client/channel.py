@@ -35,7 +35,7 @@ from timeweave.client.memory import expect_calls
 from timeweave.client.nesting import is_nested
 from timeweave.client.operations import Operation, Programs
 from timeweave.client.pending import Pending, Receipt
-from timeweave.client.resuming import Resumption
+from timeweave.client.resuming import RESUME_S, Resumption
 from timeweave.client.turns import Turns
 from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.cause import Cause, Kind
@@ -189,6 +189,14 @@ class Channel:
         calls = self.ledger.open.copy()
         return bool(calls) and self.phase is RUNNING and self._all_called >= calls[0].first_step
 
+    def would_know_of_a_call(self, by_s: float) -> bool:
+        """Whether `all_have_called` would say so by now, had they by then."""
+        return not self.ledger.open or self._deadline.would_know_of_a_call(by_s)
+
+    def go_on(self) -> None:
+        """The program sees the next call and the last as one, so they share a timer."""
+        self._deadline.go_on()
+
     def reserve_subgroup(self, name: str) -> int:
         """Returns its key, once a resumption that is under way has heard of it or has ended."""
         key, self._wishes.subgroups = self.seat.offspring.reserve(name), True
@@ -211,12 +219,18 @@ class Channel:
             if reason := failure() or (lost_s > start_s and words):
                 raise CollectiveError(reason)
 
-        try:
-            return AgentSocket(own.state, own.host, SILENCE_S, check)
-        except NoAgent as absence:
-            state = "is frozen" if absence.silent else "has stopped"
-            reason = f"the agent of host {own.host} {state}: {SILENCE_S} s silent"
-            raise CollectiveError(reason) from None
+        timeout_s: float = SILENCE_S
+        while True:
+            try:
+                return AgentSocket(own.state, own.host, timeout_s, check)
+            except NoAgent as absence:
+                if self.phase is not RESUMING or time.monotonic() > start_s + RESUME_S:
+                    state = "is frozen" if absence.silent else "has stopped"
+                    reason = f"the agent of host {own.host} {state}: {SILENCE_S} s silent"
+                    error = CollectiveError(reason)
+                    cause = Cause("silent" if absence.silent else "dead", own.ranks, (own.host,))
+                    raise error.with_fields(cause) from None
+                timeout_s = start_s + RESUME_S + TICK_S - time.monotonic()
 
     def wait_for_room(self) -> None:
         calls = self.ledger.open
@@ -373,11 +387,13 @@ class Channel:
         self._nudges.put(None)
 
     def _send_ready_steps(self) -> None:
-        """With the lock held. A call's second step reads what its first one wrote."""
+        """With the lock held. A second step waits only for local work on the first's result."""
         unsent, agent = self.ledger.unsent, self.agent
         try:
-            while unsent and self.phase is RUNNING and (call := unsent[0]).sent == len(call.held):
-                steps = call.operation.program.steps
+            while unsent and self.phase is RUNNING:
+                steps = (call := unsent[0]).operation.program.steps
+                if steps[0].then and call.sent > len(call.held):
+                    return
                 if not steps[0].packet:  # it waits for `fill`, and later calls wait behind it
                     return
                 if call.sent and (then := steps[0].then):
@@ -447,6 +463,7 @@ class Channel:
             self._all_called = message.step
         elif type(message) is ipc.Beat:
             self.agent.last_words = message.last_words or self.agent.last_words
+            deadline.cleaning_s = sum(call.cleaning_s for call in self.ledger.open.copy())
             if deadline.note_beat(message):
                 self._give_up("gave no verdict in time")
             elif launch := self._failed_launch(OWN_VERDICT_S):
@@ -493,7 +510,7 @@ class Channel:
 
     def _note_commit(self, step: int) -> None:
         calls = self.ledger.open
-        self._deadline.note_commit(leads=bool(calls) and calls[0].last_step > step)
+        self._deadline.note_commit(leads=bool(calls) and calls[0].goes_on_after(step))
 
     def _return_up_to(self, step: int) -> None:
         calls = self.ledger.open
@@ -668,6 +685,8 @@ class Channel:
             if time.monotonic() > due_s:
                 verdict.reason = f"{self._deadline.trouble or OVERRUN}; then {verdict.reason}"
             verdict.unreachable = attempt.unreachable or verdict.unreachable
+            verdict.cause = attempt.cause or verdict.cause
+            self.seat.cause = self._cause(verdict)
             verdict.departure = (
                 wishes.departure if wishes.reason else attempt.joiner.answer.departure
             )
@@ -739,6 +758,7 @@ class Channel:
             self.ledger.cause = self._cause(verdict)
             if self.ledger.cause.kind == "aborted" and (launch := self._failed_launch(0)):
                 self.ledger.cause = launch.ledger.cause
+            self.seat.cause = self.ledger.cause
             if verdict and not self._wishes.reason:
                 self.departure = verdict.departure
             self.failure = self.ledger.met.failure = reason = self._wishes.reason or reason

@@ -5,6 +5,7 @@ and only a beat or a commit gives more. A pause of this process itself does not 
 
 A short call also has one timer that no diagnosis can move. It runs from the call, and only proof
 that some rank had yet to call starts it again. So any news that is lost makes it sooner.
+It covers all the steps of a call or a message, and the marking of their outputs if they fail.
 """
 
 from __future__ import annotations
@@ -23,6 +24,9 @@ UNTROUBLED_S = CLIENT_GIVES_UP_S - WARN_S  # left, at least, if the agent knows 
 LAST_CHANCE_S = 2.5  # for an agent that has just woken to find that its bad news is old
 RESUMED_CHANCE_S = 4.0  # for the next generation to find that a trouble is over
 LONGEST_WAIT_S = 1.0  # between two looks; a longer one was a pause of this process
+MOST_CLEANING_S = 8.0  # so that a pause of 15 s still passes
+BEAT_GAP_S = 1.75  # a longer one between two beats was a pause
+CALM_S = 2.0  # after a trouble, in which news of another rank's call arrives
 OVERRUN = f"too slow: the call was open for {CLIENT_GIVES_UP_S:.0f} s with no rank known to be late"
 
 
@@ -33,6 +37,10 @@ class Deadline:
         self.silent_s = 0.0  # of the agent, counted in waits
         self.called_s = 0.0  # when the call became the first
         self._ready_s = 0.0  # at most, since all ranks made it; -inf if it is not short
+        self._led_s = 0.0  # that at the last commit
+        self._goes_on = False  # the next step belongs to the same call
+        self.cleaning_s = 0.0  # that the open calls would need before they could raise
+        self._beat_s = self._troubled_s = self._late_s = -inf  # the latest of each
         self.trouble = ""  # as the agent last described it
         self._slow_since_s, self._planned_s = inf, 0.0  # likewise
         self._was_doubted = False  # at any restart
@@ -42,20 +50,27 @@ class Deadline:
 
     @property
     def is_overrun(self) -> bool:
-        return self._ready_s >= CLIENT_GIVES_UP_S
+        return self._ready_s >= CLIENT_GIVES_UP_S - self._spare_s
+
+    @property
+    def _spare_s(self) -> float:
+        return min(self.cleaning_s, MOST_CLEANING_S)
 
     def note_call(self) -> None:
         """While no other is open."""
-        self.called_s = self._looked_s = self._now()
-        self._ready_s = 0.0
+        self.called_s = self._looked_s = self._beat_s = self._now()
+        self._ready_s = self._led_s if self._goes_on else 0.0
+
+    def go_on(self) -> None:
+        """The step that has just committed turns out to lead to another."""
+        self._goes_on = True
 
     def note_commit(self, leads: bool = False) -> None:
         """`leads` says that the call has another step."""
-        if leads:
-            self._spend()
-        else:
-            self.note_call()
-        self.left_s, self.trouble, self.called_s, self._doubted = inf, "", self._now(), False
+        self._spend()
+        self._led_s, self._goes_on = self._ready_s, leads
+        self.note_call()
+        self.left_s, self.trouble, self._doubted = inf, "", False
         self._slow_since_s, self._planned_s, self._moved = inf, 0.0, False
         self._well_s, self._was_doubted = self._ended_s, False
 
@@ -66,16 +81,27 @@ class Deadline:
         self._planned_s = beat.planned_s
         self._doubted &= beat.left_s < UNTROUBLED_S
         left_s = min(beat.left_s, self.left_s) if self._doubted else beat.left_s
-        self.left_s = max(left_s, min(self.left_s, LAST_CHANCE_S))
+        self.left_s = max(left_s, min(self.left_s, LAST_CHANCE_S + self._spare_s))
         self.trouble = beat.trouble or self.trouble * self._doubted
         self._ready_s = min(self._ready_s, beat.ready_s)
-        return self.left_s <= 0 or self.is_overrun
+        now_s = self._looked_s
+        if now_s > self._beat_s + BEAT_GAP_S or beat.left_s < CLIENT_GIVES_UP_S - BEAT_GAP_S:
+            self._troubled_s = now_s
+        self._beat_s, self._late_s = now_s, now_s - abs(beat.ready_s)
+        return self.left_s <= self._spare_s or self.is_overrun
+
+    def would_know_of_a_call(self, by_s: float) -> bool:
+        """Whether no trouble can be hiding that the other ranks had called by then."""
+        now_s = self._now()
+        is_calm = self._troubled_s + CALM_S < now_s < self._beat_s + BEAT_GAP_S
+        return is_calm or self._late_s >= by_s
 
     def note_silence(self, waited_s: float, limit_s: float = SILENCE_S) -> bool:
         """True if another such wait would be too long."""
         self._spend()
         self.silent_s += waited_s
-        return self.silent_s + waited_s > limit_s or self.left_s < waited_s or self.is_overrun
+        is_due = self.left_s < waited_s + self._spare_s or self.is_overrun
+        return is_due or self.silent_s + waited_s > limit_s
 
     def interrupt(self, has_calls: bool, moving: bool = False) -> float:
         """An agent restarts. Returns by when the group must have resumed, if it is in trouble."""
@@ -109,7 +135,7 @@ class Deadline:
         """
         now_s = self._now()
         self._ready_s = self._ready_s + now_s - self._looked_s if has_calls else 0.0
-        self._looked_s = now_s
+        self._looked_s = self._troubled_s = now_s
         self._moved |= moving
         if not self._moved and now_s > self._ended_s + RESUME_S:  # so a rank was late meanwhile
             self._ready_s = min(self._ready_s, RESUME_S)

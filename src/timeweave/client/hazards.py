@@ -115,25 +115,32 @@ class Hazards:
             self._spared.setdefault(group, []).extend(datas)
             self.mark(outs)
 
-    def mark(self, outs: list[np.ndarray], failed: Transfer | None = None) -> None:
-        """Poison a failed call's outputs, but for what earlier calls need."""
+    def mark(self, outs: list[np.ndarray], spared: list[np.ndarray] | None = None) -> None:
+        """Poison a failed call's outputs, but for what earlier calls need.
+
+        A receive gives that as `spared`, since calls that began after it need nothing of it.
+        """
         kept = [array for arrays in self._spared.copy().values() for array in arrays]
         for remains in self._uses.remains.copy():
             kept += [] if remains in self._bygone else remains.outs + remains.datas
-        for each in failed.earlier if failed else self._near(outs, []):
+        for each in self._near(outs, []) if spared is None else ():
             if each.pending.outcome is None:
                 outs = [out for out in outs if not overlap([out], each.outs + each.datas)]
-            has_failed = isinstance(each.pending.outcome, CollectiveError)
-            kept += each.datas + (each.outs if each.delivered and has_failed else [])
-        poison(outs, kept)
+            kept += each.datas + (each.outs if each.delivered else [])
+        poison(outs, kept + (spared or []))
 
-    def forget(self, group: object) -> list[Use]:
-        """The program repeats what has failed in it. Returns those."""
+    def forget(self, group: object, keeps_remains: bool = False) -> None:
+        """The program repeats what has failed in it."""
         self._spared.pop(group, None)
         calls = [each for each, owner in self.calls.copy().items() if owner is group]
         for call in calls:
             self.calls.pop(call, None)
-        return [*calls, *self.forget_transfers(group)]
+        for each in list[Use]([*calls, *self.forget_transfers(group)]):
+            if keeps_remains and not each.pending.has_raised:
+                failure = str(each.pending.outcome or "its group was closed")
+                self._uses.remains[Remains(each.outs, each.datas, failure)] = None
+            if each.pending.outcome:
+                each.release()
 
     def forget_transfers(self, group: object) -> list[Transfer]:
         transfers = [each for each, its in self._uses.transfers.copy().items() if its[0] is group]
@@ -148,10 +155,7 @@ class Hazards:
     def close(self, group: object) -> None:
         """Closing raises nothing, so a failure that has not raised is kept until it has once."""
         remains = self._uses.remains
-        for each in self.forget(group):
-            if not each.pending.has_raised:
-                failure = str(each.pending.outcome or "its group was closed")
-                remains[Remains(each.outs, each.datas, failure)] = None
+        self.forget(group, keeps_remains=True)
         for count, its in enumerate(reversed(remains.copy())):
             if count >= MAX_REMAINS or not (its.outs or its.datas):
                 remains.pop(its, None)

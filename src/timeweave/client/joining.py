@@ -22,6 +22,7 @@ from timeweave.errors import (
     TimeweaveError,
     Unavailable,
 )
+from timeweave.model.cause import Cause
 from timeweave.model.custody import Custody
 from timeweave.model.membership import Departure, Membership
 from timeweave.remote.rendezvous import POLL_S, Answer, Join, name_ranks, shorten
@@ -41,7 +42,9 @@ _PROCESS = secrets.token_hex(6)
 
 def _without_lists(request: Join) -> Join:
     """For the agent, whose messages are short."""
-    return replace(request, messages=(), doubts=(), unused=(), subgroups=(), questions=())
+    return replace(
+        request, messages=(), doubts=(), unused=(), subgroups=(), questions=(), cause=None
+    )
 
 
 def _latest(known_s: float | None, now_s: float, ago_s: float | None) -> float | None:
@@ -283,6 +286,7 @@ class Seat:
         self.members = tuple(rank for member in self.first.members for rank in member.ranks)
         self.ranks = tuple(map(self.members.index, identity.ranks))
         self.resumptions = answer.resumptions  # before `first`
+        self.cause: Cause | None = None  # of its failure
         self.is_left_out = False  # of a later generation, as far as it has heard
         self.offspring = Offspring(self.first)
         self.who = f"{name_ranks(self.ranks)} on {identity.host}"
@@ -299,7 +303,7 @@ class Seat:
 
     def request(self, failure: str | None = None, **fields: object) -> Join:
         """For the generation after this one."""
-        fields["failure"] = shorten(failure or "")
+        fields["failure"], fields["cause"] = shorten(failure or ""), self.cause if failure else None
         generation, patience_s = self.membership.generation, self.arrival_timeout_s
         fields["launch"], fields["custody"] = self.first.launch, self.custody
         return replace(self._request, generation=generation, patience_s=patience_s, **fields)

@@ -32,11 +32,16 @@ from timeweave.client.errors_met import NOBODY_KNOWS, ErrorsMet, Unknown, Way
 from timeweave.client.memory import take_back
 from timeweave.client.operations import Operation
 from timeweave.client.pending import Pending, Receipt
+from timeweave.client.programs import Arguments, Program
 from timeweave.client.withheld import Withheld
 from timeweave.errors import CollectiveError, OutcomeUnknown
 from timeweave.model.cause import Cause
 from timeweave.model.membership import Membership
 from timeweave.remote.rendezvous import Progress
+
+# Low estimates, for a failed call's outputs: the shared arrays that hold them are first copied.
+MARKED_BYTES_PER_S, TAKEN_BACK_BYTES_PER_S = 2e9, 0.7e9
+NOTHING = Operation(Program(), None, Arguments([], [], [], [], False))
 
 
 class OpenCall:
@@ -57,6 +62,20 @@ class OpenCall:
     @property
     def datas(self) -> list[np.ndarray]:
         return self.operation.datas
+
+    @property
+    def cleaning_s(self) -> float:
+        """How long `Ledger.fail` may take over it."""
+        marked_s = sum(each.nbytes for each in self.outs) / MARKED_BYTES_PER_S
+        segments = {region.segment for region in self.operation.lent_outs}
+        return marked_s + sum(each.length for each in segments) / TAKEN_BACK_BYTES_PER_S
+
+    def goes_on_after(self, step: int) -> bool:
+        return step < self.last_step or self.operation.program.preliminary
+
+    def release(self) -> None:
+        """It has failed, and its buffers are the program's alone."""
+        self.operation = NOTHING
 
     def deliver(self) -> None:
         if not self.delivered:
@@ -199,7 +218,8 @@ class Ledger:
         self.unknown = [call for call in calls if call.last_step <= last]
         self._last_possible = self.unknown[-1].last_step if self.unknown else self.returned
         if not agent_let_go:  # it may wake and go on using them
-            take_back(region for call in calls for region in call.operation.lent)
+            written = {region.segment for call in calls for region in call.operation.lent_outs}
+            take_back((region for call in calls for region in call.operation.lent), written)
         for call in self.unknown:
             with contextlib.suppress(MemoryError):  # it is withheld then
                 if call.operation.overwrites_input:

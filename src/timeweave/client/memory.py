@@ -15,7 +15,7 @@ import resource
 import threading
 import weakref
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -130,14 +130,20 @@ class Region:
                 done += os.preadv(self.file.descriptor, [rest], self.offset + done)
 
 
-def take_back(lent: Iterable[Region]) -> None:
-    """Detach these regions' segments. Their owner may be at work on any bytes that are not lent."""
+def take_back(lent: Iterable[Region], written: Container[Segment] | None = None) -> None:
+    """Detach these regions' segments. Their owner may be at work on any bytes that are not lent.
+
+    If an agent may have `written` only some, the others need no copy.
+    """
     reach: dict[Segment, int] = defaultdict(int)  # up to here, every byte is lent
     for region in sorted(lent, key=lambda region: region.offset):
         if region.offset <= (end := reach[region.segment]):
             reach[region.segment] = max(end, region.offset + region.length)
     for segment, end in reach.items():
-        segment.detach(may_be_written=end < segment.length)
+        if written is None or segment in written:
+            segment.detach(may_be_written=end < segment.length)
+        else:
+            segment.make_private()
 
 
 @contextlib.contextmanager

@@ -32,13 +32,13 @@ class Operation:
         self.program, self.key = program, key
         self.outs, self.datas = given.outs, given.datas
         self.overwrites_input = given.overwrites_input
-        self._lent_outs: list[Region] = []
+        self.lent_outs: list[Region] = []
         self.lent: list[Region] = []  # the caller's own memory, which the agent uses in place
         for position in program.lent_outs:
-            self._lent_outs.append(given.out_places[position])  # type: ignore[arg-type]
+            self.lent_outs.append(given.out_places[position])  # type: ignore[arg-type]
         for position in program.lent_datas:
             self.lent.append(given.data_places[position])  # type: ignore[arg-type]
-        self.lent += self._lent_outs
+        self.lent += self.lent_outs
         if program.own_blocks:
             ends = zip(self.outs, self.datas, program.own_blocks, strict=True)
             moves = [(o.reshape(-1)[to], d.reshape(-1)[of]) for o, d, (to, of) in ends]
@@ -73,7 +73,7 @@ class Operation:
 
     def deliver(self) -> None:
         """Complete the result in the caller's arrays. It may be repeated."""
-        for region in self._lent_outs:
+        for region in self.lent_outs:
             region.catch_up()
         if then := self.program.steps[-1].then:
             then()

@@ -51,7 +51,7 @@ from timeweave.client.pending import Notifier, Receipt
 from timeweave.client.route import ABORTED, Failure, Route, like
 from timeweave.client.transfer import CHECK_S, Arrival, Transfer, Unreceived
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
-from timeweave.model.cause import Cause
+from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import Message, Question, launch_name, route_family, shorten
 
@@ -84,6 +84,7 @@ class Pairs:
         self._exits: list[_Exit] = []  # that a receive from any rank has met
         self.failure: str | None = None
         self._met_failure = ""  # which is about to be that
+        self._own_cause: Cause | None = None  # of that, if no agent has found it
         self.unreachable: tuple[str, ...] = ()  # the hosts that it is blamed on
         self.numbered = self._posted = 0  # of the transfers
         self.numbers = itertools.count(1)
@@ -92,7 +93,7 @@ class Pairs:
         self._lost: set[int] = set()  # those that failed and do not count
         self._unfinished: set[int] = set()
         self._unseen: set[int] = set()  # those whose ends the program has not looked at
-        self._was_cancelled = False  # by `close`, with nothing wrong
+        self._was_cancelled = False  # by `close` or by all other ranks', with nothing wrong
         self._doubts: dict[Message, Transfer] = {}
         self._untaken: dict[Message, Unreceived] = {}  # in doubt too, but with no receive
         self._family = route_family(channel.seat.first, group.generation)
@@ -138,7 +139,8 @@ class Pairs:
             raise
         transfer = Transfer(self, arrays[0], peer, int(tag), incoming)
         try:
-            transfer.earlier, transfer.behind = earlier, dict.fromkeys(earlier)
+            transfer.behind = dict.fromkeys(earlier)
+            transfer.spared = [data for each in earlier for data in each.datas]
             self.hazards.add(transfer, self._channel)
             if len(self._unseen) < MAX_UNSEEN:
                 self._unseen.add(transfer.number)
@@ -418,17 +420,26 @@ class Pairs:
         if transfer.arrival:
             return
         now, timeout_s, reason = time.monotonic(), self.group.arrival_timeout_s, ""
+        cause = None
         for heard_s, fault_s, gone in self._exits if transfer.peer is None else ():
             since_s = fault_s if transfer.started_s < heard_s else transfer.started_s
             if now > since_s + DEPARTURE_GRACE_S and not reason:
                 reason = f"{gone}, and no other rank has answered the {transfer}"
         if waited_since_s is not None and not reason:
             transfer.is_awaited, patience_s = True, max(timeout_s, LEAST_TIMEOUT_S)
-            late_s = (each.late_s(waited_since_s, patience_s) for each in self._serving(transfer))
-            if now > max(late_s, default=waited_since_s + patience_s):
+            late = [each.is_late(waited_since_s, patience_s) for each in self._serving(transfer)]
+            if all(late) and now > waited_since_s + patience_s:
                 reason = f"late: the {transfer} was not answered within {timeout_s:g} s"
+                cause = self._blame("late", transfer.peer)
         if reason:
-            self._hand_over(lambda: self._fail_if_open(transfer, Failure(reason)))
+            self._hand_over(lambda: self._fail_if_open(transfer, Failure(reason), cause))
+
+    def _blame(self, kind: Kind, peer: int | None) -> Cause:
+        return (
+            Cause(kind)
+            if peer is None
+            else Cause(kind, (self._members[peer],), (self._hosts[peer],))
+        )
 
     def _serving(self, transfer: Transfer) -> list[Route]:
         """In both directions, since an answer may follow from a message that is still moving."""
@@ -506,6 +517,8 @@ class Pairs:
     @property
     def cause(self) -> Cause:
         """Why the group is broken. A route that has failed makes this rank abort the group."""
+        if self._own_cause:
+            return self._own_cause
         own = self._channel.ledger.cause
         theirs = (route.group._channel.ledger.cause for route in self._routes.copy().values())
         ranks = self.group._identity.ranks
@@ -582,6 +595,7 @@ class Pairs:
                 f"counts do not match: {self.name(source)} sent {len(payload)} bytes with tag "
                 f"{receive.tag}, but {self.name(self.group.rank)} expects {out.nbytes}"
             )
+            self._own_cause = None if self.failure else self._blame("mismatch", source)
             self._fail(Failure(reason))
             return False
         copy([(out, like(out, payload))])
@@ -596,6 +610,7 @@ class Pairs:
         if None in sources and not self.failure:
             ended = sum(bool(each.failure) for each in self._routes.values() if each.incoming)
             if not failure.departure or ended == self.group.size - 1:
+                self._was_cancelled = bool(failure.departure)
                 self._fail(failure)
             elif failure.departure is Departure.EXITED:
                 self._note_exit(route.group._channel.fault_s, failure.reason)
@@ -620,8 +635,11 @@ class Pairs:
     def _open(self) -> list[Transfer]:
         return self._receives + [each for route in self._routes.values() for each in route.queue]
 
-    def _fail_if_open(self, transfer: Transfer, failure: Failure) -> None:
+    def _fail_if_open(
+        self, transfer: Transfer, failure: Failure, cause: Cause | None = None
+    ) -> None:
         if transfer in self._open():
+            self._own_cause = cause
             self._fail(failure)
 
     def _fail(self, failure: Failure) -> None:

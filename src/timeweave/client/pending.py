@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import copy
 import logging
 import sys
 import threading
 import traceback
+import weakref
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -14,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 from timeweave.client.entry import tries_from_entry
 from timeweave.client.errors_met import Way
-from timeweave.errors import CollectiveError, TimeweaveError
+from timeweave.errors import CollectiveError, OutcomeUnknown, TimeweaveError
 
 if TYPE_CHECKING:
     from timeweave.client.channel import Channel
@@ -70,6 +72,7 @@ class Notifier:
 
     _was_interrupted = False  # in a wait
     has_raised = False  # to the thread that started it, which then decides what follows
+    _told: weakref.ref[CollectiveError] | None = None
 
     def __init__(self) -> None:
         # These two are for the group's own use.
@@ -106,6 +109,16 @@ class Notifier:
                 if not on_own_thread and not isinstance(error, Exception):
                     raise
                 log.exception("a call's callback failed")
+
+    def _error(self) -> CollectiveError:
+        """The program gets a copy, or the group would keep its traceback and all arrays there."""
+        outcome = self.outcome
+        assert isinstance(outcome, CollectiveError)
+        if (error := self._told() if self._told else None) is None:
+            self._told = weakref.ref(error := copy.copy(outcome))
+            if isinstance(error, OutcomeUnknown) and isinstance(outcome, OutcomeUnknown):
+                error.settle(None, lambda: outcome.counted)
+        return error
 
     def _note_raising(self) -> None:
         if threading.get_ident() == self._starter and not _is_calling_back():
@@ -163,10 +176,10 @@ class Pending(Notifier):
     @property
     def error(self) -> CollectiveError | None:
         """Why the call failed; None if it succeeded or is still running."""
-        if not isinstance(outcome := self.outcome, CollectiveError):
+        if not isinstance(self.outcome, CollectiveError):
             return None
         self._note_look()
-        return outcome
+        return self._error()
 
     @tries_from_entry
     def wait(self) -> Receipt:
@@ -177,9 +190,8 @@ class Pending(Notifier):
             if type(outcome := self.outcome) is Receipt:
                 self._note_success()
                 return outcome
-            assert isinstance(outcome, CollectiveError)
             self._note_raising()
-            raise outcome
+            raise self._error()
         except BaseException as error:
             super()._on_exception(error)
             if _is_calling_back():

@@ -11,13 +11,14 @@ from __future__ import annotations
 import contextlib
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
 from timeweave.client.bell import Bell
 from timeweave.client.joining import Admission, Seat
 from timeweave.errors import TimeweaveError
+from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import QUOTING, Progress, renumber
 
@@ -35,6 +36,7 @@ class Resumption:
     def __init__(self, seat: Seat, progress: Progress, when_ended: Callable[[], None]) -> None:
         self.ended = False
         self.unreachable: tuple[str, ...] = ()  # the hosts to blame, if it is overdue
+        self._found: Cause | None = None  # here, and not by the controllers
         self.joiner = seat.new_joiner()
         self.admission: Admission | None = None
         self._seat, self._progress, self._when_ended = seat, progress, when_ended
@@ -56,6 +58,15 @@ class Resumption:
         return renumber(theirs, by_id) + "".join(quoted)
 
     @property
+    def cause(self) -> Cause | None:
+        return self._found or self.joiner.answer.cause
+
+    def _blame(self, kind: Kind, hosts: Collection[str]) -> None:
+        members = [each for each in self._seat.membership.members if each.host in hosts]
+        ranks = sorted(rank for each in members for rank in each.ranks)
+        self._found = Cause(kind, tuple(ranks), tuple(each.host for each in members))
+
+    @property
     def silent_since_s(self) -> float:
         """When all who are missing were last known to be alive."""
         alive_s = self.joiner.alive_s
@@ -66,19 +77,22 @@ class Resumption:
 
         `called_s` is since when an open call has waited for late ranks, before the restart too.
         """
-        if dead := set(self.joiner.dead_agents):
-            for member in self._seat.membership.members:
-                if member.incarnation in dead:
-                    return f"host {member.host} is dead: its agent has stopped"
+        agents, members = set(self.joiner.dead_agents), self._seat.membership.members
+        if dead := [each.host for each in members if each.incarnation in agents]:
+            self._blame("dead", set(dead))
+            return f"host {dead[0]} is dead: its agent has stopped"
         now_s = time.monotonic()
         if now_s > self._asked_s + STALL_S:
             self._start_s = now_s
         self._asked_s = now_s
         if now_s > min(self.silent_since_s + RESUME_S, due_s):
+            if self.cause and self.cause.kind == "late":  # they are alive, and have had no time
+                self._found = Cause("slow")
             return self.problem
         in_contact_s = max(self.joiner.contact_s or self._start_s, self._start_s)
         if called_s is not None and self.joiner.cut_off and now_s > in_contact_s + CUT_S:
             self.unreachable = self.joiner.cut_off
+            self._blame("silent", set(self.unreachable))
             hosts = ", ".join(self.unreachable[:MAX_NAMED_HOSTS])
             return f"host{'s' * bool(self.unreachable[1:])} {hosts} gave no sign of life: cut off"
         timeout_s = self._seat.arrival_timeout_s

@@ -97,8 +97,8 @@ class Route:
         self.busy = False  # with a message
         self.stepping = False
         self.failure: Failure | None = None
-        self._moved_s = 0.0  # when a step last ended
-        self._resuming_s = -math.inf  # when it was last seen to wait for an agent's restart
+        self._moved_s = 0.0  # when a step was last seen to run, or ended
+        self._resuming_s = math.inf  # since when it has been seen to wait for an agent's restart
         self._pairs = pairs
         self._forecast, self._frames = Forecast(), Frames()
         self._receipts: list[Receipt] = []
@@ -124,15 +124,17 @@ class Route:
         is_fault = channel.failure and not channel.departure
         return renumber(channel.failure or "", self.ends) if is_fault else None
 
-    def late_s(self, since_s: float, timeout_s: float) -> float:
-        """When the other end is late, for a wait that began then."""
-        channel = self.group._channel
+    def is_late(self, since_s: float, timeout_s: float) -> bool:
+        """Whether the other end is, for a wait that began then."""
+        channel, now_s = self.group._channel, time.monotonic()
         if channel.all_have_called:
-            return math.inf
-        if channel.phase is RESUMING:  # nobody can say who has called
-            self._resuming_s = time.monotonic()
-        since_s = max(since_s, self._moved_s)
-        return max(since_s + timeout_s, min(self._resuming_s, since_s + RESUME_S) + RESUMED_S)
+            self._moved_s = now_s
+        self._resuming_s = min(self._resuming_s, now_s) if channel.phase is RESUMING else math.inf
+        if now_s <= (due_s := max(since_s, self._moved_s) + timeout_s):
+            return False
+        if channel.phase is RESUMING:  # which goes on for so long only if that end is alive
+            return now_s > self._resuming_s + RESUME_S + RESUMED_S
+        return channel.would_know_of_a_call(due_s)
 
     def advance(self) -> None:
         """Begin the next message, if one is due."""
@@ -195,6 +197,7 @@ class Route:
         if end > reach:
             if self.incoming and (whole := self._frames.take(end, self.group.empty)) is not frame:
                 whole[:reach], frame = frame[:reach], whole
+            self.group._channel.go_on()
             self._move(frame, reach, end)
             return
         self.busy = False

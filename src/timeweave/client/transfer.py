@@ -58,11 +58,12 @@ class Transfer(Notifier):
         self.counted = False  # it has returned, or a reform has found that it counts
         # The rest are for the group's own use.
         self.outs, self.datas = ([array], []) if incoming else ([], [array])
-        self.earlier: list[Use] = []  # the calls that were using its array as it began
+        self.spared: list[np.ndarray] = []  # the inputs of calls that were using its array
         self.behind: dict[Use, None] = {}  # those that have yet to succeed, before it may write
         self.arrival: Arrival | None = None  # its message, if that has come meanwhile
         self.unmet: Failure | None = None  # that has ended this, but not yet the others
         self.is_awaited = False
+        self._polled_s: float | None = None
         self.started_s, self.number = time.monotonic(), next(pairs.numbers)
         self._pairs, self._bell = pairs, Bell()
 
@@ -76,8 +77,10 @@ class Transfer(Notifier):
         return isinstance(self.outcome, OutcomeUnknown)
 
     def done(self) -> bool:
+        """A send's arrival timeout counts from the first poll. A receive may only be listening."""
         if self.outcome is None:
-            self._pairs.check(self)
+            self._polled_s = None if self.incoming else self._polled_s or time.monotonic()
+            self._pairs.check(self, self._polled_s)
         return self._look() is not None
 
     def _look(self) -> Receipt | CollectiveError | None:
@@ -94,7 +97,7 @@ class Transfer(Notifier):
     @property
     def error(self) -> CollectiveError | None:
         """Why it failed; None if it succeeded or is still running."""
-        return outcome if isinstance(outcome := self._look(), CollectiveError) else None
+        return self._error() if isinstance(self._look(), CollectiveError) else None
 
     @tries_from_entry
     def wait(self) -> Receipt:
@@ -110,7 +113,7 @@ class Transfer(Notifier):
         if self._way_of_looking is not Way.IN_CALLBACK:
             self._pairs.note_raised_at(self.number)
         self._note_raising()
-        raise self.outcome
+        raise self._error()
 
     @tries_from_entry
     def join(self) -> None:
@@ -148,12 +151,21 @@ class Transfer(Notifier):
         """For the group's own use."""
         if isinstance(outcome, Receipt):
             self._pairs.hazards.remove(self)
-        elif type(outcome) is CollectiveError and self.incoming:
-            self._pairs.hazards.mark(self.outs, self)
-        self.earlier, self.behind, self.arrival = [], {}, None
+        elif type(outcome) is CollectiveError and self.incoming and self._may_mark():
+            self._pairs.hazards.mark(self.outs, self.spared)
+        self.spared, self.behind, self.arrival = [], {}, None
         self.counted, self.outcome = isinstance(outcome, Receipt), outcome
         self._bell.ring()
         self.run_callbacks(on_own_thread=True)
+
+    def _may_mark(self) -> bool:
+        """Not while an earlier call runs on its array, or has left a result in doubt there."""
+        outcomes = (each.pending.outcome for each in self.behind.copy())
+        return all(each and not isinstance(each, OutcomeUnknown) for each in outcomes)
+
+    def release(self) -> None:
+        """For the group's own use. It has failed, and its array is the program's alone."""
+        self.array, self.outs, self.datas = np.empty(0, self.array.dtype), [], []
 
     def answers(self, source: int, tag: int) -> bool:
         """For the group's own use: whether this receive takes such a message."""

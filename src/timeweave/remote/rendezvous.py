@@ -11,6 +11,7 @@ from urllib.parse import quote, unquote
 
 import msgspec
 
+from timeweave.model.cause import Cause
 from timeweave.model.custody import NOT_HELD, Custody, Number
 from timeweave.model.membership import SILENCE_S, Departure, Membership, Silence
 
@@ -112,6 +113,7 @@ class Join(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     running: bool = False  # its host's agent serves a working generation of this group
     protocol: int = 1  # that it and its agent speak
     failure: str = ""  # its error, for those who are still waiting to resume
+    cause: Cause | None = None  # of that
     messages: tuple[Message, ...] = ()  # the last that it saw commit, on each route in question
     doubts: tuple[Message, ...] = ()  # that it holds, but could not return from
     launch: str = ""  # as in the membership that it was last in
@@ -171,6 +173,7 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     silent_s: float | None = None  # since all whom a resumption lacks were known to be alive
     messages: tuple[Message, ...] = ()  # that count, though a rank raised OutcomeUnknown
     anchor: Anchor | None = None  # ask again, and say whether this host reaches it
+    cause: Cause | None = None  # of a resumption's refusal, or of its wait
     dead_agents: tuple[int, ...] = ()  # incarnations for which no resumption need wait
     departure: Departure = Departure.NONE  # if a resumption is refused only since a rank has gone
     begun: tuple[int, ...] | None = ()  # the `unused` of all who resumed

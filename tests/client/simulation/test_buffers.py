@@ -73,10 +73,11 @@ def test_a_call_behind_a_message_that_nobody_answers_raises():
             assert "on the same buffer" in text and "late" in text
 
 
-def test_a_receive_that_only_listens_may_have_its_buffer_again_after_a_planned_reform():
+@pytest.mark.parametrize("to_any", [False, True])
+def test_a_receive_that_only_listens_may_have_its_buffer_again_after_a_planned_reform(to_any):
     def work(group):
         inbox = np.zeros(1)
-        group.irecv(inbox, 1 - group.rank)
+        group.irecv(inbox, None if to_any else 1 - group.rank)
         stage.sleep(1 + group.rank)
         told = verdict(group.reform())
         receive = group.irecv(inbox, 1 - group.rank)
@@ -152,3 +153,45 @@ def test_a_closed_subgroups_failed_call_keeps_no_array_that_the_program_has_drop
 
     with staged(2) as stage:
         assert stage.results(stage.launch(work, range(2)))[0]
+
+
+@pytest.mark.parametrize("where", ["own", "subgroup"])
+@pytest.mark.parametrize("call", ["all_reduce", "send", "recv"])
+@pytest.mark.parametrize("end", ["refused", "failed", "in doubt"])
+def test_a_failed_call_keeps_no_array_until_a_garbage_collection(where, call, end, monkeypatch):
+    def new():
+        made.append(weakref.ref(array := np.ones(1)))
+        return array
+
+    def step(group):
+        if call == "all_reduce":
+            group.all_reduce(new(), new())
+        elif (call == "send") == (group.rank == 0):
+            group.send(new(), 1 - group.rank)
+        else:
+            group.recv(new(), 1 - group.rank)
+
+    def work(whole):
+        group = whole if where == "own" else whole.subgroup(range(2))
+        stage.sleep(group.rank)
+        if end == "refused" or (end == "failed" and group.rank):
+            group.abort()
+        try:
+            step(group)
+        except CollectiveError:
+            group is whole or group.close()
+            whole.reform()
+        stage.sleep(10)
+        return whole.generation, sum(each() is not None for each in made)
+
+    def hear_nothing(client, _):
+        client._member._end("a link is dead", ())
+
+    made = []
+    monkeypatch.setattr(clients.Connection, "decided", hear_nothing)
+    gc.disable()
+    try:
+        with staged(2) as stage:
+            assert stage.results(stage.launch(work, range(2))) == [(1, 0)] * 2
+    finally:
+        gc.enable()

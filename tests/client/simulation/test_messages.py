@@ -239,7 +239,7 @@ BUGS = {
     a_pipelines_first_rank_dies_before_it_sends: untold,
     the_sender_of_a_first_message_fails_in_a_collective: untold,
     a_rank_with_nothing_to_send_closes: untold,
-    a_receiver_sticks_after_the_header: planting(route.Route, "late_s", lambda *_: inf),
+    a_receiver_sticks_after_the_header: planting(route.Route, "is_late", nothing),
     a_host_of_a_ring_is_unplugged: _nothing_is_blamed_or_tested,
     a_cut_heals_before_the_reform: untested,
 }

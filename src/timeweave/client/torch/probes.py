@@ -100,7 +100,7 @@ class SendProbe:
         if not self._group.failure:
             return None
         if (latest := self._latest) and (
-            not latest.done() or latest.error or time.monotonic() < latest.started_s + PROBE_S
+            not latest.outcome or latest.error or time.monotonic() < latest.started_s + PROBE_S
         ):
             return latest.error
         self._latest = self._group.isend(np.empty(0, np.uint8), self._place, PROBE_TAG)

@@ -24,6 +24,7 @@ from timeweave.control.groups.muster import Asking, Contacts, Muster
 from timeweave.control.groups.replacements import Replacements
 from timeweave.control.groups.vigil import Vigil
 from timeweave.control.waking import Signal
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import NO_RECORD, POLL_S, Answer, Awaited, Join
 
@@ -45,6 +46,7 @@ class Outlook(NamedTuple):
     dead_agents: tuple[int, ...] = ()
     contact_s: float | None = None
     cut_off: tuple[str, ...] = ()
+    cause: Cause | None = None
 
 
 CLEAR = Outlook()
@@ -69,6 +71,7 @@ class Meeting:
     is_new: bool = False  # a subgroup that some of its ranks may have yet to make
     waiting: Wait = _UNREAD
     broken: str = ""  # why the present generation cannot resume
+    cause: Cause | None = None  # of that, if this leader has heard it
     departure: Departure = Departure.NONE  # if that is only since a rank has gone
     rivals: dict[str, str] = field(default_factory=dict)  # why each of these tickets is refused
     rootless: bool = False  # a reform has been under way for a while with no word from the root
@@ -94,7 +97,7 @@ class Meeting:
     def adopt(self, record: Record | None, revision: int, now: float) -> None:
         if record is not self.record and record != self.record:
             self.record, self.encoded, self.broken = record, {}, record.broken if record else ""
-            self.departure = record.departure if record else Departure.NONE
+            self.departure, self.cause = record.departure if record else Departure.NONE, None
             self.rootless, self.blaming, self.replacements.offered = False, None, []
             self.waiting, self.has_stepped = Wait("its group has yet to hear of it"), False
             members = record.membership.members if record else ()
@@ -233,6 +236,7 @@ class Meeting:
             final=bool(refusal),
             in_doubt=self.waiting.in_doubt and refusal == self.waiting.reason,
             silent_s=outlook.silent_s,
+            cause=(self.cause or outlook.cause) if join.resuming else None,
             dead_agents=outlook.dead_agents,
             departure=self.departure,
             noted=self.revision is not None,
@@ -271,9 +275,9 @@ class Meeting:
         ranks = {rank for rank in subgroup.ranks if rank in unused and key not in unused[rank]}
         return Awaited(key, tuple(sorted(ranks))) if ranks else None
 
-    def end_resuming(self, reason: str, departure: Departure) -> None:
+    def end_resuming(self, reason: str, departure: Departure, cause: Cause | None) -> None:
         if not self.broken:
-            self.broken, self.departure = reason, departure
+            self.broken, self.departure, self.cause = reason, departure, cause
             self.changed.notify()
 
     def has_news_for(self, join: Join) -> bool:

@@ -52,6 +52,7 @@ from timeweave.control.groups.witnesses import Witnesses
 from timeweave.control.storage.store import ABSENT, Store
 from timeweave.control.waking import Signal
 from timeweave.errors import InputError, TimeweaveError, Unavailable
+from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import SILENCE_S, Departure
 from timeweave.protocol.liveness.processes import parent_generation
 from timeweave.remote.quota import Quota
@@ -86,6 +87,7 @@ POLLS_PER_S = 500  # of resumptions, in all, beyond which they are answered less
 RIVAL_LIFE_S = 1.5 * POLL_S  # a process that has not asked again for this long has been replaced
 BRISK_S = 10.0  # a resumption that takes longer is waiting for ranks that are late
 ROOTS_TURN_S = 1.5  # in which a root that is well tells its hosts of a generation's end
+UNHEARD_S = 5.0  # over two reports of a rank that is alive
 REPORTING_S = 3.0  # in which an agent says again that a rank is alive
 READ_EVERY_S = 0.25  # during a reform
 STALL_S = 1.0  # a tick that takes this long was deaf
@@ -351,10 +353,18 @@ class Rendezvous:
             dead += self.deaths.replaced_agents(waiting.hosts)
         until_s = now + RANK_S * (len(meeting.arrivals) + len(waiting.missing))
         contact_s, cut_off = meeting.vigil.contact_s(now), meeting.vigil.cut_off(now)
+        cause = self._holding_up(group, meeting)
         meeting.outlook = Outlook(
-            until_s, silent_s if silent_s < inf else None, dead, contact_s, cut_off
+            until_s, silent_s if silent_s < inf else None, dead, contact_s, cut_off, cause
         )
         return meeting.outlook
+
+    def _holding_up(self, group: str, meeting: Meeting) -> Cause | None:
+        """Those whom a resumption lacks: the silent ones, or else all."""
+        missing, silent_s = meeting.waiting.missing, self._sightings.silent_s
+        if silent := [it for it in missing if silent_s(group, (it,), meeting.is_new) > UNHEARD_S]:
+            return _blame("silent", silent, meeting)
+        return _blame("late", missing, meeting) if missing and not meeting.broken else None
 
     async def _answer_aside(self, join: Join, hold_s: float) -> bytes:
         if join.inquiry:
@@ -417,11 +427,13 @@ class Rendezvous:
         """Stored, since a rank may make its subgroup long after another has left it."""
         record = meeting.record or (first_record(join) if join.first_members else None)
         if record and record.membership.generation == join.generation and not record.broken:
+            cause = meeting.cause or join.cause
             record = msgspec.structs.replace(
                 record, broken=_failure(join), departure=join.departure
             )
             if not await self._write(join.group, meeting, record):
                 raise Unavailable("the group's record has changed")
+            meeting.cause = cause
 
     async def _write(self, group: str, meeting: Meeting, record: Record) -> bool:
         revision, meeting.revision = meeting.revision, None
@@ -601,26 +613,27 @@ class Rendezvous:
         self, group: str, meeting: Meeting, failed: Sequence[Join], exits: Mapping[int, str]
     ) -> None:
         if failed:
-            meeting.end_resuming(_failure(failed[0]), failed[0].departure)
+            meeting.end_resuming(_failure(failed[0]), failed[0].departure, failed[0].cause)
         elif finished := await self._finished(group, meeting.waiting):
             reason = f"{name_ranks(finished)} has left: it has no more messages"
-            meeting.end_resuming(reason, Departure.FINISHED)
+            meeting.end_resuming(reason, Departure.FINISHED, _blame("left", finished, meeting))
         elif (exited := min(meeting.waiting.missing.intersection(exits), default=None)) is not None:
             reason = f"rank {exited} on host {exits[exited]} has left: it has exited"
-            meeting.end_resuming(reason, Departure.EXITED)
+            cause = _blame("left", meeting.waiting.missing.intersection(exits), meeting)
+            meeting.end_resuming(reason, Departure.EXITED, cause)
         elif silence := self._silence(group, meeting):
-            meeting.end_resuming(silence, Departure.NONE)
+            meeting.end_resuming(silence[0], Departure.NONE, silence[1])
 
-    def _silence(self, group: str, meeting: Meeting) -> str:
+    def _silence(self, group: str, meeting: Meeting) -> tuple[str, Cause] | None:
         """No agent watches a group while it resumes, so a short limit on silence is kept here."""
         if not (record := meeting.record or meeting.first) or meeting.broken:
-            return ""
+            return None
         old, missing = record.membership, meeting.waiting.missing
         if not missing or old.silence_s >= SILENCE_S or not meeting.arrivals:
-            return ""
+            return None
         limit_s, first = old.silence_s + REPORTING_S, next(iter(meeting.arrivals.values()))
         if time.monotonic() < max(meeting.listening_s, first.first_s) + limit_s:
-            return ""
+            return None
         for member in old.members:
             if member.host in meeting.waiting.hosts and self.deaths.is_connected(
                 member.incarnation
@@ -628,8 +641,9 @@ class Rendezvous:
                 ranks = missing.intersection(member.ranks)
                 if self._sightings.silent_s(group, ranks, meeting.is_new) > limit_s:
                     who = f"{name_ranks(ranks)} on host {member.host}"
-                    return f"{who} gave no sign of life for {old.silence_s:g} s"
-        return ""
+                    reason = f"{who} gave no sign of life for {old.silence_s:g} s"
+                    return reason, _blame("silent", ranks, meeting)
+        return None
 
     def _keep_vigil(
         self, group: str, vigil: Vigil, record: Record, came: Sequence[Asking], now: float
@@ -711,6 +725,13 @@ def _is_aside(join: Join) -> bool:
     return (
         bool(join.inquiry) or join.asks_run or join.peeks or join.orphaned or join.ends is not None
     )
+
+
+def _blame(kind: Kind, ranks: Collection[int], meeting: Meeting) -> Cause:
+    record, blamed = meeting.record or meeting.first, set(ranks)
+    members = record.membership.members if record else ()
+    hosts = (each.host for each in members if each.host and not blamed.isdisjoint(each.ranks))
+    return Cause(kind, tuple(sorted(blamed)), tuple(hosts))
 
 
 def _failure(join: Join) -> str:

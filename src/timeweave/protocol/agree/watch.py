@@ -136,6 +136,8 @@ class Watch:
             root.roll.reassure()
         if not self._context.clock.attentive:
             self._timer.set(limits.WATCH_S / 2 if root.is_awaited else limits.WATCH_S)
+            if root.round.stage is Stage.CALLING and root.round.first_call_s is not None:
+                self._summon(now, root.round.first_call_s, is_urgent=True)
             return
         if root.is_awaited:
             self._timer.set(self._context.watch_s if trouble else self._calm_gap_s(now))
@@ -161,7 +163,11 @@ class Watch:
             return limits.WATCH_S
         waited_s = now - step.first_call_s
         idle = timing.WARN_S < waited_s < self._root.roll.arrival_timeout_s - timing.WARN_S
-        return timing.HEARTBEAT_S if idle else limits.WATCH_S
+        return timing.HEARTBEAT_S if idle and not self._owes_proof(now) else limits.WATCH_S
+
+    def _owes_proof(self, now: float) -> bool:
+        """After a pause the clients' timers have run on, and another pause may soon follow."""
+        return now < max(self._lost_s, self._context.clock.woke_s) + timing.WARN_S
 
     def _check_stage(self, now: float, first_call_s: float) -> None:
         root, step = self._root, self._root.round
@@ -208,11 +214,15 @@ class Watch:
         # Hosts that are heard could have told of a call by now, even if their answers get lost.
         if not late and now > max(due_s, self._lost_s) + timing.WARN_S + timing.HEARTBEAT_S:
             late = [i for i in range(len(context.roster.hosts)) if i not in step.calls]
-        is_urgent = calling or self.owes_news
-        gap_s = max(limits.WATCH_S / 2 if is_urgent else limits.SUMMONS_S, roll.gap_s)
         if late and now > due_s:
             root.fail(late_ranks(*roll.name_absent(late), step.number, timeout_s))
-        elif now > max(step.summoned_s + gap_s, first_call_s + limits.WATCH_S / 2):
+        else:
+            self._summon(now, first_call_s, calling or self.owes_news or self._owes_proof(now))
+
+    def _summon(self, now: float, first_call_s: float, is_urgent: bool) -> None:
+        step, roll = self._root.round, self._root.roll
+        gap_s = max(limits.WATCH_S / 2 if is_urgent else limits.SUMMONS_S, roll.gap_s)
+        if now > max(step.summoned_s + gap_s, first_call_s + limits.WATCH_S / 2):
             step.summoned_s = now
             roll.summon(step.calls, self._summon_own)
 
