@@ -251,7 +251,7 @@ class Keeper(ABC):
             raise self._loss(
                 "no rank has a checkpoint" if restore else "run() was given no restore function"
             )
-        if step < (first := first_steps.max()):
+        if step < (first := max(first_steps.max(), group._channel.seat.admission.first_step)):
             raise self._loss(
                 f"the checkpoint is of step {step}, but up to step {first} an earlier run() had "
                 "another compute or apply, or the program then changed the state: "

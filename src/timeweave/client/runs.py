@@ -292,6 +292,7 @@ class Course:
                     if (behind := answer.run - self.run) > 0:
                         log.warning(BEHIND, behind)
                     self._present = answer.run
+                    self.stopped_at |= answer.stopped_at
                     return answer.run
                 answered_s = now_s if answer.noted else answered_s
                 seen_s = now_s if answer.resting or not answer.noted else seen_s

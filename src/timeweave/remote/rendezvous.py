@@ -201,7 +201,9 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     run: int = 0  # that the launch is in
     begins_run: bool = False  # the admission is to a later run's first generation
     resting: bool = False  # some members are alive between two runs
-    floor: Number = NOT_HELD  # in an admission, as in `Custody`
+    floor: Number = NOT_HELD  # in an admission, these two as in `Custody`
+    first_step: int = 0
+    stopped_at: dict[int, int] = {}  # to one that `asks_run`: likewise, by run
 
 
 class Seated(msgspec.Struct, frozen=True, array_like=True, gc=False):

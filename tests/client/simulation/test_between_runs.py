@@ -96,7 +96,7 @@ def test_so_does_a_change_to_one_ranks_shard(is_killed):
         assert job.shards() == [30, 5030, 30]
 
 
-@pytest.mark.parametrize("lost", [(1, 3)])
+@pytest.mark.parametrize("lost", [(1, 3), (0, 1, 2, 3)], ids=["a shard", "every process"])
 def test_a_checkpoint_from_before_such_a_change_is_refused(lost):
     with staged(4) as stage:
         job = Job(stage, SETS_A_RATE, spares=0, restore=lambda _: 5 if job.step else None)
@@ -112,7 +112,7 @@ def test_a_spare_follows_a_run_that_an_exception_has_ended(first):
     def program(job, state, run):
         with suppress(LookupError):
             run(state, job.converge, lambda *_: None, first)
-        run(state, job.compute, job.apply, 30)
+        run(state, job.compute, job.apply, state.step + 25)
 
     with staged(4) as stage:
         (job := Job(stage, program)).reach(12)

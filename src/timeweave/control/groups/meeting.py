@@ -220,6 +220,7 @@ class Meeting:
                 run=record.run,
                 begins_run=0 < record.membership.generation == record.run_generation,
                 floor=record.floor,
+                first_step=record.first_step,
             )
             self.encoded[key] = msgspec.json.encode(answer)
         return self.encoded[key]

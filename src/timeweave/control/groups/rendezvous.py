@@ -393,7 +393,13 @@ class Rendezvous:
         if not (record and record.is_own(join)):
             return Answer(noted=True)
         resting = self._attendance.is_resting(record)
-        return Answer(noted=True, run=record.run, running=record.ended is None, resting=resting)
+        return Answer(
+            noted=True,
+            run=record.run,
+            running=record.ended is None,
+            resting=resting,
+            stopped_at=record.stopped_at,
+        )
 
     async def _end(self, join: Join) -> int | None:
         """It may come from an earlier generation, if the others have reformed meanwhile."""
