@@ -35,7 +35,6 @@ def test_a_harmless_slowing_hides_no_later_cut():
     require(job.errors()[-1][0] < 60, "the cut was reported late")
 
 
-@still_open("only a host that sends counts the steps that share its port")
 def test_calls_whose_common_host_only_receives_have_its_time_between_them():
     network, jobs = start(star(25), "all-to-all", 1 << 10, steps=0).network, []
     for sender in range(1, 25):

@@ -134,6 +134,7 @@ async def _serve(
     with contextlib.suppress(asyncio.CancelledError):  # a second signal does not wait
         await asyncio.shield(stopped)
     await asyncio.gather(errands.take_leave(), door.see_out())
+    node.leave()
     thrift.cancel()
     dialer.close()
 

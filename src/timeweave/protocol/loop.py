@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import partial
 from math import ceil
 from typing import Any, cast
@@ -11,6 +11,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from timeweave.model.graph import scramble
+from timeweave.model.membership import Member
 from timeweave.protocol.advice import (
     Advice,
     Bulletin,
@@ -63,6 +64,7 @@ class Loop:
         self._retired: list[Sender] = []  # of fabrics that were replaced, until their steps end
         self._coordinators: dict[str, Coordinator] = {}
         self._seeds: dict[str, Seed] = {}
+        self._incarnations: dict[str, int] = {}  # by host
         self._unsent: set[str] = set()  # wirings whose seed has changed
 
     def sender(self, wiring: str) -> Sender:
@@ -91,6 +93,14 @@ class Loop:
     def heed(self, steering: Steering) -> None:
         if steering.wiring in self._fabrics:
             self.sender(steering.wiring).heed(steering)
+
+    def meet(self, members: Iterable[Member]) -> None:
+        """A connection to an earlier agent whose reset was lost would hold frames for seconds."""
+        for member in members:
+            if self._incarnations.setdefault(member.host, member.incarnation) != member.incarnation:
+                self._incarnations[member.host] = member.incarnation
+                for sender in self._senders.values():
+                    sender.paths.drop_lanes_to(member.host)
 
     def suspend_repairs(self, hosts: Collection[str]) -> None:
         """These are lost, or behind a full queue. So no link is dead, and no resend would help."""

@@ -32,12 +32,13 @@ from timeweave.protocol.agree.shelf import Shelf
 from timeweave.protocol.agree.unmade import Unmade
 from timeweave.protocol.calls import Roster
 from timeweave.protocol.datagrams import Assembly, Piece
-from timeweave.protocol.fabric import Fabric
+from timeweave.protocol.fabric import Fabric, Way
 from timeweave.protocol.liveness import timing
 from timeweave.protocol.liveness.contact import ContactTest
-from timeweave.protocol.liveness.messages import Agent, Gone, PeerMessage
+from timeweave.protocol.liveness.messages import Agent, Gone, Leaving, PeerMessage
 from timeweave.protocol.liveness.peers import Peers
 from timeweave.protocol.liveness.processes import Processes, launch_of
+from timeweave.protocol.liveness.refusals import Refusals
 from timeweave.protocol.liveness.timers import Clock
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Slice
@@ -48,6 +49,7 @@ Message = GroupMessage | PeerMessage | Summons | Founding | Gone | SteerMessage
 decode = msgspec.msgpack.Decoder(Message | Piece).decode
 _FOR_GROUPS = frozenset(get_args(GroupMessage))  # a large group's root asks this 600 times a step
 EARLY_GROUPS = 64  # whose members have spoken before this host, their root, has made them
+RELAYED_WAYS = 4096
 
 
 class Node:
@@ -69,6 +71,8 @@ class Node:
         self._early = TTLCache(EARLY_GROUPS, timing.PING_WAIT_S, world.now)
         self._retiring, self._assembly = "", Assembly()
         self._unmade = Unmade(world.now)
+        self._relayed: TTLCache[Way, None] = TTLCache(RELAYED_WAYS, timing.WARN_S, world.now)
+        self._refusals = Refusals(site, clock, self._host_stopped)
 
     # Clients
 
@@ -155,6 +159,10 @@ class Node:
         for group in list(self.groups.values()):
             group.retire(reason)
 
+    def leave(self) -> None:
+        """The last thing before an orderly restart. Other hosts' groups may need this relay."""
+        self.site.post_all(2 * list(self._relayed), Leaving())
+
     @property
     def retired(self) -> bool:
         """Whether every group has ended, and nobody needs this agent to say so."""
@@ -179,9 +187,12 @@ class Node:
     # Other agents
 
     def host_refused(self, host: str) -> None:
-        """Nothing listens at a host's address."""
+        """Connections to one of a host's addresses are refused."""
+        self._refusals.note(host)
+
+    def _host_stopped(self, host: str, refused_s: float) -> None:
         self.services.peers.knocks.refused(host)
-        self._on_gone(Gone(host, 0, self.site.world.now() - timing.REFUSAL_AGE_S))
+        self._on_gone(Gone(host, 0, refused_s - timing.REFUSAL_AGE_S))
 
     def on_datagram(self, data: bytes, arrived_s: float) -> None:
         """`arrived_s` is when the kernel got it, which is long ago if this process stalled."""
@@ -190,6 +201,7 @@ class Node:
         way, body = opened
         if way:
             self.site.pass_on(way, body)
+            self._relayed[way] = None
         else:
             self._on_body(body, arrived_s)
 

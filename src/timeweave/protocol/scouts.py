@@ -5,7 +5,8 @@ its timeout. Scouts wait for nobody, and any agent relays them, in a group or no
 
 Where routes are known, one goes as far as each relay of a path. The first that is lost names the
 leg, and a path round that is tried at once. Where switches hash, a lost one names nothing, so a
-volley goes by other ports and other addresses.
+volley goes by other ports and other addresses. One also finds a host that only its neighbours can
+reach.
 """
 
 from __future__ import annotations
@@ -21,7 +22,7 @@ from cachetools import FIFOCache
 
 from timeweave.protocol import tuning
 from timeweave.protocol.advice import Message, Scout
-from timeweave.protocol.fabric import Fabric, Penalties, Way, penalty
+from timeweave.protocol.fabric import Fabric, Penalties, Way, both_ways, penalty
 from timeweave.protocol.slices import Path
 from timeweave.protocol.suspects import Suspects
 from timeweave.protocol.world import World
@@ -62,6 +63,7 @@ class Scouts:
         self._out: FIFOCache[int, Proof] = FIFOCache(REMEMBERED_SCOUTS)  # by serial
         self._proofs: dict[int, Proof] = {}  # by target: the first to return of the latest
         self._trace: _Trace | None = None
+        self._relayed: Proof | None = None  # the latest to return by way of another host
         self._trip_s = 0.0  # the longest that scouts have lately taken
 
     def proof(self, target: int, since_s: float) -> Proof | None:
@@ -74,15 +76,27 @@ class Scouts:
         target = self._fabric.table.head[proof.out[-1]]
         self._trip_s = max(self._world.now() - proof.sent_s, self._trip_s / 2)
         self._suspects.answered(target, proof.out + proof.back)
+        if self._fabric.describe(proof.out).relays:
+            self._relayed = proof
         if self._trace:
             self._trace.reached.add(proof.out)
         if not self.proof(target, proof.sent_s - tuning.JITTER_S):
             self._proofs[target] = proof
 
     def volley(self, target: int, find: Find, hosts: int) -> None:
-        """Where switches hash. All of a group's `hosts` may be doing the same."""
+        """By way of either end's neighbours. All of a group's `hosts` may be doing the same."""
         detour = partial(self._fabric.detour, self._me, target, self._random)
-        self._send_some((detour() if n % 3 else find({}) for n in range(tuning.VOLLEY)), hosts)
+        is_known = self._fabric.knows_routes  # so the direct ways have had their chance
+        paths = (detour() if is_known or n % 3 else find({}) for n in range(tuning.VOLLEY))
+        self._send_some(paths, hosts)
+
+    def follow(self, target: int) -> None:
+        """By the relay that has just led to another host: the fault may be at this end."""
+        fabric, proof = self._fabric, self._relayed
+        if proof and self.now() < proof.sent_s + tuning.FORGET_S:
+            lead, salt = fabric.legs(proof.out)[0], self._random.getrandbits(16)
+            if onward := fabric.find(fabric.table.head[lead[-1]], target, both_ways([lead]), salt):
+                self.send(lead + onward)
 
     def rehash(self, out: Path, hosts: int) -> None:
         """A smaller volley, by one path's addresses."""
@@ -98,7 +112,7 @@ class Scouts:
                 room += tuning.SCOUT_BYTES / shared
                 if room > tuning.VOLLEY_S:
                     return
-                self._send(out)
+                self.send(out)
 
     def trace(self, target: int, find: Find) -> None:
         """Where routes are known. One peer is traced at a time."""
@@ -118,7 +132,7 @@ class Scouts:
         parts = list(accumulate(legs))
         for part in parts:
             if part not in trace.reached:
-                self._send(part)
+                self.send(part)
         _, round_trip_s, rate, _ = fabric.describe(path)
         sending_s = 2 * len(parts) * tuning.SCOUT_BYTES * len(parts) / rate
         wait_s = tuning.SCOUT_WAIT_S + 2 * max(round_trip_s + sending_s, self._trip_s)
@@ -132,7 +146,7 @@ class Scouts:
             self._trace = trace
             self._go_on(trace)
 
-    def _send(self, out: Path) -> None:
+    def send(self, out: Path) -> None:
         fabric, salt, serial = self._fabric, *(self._random.getrandbits(n) for n in (16, 48))
         if back := fabric.retrace(out, {}, salt):
             self._out[serial] = Proof(out, back, salt, self._world.now())

@@ -77,6 +77,7 @@ RETIRE_WAIT_S = 3.0  # for a running step, and then for certainty, when an agent
 NEWS_S = 1.6  # between two restarts, for waiting clients to hear that a rank is still late
 VERDICT_WAIT_S = 1.0  # of a member that knows of a dead host, for the root to say so
 HELD_VERDICT_WAIT_S = 4.0  # the same with a step held, whose outcome only the root can give
+QUEUED_VERDICT_WAIT_S = 12.0  # the same where its way to the root has a bad link
 TELLING_S = 0.5  # taken off the arrival timeout, for the verdict to reach every rank
 FAREWELL_S = 25.0  # for which the last words are repeated to a host that does not answer
 REMEMBERED_GROUPS = 4096  # verdicts that are kept for hosts that wake late

@@ -196,6 +196,7 @@ class Lookout:
             return None
         reason, blamed = f"{self._roster.name(0)} fell silent", (self._roster.hosts[0],)
         limit_s = _for_a_root_s(root.patience_s(self._context.silence_s, heard_s))
+        limit_s = max(limit_s, root.excused_s - heard_s)
         silence = Trouble(heard_s, limit_s, reason, blamed, root.lag_s, SILENT)
         ends = self._roster.hosts[0], self._roster.hosts[self._roster.me]
         return self._context.carried.silence(silence, ends, limits.MEMBER_GIVES_UP_S)

@@ -34,6 +34,7 @@ from timeweave.protocol.agree.messages import (
     Counts,
     Farewell,
     GroupMessage,
+    Load,
     Orders,
     Recount,
     Reminder,
@@ -189,7 +190,13 @@ class Member:
             # The root may know better: that it stopped in good order, or that the step committed.
             self.fault = verdict
             self._uplink.insist()
-            self._give_up.set(limits.HELD_VERDICT_WAIT_S if self._vote else limits.VERDICT_WAIT_S)
+            self._give_up.set(self._verdict_wait_s())
+
+    def _verdict_wait_s(self) -> float:
+        root = self._uplink.root
+        if root and not set(self.slow_links()).isdisjoint(root.search.describe()):
+            return limits.QUEUED_VERDICT_WAIT_S
+        return limits.HELD_VERDICT_WAIT_S if self._vote else limits.VERDICT_WAIT_S
 
     # From other hosts
 
@@ -586,7 +593,8 @@ class Member:
         if called and step:
             called.brief, called.planned_s, called.crowd = step.brief, step.planned_s, step.crowd
             called.due_bytes, called.age_s = step.due_bytes, now - self._begun_s
-            called.progress, called.load = step.progress, step.load if with_load else None
+            called.progress = step.progress
+            called.load = Load(step.load, step.relayed_s) if with_load else None
         since_s = self.lookout.called_s
         return Status(
             group=self._roster.id,

@@ -41,6 +41,13 @@ class Verdict(Datagram, omit_defaults=True):
     cause: Cause = Cause()  # beside the `blamed`
 
 
+class Load(Datagram):
+    """What one host's part of a step needs."""
+
+    links: bytes  # its part of each link's bytes
+    relayed_s: float  # the least time that its relays' buffers allow
+
+
 class Call(Datagram):
     """What all of a host's ranks have called, and how far it has got."""
 
@@ -52,7 +59,7 @@ class Call(Datagram):
     planned_s: float = 0.0
     progress: float = 0.0  # in receiving its `due_bytes`
     uneven: bool = False  # it has counts or tokens, so no host alone can tell how long it takes
-    load: bytes | None = None  # this host's part of each link's bytes, if the root wants it
+    load: Load | None = None  # if the root wants it
     due_bytes: int | None = None  # until it has begun
     age_s: float = 0.0  # since it began
     crowd: int = 1  # long steps, of any group, that share the host's links

@@ -314,6 +314,8 @@ class Roll:
             reason, cause = f"too slow: {names} took over {for_s:.0f} s to answer, over {way}", SLOW
         elif links_are_slow:  # from behind a long enough queue, nothing arrives in time
             reason += f", or too slow to be heard over {way}"
+        excused_s = min(peer.excused_s for peer in peers.values() if peer.heard_s <= now - warn_s)
+        for_s = max(for_s, min(excused_s - since_s, limits.ROOT_GIVES_UP_S - lag_s))
         blamed = tuple(self._roster.hosts[i] for i in silent)
         return Trouble(since_s, for_s, reason, blamed, lag_s, cause)
 

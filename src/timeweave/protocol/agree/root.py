@@ -21,6 +21,7 @@ from timeweave.protocol.agree.messages import (
     Absence,
     Confirmation,
     Farewell,
+    Load,
     Orders,
     Recount,
     Reminder,
@@ -241,9 +242,9 @@ class Root:
         if 0 in positions:
             self._context.run(self._member.on_recount, recount, self._now())
 
-    def _note_load(self, source: int, load: bytes) -> None:
+    def _note_load(self, source: int, load: Load) -> None:
         step, own = self.round, self._member.step
-        step.loads[source] = load
+        step.loads[source], step.relayed_s = load.links, max(step.relayed_s, load.relayed_s)
         if own and len(step.loads) == len(self._everyone):
             fabric = self._context.site.fabrics[own.summary.wiring]
             step.real_planned_s = planned_for(own.summary, fabric, step.loads.values())

@@ -36,6 +36,7 @@ class Round:
     own_planned_s = 0.0  # the longest of the hosts' own estimates
     crowd = 1  # the most steps that have run at once on any of its hosts
     real_planned_s: float | None = None  # by all hosts' loads, once a slow step has them
+    relayed_s = 0.0  # likewise: the longest that small relay buffers make any host's frames take
 
     def __init__(self, roster: Roster, number: int) -> None:
         self._roster, self.number = roster, number
@@ -96,7 +97,7 @@ class Round:
 
     @property
     def planned_s(self) -> float:
-        return (self.real_planned_s or self.own_planned_s) * self.crowd
+        return max(self.real_planned_s or self.own_planned_s, self.relayed_s) * self.crowd
 
     @property
     def is_plan_a_guess(self) -> bool:

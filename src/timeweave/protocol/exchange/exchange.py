@@ -37,6 +37,7 @@ class Exchange:
         self._steps: deque[ref[AnyStep]] = deque(maxlen=4)  # an open one is kept alive by its run
         self._counts_seen: LRUCache[int | None, None] = LRUCache(MAX_COUNTS_SEEN)
         self._tokens, self.moves_tokens = TokenTables(site.world), False
+        site.steer.meet(roster.membership.members)
         first_step = roster.membership.committed_step + 1
         site.world.pump.open_group(roster.id, first_step, roster.me, on_error)
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from timeweave.protocol import tuning
 from timeweave.protocol.calls import HostCall
-from timeweave.protocol.exchange.compiled import Compiled
+from timeweave.protocol.exchange.compiled import Compiled, is_alike
 from timeweave.protocol.send.flow import Flow
 from timeweave.protocol.send.packing import scarce_links
 from timeweave.protocol.send.sender import Sender
@@ -37,6 +37,8 @@ class Step:
         self.topology = sender.paths.fabric.topology
         self._sender, self._program, self._on_whole = sender, compiled.program, on_whole
         self.sent: Sent | None = None  # once it has closed
+        # With counts, a step is brief here if this host sends little.
+        self._receives_much = not is_alike(call) and self.due_bytes > tuning.BRIEF_BYTES
         buffers = call.buffers
         if compiled.scratch:
             buffers = Buffers([*call.data, *call.out, *compiled.scratch])
@@ -119,8 +121,12 @@ class Step:
 
     @property
     def crowd(self) -> int:
-        """The paced steps that this host is running, of any group."""
-        return max(self._sender.paced_count, 1)
+        """The long steps, of any group, that share this host's ports or this step's links."""
+        return max(self._sender.crowd.size(self._sender.now()), self._sending.sharers)
+
+    @property
+    def relayed_s(self) -> float:
+        return self._sending.dealer.relayed_s
 
     @property
     def due_bytes(self) -> int:
@@ -143,6 +149,8 @@ class Step:
         if self._could_pack and self._confirmed_s is None:
             self._confirmed_s = self._sender.now()
         self._sending.confirm()
+        if not self.sent and (not self._sending.brief or self._receives_much):
+            self._sender.crowd.add(self._sending)
         self._sender.precedence.review()
         if self._program.ties is not None:  # until now, terms may have waited for a late host
             hold_s = min(max(self.planned_s, tuning.LEAST_HOLD_S), tuning.MOST_HOLD_S)

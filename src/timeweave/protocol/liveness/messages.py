@@ -61,4 +61,8 @@ class Gone(Datagram, tag=10):
     echo_s: float  # of the question
 
 
-PeerMessage = Ping | Pong | Knock
+class Leaving(Datagram, tag=32):
+    """From a relay, along the ways that it has lately served: its agent restarts in good order."""
+
+
+PeerMessage = Ping | Pong | Knock | Leaving

@@ -22,6 +22,7 @@ from timeweave.protocol.liveness.messages import (
     Doubts,
     Gone,
     Knock,
+    Leaving,
     PeerMessage,
     Ping,
     Pong,
@@ -34,6 +35,7 @@ from timeweave.protocol.liveness.timers import Clock, Timer
 from timeweave.protocol.liveness.trouble import Trouble, shift
 from timeweave.protocol.site import Site
 from timeweave.protocol.slices import Path
+from timeweave.pump.tables import LANE_BYTES
 
 
 def _nothing() -> None:
@@ -80,6 +82,7 @@ class Peer:
         self.reply: Reply | None = None  # as it last asked to be reached
         self.wary_s = -inf  # until when everything goes by both ways
         self._made_s = self.heard_s
+        self._relay_left_s = -inf  # one that its way may need, to restart
         self.answered_s = -inf  # when the latest ping that it answered was sent
         self._echo_s = self._pinged_s = self._searched_s = -inf
         # With its queues, so that questions do not add to them faster than they drain.
@@ -132,6 +135,18 @@ class Peer:
         most_s = timing.OVERLOAD_S if self._rooted and self._is_crowded else timing.STALL_S
         late_s = self._peers.clock.stood_still_s(since_s, most_s)
         return min(max(silence_s, way_s) + late_s, SILENCE_S)
+
+    def note_relay_left(self, left_s: float) -> None:
+        if self._now() < left_s + timing.RELAY_AWAY_S and len(self.way or b"") > LANE_BYTES:
+            self._relay_left_s = left_s
+
+    @property
+    def excused_s(self) -> float:
+        """Until when a relay's restart explains its silence, whatever a group's limit."""
+        left_s = self._relay_left_s
+        last_s = max(left_s + timing.HEARTBEAT_S, self._made_s)
+        is_since = left_s - timing.WARN_S < self.heard_s <= last_s
+        return left_s + timing.RELAY_AWAY_S if is_since else -inf
 
     @property
     def _is_crowded(self) -> bool:
@@ -342,10 +357,13 @@ class Peers:
         self._direct: dict[str, Path] = {}  # the paths of those with no relay, where known
         self._fabric = site.fabric
         self._bad: dict[int, float] = {}
+        self._relay_left_s = -inf
         self.ways_revision = 0  # grows whenever `ways_to` would answer differently
 
     def watch(self, agent: Agent, watcher: Watcher) -> Peer:
-        peer = self._peers[agent] = self._peers.get(agent) or Peer(self, agent)
+        if not (peer := self._peers.get(agent)):
+            peer = self._peers[agent] = Peer(self, agent)
+            peer.note_relay_left(self._relay_left_s)
         peer.add(watcher)
         return peer
 
@@ -415,6 +433,10 @@ class Peers:
                 peer.on_pong(message, arrived_s)
             case Knock():
                 self.knocks.on_knock(message)
+            case Leaving():
+                self._relay_left_s = arrived_s
+                for each in self._peers.values():
+                    each.note_relay_left(arrived_s)
 
     def _on_ping(self, ping: Ping, arrived_s: float) -> None:
         way = (ping.reply.spare if ping.by_spare else ping.reply.way) or None

@@ -26,7 +26,7 @@ from timeweave.protocol.untried import untried
 
 REMEMBERED_TRIES = 64
 PORT_TRIES = 5  # where switches hash; after these, two of three go by other addresses as well
-TRACED_TRIES = 3  # after which scouts trace a way with relays
+TRACED_TRIES = 3  # after which scouts help, where routes are known
 
 
 class Trip(NamedTuple):
@@ -100,8 +100,19 @@ class WaySearch:
             return
         if not self._site.fabric.knows_routes:
             sender.scouts.volley(self._target, self._find, len(survivors))
-        elif tried.relays and self._tries >= TRACED_TRIES:
-            sender.scouts.trace(self._target, self._find)
+            return
+        sender.scouts.follow(self._target)
+        if self._tries >= TRACED_TRIES:
+            if tried.relays:
+                sender.scouts.trace(self._target, self._find)
+            if self._has_many_ways:
+                sender.scouts.volley(self._target, self._find, len(survivors))
+
+    @property
+    def _has_many_ways(self) -> bool:
+        """Then one try at a time may not get to a way that works before the silence is fatal."""
+        failed = self._sender.paths.suspects.failed_paths(Search(self._target, False))
+        return len(set(failed)) > TRACED_TRIES
 
     def avoid(self, bad: dict[int, float]) -> None:
         if bad != self._bad:

@@ -12,6 +12,7 @@ WARY_S = 2.0  # for which a pair uses both ways after a loss: until a heartbeat 
 STALE_S = 3.0  # a message proves its sender alive no later than this after what it answers
 TOO_OLD_S = 13.0  # it then proves nothing, or a way that is nearly too slow could fail a step late
 REFUSAL_AGE_S = 0.25  # a refusal may be from before a group this new, and its host's present agent
+RELAY_AWAY_S = 25.0  # for a relay's orderly restart, and to find the way through it again
 SEARCHES_PER_S = 40  # for ways to silent hosts; each takes a millisecond or more
 STALL_S = 0.75  # a timer that is this late shows that the agent itself has stalled
 HICCUP_S, HICCUPS = 0.01, 256  # a shorter stall that still lengthens a limit, and how many are kept

@@ -99,6 +99,24 @@ class Dealer:
             self._load = pack(links, load[links] * self.paced.density)
         return self._load
 
+    @cached_property
+    def relayed_s(self) -> float:
+        """The least time for its frames to pass their relays, at one credit a round trip."""
+        choices, fabric = self.choices, self.choices.fabric
+        credits = choices.limits({}, 1, 1)[1][choices.paths.link_count :]
+        frames, sent = np.bincount(self._planned), np.bincount(self._planned, self._sends["length"])
+        busy_s = np.zeros(len(credits))
+        for choice in np.flatnonzero(sent).tolist():
+            path, frame_bytes = choices.listed[choice], sent[choice] / frames[choice]
+            _, trip_s, _, relays = fabric.describe(path)
+            for relay in relays:
+                frame_s = sum(
+                    frame_bytes / choices.rate[list(it)].min() for it in fabric.legs(path)
+                )
+                at_once = max(credits[relay] // frame_bytes, 1)
+                busy_s[relay] += frames[choice] / at_once * (trip_s + frame_s)
+        return float(busy_s.max(initial=0))
+
     def route(self, slow: Mapping[int, float], haste: int) -> Route:
         """`slow` has the share left of some links, and is replaced when it changes."""
         choices, neighbours = self.choices, self.choices.paths.neighbours

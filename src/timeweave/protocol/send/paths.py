@@ -93,6 +93,12 @@ class Paths:
             if not ways_in.isdisjoint(path) and not self.fabric.describe(path).relays:
                 self.net.pump.reset(lane)
 
+    def drop_lanes_to(self, host: str) -> None:
+        node = self.fabric.topology.index.get(host)
+        for path, lane in zip(self.paths, self.lanes, strict=True):
+            if self.fabric.table.head[self.fabric.legs(path)[0][-1]] == node:
+                self.net.pump.reset(lane)
+
     def diverse_routes(self, node: int, count: int, avoided: Collection[int] = ()) -> list[Path]:
         """Some shortest routes to a host. Each shares as few links as it can with those before it.
 

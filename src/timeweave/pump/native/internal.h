@@ -54,6 +54,7 @@ typedef struct Buffer {
     uint8_t *bytes, room[];
 } Buffer;
 
+#define LONG_WAIT_S 1.0 /* at a link, after which the runs there take turns */
 #define STAMP_S 1e-7 /* the unit of those */
 
 enum { DATA, PROD, PING, PONG, ACKNOWLEDGEMENT, REFUSAL, CONVOY };
@@ -151,6 +152,8 @@ typedef struct {
     double pace;     /* the multiple of its share at which this host may send into it */
     double slowed_s; /* when that last fell */
     double turn_s;   /* when its next turn at that pace begins */
+    double mixed_s;  /* when the tasks that wait were last put in turns, or there were none */
+    double led_s;    /* when they were last offered room before those at other links */
     Node waiting;    /* Tasks */
     Node blocked;    /* among those with tasks that wait */
     Node counted;    /* since the last summary, as is what follows */
@@ -211,6 +214,7 @@ struct Net {
     double rested_s;            /* before which they get no look */
     Node blocked, counted; /* Links */
     double open_s;         /* when the tasks that wait should next be offered */
+    const Run *lender;     /* whose send has just made room, while those are offered */
     double usual_trip_s;
     Fans fans;
     double lost_s; /* when a packet was last known to be lost */
@@ -268,7 +272,8 @@ typedef struct {
     bool tied;         /* this attempt is */
     bool answered; /* while BUSY, by way of an earlier attempt */
     float gap_s;   /* after the frame before it in its sheaf */
-    double first_s, queued_s, sent_s, acknowledged_s;
+    double first_s; /* of its first launch; until then, of its first wait at a link */
+    double queued_s, sent_s, acknowledged_s;
 } Task;
 
 typedef struct {
@@ -294,6 +299,7 @@ struct Run {
     double tie_s, held_s;   /* its patience with those, 0 once it is untied; and since when */
     bool waited_in_vain;    /* since a held term was last acknowledged */
     Node early;             /* Buffers */
+    Node in_mix, mixed;     /* while one link's line is put in turns: among its runs, and its Tasks */
     Program *program;
     Net *net;
     Group *group;
@@ -513,6 +519,7 @@ bool route_is_sound(const Net *net, const Route *route, int send_count);
 
 /* paths.c */
 bool net_is_lossy(const Net *net, double now_s);
+bool send_is_owed(const Task *, double now_s);
 bool link_is_open(const Task *task, int link, double now_s);
 int path_choose(const Task *task, double now_s, int *place);
 bool path_has_stalled(const Path *path);

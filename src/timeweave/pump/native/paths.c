@@ -23,6 +23,22 @@ static double widening(const Net *net, const Link *link, double now_s) {
     return fmin(fmin(link->pace, MOST_WIDENING), 1 + (now_s - net->lost_s) / (WIDENING_TRIPS * net->usual_trip_s));
 }
 
+/* It has long waited, and another run has just made room. */
+bool send_is_owed(const Task *task, double now_s) {
+    const Run *lender = task->run->net->lender;
+    return lender && lender != task->run && task->stage == BLOCKED && now_s > task->first_s + LONG_WAIT_S;
+}
+
+/* Runs' windows differ, and one with a wide window could keep a link closed to the others for good.
+ * So the room that it leaves goes to a send that has long waited. A relay's credit is never lent.
+ */
+static bool is_lent(const Task *task, int number, double trip_s, double now_s) {
+    const Net *net = task->run->net;
+    if (!send_is_owed(task, now_s) || number >= net->link_count - net->host_count) return false;
+    const Route *route = &net->lender->start.route;
+    return (double)net->links[number]->flight_bytes < route->windows[number] + route->shares[number] * trip_s;
+}
+
 /* A link with nothing in flight takes a frame of any size. */
 static bool is_open(const Task *task, int number, bool on_time, double now_s) {
     const Run *run = task->run;
@@ -41,7 +57,8 @@ static bool is_open(const Task *task, int number, bool on_time, double now_s) {
     if (lossy && link->pace > 1) trip_s *= widening(net, link, now_s);
     double window = route->windows[number] + route->shares[number] * trip_s;
     window += fan_further_bytes(task);
-    return !link->flight_bytes || (double)(link->flight_bytes + row_of(task)->length) <= window;
+    if (!link->flight_bytes || (double)(link->flight_bytes + row_of(task)->length) <= window) return true;
+    return is_lent(task, number, trip_s, now_s);
 }
 
 bool link_is_open(const Task *task, int number, double now_s) {

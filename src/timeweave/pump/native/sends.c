@@ -39,7 +39,9 @@ static bool keeps_its_place(const Task *task) {
 }
 
 /* Resends go first, and the oldest of them first of all, since its peer's time is running out. */
-static void block(Task *task, Link *link) {
+static void block(Task *task, Link *link, double now_s) {
+    if (list_empty(&link->waiting)) link->mixed_s = now_s;
+    if (!task->attempts && task->stage != BLOCKED) task->first_s = now_s;
     list_remove(&task->line);
     bool first = task->run->start.flags & URGENT || is_resend(task) || keeps_its_place(task);
     Node *place = first ? link->waiting.next : &link->waiting;
@@ -93,8 +95,9 @@ void send_offer(Pump *pump, Task *task) {
     }
     task->wire_bytes = code_expected_bytes(task);
     if (tie_follows(task) || sheaf_takes(pump, task) || fan_holds(pump, task)) return;
-    int closed, number = path_choose(task, clock_s(pump), &closed);
-    if (number < 0) block(task, task->run->net->links[closed]);
+    double now_s = clock_s(pump);
+    int closed, number = path_choose(task, now_s, &closed);
+    if (number < 0) block(task, task->run->net->links[closed], now_s);
     else send_launch(pump, task, number, NULL);
 }
 
@@ -108,11 +111,37 @@ static bool must_pause(Pump *pump, Net *net, double since_s) {
     return true;
 }
 
+static bool is_shared(const Link *link) {
+    EACH(node, &link->waiting)
+        if (OWNER(node, Task, line)->run != OWNER(link->waiting.next, Task, line)->run) return true;
+    return false;
+}
+
+/* One send of each run, and then the next of each. Else a run could wait for all of the others' frames. */
+static void mix(Link *link, double now_s) {
+    Node runs;
+    list_init(&runs);
+    link->mixed_s = now_s;
+    if (!is_shared(link)) return;
+    EACH(node, &link->waiting) {
+        Run *run = OWNER(node, Task, line)->run;
+        if (is_resend(OWNER(node, Task, line))) continue;
+        if (list_empty(&run->mixed)) list_put(&runs, &run->in_mix);
+        list_put(&run->mixed, node);
+    }
+    while (!list_empty(&runs)) EACH(node, &runs) {
+        Run *run = OWNER(node, Run, in_mix);
+        list_put(&link->waiting, run->mixed.next);
+        if (list_empty(&run->mixed)) list_remove(node);
+    }
+}
+
 /* A send that finds another of its links closed only moves there. If a whole line did so at every
  * answer, a host that is behind would do little else, so the rest are left to `rescue`.
  */
 static void wake(Pump *pump, Net *net, int link, double now_s) {
     Node *waiting = &net->links[link]->waiting;
+    if (now_s > net->links[link]->mixed_s + LONG_WAIT_S) mix(net->links[link], now_s);
     for (int moved = 0; !list_empty(waiting) && link_is_open(OWNER(waiting->next, Task, line), link, now_s);) {
         Task *task = OWNER(waiting->next, Task, line);
         if (moved >= MOST_MOVED && task->run->start.route.spares) {
@@ -150,6 +179,19 @@ static void rescue(Pump *pump, Net *net, double now_s) {
     }
 }
 
+/* The line at a path's first link could take all the room from those at its later ones. */
+static void wake_the_neglected(Pump *pump, Net *net, const Path *path, double now_s) {
+    Link *chosen = NULL;
+    for (int i = 0; i < path->link_count; i++) {
+        Link *link = net->links[path->links[i]];
+        if (list_empty(&link->waiting) || !send_is_owed(OWNER(link->waiting.next, Task, line), now_s)) continue;
+        if (!chosen || link->led_s < chosen->led_s) chosen = link;
+    }
+    if (!chosen) return;
+    chosen->led_s = now_s;
+    wake(pump, net, chosen->number, now_s);
+}
+
 /* Takes a send out of flight, and lets those that waited for its links go. */
 void send_withdraw(Pump *pump, Task *task) {
     list_remove(&task->line);
@@ -159,8 +201,11 @@ void send_withdraw(Pump *pump, Task *task) {
     if (task->sheaf) return sheaf_leave(pump, task);
     const Path *path = path_of(task);
     double now_s = clock_s(pump);
-    for (int i = 0; i < path->link_count; i++) wake(pump, task->run->net, path->links[i], now_s);
     Net *net = task->run->net;
+    net->lender = task->run;
+    wake_the_neglected(pump, net, path, now_s);
+    for (int i = 0; i < path->link_count; i++) wake(pump, net, path->links[i], now_s);
+    net->lender = NULL;
     if (task->run->start.route.spares && !list_empty(&net->blocked))
         net->open_s = fmin(net->open_s, now_s + net->policy.grain_s);
 }

@@ -64,8 +64,11 @@ class Instalments:
 
     @property
     def crowd(self) -> int:
-        """Its own instalments count as one."""
-        return max(self._steps[0].crowd - sum(not step.brief for step in self._steps[1:]), 1)
+        return max(step.crowd for step in self._steps)
+
+    @property
+    def relayed_s(self) -> float:
+        return sum(step.relayed_s for step in self._steps) / sum(self._shares[: len(self._steps)])
 
     @property
     def due_bytes(self) -> int:

@@ -1,0 +1,75 @@
+"""Neither a relay's orderly restart nor a port that rejects connections makes a host seem lost."""
+
+import errno
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.job import Job
+from tests.simulation.network import Connection
+from tests.simulation.test_promises import GBPS, finish, line, start
+from timeweave.model.topology import Host, Link, Switch, Topology
+
+LEFT_S = 5
+
+
+def after_its_relay_has_left(silence_s: float) -> Job:
+    first = start(line(3, 1 << 20), "all-to-all", 64, steps=0, hosts=(0, 2))
+    network, membership = first.network, replace(first.membership, job="b", silence_s=silence_s)
+    job = Job(network, 100, first._shape, skew_s=0.3, membership=membership)
+    network.run(LEFT_S)
+    network.hosts[1].node.leave()
+    network.hosts[1].kill()
+    return job
+
+
+@pytest.mark.parametrize(("silence_s", "gap_s"), [(2, 5), (2, 22), (20, 22)])
+def test_a_group_outlasts_the_restart_of_its_only_relay(silence_s, gap_s):
+    job = after_its_relay_has_left(silence_s)
+    job.network.at(LEFT_S + gap_s, job.network.hosts[1].start)
+    assert not any(finish(job))
+
+
+@pytest.mark.parametrize("silence_s", [2, 20])
+def test_and_fails_in_time_if_that_never_returns(silence_s):
+    assert all(finish(job := after_its_relay_has_left(silence_s)))
+    assert job.network.now < LEFT_S + 30
+
+
+def test_once_it_has_returned_a_short_limit_holds_again():
+    network = (job := after_its_relay_has_left(2)).network
+    network.at(LEFT_S + 3, network.hosts[1].start)
+    network.at(LEFT_S + 8, network.hosts[2].pause)
+    network.run(LEFT_S + 12)
+    assert job.clients[0].failed_s > LEFT_S + 8 and job.clients[0].blamed == ("h2",)
+
+
+def on_two_rails() -> Job:
+    names = "h0", "h1", "h2"
+    links = tuple(Link(name, rail, GBPS, 100) for name in names for rail in "ab")
+    topology = Topology(tuple(map(Host, names)), links, (Switch("a"), Switch("b")))
+    return start(topology, "all-to-all", 20_000, steps=30)
+
+
+@pytest.mark.parametrize("cable", range(4))
+def test_steps_go_round_a_port_that_rejects_connections(cable, monkeypatch):
+    accept = Connection._on_syn
+
+    def on_syn(connection):
+        is_rejected = 2 * cable + 1 in connection.route
+        connection.close(errno.ECONNREFUSED) if is_rejected else accept(connection)
+
+    monkeypatch.setattr(Connection, "_on_syn", on_syn)
+    job = on_two_rails()
+    job.network.drops = lambda _, __, route: 2 * cable + 1 in route
+    assert not any(finish(job))
+
+
+def test_a_death_is_still_noticed_at_once_though_the_other_port_is_cut():
+    network = (job := on_two_rails()).network
+    network.factor[2:4] = 0, 0
+    network.run(3)
+    network.hosts[1].kill()
+    job.running.remove(job.clients[1])
+    assert "h1 (rank 1) is dead" in finish(job)[0]
+    assert network.now < 6

@@ -1,0 +1,69 @@
+"""A step's limit allows for the steps that share its links, and for nothing else."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+from tests.simulation.job import Controller, Job, Version
+from tests.simulation.network import Network
+from tests.simulation.test_deadlines import slow_down
+from tests.simulation.test_promises import GBPS, finish, star, start
+from timeweave.model.topology import Host, Link, Switch, Topology
+from timeweave.model.workload import Workload
+from timeweave.plan.api import plan
+from timeweave.protocol.advice import Report
+from timeweave.protocol.send.flow import Flow
+
+
+def test_no_step_waits_for_all_of_the_frames_of_others(monkeypatch):
+    """Each opens as if it were alone, and no advice comes."""
+    monkeypatch.setattr(Flow, "opening", lambda _, speed, lead, *__: (lead, speed))
+    jobs = [first := start(star(2), "all-to-all", 500_000)]  # planned for 2 s
+    network = first.network
+    network.drops = lambda _, message, __: isinstance(message, Report)
+    jobs += [Job(network, 1, first._shape, name=f"job{n}") for n in range(19)]
+    network.run(4)
+    jobs.append(Job(network, 1, first._shape, name="last"))
+    assert not any(error for job in jobs for error in finish(job))
+
+
+def test_steps_that_only_wait_for_a_late_rank_lift_no_limit():
+    job = start(star(3), "all-to-all", 125_000, steps=0)  # planned for 1 s
+    network, shape = job.network, job._shape
+    for n in range(8):
+        waiting = Job(network, 1, lambda _: 40_000, name=f"job{n}", arrival_timeout_s=600)
+        waiting.clients[2].tamper = lambda calls: []
+    network.run(8)
+    slow_down(job, 1, 0.012)
+    assert all("too slow" in error for error in finish(Job(network, 1, shape, name="slowed")))
+    assert network.now < 8 + 30
+
+
+@pytest.mark.parametrize("back_bytes", [0, 2 << 20])
+def test_a_call_with_counts_has_the_time_that_a_small_relay_buffer_needs(back_bytes):
+    hosts = tuple(Host(f"h{n}", relay_buffer_bytes=32 << 10) for n in range(3))
+    cable = partial(Link, "h1", gbps=10 * GBPS, latency_us=200_000)
+    topology = Topology(hosts, (cable("h0"), cable("h2")))
+    version = Version(plan(Workload(topology, "all-to-all", (0, 2), (1, 1), 8192))[0], "planned")
+    counts = np.array([[0, 2 << 20], [back_bytes, 0]])
+    job = Job(Network(topology, 1, Controller(version)), 1, lambda _: counts)
+    assert not any(finish(job))
+    assert job.network.now > 45
+
+
+def test_steps_that_share_only_a_trunk_have_its_time_between_them():
+    pairs = 30
+    hosts = tuple(Host(f"h{n}") for n in range(2 * pairs))
+    links = [Link(host.name, "ab"[n % 2], GBPS, 100) for n, host in enumerate(hosts)]
+    topology = Topology(hosts, (*links, Link("a", "b", GBPS, 100)), (Switch("a"), Switch("b")))
+    ends = [(2 * n, 2 * n + 1) for n in range(pairs)]
+    workloads = [Workload(topology, "all-to-all", each, (1, 1), 8 * 400_000) for each in ends]
+    versions = [Version(plan(each)[0], f"job{n}") for n, each in enumerate(workloads)]
+    network, jobs = Network(topology, 1, controller := Controller(versions[0])), []
+    controller.coordinators = ["h0"]
+    for version in versions:  # each is planned for 1.6 s
+        controller.versions[version.name] = controller.current = version
+        jobs.append(Job(network, 1, lambda _: 400_000, name=version.name))
+        network.run(network.now + 5, lambda: all(it.member.step for it in jobs[-1].clients))
+    assert not any(error for job in jobs for error in finish(job))
