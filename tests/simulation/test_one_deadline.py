@@ -303,11 +303,15 @@ def test_a_slowed_step_that_loses_a_host_fails_within_thirty_seconds_of_slowing(
     assert job.network.now < 30
 
 
-@pytest.mark.xfail(strict=True, reason="that loss cannot be noticed in time, and has its own 30 s")
-@pytest.mark.parametrize(("victim", "at_s", "seed"), [(2, 29.5, None), (0, 24, 13)])
+TOO_LATE = pytest.mark.xfail(strict=True, reason="that loss cannot be noticed in time")
+
+
+@pytest.mark.parametrize(
+    ("victim", "at_s", "seed"), [pytest.param(2, 29.5, None, marks=TOO_LATE), (0, 24, 13)]
+)
 @with_any_luck
 def test_so_does_one_that_loses_it_just_before_they_end(victim, at_s, seed):
-    """In the second, the root's last words reach the slow host late, and that waits 7 s more."""
+    """In the second, the root's last words reach the slow host late, so the others must tell it."""
     job = start(star(), "all-to-all", 170_000)
     if seed:
         job.network.random.seed(seed)

@@ -94,7 +94,8 @@ def test_a_slow_port_is_told_from_its_uplinks():
     scene.run_to(1, 0.2)
     scene.set_rate([0, 1], 0.05)
     scene.ratios({})
-    assert scene.controller.factors == pytest.approx({0: 0.05, 1: 0.05}, abs=0.01)
+    thousandths = {link: round(1000 * it) for link, it in scene.controller.factors.items()}
+    assert thousandths == pytest.approx({0: 50, 1: 50}, abs=10)  # as they are told
 
 
 def test_a_pause_and_a_late_rank_cause_no_replan():

@@ -23,6 +23,7 @@ from timeweave.protocol.agree.messages import (
     Farewell,
     GroupMessage,
     Orders,
+    OutOfTime,
     Probe,
     Recount,
     RootGone,
@@ -86,6 +87,7 @@ class Group:
             Absence: (self.root or member.lookout).on_absence,
             Counts: member.on_counts,
             Recount: member.on_recount,
+            OutOfTime: member.lookout.on_out_of_time,
             Probe: member.lookout.cuts.on_probe,
         }
         if self.root:

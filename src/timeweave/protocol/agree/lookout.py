@@ -10,7 +10,7 @@ from timeweave.protocol.agree.callers import Callers
 from timeweave.protocol.agree.context import Context
 from timeweave.protocol.agree.cuts import Cuts
 from timeweave.protocol.agree.lateness import Lateness
-from timeweave.protocol.agree.messages import Absence, Orders, Verdict
+from timeweave.protocol.agree.messages import Absence, Orders, OutOfTime, Verdict
 from timeweave.protocol.agree.reasons import (
     late_ranks,
     name_slow_links,
@@ -125,6 +125,12 @@ class Lookout:
         elif absence.wants_membership:
             self._uplink.found()
 
+    def on_out_of_time(self, news: OutOfTime, arrived_s: float) -> None:
+        """The root's last words may have waited in a queue, so that its silence seems shorter."""
+        if self.step and arrived_s > self._uplink.heard_s + limits.PAUSE_S:
+            self._uplink.spread(news)
+            self._give_up(news.verdict)
+
     def _look(self) -> None:
         context, uplink = self._context, self._uplink
         now, heard_s, attentive = context.now(), uplink.heard_s, context.clock.attentive
@@ -226,7 +232,9 @@ class Lookout:
         step, last_look_s = self.step, self._last_look_s
         if step and uplink.root and is_out_of_time(now, last_look_s, uplink.root, uplink.arrived_s):
             slowness = trouble.reason if trouble else too_slow(now - self.moving_s, step.planned_s)
-            return Verdict(silent_and_slow(roster, root, slowness), root, cause=SILENT)
+            verdict = Verdict(silent_and_slow(roster, root, slowness), root, cause=SILENT)
+            uplink.spread(OutOfTime(roster.id, verdict))
+            return verdict
         # A trouble from before the call may be over, which the root is about to say.
         lasted = trouble and now > trouble.earliest_s + limits.MEMBER_GIVES_UP_S
         if trouble and lasted and now > self.called_s + timing.WAKING_S:

@@ -38,6 +38,7 @@ from timeweave.protocol.agree.messages import (
     Orders,
     Recount,
     Reminder,
+    RootGone,
     Status,
     Table,
     Verdict,
@@ -182,7 +183,7 @@ class Member:
         )
         if not position:
             if not self.told:
-                self._uplink.spread_loss()
+                self._uplink.spread(RootGone(self._roster.id))
             self.told = True
             self.end(self.fault or verdict)
             self._linger.set(0)

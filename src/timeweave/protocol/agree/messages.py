@@ -210,6 +210,23 @@ class RootGone(Datagram, tag=14):
     group: int
 
 
+class OutOfTime(Datagram, tag=33):
+    """From a member to others: the root fell silent as a slowed call's 30 s ran out."""
+
+    group: int
+    verdict: Verdict
+
+
 GroupMessage = (
-    Vote | Confirmation | Status | Orders | Farewell | Counts | Recount | Absence | RootGone | Probe
+    Vote
+    | Confirmation
+    | Status
+    | Orders
+    | Farewell
+    | Counts
+    | Recount
+    | Absence
+    | RootGone
+    | Probe
+    | OutOfTime
 )

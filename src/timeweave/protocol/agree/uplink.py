@@ -11,7 +11,7 @@ from cachetools import FIFOCache
 
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.context import Context
-from timeweave.protocol.agree.messages import Founding, Orders, RootGone, Status
+from timeweave.protocol.agree.messages import Founding, Orders, OutOfTime, RootGone, Status
 from timeweave.protocol.datagrams import Datagram
 from timeweave.protocol.fabric import Way, both_ways
 from timeweave.protocol.liveness import timing
@@ -85,9 +85,9 @@ class Uplink:
     def found(self) -> None:
         self.post(Founding(self._context.roster.membership))
 
-    def spread_loss(self) -> None:
-        """The root is gone. A member whose own way to it is cut as well could learn that too late
-        for the reform, so each passes it on to a few others, near and far, by two ways each."""
+    def spread(self, loss: RootGone | OutOfTime) -> None:
+        """A member whose own way to the root is cut or slow could learn of its loss too late. So
+        each passes that on to a few others, near and far, by two ways each."""
         site, roster = self._context.site, self._context.roster
         count = len(roster.hosts)
         steps = (sign << power for power in range(count.bit_length()) for sign in (1, -1))
@@ -96,7 +96,7 @@ class Uplink:
             find = partial(site.path, site.fabric, site.host, host, salt=next(site.serials))
             first = find({}) or ()
             for path in filter(None, {first, find(both_ways([first]))}):
-                site.post(site.fabric.way(path, next(site.serials)), RootGone(roster.id))
+                site.post(site.fabric.way(path, next(site.serials)), loss)
 
     def tell(self) -> None:
         """Send the status once."""

@@ -74,6 +74,7 @@ class Links:
         self._slow_both_ways = np.zeros(count, bool)  # and neither has been whole since
         self._quick, self._late = Quick(count), Late(count)
         self._sparse, self._relapses = Sparse(count), Relapses(nominal)
+        self._may_fall = np.zeros(count, bool)  # if its next sparse frames are as late as the last
 
     @property
     def factors(self) -> np.ndarray:
@@ -298,6 +299,10 @@ class Links:
         rate, frame = self.rate[links], self._sent_bytes[links]
         extra = (least_s - self._of_parallels(self._low_s)[links]) * rate / frame
         found = rate / (1 + extra.clip(-0.5, 1) * (abs(extra) > tuning.EXACT))
+        # One burst may have met a queue elsewhere, so a fall below the other direction needs two.
+        is_odd = found < np.minimum(rate, (1 - tuning.LASTING_CHANGE) * self._opposite_rate(links))
+        found = np.where(is_odd & ~self._may_fall[links], rate, found)
+        self._may_fall[links] = is_odd
         # A token bucket passes single frames too soon, so the other direction limits a rise.
         most = np.maximum(rate, self._opposite_rate(links))
         self._set_rates(links, np.minimum(found, most))
