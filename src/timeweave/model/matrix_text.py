@@ -53,7 +53,8 @@ def parse_table(text: str, seating: Seating) -> Table:
     table = list(_split(lines))
     check_ranks(len(table) - _MAX_HEADING_LINES)
     first = next((place for place, line in enumerate(table) if _is_row(line, table[-1])), None)
-    require(first is not None, "the file holds no numbers")
+    advice = "write plain bytes, with no marks between thousands"
+    require(first is not None, "the file holds no numbers" + f"; {advice}" * (len(table) > 1))
     assert first is not None
     first = _past_numbered_heading(table, first, labeller)
     above, body = table[:first], table[first:]
@@ -61,6 +62,12 @@ def parse_table(text: str, seating: Seating) -> Table:
     firsts, width = [line.cells[0] for line in body], len(body[0].cells)
     numbered = width == len(body) + 1 and labeller.are_numbers(firsts)
     labels = firsts if width > 1 and (numbered or not any(map(_is_number, firsts))) else []
+    for column in range(1, width if len(body) > 1 else 0):
+        if all(len(line.cells) == width and _is_text(line.cells[column]) for line in body):
+            raise InputError(
+                f"column {column + 1} holds only text, such as {body[0].cells[column][:40]!r}; "
+                "make it the first if it labels the rows, or else remove it"
+            )
     rows = []
     for number, _, cells in body:
         with naming(f"line {number}"):
@@ -171,6 +178,10 @@ def _words(line: str) -> list[str]:
 
 def _is_number(cell: str) -> bool:
     return bool(re.match(r"\s*[-+]?(\.?\d[\d.,eE+-]*|nan|inf)\s*$", cell, re.I))
+
+
+def _is_text(cell: str) -> bool:
+    return cell.strip()[:1].isalpha() and not _is_number(cell)
 
 
 def _is_row(line: _Line, last: _Line) -> bool:
