@@ -1,9 +1,18 @@
-# Many busy groups pass a link's `max_gbps` (open)
+# Many busy groups pass a link's `max_gbps` (open for first calls)
 
 Found by a tester, a model that had written none of the code. Forty subgroups with a call each, which needed 19 s at the ceiling, took 10 s, and 2.3 s in their first round.
 
 **Causes,** by reading. No step of a large crowd is paced to over 10 s, so that neither idle groups nor wrong advice can fail it. And new groups count as one until the controllers have counted them.
 
-**To try.** No fix has been tried. A host could count the groups that it sees sending, whatever the controllers say. Pacing past 10 s also needs a step's limit to allow for its rivals.
+**Fix.** Advice may slow a step to its group's part of the ceiling, however long that takes, since its limit now grows with its rivals. Without advice it still
+opens at no more than 10 s. A host also counts its own groups that use a ceiling, whatever the controllers say.
 
-**Test.** `test_so_do_busy_groups_that_need_over_ten_seconds_together` in `tests/simulated/test_ceilings.py`, which is expected to fail. The first round has none.
+**Failed try.** A slower opening, by the number of groups that the host is sending for. The first of them knew of none, and groups that only waited could have failed a step that got no advice.
+
+**Measured.** On a testbed of four hosts, forty subgroups whose calls need 19.2 s at the ceiling took 14.1, 19.5 and 19.2 s in three rounds.
+
+**Still open.** In that first round, the groups that start first know of few others, and advice cannot slow them to over 10 s.
+
+**Cost.** A host's groups on different links with ceilings slow each other until advice comes.
+
+**Tests.** In `tests/simulated/test_ceilings.py`: `test_so_do_busy_groups_that_need_over_ten_seconds_together` and the next. The last there is expected to fail.

@@ -7,7 +7,7 @@ Found by reading. In the simulator, 24 groups sent twice the ceiling.
 **Fix.** They count all. Above eight the number is rounded up, so that a new group seldom changes the others' orders.
 
 **Cost.** Idle groups count too, so on a link with `max_gbps` they slow short steps further than before. To keep that from failing a step, those beyond eight
-stretch it to no more than 10 s. Only groups that need longer than that together can still pass the ceiling.
+stretch it to no more than 10 s. Only groups that need longer than that together [passed the ceiling after that](busy-groups-pass-ceiling.md).
 
 **Idle groups.** That cost was [a bug of its own](idle-groups-stretch-capped-steps.md).
 

@@ -8,7 +8,6 @@ import pytest
 
 from benchmarks import clusters
 from benchmarks.simulated import Scene, simulate
-from tests.simulation.job import Violation, require
 from timeweave.control.groups.coordinators import Coordinators
 from timeweave.model.groups_file import GroupsEntry, mix_of
 from timeweave.model.topology import Host, Link, Switch, Topology
@@ -85,10 +84,13 @@ def test_busy_groups_on_the_same_hosts_fill_a_ceiling_and_keep_to_it(count, size
     assert 0.8 < share_of_ceiling(groups(count, size)) < 1.15
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="no step is paced to over 10 s")
 def test_so_do_busy_groups_that_need_over_ten_seconds_together():
-    share = share_of_ceiling(groups(24, 96 << 10), 12000)
-    require(share < 1.15, f"they took {share:.2f} of the ceiling")
+    assert share_of_ceiling(groups(24, 96 << 10), 12000) < 1.15
+
+
+def test_so_do_groups_that_the_controllers_have_yet_to_count(monkeypatch):
+    monkeypatch.setattr(Coordinators, "crowd", lambda *_: 1)
+    assert share_of_ceiling(groups(24, 32 << 10)) < 1.15
 
 
 def test_steps_that_are_mostly_headers_and_votes_keep_to_it():
@@ -107,3 +109,10 @@ def test_idle_groups_leave_a_step_its_hosts_part_without_advice():
     debts.charge(1, began_s=0, time_s=0.016, advised_s=np.inf)
     assert debts.part(0.001, crowd=200, sending={0}, now=0.01) == 0.032
     assert debts.part(0.001, crowd=200, sending={0}, now=0.02) == 0.016
+
+
+@pytest.mark.xfail(strict=True, reason="the first of them to start know of few others")
+def test_so_do_the_first_calls_of_new_groups_that_need_over_ten_seconds(monkeypatch):
+    monkeypatch.setattr(Coordinators, "crowd", lambda *_: 1)
+    monkeypatch.setattr(Debts, "charge", lambda *_: None)  # so that every call is like a first
+    assert share_of_ceiling(groups(24, 96 << 10), 12000) < 1.15

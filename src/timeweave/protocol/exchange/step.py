@@ -68,11 +68,13 @@ class Step:
         self._capped_s, self._group, paced = 0.0, call.roster.id, not compiled.brief
         if compiled.capped_s:
             debts, now = sender.debts, sender.now()
-            crowd, groups = flow.party.steering.crowd, sender.open_groups | {self._group}
+            groups = sender.open_groups | {self._group}
+            crowd = debts.crowd(flow.party.steering.crowd, self._group, groups, now)
             self._began_s, self._capped_s = now, debts.part(compiled.capped_s, crowd, groups, now)
             span_s = self._capped_s * ratio / compiled.share
             lead, speed = debts.opening(self._group, span_s, lead, speed, now)
-            least = min(least, speed)
+            # If all of those groups are busy, advice may slow it to its part, and its limit grows.
+            least = min(least, speed, compiled.share / (compiled.capped_s * crowd * ratio))
             paced |= crowd > 1 and span_s > tuning.MIN_ROUND_S
         pace = lead, speed, compiled.unconfirmed
         self._run = Run(

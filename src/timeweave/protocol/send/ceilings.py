@@ -56,6 +56,11 @@ class Debts:
         self._hosts = hosts
         self._paid_s: dict[int, float] = {}  # when what it has sent is within its part
 
+    def crowd(self, counted: int, group: int, sending: set[int], now: float) -> int:
+        """The controllers have not `counted` new groups, but a host knows those of its own."""
+        self._paid_s.setdefault(group, -inf)
+        return max(counted, sum(at_s > now or k in sending for k, at_s in self._paid_s.items()))
+
     def part(self, need_s: float, crowd: int, sending: set[int], now: float) -> float:
         """The time of a step that needs so much of links which `crowd` groups divide.
 
