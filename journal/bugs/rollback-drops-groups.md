@@ -12,7 +12,7 @@ A pin that has waited for 10 s is now set aside until its turn.
 
 **What a second tester, a model too, found in it.** Publishing the first group's file overwrote that version's list of groups, as did a submit with the same first group.
 A pin now leaves the list, and a rollback to a version that two workloads share is refused. After an upgrade, a rollback is refused if its version may have had groups:
-the job has some, or the version has only some of its hosts and the job has other plans. Any other first group, of a job that had none at the upgrade, is taken for a plain job.
+the job has some, or [its plans suggest so](upgraded-group-versions-trimmed.md). Any other first group, of a job that had none at the upgrade, is taken for a plain job.
 
 **Cost.** A schedule for other hosts than the job's is refused, where it used to reshape the job. 0.5.0 did not store a job's earlier groups, so `rollback JOB` across the upgrade is refused for such a job.
 

@@ -29,7 +29,7 @@ from timeweave.control.planning.rooms import Offer, Rooms, holds_sums, outside_r
 from timeweave.control.planning.sharing import Division, Tenant, buffer_shares, union
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.cluster import ClusterState
-from timeweave.control.state.job import Answer, Company, Job, row_of
+from timeweave.control.state.job import Answer, Company, Job
 from timeweave.control.state.records import Basis, Demand, Group, Pin, Plan, pack_by_link
 from timeweave.control.waking import Signals
 from timeweave.remote.messages import GroupOrders, PlanKey
@@ -269,8 +269,7 @@ class Assignments:
 
     def _leaving(self, name: str, job: Job) -> Job:
         """Its answer becomes the previous one, whose version stands for all of it from now on."""
-        if not job.answer.lead:
-            self._catalog.answers.setdefault(row_of(name, job.answer.version), job.answer)
+        self._catalog.answers.note(name, job.answer)
         return replace(job, earlier=job.answer)
 
     def _conditions(
@@ -462,7 +461,7 @@ class Assignments:
         chosen = filter(None, (needs[it].plan for it in wanted.demands))
         answer = Answer(tuple(plan.key for plan in chosen), wanted.shape, 0, wanted.other_hosts)
         plans = [self._catalog.plans[key] for key in answer.plans]
-        self._catalog.answers[row_of(name, answer.version)] = answer
+        self._catalog.answers.note_submit(name, answer)
         self.give(name, replace(record, answered=record.latest, pins=()), answer, plans)
 
     def _switch(self, name: str, record: Job) -> None:

@@ -81,21 +81,31 @@ class Choices:
             return change.once(subject_of(name), lambda: self._pin(name, whole, plans, as_previous))
 
     def _whole(self, name: str, version: str, as_previous: bool) -> Answer | None:
-        """All that the job had when this was its version. None if it was only one group's."""
+        """All that this version stands for in that job. None if it is only one call's."""
         job, previous = self._catalog.jobs.get(name, Job()), self._jobs.previous(name)
-        stored = self._catalog.answers.get(row_of(name, version))
         if as_previous and version == previous.version:
             return previous
-        is_present = version == job.answer.version and not job.answer.lead
-        if is_present and (not stored or stored.ambiguous or job.answered.tag):
-            return job.answer
-        if stored and stored.ambiguous:
-            cause = f"submits of {name!r} with different groups were given {version}"
-            raise Refused(f"{cause}: submit the workload that you want again", 409)
-        if as_previous and job.answer.shape and not stored:
+        answers, own = self._catalog.answers, self._answer(name, version)
+        if version == job.answer.version and not job.answer.alone:
+            is_anothers = own.ambiguous and answers.differ(own, job.answer)
+            return own if own.printed and not is_anothers else job.answer
+        if own.plans:
+            return self._agreed([own])
+        if as_previous and job.answer.shape:
             raise Refused(f"{version} is no longer the previous version of the job {name!r}", 409)
-        is_previous = version == previous.version and not (previous.lead or previous.partial)
-        return stored or (previous if is_previous else None)
+        if version == previous.version and not (previous.alone or previous.partial):
+            return previous
+        others = list(answers.named(version).values())
+        has_groups = any(it.shape or it.partial for it in others)
+        return self._agreed(others) if has_groups and not self._has_had(name, version) else None
+
+    def _agreed(self, wholes: list[Answer]) -> Answer:
+        """One of those that a version stands for, if they all have the same groups."""
+        whole = max(wholes, key=lambda it: (it.partial, it.printed))
+        if any(it.ambiguous or self._catalog.answers.differ(it, whole) for it in wholes):
+            cause = f"submits with different groups were given {whole.version}"
+            raise Refused(f"{cause}: submit the workload that you want again", 409)
+        return whole
 
     async def _carry(self, files: AsyncExitStack, name: str, old: Plan, is_group: bool) -> Plan:
         """A job may have thousands of groups, so none is verified twice on one topology."""
@@ -140,15 +150,21 @@ class Choices:
 
     def _holder_of(self, plan: Plan) -> str:
         """Jobs with the same workload are given one version, which names only the first."""
-        names = sorted(
-            name
-            for name, job in self._catalog.jobs.items()
-            if plan.version in (*job.history, *job.earlier.versions)
-            or any(plan.version in self._answer(name, it).versions for it in job.history)
-        )
-        require(len(names) < 2, f"name the job: it could be {' or '.join(names)}")
+        answers, jobs = self._catalog.answers, self._catalog.jobs
         alike = [need.job for need in self._assignments.needs_of(plan.demand)]
-        return (names or (alike if len(alike) == 1 else [plan.job]))[0]
+        names = {name for name in jobs if self._has_had(name, plan.version)}
+        names = names or set(alike if len(alike) == 1 else ())
+        wholes = answers.named(plan.version)
+        meant = [wholes.get(name, Answer((plan.key,))) for name in names]
+        # A removed job gives way only to one in which the version stands for the same.
+        names.update(n for n, it in wholes.items() if all(answers.differ(it, m) for m in meant))
+        require(len(names) < 2, f"name the job: it could be {' or '.join(sorted(names))}")
+        return min(names, default=plan.job)
+
+    def _has_had(self, name: str, version: str) -> bool:
+        job = self._catalog.jobs.get(name, Job())
+        wholes = job.answer, job.earlier, *(self._answer(name, it) for it in job.history)
+        return version in job.history or any(version in it.versions for it in wholes)
 
     def _answer(self, name: str, version: str) -> Answer:
         return self._catalog.answers.get(row_of(name, version), Answer())
@@ -190,7 +206,8 @@ class Choices:
     ) -> JobInfo:
         """`chosen` has a plan for each of those of `whole`, or else just one."""
         self._planning.refresh()
-        catalog, job = self._catalog, self._jobs.admit(name, [it.demand for it in chosen])
+        catalog, other_hosts = self._catalog, whole.other_hosts if whole else ()
+        job = self._jobs.admit(name, [it.demand for it in chosen], other_hosts)
         for plan in chosen:
             if (now := self._assignments.alone(plan.demand)).breaks(plan):
                 raise Refused(now.broken_link(plan), 409)
@@ -198,23 +215,31 @@ class Choices:
         answer, lead = replace(answer, plans=tuple(plan.key for plan in plans)), answer.lead
         pinned = [plans[lead], *(it for it in plans if whole and it is not plans[lead])]
         pins = [Pin(it.key, self._assignments.alone(it.demand).basis()) for it in pinned]
-        if not lead:
-            catalog.answers.setdefault(row_of(name, answer.version), answer)
+        catalog.answers.note(name, answer, printed=True)
         job = replace(job, answered=Request("", job.weight, catalog.stamp()), pins=tuple(pins))
         self._assignments.give(name, job, answer, plans)
         return self._keep_pins(name, answer if as_previous else None)  # a repeat goes no further
 
     def _with_one(self, name: str, job: Job, plan: Plan) -> tuple[Answer, list[Plan]]:
         """A job's plans once a single one is pinned. It never drops a group."""
-        if any(self._catalog.company(name, it).shape for it in job.requests):
-            raise Refused(f"the groups of the job {name!r} are still being planned", 409)
+        if not all(self._supersedes(name, job, it, plan) for it in job.requests):
+            cause = f"the job {name!r} is still being planned"
+            raise Refused(f"{cause}: pin a part of it once its submit is answered", 409)
         own = job.answer.plans[: len(job.answer.plans) - job.answer.has_extra]
         plans = [self._catalog.plans[key] for key in own]
         lead = self._place_of(name, job, [it.demand for it in plans], plan) if plans else 0
-        if lead or job.answer.shape:
+        if alone := bool(lead or job.answer.shape):
             plan = self._within(plans[0].demand, plan)
-        answer = replace(job.answer, lead=lead, has_extra=0 < lead == len(plans))
+        answer = replace(job.answer, lead=lead, alone=alone, has_extra=0 < lead == len(plans))
         return answer, [*plans[:lead], plan, *plans[lead + 1 :]]
+
+    def _supersedes(self, name: str, job: Job, request: Request, plan: Plan) -> bool:
+        """Whether this pin would leave nothing of the request, had that been answered first."""
+        company = self._catalog.company(name, request)
+        if company.shape or job.answer.shape:
+            return False
+        (asked,) = company.demands
+        return _likeness(asked, plan.demand)[0] or not self._place_of(name, job, [asked], plan)
 
     def _place_of(self, name: str, job: Job, own: list[Demand], plan: Plan) -> int:
         """Which of a job's own calls it is for. One past the last, if for another that it makes."""

@@ -71,6 +71,8 @@ class Submits:
                 raise Refused(f"{doubt}a later request changed or removed the job {name!r}", 409)
             info = self._jobs.info(name, review=False)
             self._catalog.acknowledge(self._catalog.plans[key] for key in job.answer.plans)
+            if job.answered.covers(request):  # a group may have been replanned since
+                self._catalog.answers.note_submit(name, job.answer)
             if info.pending or all([await self._is_kept(it) for it in job.answer.versions]):
                 return change.conclude(info)
             self._ask_again(name, request)
@@ -86,7 +88,7 @@ class Submits:
             return change.once(subject_of(name), lambda: self._accept(name, company, asked))
 
     def _accept(self, name: str, company: Company, asked: JobRequest) -> str:
-        catalog, job = self._catalog, self._jobs.admit(name, company.demands)
+        catalog, job = self._catalog, self._jobs.admit(name, company.demands, company.other_hosts)
         pending = sum(bool(other.requests) for other in catalog.jobs.values())
         if not job.requests and pending >= MAX_PENDING:
             raise Refused(f"{MAX_PENDING} requests are already waiting for the planner", 429)

@@ -22,6 +22,7 @@ from itertools import zip_longest
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from timeweave.control.state import saving
 from timeweave.control.state.job import Answer, Company, Job, Request, row_of
@@ -108,14 +109,30 @@ class Table(MutableMapping[str, T]):
 
 
 class _Answers(Table[Answer]):
-    """Two submits that share their first group may get one version, which then names neither."""
+    """What each version by which a job was known stands for. They outlast the job."""
 
-    def __setitem__(self, name: str, row: Answer) -> None:
-        known, plans = self.get(name, row), self._catalog.plans
-        before, now = ({plans[k].demand for k in it.plans if k in plans} for it in (known, row))
-        differs = len(known.plans) != len(row.plans) or not before <= now
-        ambiguous = known.ambiguous or (differs and bool(known.shape or row.shape))
-        super().__setitem__(name, msgspec.structs.replace(row, ambiguous=ambiguous))
+    def note_submit(self, job: str, answer: Answer) -> None:
+        """Two submits with the same first group may get one version, which then names neither."""
+        known = self.get(row := row_of(job, answer.version), Answer())
+        ambiguous = known.ambiguous or (known.printed and self.differ(known, answer))
+        self[row] = replace(answer, printed=True, ambiguous=ambiguous)
+
+    def note(self, job: str, answer: Answer, printed: bool = False) -> None:
+        """Only a submit changes what a printed version stands for."""
+        row = row_of(job, answer.version)
+        if not (answer.alone or self.get(row, Answer()).printed):
+            self[row] = replace(answer, printed=printed, ambiguous=False)
+
+    def named(self, version: str) -> dict[str, Answer]:
+        """By job."""
+        return {row.rpartition("/")[0]: it for row, it in self.items() if it.version == version}
+
+    def differ(self, one: Answer, other: Answer) -> bool:
+        """Whether they have different groups, as far as the plans that are left can tell."""
+        plans = self._catalog.plans
+        demands = {plans[key].demand for key in (*one.plans, *other.plans) if key in plans}
+        is_alike = len(demands) <= len(one.plans) == len(other.plans)
+        return bool(one.shape or other.shape) and not is_alike
 
 
 class Catalog:
@@ -181,7 +198,7 @@ class Catalog:
 
     def acknowledge(self, plans: Iterable[Plan]) -> None:
         for plan in plans:
-            self.plans[plan.key] = msgspec.structs.replace(plan, acknowledged=True)
+            self.plans[plan.key] = replace(plan, acknowledged=True)
 
     @property
     def fence(self) -> dict[str, int]:

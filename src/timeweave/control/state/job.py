@@ -49,6 +49,8 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
     shape: str = ""  # as in `Company`
     lead: int = 0  # the plan whose version names it: the first, or one that was pinned alone
     other_hosts: tuple[str, ...] = ()  # as in `Company`
+    alone: bool = False  # its lead was pinned alone, so its version stands for no other plan
+    printed: bool = False  # a request was answered with its version, which stands for these plans
     ambiguous: bool = False  # a submit with other groups was given its version too
     has_extra: bool = False  # its last plan is for a call that was only pinned
     partial: bool = False  # it may have had further groups, of which release 0.5 kept no list

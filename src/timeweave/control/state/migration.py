@@ -2,11 +2,16 @@
 
 from __future__ import annotations
 
+from math import inf
+
 import msgspec
+from msgspec.structs import replace
 
 from timeweave.control.state.catalog import JOB_PREFIX, Catalog
 from timeweave.control.state.job import Answer, Company, Job, Request, row_of
 from timeweave.control.state.records import Demand, Pin, Plan
+
+MIGRATED_KEY = "jobs-migrated"
 
 
 class OldRequest(msgspec.Struct, frozen=True):
@@ -27,7 +32,15 @@ class OldJob(msgspec.Struct, frozen=True):
     previous: str = ""
     accepted: tuple[OldRequest, ...] = ()
     company: Company | None = None
-    wanted_company: Company | None = None
+    wanted_company: Company | msgspec.UnsetType | None = msgspec.UNSET
+
+    @property
+    def knew_groups(self) -> bool:
+        """Whether the release that wrote it did."""
+        return self.wanted_company is not msgspec.UNSET
+
+
+REMOVED = OldJob(wanted_company=None)
 
 
 async def migrate_jobs(catalog: Catalog) -> None:
@@ -36,42 +49,55 @@ async def migrate_jobs(catalog: Catalog) -> None:
     for name in [name for name, job in catalog.jobs.items() if job.is_empty]:
         if entry := await catalog.store.get(JOB_PREFIX + name):
             olds[name] = msgspec.msgpack.decode(entry.value, type=OldJob)
-    plans = sorted(catalog.plans.values(), key=lambda plan: plan.published_at) if olds else []
-    latest = {plan.demand: plan for plan in plans}
+    if not olds and await catalog.store.get(MIGRATED_KEY):
+        return
+    catalog.write(MIGRATED_KEY, b"1")
+    plans = sorted(catalog.plans.values(), key=lambda plan: plan.published_at)
+    for name in {it.job for it in plans if it.acknowledged}.union(olds):
+        _note_history(catalog, name, olds.get(name, REMOVED), plans)
     for name, old in olds.items():
-        _note_history(catalog, name, old, plans)
-        catalog.put_job(name, _migrated(catalog, name, old, latest))
+        catalog.put_job(name, _migrated(catalog, name, old, plans))
+    catalog.acknowledge(plans)  # only a submit's first group was marked, so any may have been given
 
 
 def _note_history(catalog: Catalog, name: str, old: OldJob, plans: list[Plan]) -> None:
     """Which versions had groups was not stored. One that may have must not pass for the job."""
-    given = {it.version: it for it in plans if it.version in (*old.history, old.previous)}
-    demands, own = {it.demand for it in given.values()}, catalog.plans.get(old.plan)
-    others = [it for it in plans if it.job == name and it.demand not in demands]
-    for version, plan in given.items():
-        if old.company and plan.demand in old.company.members:
-            continue
-        is_smaller = own is not None and set(plan.demand.hosts) < set(own.demand.hosts)
-        partial = bool(old.company or (others and is_smaller))
-        catalog.answers[row_of(name, version)] = Answer((plan.key,), partial=partial)
-        catalog.acknowledge(others if partial else ())  # any may have been given out
-    catalog.acknowledge(others if old.company else ())
+    had = {*old.history, old.previous}
+    given = [it for it in plans if it.version in had or (it.acknowledged and it.job == name)]
+    demands = {it.demand for it in given}
+    others = {it.demand for it in plans if it.job == name} - demands
+    # Those are of its groups or its launches. A plain job's launches keep to its hosts.
+    places = {frozenset(it.hosts) for it in demands}
+    has_strays = any(not any(place.issuperset(it.hosts) for place in places) for it in others)
+    later_groups = set(old.company.demands[1:] if old.company else ())
+    for plan in (it for it in given if it.demand not in later_groups):
+        is_part = bool(others) and any(set(plan.demand.hosts) < place for place in places)
+        partial = bool(old.company) or (old.knew_groups and (is_part or has_strays))
+        if partial or plan.version in had:
+            catalog.answers.note(name, Answer((plan.key,), partial=partial))
 
 
-def _migrated(catalog: Catalog, name: str, old: OldJob, latest: dict[Demand, Plan]) -> Job:
+def _latest(plans: list[Plan], own: Plan, company: Company, until: float = inf) -> list[Plan]:
+    """For each group that had one by then."""
+    latest = {it.demand: it for it in plans if it.published_at <= until} | {own.demand: own}
+    return [latest[it] for it in company.demands if it in latest]
+
+
+def _migrated(catalog: Catalog, name: str, old: OldJob, stored: list[Plan]) -> Job:
     asked, answer, tag = list(old.accepted), Answer(), ""
     if old.wanted:
-        asked.append(OldRequest(old.wanted, old.weight, old.submitted_at, old.wanted_company))
+        wanted = old.wanted_company if isinstance(old.wanted_company, Company) else None
+        asked.append(OldRequest(old.wanted, old.weight, old.submitted_at, wanted))
     weight = old.answered_weight if old.wanted else old.weight
     if own := catalog.plans.get(old.plan):
         company = old.company or Company("", (own.demand,))
-        found = [own if it == own.demand else latest.get(it) for it in company.demands]
-        plans, tag = [plan for plan in found if plan], company.tag
-        answer = Answer(tuple(plan.key for plan in plans), company.shape, plans.index(own))
-        catalog.acknowledge(plans)
-        if not answer.lead:
-            catalog.answers[row_of(name, answer.version)] = answer
-        if not all(found):
+        plans, tag = _latest(stored, own, company), company.tag
+        lead = plans.index(own)
+        answer = Answer(tuple(it.key for it in plans), company.shape, lead, alone=lead > 0)
+        given = tuple(it.key for it in _latest(stored, own, company, own.given_at))
+        printed = len(given) == len(company.demands)
+        catalog.answers.note(name, replace(answer, plans=given) if printed else answer, printed)
+        if len(plans) < len(company.demands):
             asked.insert(0, OldRequest(own.demand, weight, old.submitted_at, company))
     requests: dict[str, Request] = {}
     for it in asked:
