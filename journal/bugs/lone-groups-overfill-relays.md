@@ -12,4 +12,4 @@ A group that must shrink grows nowhere, so two cannot displace each other for ev
 **Still open.** The earlier groups keep their larger parts until those solves end, and for the step that is running. A group for which no schedule fits
 its part gets the whole. Only a limit in the agent, across groups, would close those, and that could make groups wait for each other in a circle.
 
-**Test.** `test_groups_that_are_solved_alone_divide_every_buffer_that_they_use`.
+**Test.** `test_groups_that_are_solved_alone_divide_every_buffer_that_they_use`. The one after it is expected to fail.

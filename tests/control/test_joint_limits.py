@@ -189,3 +189,11 @@ def test_groups_that_are_solved_alone_divide_every_buffer_that_they_use(manned, 
             claims[holders] += it.workload.topology.relay_buffer[holders]
         assert claims.max() <= room
     assert claims.max() > room / 2
+
+
+@pytest.mark.xfail(strict=True, reason="it takes its even part at once, and waits for no replan")
+def test_a_new_group_that_is_solved_alone_takes_only_what_the_others_have_left():
+    rooms = Rooms()
+    first, late = (Demand("reduce-scatter", ("shared", it), (1, 1), 2) for it in "ab")
+    rooms.give(first, (120, 120))
+    assert rooms.offer(late, (120, 120), is_alone=True).safe[0] == 0

@@ -208,6 +208,8 @@ class Dialer:
                 not self._holds(lane) or connection.port in (self._known_ports(lane) or ())
             ):
                 works()
+            elif connection:  # which also shows whether its chosen ports are shut
+                self._correct(lane)
 
         if self.takes(lane):
             self._pump.reset(lane)
