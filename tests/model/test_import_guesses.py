@@ -99,3 +99,16 @@ def test_a_node_that_lacks_a_label_joins_its_rack_or_is_named(read):
         links, notes = read(nodes("ezr", odd, "ezs"), *RATES)
         assert links == whole and "g1" in notes
     assert "g1" in read(nodes("ezr", "e?r", "eyr"), *RATES)[1]
+
+
+def test_a_host_may_have_a_chassis_id_for_each_port_and_hear_itself(read):
+    machines = {f"leaf{n}": [heard("swp1", "g", n, f"eth{n}")] for n in (1, 2)}
+    machines["g"] = [heard(f"eth{n}", f"leaf{n}", 10 + n, "swp1") for n in (1, 2, 3)]
+    machines["g"].append(heard("eth3", "g.lab", 1, "eth4"))
+    links, notes = read(dump(machines), *HOST_RATE)
+    assert links == [f"g leaf{n} 100" for n in (1, 2, 3)] and "for each port: g" in notes
+
+
+def test_two_management_switches_may_serve_each_other(read):
+    extra = "m:swp1 -- leaf:eth0; n:swp1 -- h:eth0; m:eth0 -- n:swp9; n:eth0 -- m:swp9"
+    assert read(f"graph {{ {FABRIC}; {extra} }}", *RATES)[0] == CABLES

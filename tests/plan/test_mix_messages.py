@@ -12,10 +12,14 @@ from tests.verify.test_joint_bound import mix_of
 from timeweave.errors import InvalidSchedule
 from timeweave.model.mix import MixSchedule
 from timeweave.model.share import Amounts, Share
+from timeweave.model.topology import Host, Link, Topology
 from timeweave.model.topology_file import save_topology
+from timeweave.model.workload import Workload
 from timeweave.model.workload_file import load_calls
 from timeweave.plan.joint.whole import plan_whole
 from timeweave.plan.mix.planner import plan_mix
+from timeweave.plan.mix.shares import plan_on_shares
+from timeweave.plan.mix.spacing import spaced
 from timeweave.plan.options import Options
 from timeweave.report.mix import explain_mix
 from timeweave.verify import verify
@@ -73,3 +77,13 @@ def test_verify_refuses_a_lone_share_that_exceeds_the_whole(mix):
     for larger, what in (faster, "its rate"), (roomier, "its relay buffer"):
         with pytest.raises(InvalidSchedule, match=what):
             verify(replace(good, workload=replace(good.workload, topology=larger)))
+
+
+def test_groups_whose_small_relays_need_a_period_take_turns_too():
+    hosts = tuple(Host(f"h{n}", relay_buffer_bytes=1 << 16) for n in range(8))
+    links = tuple(Link(f"h{n}", f"h{(n + 1) % 8}", 100 if n % 3 else 10, 50) for n in range(8))
+    ring = Topology(hosts, links)
+    call = Workload(ring, "all-to-all", tuple(range(8)), (1,) * 8, 12 << 20, message_cost_s=1e-5)
+    apart = plan_on_shares(mix_of(call, call), Options(deadline=0))
+    assert all(each.repeats > 1 for each in apart.schedules)
+    assert verify_mix(spaced(apart)).sends

@@ -67,3 +67,16 @@ def test_a_large_launch_that_has_not_called_gets_its_direct_schedule(monkeypatch
     network = launched(workload).network
     network.controller.is_down = True
     assert not any(finish(Job(network, 1, lambda _: 4, group="world/late")))
+
+
+@pytest.mark.xfail(strict=True, reason="a step that one host has begun keeps its version")
+def test_a_call_that_waits_for_a_late_rank_moves_to_the_new_version():
+    network, early = (job := idle()).network, job.clients[0]
+    job.step_count += 1
+    job.running.add(early)
+    early.thaw()
+    network.run(network.now + 1)
+    publish(network, "new")
+    network.run(network.now + 10)
+    job.step_count -= 1
+    assert call_again(job) == "new"

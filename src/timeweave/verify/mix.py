@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from timeweave.errors import InvalidSchedule
+from timeweave.model.flat import expanded
 from timeweave.model.mix import MixSchedule
 from timeweave.model.workload import Workload
 from timeweave.verify.columns import insist
@@ -58,8 +59,7 @@ def _check_messages(plan: MixSchedule) -> None:
     cost_ps = max(call.workload.message_cost_ps for call in plan.mix.calls)
     if not cost_ps:
         return
-    cost, calls = f"the message cost of {cost_ps / 1e6:g} us", plan.schedules
-    insist(all(each.repeats == 1 for each in calls), f"a group repeats a period, despite {cost}")
+    cost, calls = f"the message cost of {cost_ps / 1e6:g} us", list(map(expanded, plan.schedules))
     start_ps = np.concatenate([each.send_start_ps for each in calls], dtype=np.int64)
     sender = np.concatenate([each.send_source for each in calls])
     order = np.lexsort((start_ps, sender))

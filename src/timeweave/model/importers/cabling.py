@@ -55,7 +55,7 @@ class Cabling:
                 ports[port.device].add(port.name.lower())
         roles = self._roles(set(named_hosts), ports)
         managed = self._management_ports(roles, ports)
-        roles |= dict.fromkeys(_management_switches(managed) - self.roles.keys(), "other")
+        roles |= dict.fromkeys(self._management_switches(managed) - self.roles.keys(), "other")
         _require_one_spelling(roles)
         if left_out := _sorted(name for name, role in roles.items() if role == "other"):
             self.notes.append(f"left out the management network: {brief(left_out)}")
@@ -87,7 +87,7 @@ class Cabling:
         for device, names in ports.items():
             if device in named_hosts or device in self.roles:
                 roles[device] = "host" if device in named_hosts else self.roles[device]
-            elif any(map(_SWITCH_PORT.match, names)):
+            elif any(map(is_switch_port, names)):
                 roles[device] = "switch"
             elif any(map(_LINUX_PORT.fullmatch, names)):
                 roles[device] = "host"
@@ -115,14 +115,24 @@ class Cabling:
             for near, far in ((one, other), (other, one))
             if roles[near.device] == roles[far.device] == "switch"
             and _MANAGEMENT_PORT.fullmatch(near.name.lower())
-            and any(map(_SWITCH_PORT.match, ports[near.device]))
+            and any(map(is_switch_port, ports[near.device]))
         }
 
+    def _management_switches(self, managed: dict[Port, str]) -> set[str]:
+        """Those that serve management ports. Their own may be plugged into the fabric."""
+        served = Counter(managed.values())
+        sure = {far for near, far in managed.items() if served[far] > served[near.device]}
+        in_fabric = {
+            far.device
+            for one, other, _ in self._cables
+            for near, far in ((one, other), (other, one))
+            if near.device not in sure and not _MANAGEMENT_PORT.fullmatch(near.name.lower())
+        }
+        return sure | (served.keys() - in_fabric)
 
-def _management_switches(managed: dict[Port, str]) -> set[str]:
-    """Those that serve management ports. Their own may be plugged into a switch of the fabric."""
-    served = Counter(managed.values())
-    return {far for near, far in managed.items() if served[far] > served[near.device]}
+
+def is_switch_port(name: str) -> bool:
+    return bool(_SWITCH_PORT.match(name.lower()))
 
 
 def _require_one_spelling(devices: Iterable[str]) -> None:

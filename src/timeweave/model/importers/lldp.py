@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from timeweave.errors import InputError
 from timeweave.model.documents import first_repeat, naming, require
-from timeweave.model.importers.cabling import Cabling, Port
+from timeweave.model.importers.cabling import Cabling, Port, is_switch_port
 from timeweave.model.importers.survey import brief, natural_order
 
 
@@ -58,7 +58,7 @@ def _on_own_cables(heard: list[_Heard], notes: list[str]) -> list[_Heard]:
         ids = brief(sorted({it.chassis for it in extra}))
         notes.append(f"took these for adapters of a named neighbour on the same port: {ids}")
     heard = [it for it in dict.fromkeys(heard) if it not in extra]
-    others = [it for it in heard if it.system != it.near.device]
+    others = [it for it in heard if _short_name(it.system) != _short_name(it.near.device)]
     hears, is_heard = Counter(it.near for it in others), Counter(it[1:] for it in others)
     if shared := {it for it in others if hears[it.near] > 1 or is_heard[it[1:]] > 1}:
         ports = brief(sorted({":".join(it.near) for it in shared}, key=natural_order))
@@ -74,11 +74,15 @@ def _device_names(
     A device has its short name, unless another shares that.
     """
     names: dict[tuple[str, str], str] = {}
-    namesakes: dict[str, set[tuple[str, str]]] = defaultdict(set)
+    namesakes: dict[str, list[_Heard]] = defaultdict(list)
     for it in heard:
         names[it.system, it.chassis] = short = _short_name(it.system) or it.chassis
-        namesakes[short].add((it.system, it.chassis))
-    shared = {short: devices for short, devices in namesakes.items() if _differ(devices, short)}
+        namesakes[short].append(it)
+    ids = {short: {(it.system, it.chassis) for it in own} for short, own in namesakes.items()}
+    shared = {short: ids[short] for short, own in namesakes.items() if _differ(own, short)}
+    joined = (it for it in ids.keys() - shared if len({chassis for _, chassis in ids[it]}) > 1)
+    if hosts := sorted(joined, key=natural_order):
+        notes.append(f"took these for hosts with a chassis id for each port: {brief(hosts)}")
     for devices in shared.values():
         uses = Counter(system for system, _ in devices)
         names |= {it: it[0] if uses[it[0]] == 1 else "-".join(it) for it in devices}
@@ -96,9 +100,13 @@ def _device_names(
     return names
 
 
-def _differ(devices: set[tuple[str, str]], short: str) -> bool:
-    systems, chassis = map(set, zip(*devices, strict=True))
-    return len(chassis) > 1 or len(systems - {short}) > 1
+def _differ(namesakes: list[_Heard], short: str) -> bool:
+    """A host's adapters may each have their own chassis id, but no two have the same port."""
+    ports = {(it.chassis, it.port) for it in namesakes}
+    chassis, names = map(set, zip(*ports, strict=True))
+    is_one_host = len(names) == len(ports) and not any(map(is_switch_port, names))
+    has_domains = len({it.system for it in namesakes} - {short}) > 1
+    return has_domains or (len(chassis) > 1 and not is_one_host)
 
 
 def _neighbours(machine: str, document: Any) -> list[_Heard]:

@@ -12,6 +12,7 @@ from dataclasses import replace
 import numpy as np
 
 from timeweave.kernel import kernel
+from timeweave.model.flat import expanded
 from timeweave.model.mix import MixSchedule
 from timeweave.model.schedule import Schedule
 
@@ -20,7 +21,9 @@ def spaced(plan: MixSchedule) -> MixSchedule:
     cost_ps = max(call.workload.message_cost_ps for call in plan.mix.calls)
     if not cost_ps or len(plan.mix.workloads) < 2:
         return plan
-    calls = [(each, each.send_start_ps.argsort(kind="stable")) for each in plan.schedules]
+    calls = [
+        (each, each.send_start_ps.argsort(kind="stable")) for each in map(expanded, plan.schedules)
+    ]
     offsets = np.cumsum([0, *(len(order) for _, order in calls)])
     start_ps = np.concatenate([each.send_start_ps[order] for each, order in calls], dtype=np.int64)
     sender = np.concatenate([each.send_source[order] for each, order in calls], dtype=np.int64)

@@ -19,7 +19,7 @@ from timeweave.protocol.liveness.trouble import Trouble
 from timeweave.protocol.telemetry.attendance import Arrival
 
 
-class Table(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
+class Table(msgspec.Struct, array_like=True, gc=False):
     """Which version runs each kind of call, and how its steps are steered."""
 
     revision: int = 0
