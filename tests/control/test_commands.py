@@ -106,16 +106,22 @@ def test_a_new_topology_moves_jobs_and_keeps_drains(service, tmp_path):
 def test_unused_versions_that_nobody_was_given_do_not_pile_up(service, monkeypatch):
     monkeypatch.setattr(versions, "KEPT_REPLANS", (2, 1 << 30))
     monkeypatch.setattr(leader, "TRIM_EVERY_S", 1.0)
-    root, made = service.root("a", service.hosts[:2]), []
+    given = [
+        service.submit("b", size=n * SIZE, hosts=service.hosts[4:6]).version for n in range(1, 7)
+    ]
+    root, made = service.root("a", service.hosts[:2]), list(given)
     for count in range(1, 7):
         root.keys = [PlanKey("all-to-all", count * SIZE)]
         root.sync()
         service.settle()
         listed = [entry["version"] for entry in service.command("schedule", "list")]
         made += [version for version in listed if version not in made]
-    while service.status().versions > 3:
+    while service.status().versions > len(given) + 3:
         root.sync(wait_s=0.2)
-    assert [entry["version"] for entry in service.command("schedule", "list")] == made[-3:]
+    assert [entry["version"] for entry in service.command("schedule", "list")] == given + made[-3:]
+    assert service.settle()["b"].history == given
+    service.command("schedule", "collect", *given[:3])
+    assert service.settle()["b"].history == given[-3:]
 
 
 @pytest.mark.parametrize(

@@ -125,6 +125,22 @@ def test_a_rollback_is_refused_if_the_previous_version_has_been_collected(servic
     assert service.command("schedule", "rollback", "train", good)["pinned"]
 
 
+def test_the_leader_never_collects_that_by_itself_though_it_is_a_replan(service, monkeypatch):
+    apply(service, fabric())
+    service.submit("train", size=SIZE, hosts=HOSTS)
+    made = []
+    for racks in 3, 4, 5:
+        apply(service, fabric(racks=racks))
+        made.append(settled(service).version)
+    monkeypatch.setattr(versions, "KEPT_REPLANS", (0, 0))
+    monkeypatch.setattr(leader, "TRIM_EVERY_S", 1.0)
+    eventually(lambda: made[0] not in str(service.call("GET", "/v1/schedules")), timeout_s=60)
+    assert made[1] in str(service.call("GET", "/v1/schedules"))
+    assert settled(service).previous == made[1]
+    job = service.command("schedule", "rollback", "train")  # which carries it to a new version
+    assert job["pinned"] and job["version"] != made[2]
+
+
 def test_at_its_limit_the_leader_refuses_new_work_and_deletes_nothing(service, monkeypatch):
     def is_refused():
         try:
