@@ -9,4 +9,4 @@ the disks. A date never chooses a copy. At first the controller that had kept ru
 
 **Test.** `test_two_disks_from_before_a_restore_return_together_and_undo_nothing`.
 
-**Cost.** If most clocks were set back before a restore, one old disk and a power loss can cause a needless refusal.
+**Cost.** If most clocks were set back before a restore, one old disk and a power loss can cause a needless refusal. That proved [a bug of its own](dates-let-old-disks-win.md).

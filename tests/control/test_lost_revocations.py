@@ -1,5 +1,6 @@
 """A revoked grant stays so, though the controllers' disks go back to before the revocation."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -12,7 +13,10 @@ from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService
 from tests.control.conftest import ScriptedService
 from tests.control.test_restarts import admits, command, copy_of
+from tests.control.test_snapshots import send_heartbeats
+from timeweave.agent.witness import Witness
 from timeweave.cli import main
+from timeweave.control.groups import witnesses
 from timeweave.errors import Unavailable
 from timeweave.remote.statedir import REVOCATIONS, StateDir
 
@@ -91,6 +95,58 @@ def test_revoke_fails_if_only_the_store_has_it_and_any_command_repeats_its_note(
     with service.running():
         command(own, "job", "list")
         assert not admits(bob)
+
+
+class Revoked:
+    """Of three hosts, those that are `told` know that bob is revoked. The store is then lost."""
+
+    def __init__(self, folder, told, has_backup=True):
+        self.service = service = ScriptedService(folder)
+        self.ann, self.bob = (service.state.grant(name, folder / name) for name in ("ann", "bob"))
+        self.memories = [Witness() for _ in range(3)]
+        bar_notes(service.state)
+        with service.running():
+            self.beat(0, 1, 2)
+        backup = shutil.copytree(folder / "data", folder / "backup")
+        with service.running():
+            service.call("PUT", "/v1/revocations", {"bob": 1 << 62})
+            self.beat(*told)
+        restore(backup, folder / "data")
+        if not has_backup:
+            shutil.rmtree(folder / "data")
+
+    def beat(self, *hosts):
+        send_heartbeats(self.service, self.memories, *hosts)
+
+    def admits_bob(self):
+        with contextlib.suppress(Unavailable):
+            return admits(self.bob, timeout_s=3)
+
+
+@pytest.fixture
+def short_hearing(monkeypatch):
+    monkeypatch.setattr(witnesses, "HEARING_S", 0.5)
+
+
+@pytest.mark.parametrize("has_backup", [False, True], ids=["empty disk", "backup"])
+def test_a_grant_waits_for_hosts_that_are_late(tmp_path, short_hearing, has_backup):
+    lost = Revoked(tmp_path, (0, 1), has_backup)
+    for _ in range(2):
+        with lost.service.running():
+            if has_backup:
+                lost.beat(2)
+            assert not lost.admits_bob()
+    with lost.service.running():
+        lost.beat(2, 1)
+        assert (admits(lost.bob), admits(lost.ann)) == (False, True)
+
+
+@pytest.mark.xfail(reason="no host that is heard knows of the revocation", strict=True)
+def test_a_revocation_holds_though_only_a_silent_host_remembers_it(tmp_path, short_hearing):
+    lost = Revoked(tmp_path, [0])
+    with lost.service.running():
+        lost.beat(1, 2)
+        assert not admits(lost.bob)
 
 
 def test_what_a_command_writes_to_a_folder_is_synced_with_its_name(tmp_path, monkeypatch):

@@ -1,5 +1,6 @@
 """A launch goes on only once, though the controller cannot tell a snapshot from a restart."""
 
+import copy
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -18,6 +19,15 @@ from timeweave.remote.telemetry import Counters, Heartbeat, HeartbeatAnswer
 UNHEARD, RESTORED = "has been heard since", "were restored from a backup, and"
 
 
+def send_heartbeats(service, memories, *hosts, deaf=False):
+    for host in 2 * hosts:  # the first may be answered by a question
+        beat = Heartbeat(Registration(service.hosts[host], 1, "127.0.0.1", 1), Counters())
+        memories[host].fill_in(beat)
+        answer = service.call("POST", "/v1/agents/heartbeat", beat, into=HeartbeatAnswer)
+        if answer.asks or not deaf:
+            memories[host].hear(answer)
+
+
 class Launch:
     """One rank on each of four hosts, whose agents' memories are real."""
 
@@ -29,12 +39,7 @@ class Launch:
             assert self.go_on(0, 1, 2, 3, generation=-1) is True
 
     def beat(self, *hosts, deaf=False):
-        for host in 2 * hosts:  # the first may be answered by a question
-            beat = Heartbeat(Registration(self.service.hosts[host], 1, "127.0.0.1", 1), Counters())
-            self.witnesses[host].fill_in(beat)
-            answer = self.service.call("POST", "/v1/agents/heartbeat", beat, into=HeartbeatAnswer)
-            if answer.asks or not deaf:
-                self.witnesses[host].hear(answer)
+        send_heartbeats(self.service, self.witnesses, *hosts, deaf=deaf)
 
     def go_on(self, *ranks, generation=0, deaf=(), stale="", **fields):
         """True, or why not, unless that is `stale`. The `deaf` miss their admission."""
@@ -120,6 +125,39 @@ def test_under_run_silent_hosts_outside_the_launch_may_be_its_replacements(launc
         assert launch.go_on(1, 2, 3, admit=True) == UNHEARD
         launch.beat(5)
         assert launch.go_on(1, 2, 3, stale=UNHEARD, admit=True) is True
+
+
+def test_hosts_that_lost_their_caches_cannot_vouch_for_a_launch(launch):
+    with launch.rolled_back():
+        launch.beat(0, 1, 2, 3, deaf=True)
+        assert launch.go_on(0, 1) is True
+    launch.witnesses[:2] = Witness(), Witness()
+    for _ in range(2):  # by the second start they remember the first
+        with launch.service.running():
+            launch.beat(0, 1, 2, 3)
+            assert launch.go_on(2, 3) == UNHEARD
+
+
+def test_they_vouch_for_it_again_once_it_has_gone_on(launch):
+    launch.witnesses[:2] = Witness(), Witness()
+    with launch.service.running():
+        launch.beat(0, 1, 2, 3)
+        assert launch.go_on(0, 1, 2, 3) is True
+    with launch.service.running():
+        launch.beat(0, 1, 2, 3)
+        assert launch.go_on(2, 3, generation=1) is True
+
+
+@pytest.mark.xfail(reason="nothing that is left knows of the lost generation", strict=True)
+def test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too(launch):
+    snapshots = copy.deepcopy(launch.witnesses[:2])
+    with launch.rolled_back():
+        launch.beat(0, 1, 2, 3, deaf=True)
+        launch.go_on(0, 1)
+    launch.witnesses[:2] = snapshots
+    with launch.service.running():
+        launch.beat(0, 1, 2, 3)
+        assert launch.go_on(2, 3) is not True
 
 
 @pytest.mark.xfail(reason="no host that is heard knows of the lost generations", strict=True)

@@ -62,6 +62,34 @@ def test_most_disks_from_before_a_restore_do_not_outrank_it():
         assert choice(old, restored, restored) == 1
 
 
+def founded(copy, date, is_restore, is_original=True):
+    position = Position(copy.position.continued("ours", is_restore), copy.position.revision + 5)
+    return Copy(position, founded_at=date, is_original=is_original)
+
+
+def check_supersedes(new, old):
+    assert choice(old, new, new) == 1
+    with pytest.raises(Unavailable, match="began after"):
+        choice(new, old, old)
+
+
+@pytest.mark.parametrize("date", [1.0, 2.0, 3.0])
+def test_a_restore_supersedes_what_it_undid_whatever_the_clocks_said(date):
+    old, restored = founded(MONDAY, 2.0, False), founded(MONDAY, date, True)
+    check_supersedes(restored, old)
+    check_supersedes(founded(restored, date, False), old)
+
+
+def test_of_two_restores_the_one_whose_disks_were_last_used_is_the_later():
+    check_supersedes(founded(MONDAY, 1.0, True), founded(MONDAY, 2.0, True, is_original=False))
+    check_supersedes(founded(MONDAY, 3.0, True), founded(MONDAY, 2.0, True))
+
+
+@pytest.mark.xfail(reason="nothing but their dates tells them apart", strict=True)
+def test_two_restores_are_ordered_with_wrong_clocks_and_no_notes():
+    check_supersedes(founded(MONDAY, 1.0, True), founded(MONDAY, 2.0, True))
+
+
 def test_of_equal_copies_with_no_checksum_the_odd_one_is_passed_over():
     assert choice(*(Copy(Position((), 7), digest=digest) for digest in (1, 2, 2))) == 1
 

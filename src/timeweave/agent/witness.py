@@ -8,6 +8,7 @@ import logging
 from pathlib import Path
 
 import msgspec
+from xxhash import xxh3_64_digest
 
 from timeweave.agent.threads import crew
 from timeweave.model.membership import Membership
@@ -19,18 +20,16 @@ from timeweave.remote.testimony import MAX_GENERATIONS, Testimony
 
 log = logging.getLogger(__name__)
 
+CHECKSUM_BYTES = 8
 RETRY_S = 3.0
 SAVED_WITHIN_S = 0.5  # for which a heartbeat waits, so that it can confirm a revocation
 
 
 class Witness:
     def __init__(self, file: Path | None = None) -> None:
-        self._file, self._known = file, Testimony()
-        if file:
-            with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeError):
-                self._known = msgspec.msgpack.decode(file.read_bytes(), type=Testimony)
+        self._file, self._known = file, _load(file) if file else Testimony()
         self._tag = self._saved_tag = ""  # of the leader's revocations
-        self._must_testify, self._has_file = True, self._known != Testimony()
+        self._must_testify = True
         self._changed, self._saved = asyncio.Event(), asyncio.Event()
 
     @property
@@ -56,8 +55,7 @@ class Witness:
         if mark := answer.mark:
             if mark.era != known.mark.era:
                 known.mark = mark
-                if self._has_file:
-                    self._changed.set()
+                self._changed.set()
             elif has_testified or mark.revision > known.mark.revision:
                 known.mark = mark
         for group, generation in answer.judged.items():
@@ -92,10 +90,19 @@ class Witness:
                 self._changed.set()
                 await asyncio.sleep(RETRY_S)
             else:
-                self._saved_tag, self._has_file = tag, True
+                self._saved_tag = tag
                 self._saved.set()
+
+
+def _load(file: Path) -> Testimony:
+    """The leader believes what a host remembers, so a damaged file counts as lost."""
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        saved = file.read_bytes()
+        if saved[:CHECKSUM_BYTES] == xxh3_64_digest(data := saved[CHECKSUM_BYTES:]):
+            return msgspec.msgpack.decode(data, type=Testimony)
+    return Testimony()
 
 
 def _save(file: Path, data: bytes) -> None:
     make_folder(file.parent)
-    write_durably(file, data)
+    write_durably(file, xxh3_64_digest(data) + data)

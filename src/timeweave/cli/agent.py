@@ -29,7 +29,7 @@ from timeweave.remote.statedir import StateDir
     "--cache",
     type=FOLDER,
     envvar="CACHE_DIRECTORY",
-    help="Where it keeps the routes that it has learned.  [default: ~/.cache/timeweave]",
+    help="Where it keeps what must outlast a restart.  [default: ~/.cache/timeweave]",
 )
 def agent(
     state_dir: Path,

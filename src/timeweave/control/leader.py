@@ -67,7 +67,12 @@ class Leader:
         self.orders = Orders(cluster, groups, planning)
         self.versions = Versions(catalog, groups, planning)
         self.witnesses = Witnesses(
-            catalog.store, catalog.write, catalog.agents.keys, lambda: len(cluster.topology.hosts)
+            catalog.store,
+            catalog.write,
+            catalog.agents.keys,
+            lambda: len(cluster.topology.hosts),
+            lambda host: host in cluster.topology.index and host not in cluster.drained_hosts,
+            has_notes=not state or state.takes_notes(),
         )
         self.submits = Submits(catalog, cluster, planning, self.jobs, self.versions)
         self.choices = Choices(catalog, cluster, planning, self.jobs, self.versions)

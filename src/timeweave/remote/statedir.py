@@ -145,6 +145,11 @@ class StateDir:
             )
         return {}
 
+    def takes_notes(self) -> bool:
+        if (file := self.path / REVOCATIONS).exists():
+            return file.is_file() and os.access(file, os.W_OK)
+        return os.access(self.path, os.W_OK)
+
     def note_revocation(self, name: str, number: int) -> bool:
         """Returns whether it is on the disk. The folder may be read-only."""
         file = self.path / REVOCATIONS

@@ -12,7 +12,7 @@ from timeweave.control.groups.requests import read_join
 from timeweave.control.leader import Leader
 from timeweave.errors import TimeweaveError
 from timeweave.remote.connection import Refused, refusal_of
-from timeweave.remote.credentials import named_in, revoked
+from timeweave.remote.credentials import granted_us, named_in, revoked
 from timeweave.remote.line import OK, Joins, Replies, Reply
 from timeweave.remote.messages import Registration
 from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
@@ -71,7 +71,7 @@ def _note_heard(leader: Leader, heartbeat: Heartbeat, answer: HeartbeatAnswer) -
     revocations.hear(heartbeat)
     if heartbeat.revoked != revocations.tag:
         answer.revoked = revocations.tag, dict(revocations.names)
-    return leader.witnesses.note_heard(heartbeat.agent.host) or bool(answer.revoked)
+    return leader.witnesses.note_heard(heartbeat.agent.host, heartbeat.mark) or bool(answer.revoked)
 
 
 async def _once_settled(leader: Leader, answer: HeartbeatAnswer) -> HeartbeatAnswer:
@@ -81,11 +81,11 @@ async def _once_settled(leader: Leader, answer: HeartbeatAnswer) -> HeartbeatAns
 
 async def check_grant(leader: Leader, token: str, joins: Sequence[bytes] = ()) -> None:
     """After a start the hosts are heard first, but not for ranks that their agents have let run."""
-    owner = named_in(token)
-    if owner and not leader.witnesses.is_over() and not revoked(token, leader.revocations.names):
+    owner, date_us, witnesses = named_in(token), granted_us(token), leader.witnesses
+    if owner and not witnesses.can_judge(date_us) and not revoked(token, leader.revocations.names):
         are_running = joins and all(read_join(each, owner).generation >= 0 for each in joins)
         if not are_running:
-            await leader.witnesses.until_over()
+            await witnesses.until_can_judge(date_us)
     if refusal := revoked(token, leader.revocations.names):
         raise Refused(refusal, 403)
 

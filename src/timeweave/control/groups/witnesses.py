@@ -4,10 +4,13 @@ A snapshot looks just like a restart. So in each *era* of the store, which begin
 controllers start, every agent testifies to what it remembers:
 
 1. If that is something that the store lacks, a new epoch begins, as in `restores`.
-2. Otherwise its host has had no part in any lost generation, and is *heard*.
+2. Otherwise its host has had no part in any lost generation, and is *heard*. But one that has lost
+   its memory vouches for no launch from before then.
 3. A launch from before the era does not go on while the unheard hosts are enough to have gone on
    without the rest. Under `run` those outside the launch count too, as its replacements, until the
    launch has been seen to work or has gone on.
+4. Grants wait until every host has had its chance. After a restore, or on empty disks, those from
+   before then also wait for most hosts.
 """
 
 from __future__ import annotations
@@ -15,7 +18,7 @@ from __future__ import annotations
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import msgspec
 from cachetools import LRUCache
@@ -23,11 +26,13 @@ from xxhash import xxh3_64_intdigest
 
 from timeweave.control.groups.archive import KEPT_RECORDS, PREFIX, Archive
 from timeweave.control.groups.generations import Record, Wait, ranks_of
-from timeweave.control.storage.lineage import LINEAGE_KEY, Position
+from timeweave.control.storage.lineage import LINEAGE_KEY, Era, Position
 from timeweave.control.storage.store import EPOCH_KEY, Store, new_epoch
 from timeweave.errors import Unavailable
 from timeweave.model.hostlist import compress
 from timeweave.model.membership import QUORUM
+from timeweave.protocol.liveness.processes import parent_generation
+from timeweave.remote.credentials import now_us
 from timeweave.remote.rendezvous import Join, launch_name
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S, shorten
 from timeweave.remote.testimony import MAX_GENERATIONS, Mark, Testimony
@@ -46,6 +51,21 @@ class _Hearing(msgspec.Struct):
     is_over: bool = True  # every host has had its chance
     heard: set[str] = set()
     inherited: dict[int, bool] = {}  # by a launch's hash: whether it may have been replaced
+    number: int = 0  # counts the hearings
+    since: dict[int, int] = {}  # by a launch's hash: the first to doubt it, if an earlier one
+    awaited: set[str] = set()  # unheard hosts that should have something to remember
+    forgot: dict[str, int] = {}  # by host: the last hearing at which it remembered nothing
+    restored_us: int = 0  # the date of a restore since which too few hosts have been heard
+
+    def followed(self, era: Era, launches: Iterable[int], agents: Iterable[str]) -> _Hearing:
+        """Another start settles none of its doubts."""
+        inherited = dict.fromkeys(launches, True)
+        doubted = filter(self.inherited.get, inherited)
+        since = {key: self.since.get(key, self.number) for key in doubted}
+        forgot = self.forgot if since else {}
+        restored_us = now_us() if era.is_restore else self.restored_us
+        doubts = inherited, self.number + 1, since, set(agents), forgot, restored_us
+        return _Hearing(era.token, False, set(), *doubts)
 
 
 def _key(group: str) -> int:
@@ -59,8 +79,14 @@ class Witnesses:
         write: Callable[[str, bytes], None] = lambda key, value: None,
         agents: Callable[[], Collection[str]] = tuple,
         host_count: Callable[[], int] = int,
+        is_in_service: Callable[[str], bool] = bool,
+        has_notes: bool = True,
     ) -> None:
-        """`write` stores a value soon. `agents` are the hosts on which one has ever run."""
+        """`write` stores a value soon. `agents` are the hosts on which one has ever run.
+
+        `has_notes` says that the cluster's folder keeps revocations, so that no agent has to.
+        """
+        self._is_in_service, self._has_notes = is_in_service, has_notes
         self._store, self._write, self._agents, self._host_count = store, write, agents, host_count
         self._archive = Archive(store, tuple, {})
         self._formed: LRUCache[str, int] = LRUCache(KEPT_RECORDS)  # one read serves all hosts
@@ -81,15 +107,14 @@ class Witnesses:
             self._hearing = msgspec.msgpack.decode(stored.value, type=_Hearing)
         if (eras := self._position.lineage) and self._hearing.era != eras[-1].token:
             groups = (entry.key.removeprefix(PREFIX) for entry in await self._store.scan(PREFIX))
-            inherited = dict.fromkeys(map(_key, groups), True)
-            self._hearing = _Hearing(eras[-1].token, not eras[-1].after, set(), inherited)
+            self._hearing = self._hearing.followed(eras[-1], map(_key, groups), self._agents())
             self._save()
         self._began_s = time.monotonic()
 
     async def refresh(self) -> None:
         revision = await self._store.revision()
         self._position = Position(self._position.lineage, max(revision, self._position.revision))
-        self.is_over()
+        self.can_judge(0)  # so that the store learns when the waiting has ended
 
     def knows(self, mark: Mark) -> bool:
         """Whether it was given out in this era, and so to an agent that has testified."""
@@ -100,15 +125,19 @@ class Witnesses:
         if not self.epoch and await self._lacks(testimony) and not self.epoch:
             log.warning("the store lacks changes that a host remembers", extra={"host": host})
             self._write(EPOCH_KEY, epoch := new_epoch()[EPOCH_KEY])
-            self.epoch = epoch.decode()
+            self.epoch, self._hearing.restored_us = epoch.decode(), now_us()
+            self._save()
 
-    def note_heard(self, host: str) -> bool:
+    def note_heard(self, host: str, mark: Mark | None) -> bool:
         """Returns whether that is news."""
         if host in self._hearing.heard:
             return False
         if not self._hearing.heard:
             self._began_s = time.monotonic()  # the rest may have been kept away for as long
         self._hearing.heard.add(host)
+        if host in self._hearing.awaited and mark == Mark():
+            self._hearing.forgot[host] = self._hearing.number
+        self._hearing.awaited.discard(host)
         if self._hearing.is_over and not self._hearing.inherited:
             return False
         self._save()
@@ -129,32 +158,61 @@ class Witnesses:
     def is_over(self) -> bool:
         """Whether every host has had its chance, and one has taken it if any has an agent."""
         hearing = self._hearing
-        if not hearing.is_over:
-            is_late = time.monotonic() > self._began_s + HEARING_S
-            if hearing.heard:
-                hearing.is_over = is_late or len(hearing.heard) >= self._host_count()
-            else:
-                hearing.is_over = is_late and not self._agents()
-            if hearing.is_over:
-                self._save()
+        if not hearing.is_over and self._has_waited() and (hearing.heard or not self._agents()):
+            hearing.is_over = True
+            self._save()
         return hearing.is_over
 
-    async def until_over(self) -> None:
-        """Until then a grant may be one whose revocation only the hosts remember."""
+    def can_judge(self, granted_us: int) -> bool:
+        """Rule 4. Until then a grant may be one whose revocation only the hosts remember."""
+        return self.is_over() and (granted_us > self._hearing.restored_us or self._has_recalled())
+
+    async def until_can_judge(self, granted_us: int) -> None:
         due_s = time.monotonic() + HEARING_S + LOOK_S
-        while not self.is_over():
+        while not self.can_judge(granted_us):
             if time.monotonic() > due_s:
+                who = shorten(compress(sorted(self._in_service() - self._hearing.heard)))
                 raise Unavailable(
-                    "no agent has been heard since the controllers started, so they cannot tell "
-                    "whether this grant has been revoked"
+                    "the controllers cannot tell yet whether this grant has been revoked: no agent "
+                    + (f"on {who} has" if who else "has")
+                    + " been heard since they started"
                 )
             await asyncio.sleep(LOOK_S)
 
+    def _in_service(self) -> set[str]:
+        return set(filter(self._is_in_service, self._agents()))
+
+    def _has_recalled(self) -> bool:
+        """Whether enough hosts have told of the revocations that a restore may have undone."""
+        hearing = self._hearing
+        if hearing.restored_us and self._has_waited():
+            hosts = self._in_service()
+            needs_none = not hosts and (self._has_notes or hearing.heard)
+            if needs_none or 2 * len(hosts & hearing.heard) > len(hosts):
+                hearing.restored_us = 0
+                self._save()
+        return not hearing.restored_us
+
+    def _has_waited(self) -> bool:
+        heard, is_late = self._hearing.heard, time.monotonic() > self._began_s + HEARING_S
+        return is_late or (bool(heard) and len(heard) >= self._host_count())
+
+    def _vouching_for(self, record: Record, whole: Record) -> set[str]:
+        """Rule 2. What hosts forgot no longer matters to a generation that is known as current."""
+        hearing, key = self._hearing, _key(record.membership.group)
+        made_in = parent_generation(record.membership)
+        is_older = made_in is not None and made_in < whole.membership.generation - whole.resumptions
+        if not (hearing.inherited[key] or is_older):
+            return hearing.heard
+        since = hearing.since.get(key, hearing.number)
+        return hearing.heard - {host for host, number in hearing.forgot.items() if number >= since}
+
     def objection(self, record: Record, whole: Record | None, joins: Sequence[Join]) -> Wait | None:
         """Rule 3. `whole` is the record of its launch."""
-        old, heard = record.membership, self._hearing.heard
+        old = record.membership
         if _key(old.group) not in self._hearing.inherited or not old.members:
             return None
+        heard = self._vouching_for(record, whole or record)
         came = ranks_of(join for join in joins if record.has_member(join))
         # A subgroup that has never reformed may not name its hosts.
         homes = {rank: m.host for m in (whole or record).membership.members for rank in m.ranks}
@@ -178,9 +236,9 @@ class Witnesses:
             return None
         who = shorten(compress(filter(None, silent))) or "some of its hosts"
         return Wait(
-            f"no agent on {who} has been heard since the controllers started. If they were "
-            "restored from a backup or a snapshot, the launch may have gone on there: start those "
-            "agents, or a new launch"
+            f"no agent on {who} has been heard since the controllers started, with the --cache "
+            "that it had. If they were restored from a backup or a snapshot, the launch may have "
+            "gone on there: start those agents, or a new launch"
         )
 
     async def _lacks(self, testimony: Testimony) -> bool:

@@ -19,12 +19,17 @@ from timeweave.errors import Unavailable
 LINEAGE_KEY = "lineage"
 FOUNDED_KEY = "founded"  # the latest era that several controllers began, and its date
 KEPT_ERAS = 128  # a disk that has missed more is taken for a stranger's
+_RESTORE = "r"  # in an era's token, which earlier releases pass on unchanged
 
 
 class Era(msgspec.Struct, frozen=True, array_like=True):
     token: str
     after: int  # the last revision of the era before it that it took over
     cluster: str  # the `identity` of the secret under which it began
+
+    @property
+    def is_restore(self) -> bool:
+        return self.token.endswith(_RESTORE)
 
 
 Lineage = tuple[Era, ...]  # oldest first. What releases up to 0.3 wrote comes before them all
@@ -42,9 +47,10 @@ class Position(msgspec.Struct, frozen=True):
     def token(self) -> str:
         return self.lineage[-1].token if self.lineage else ""
 
-    def continued(self, cluster: str) -> Lineage:
+    def continued(self, cluster: str, is_restore: bool = False) -> Lineage:
         """With a new era, which begins here."""
-        return (*self.lineage[1 - KEPT_ERAS :], Era(secrets.token_hex(8), self.revision, cluster))
+        token = secrets.token_hex(8) + _RESTORE * is_restore
+        return (*self.lineage[1 - KEPT_ERAS :], Era(token, self.revision, cluster))
 
     def includes(self, token: str, revision: int) -> bool:
         """Whether it has seen that era's commits up to this one."""
@@ -148,15 +154,18 @@ def in_force(copies: Mapping[int, Copy], cluster: str) -> int:
 
 
 def _check_not_superseded(chosen: Copy, copies: Mapping[int, Copy]) -> None:
-    """Most disks may be from before a restore. Dates never choose a copy, but they can bar one."""
+    """Most disks may be from before a restore. That bars their copy, but chooses no other."""
     clusters = {era.cluster for era in chosen.position.lineage[-1:]}
+    backers = (copy for copy in copies.values() if copy.position.leads_to(chosen.position))
+    chosen = replace(chosen, is_original=any(copy.is_original for copy in backers))
     later = [
         index
         for index, copy in copies.items()
-        if copy.founded_at > chosen.founded_at
+        if copy.founded_at
         and copy.position.lineage[-1].cluster in clusters
         and not copy.position.in_line_with(chosen.position)
         and not chosen.position.includes(copy.position.token, 0)
+        and _began_later(copy, chosen)
     ]
     if later:
         raise Unavailable(
@@ -164,6 +173,18 @@ def _check_not_superseded(chosen: Copy, copies: Mapping[int, Copy]) -> None:
             "disks, as when disks from before a restore return: keep the right one's --data, and "
             "empty the others"
         )
+
+
+def _began_later(copy: Copy, other: Copy) -> bool:
+    """A history forks by a restore, so a branch that has had none since is the one that was undone.
+
+    If both or neither have, it is the one whose disks have been replaced. Dates come last.
+    """
+    its, others = set(copy.position.lineage), set(other.position.lineage)
+    restored = [any(era.is_restore for era in eras) for eras in (its - others, others - its)]
+    if its & others and restored[0] != restored[1]:
+        return restored[0]
+    return (copy.is_original, copy.founded_at) > (other.is_original, other.founded_at)
 
 
 def founding_date(founded: bytes | None, position: Position) -> float:

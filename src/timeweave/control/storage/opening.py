@@ -78,8 +78,9 @@ async def _begin_alone(store: SqliteStore, cluster: str, origin: Origin) -> None
     if refusal := why_unreadable(store.value(FORMAT_KEY)):
         raise TimeweaveError(refusal)
     position = store.describe().position
-    changes = {LINEAGE_KEY: msgspec.msgpack.encode(position.continued(cluster)), OWNED_KEY: b"1"}
-    if not origin.is_original(position):
+    lineage = position.continued(cluster, not origin.is_original(position))
+    changes = {LINEAGE_KEY: msgspec.msgpack.encode(lineage), OWNED_KEY: b"1"}
+    if lineage[-1].is_restore:
         changes |= new_epoch()
     try:
         await store.commit(changes)

@@ -131,11 +131,11 @@ async def recover(
         orders = {r.index: Order(r.life, generation) for r in final}
         able = [peer for peer in peers if copies[peer.index].position == position]
     else:
-        lineage = position.continued(cluster)
         # Every commit is on a majority of the disks, and so on one of any majority of originals.
         originals = sum(c.is_original and c.position.leads_to(position) for c in copies.values())
         date = statistics.median([copy.now for copy in described.values() if copy.now] or [0.0])
-        terms = lineage, source, position, noted, 2 * originals <= count, date
+        is_restore = 2 * originals <= count
+        terms = position.continued(cluster, is_restore), source, position, noted, is_restore, date
         orders = {
             r.index: Order(r.life, generation, *terms, len(peers) < count and not skipped)
             for r in final
