@@ -172,11 +172,10 @@ class Witnesses:
         while not self.can_judge(granted_us):
             if time.monotonic() > due_s:
                 who = shorten(compress(sorted(self._in_service() - self._hearing.heard)))
-                raise Unavailable(
-                    "the controllers cannot tell yet whether this grant has been revoked: no agent "
-                    + (f"on {who} has" if who else "has")
-                    + " been heard since they started"
-                )
+                why = "no agent has been heard since the controllers started"
+                if self._hearing.heard and who:
+                    why = f"the controllers have not heard {who} since a restore"
+                raise Unavailable(f"{why}, so they cannot tell whether this grant has been revoked")
             await asyncio.sleep(LOOK_S)
 
     def _in_service(self) -> set[str]:
