@@ -48,7 +48,7 @@ class OutcomeUnknown(CollectiveError):
         return claim() if claim else self._counts
 
     def settle(self, counts: bool | None, claim: Callable[[], bool | None] | None = None) -> None:
-        """For the group's own use. `claim` answers in its place, and may write a result first."""
+        """For the group's own use. `claim` answers in its place, if the answer can change."""
         self._claim, self._counts = claim, counts
 
 

@@ -184,12 +184,10 @@ def test_a_rank_short_of_memory_goes_on_only_with_the_result_that_counts(
     sent.set()
     with pytest.raises(OutcomeUnknown):
         pending.wait()
-    outcome = reform(agent, state, 0)[0]
-    for answer in "counted", "committed_step":
-        with pytest.raises(CollectiveError, match="no memory to complete"):
-            getattr(outcome, answer)
+    with pytest.raises(CollectiveError, match="no memory to complete"):
+        reform(agent, state, 0)
     monkeypatch.setattr(operations.Operation, "deliver", deliver)
-    assert outcome.counted
+    assert agent.group.reform().counted
     assert out.tolist() == [7] * 8
 
 

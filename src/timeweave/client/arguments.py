@@ -7,7 +7,7 @@ import operator
 import zlib
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import combinations
+from itertools import combinations, product, starmap
 from typing import Any
 
 import numpy as np
@@ -45,6 +45,13 @@ def has_gaps(dtype: np.dtype) -> bool:
             return True
         reach = max(reach, offset + field.itemsize)
     return reach < dtype.base.itemsize
+
+
+def without_gaps(array: np.ndarray) -> list[np.ndarray]:
+    """Views of just the bytes that are its own."""
+    if not (array.dtype.names and has_gaps(array.dtype)):
+        return [array]
+    return [view for name in array.dtype.names for view in without_gaps(array[name])]
 
 
 def check_reduction(dtype: np.dtype, op: object) -> None:
@@ -95,7 +102,7 @@ def check_buffers(outs: list[np.ndarray], datas: list[np.ndarray]) -> np.dtype:
 
 
 def check_apart(outs: list[np.ndarray]) -> None:
-    if any(np.shares_memory(first, second) for first, second in combinations(outs, 2)):
+    if any(overlap([first], [second]) for first, second in combinations(outs, 2)):
         raise InputError("two ranks' out buffers overlap")
 
 
@@ -150,15 +157,22 @@ def overlap(first: list[np.ndarray], second: list[np.ndarray]) -> bool:
     """Whether the lists share a byte."""
     for one in first:
         for other in second:
-            if np.shares_memory(one, other):
+            if np.shares_memory(one, other) and _fields_meet(one, other):
                 return True
     return False
+
+
+def _fields_meet(one: np.ndarray, other: np.ndarray) -> bool:
+    """For two whose elements do, as numpy takes an element to own its gaps."""
+    if not (one.dtype.names or other.dtype.names):
+        return True
+    return any(starmap(np.shares_memory, product(without_gaps(one), without_gaps(other))))
 
 
 def poison(outs: list[np.ndarray], kept: list[np.ndarray]) -> None:
     """Set every bit of the outputs (NaN, or -1), except for bytes that are also in `kept`."""
     for out in outs:
-        inputs = [array for array in kept if np.shares_memory(out, array)]
+        inputs = [array for array in kept if overlap([out], [array])]
         if out.dtype.hasobject or not all(array.flags.writeable for array in (out, *inputs)):
             continue
         if out.size and not any(array is out for array in inputs):

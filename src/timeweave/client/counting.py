@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, NamedTuple, cast
 
 from timeweave.client.errors_met import NOBODY_KNOWS, Book, Entry, Unknown
 from timeweave.client.ledger import Ledger
-from timeweave.client.withheld import TAKEN_BACK, Withheld
+from timeweave.client.withheld import TAKEN_BACK
 
 if TYPE_CHECKING:
     from timeweave.client.pairs import Pairs
@@ -51,27 +51,26 @@ class Meant(NamedTuple):
     def books_in_doubt(self) -> list[Book]:
         return [each.book for each in self.entries if each.verdict is None]
 
-    def counted(self, own: Sequence[Book], lost_call: bool) -> tuple[bool, tuple[Withheld, ...]]:
-        """Also the results that must be written first. `lost_call` is whether any rank has."""
+    def counted(self, own: Sequence[Book], lost_call: bool) -> bool:
+        """`lost_call` is whether any rank has."""
         verdicts = {each.verdict for each in self.entries}
         if self.no_call and self.gave_up:
             verdicts.add(False)
         elif self.no_call:
             verdicts |= {True, not lost_call}
         if verdicts == {False}:
-            return False, ()
+            return False
         if verdicts == {True}:
-            results = [(each, it) for each in self.entries for it in _results(each)]
-            if not any(each.is_past for each, _ in results):
-                return True, tuple(it for _, it in results)
+            if not any(map(_lacks_a_result, self.entries)):
+                return True
             reason = TAKEN_BACK
         elif unsettled := self.books_in_doubt():
             reason = NOBODY_KNOWS if set(own).intersection(unsettled) else UNSETTLED
         else:
             reason = NONE_RAISED if self.no_call else DIFFERING
-        return cast(bool, Unknown(reason)), ()
+        return cast(bool, Unknown(reason))
 
 
-def _results(entry: Entry) -> tuple[Withheld, ...]:
+def _lacks_a_result(entry: Entry) -> bool:
     book = entry.book
-    return book.withheld(book.step_of(entry.number)) if isinstance(book, Ledger) else ()
+    return isinstance(book, Ledger) and bool(book.withheld(book.step_of(entry.number)))

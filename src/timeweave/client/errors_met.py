@@ -110,6 +110,9 @@ class ErrorsMet:
     def has_raised(self) -> bool:
         return bool(self._raised)
 
+    def has_raised_at(self, book: Book, number: float) -> bool:
+        return (id(book), number) in self._raised
+
     @property
     def has_seen(self) -> bool:
         """Whether the program's own course has met an error, and not just a callback."""

@@ -43,7 +43,7 @@ from timeweave.client.memory import allocate
 from timeweave.client.nesting import is_from_a_call
 from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
-from timeweave.client.reformed import Reformed, Removed
+from timeweave.client.reformed import IncompleteStep, Reformed, Removed
 from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 from timeweave.model.membership import (
@@ -570,6 +570,8 @@ class Group:
         gave_up = self._gave_up or (self._family.has_aborted and any(it._gave_up for it in tree))
         self._meant = meant = Meant.find([(it._channel.ledger, it._pairs) for it in tree], gave_up)
         self._doubted = self._descendants.doubted(self._request.group, meant.books_in_doubt())
+        for doubted in self._doubted:
+            doubted.ledger.note_parents_reform(sys.exception())
         questions = tuple(each.question() for each in self._doubted)
         self._orphans = self._descendants.closed_below(self._request.group)
         theirs = (each for orphan in self._orphans for each in orphan.questions())
@@ -624,11 +626,8 @@ class Group:
         if untold := self._untold:
             unreceived = untold.unreceived + unreceived
             theirs = untold.unreceived_in_subgroups + theirs
-        counted, its_results = self._meant.counted((old.ledger, self._pairs), answer.lost_call)
-        results = () if settled_step is None else old.ledger.withheld(settled_step)
-        for each in results if self._family.is_under_run else ():  # which holds the step's buffers
-            each.claim()
-        rest = counted, self._result(settled_step), unreceived, theirs, results, its_results
+        counted = self._meant.counted((old.ledger, self._pairs), answer.lost_call)
+        rest = counted, self._result(settled_step), unreceived, theirs
         self._forget_failures()
         for group in self._tree():
             group._gave_up, group._channel.ledger.seen = False, group._channel.ledger.whole_step
@@ -638,6 +637,8 @@ class Group:
         self._descendants.forget(self._orphans)
         self._orphans, self._doubted, self._meant = [], [], Meant([])
         self._admission, step = None, self._channel.seat.first.committed_step
+        if settled_step is not None and old.ledger.withheld(settled_step):
+            step = IncompleteStep(step)
         self._untold = outcome = Reformed(self.members, self.generation, step, *rest)
         return outcome
 

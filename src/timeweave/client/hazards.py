@@ -9,7 +9,9 @@ from __future__ import annotations
 
 import os
 import weakref
+from collections.abc import Iterator
 from functools import cache
+from operator import attrgetter
 from typing import TYPE_CHECKING, TypeAlias
 
 import numpy as np
@@ -47,6 +49,19 @@ def _conflicts(earlier: Use | Remains, outs: list[np.ndarray], datas: list[np.nd
     return overlap(earlier.outs, outs + datas) or overlap(earlier.datas, outs)
 
 
+def _without_implied(near: list[Use], awaited: list[Use]) -> Iterator[Use]:
+    """Skips each open receive that an awaited one is behind. The caller adds to `awaited`."""
+    implied: set[Use] = set()
+    for each in sorted(near, key=attrgetter("pending.number"), reverse=True):
+        if isinstance(each, OpenCall) or each.outcome or not each.incoming:
+            yield each
+        elif each in implied:
+            implied.update(each.behind)
+        else:
+            yield each
+            implied.update(each.behind if each in awaited[-1:] else ())
+
+
 class Hazards:
     """One connection's view, which its subgroups share."""
 
@@ -63,10 +78,10 @@ class Hazards:
     ) -> list[Use]:
         """Let calls end if they write what a new one uses, or read what it writes.
 
-        Unless it `waits`, it returns those that are open, and the new call must see to that.
+        Unless it `waits`, it returns open ones, and the new call must wait for their success.
         Raises CollectiveError if one fails, unless the thread that started it has caught that.
         """
-        uses, earlier = self._uses, []
+        uses, earlier = self._uses, list[Use]()
         if not (uses.calls or uses.transfers or uses.remains or uses.withheld):
             return []
         for remains in uses.remains.copy():
@@ -74,7 +89,8 @@ class Hazards:
                 uses.remains.pop(remains, None)
                 self._spared[None] = remains.outs + remains.datas
                 raise CollectiveError(f"{EARLIER_FAILED}: {remains.failure}")
-        for each in self._near(outs, datas):
+        near = self._near(outs, datas)
+        for each in near if waits else _without_implied(near, earlier):
             pending = each.pending
             if not (pending.has_raised or each in self._bygone) and _conflicts(each, outs, datas):
                 if waits:

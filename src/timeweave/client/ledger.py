@@ -250,15 +250,25 @@ class Ledger:
 
     def withheld(self, step: float) -> tuple[Withheld, ...]:
         """The results up to that step which are not in their buffers."""
-        return tuple(it.withheld for it in self.unknown if it.withheld and it.last_step <= step)
+        results = (it.withheld for it in self.unknown if it.withheld and it.last_step <= step)
+        return tuple(each for each in results if not each.is_written)
 
-    def settle(self, settled_step: int) -> None:
+    def note_parents_reform(self, handled: BaseException | None) -> None:
+        for call in self.unknown:
+            if result := call.withheld:
+                pending = call.pending
+                has_met = pending.was_polled or self.met.has_raised_at(self, pending.number)
+                result.is_passed_over = has_met and not pending.has_led_to(handled)
+
+    def settle(self, settled_step: int, by_parent: bool = False) -> None:
         for call in self.unknown:
             counts, result = call.last_step <= settled_step, call.withheld
             if result and not counts:
                 result.forfeit()
+            elif result and not (by_parent and result.is_passed_over):
+                result.write()
             if isinstance(error := call.pending.outcome, OutcomeUnknown):
-                error.settle(counts, result.claim if result and counts else None)
+                error.settle(counts, result.counted if result and counts else None)
         self._last_possible = min(settled_step, max(self.progress.held, self.returned))
         self._settled, self.unreachable = True, ()
 

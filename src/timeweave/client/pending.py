@@ -120,6 +120,13 @@ class Notifier:
                 error.settle(None, lambda: outcome.counted)
         return error
 
+    def has_led_to(self, error: BaseException | None) -> bool:
+        """For the group's own use: whether that is its error, or came while that was handled."""
+        told = self._told() if self._told else None
+        while error is not None and error is not told:
+            error = error.__context__
+        return error is not None
+
     def _note_raising(self) -> None:
         if threading.get_ident() == self._starter and not _is_calling_back():
             self.has_raised = True
@@ -142,6 +149,8 @@ class Notifier:
 
 class Pending(Notifier):
     """A call in flight. Until it is done, leave its buffers alone."""
+
+    was_polled = False  # after it had failed; for the group's own use
 
     def __init__(self, channel: Channel) -> None:
         self._channel, self._starter = channel, threading.get_ident()
@@ -170,7 +179,7 @@ class Pending(Notifier):
             ledger.met.retract(ledger, self.number)
 
     def _note_look(self) -> None:
-        ledger = self._channel.ledger
+        ledger, self.was_polled = self._channel.ledger, True
         ledger.met.note(self._way_of_looking, ledger, self.number)
 
     @property

@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
 from timeweave.client.transfer import Unreceived
-from timeweave.client.withheld import Withheld
-from timeweave.errors import InputError
+from timeweave.client.withheld import TAKEN_BACK
+from timeweave.errors import InputError, OutcomeUnknown
 
 
 class Removed(InputError):
@@ -18,38 +18,27 @@ class Removed(InputError):
         )
 
 
+class IncompleteStep(int):
+    """A committed step, up to which a result is not in its buffer. It can be logged."""
+
+    def __eq__(self, other: object) -> NoReturn:
+        raise OutcomeUnknown(f"it is not known whether step {self} counts: {TAKEN_BACK}")
+
+    __ne__ = __lt__ = __le__ = __gt__ = __ge__ = __eq__
+    __hash__ = int.__hash__
+
+
 @dataclass(frozen=True)
 class Reformed:
     """What `reform()` settled. All agree on the members, the generation and the step."""
 
     members: tuple[int, ...]  # the id of each rank
     generation: int
-    _step: int
-    _counted: bool
+    committed_step: int  # the last step that counts; compare it with a receipt's `step`
+    counted: bool  # whether the call that failed here counts after all
     result: Any = field(default=None, compare=False)  # of a dispatch or combine that is `counted`
     unreceived: tuple[Unreceived, ...] = ()  # messages that count
     unreceived_in_subgroups: tuple[Unreceived, ...] = ()  # closed ones
-    _results_to_step: tuple[Withheld, ...] = field(default=(), compare=False)
-    _counted_results: tuple[Withheld, ...] = field(default=(), compare=False)
-
-    @property
-    def committed_step(self) -> int:
-        """The last step that counts; compare it with a receipt's `step`."""
-        for result in self._results_to_step:
-            result.claim()
-        return self._step
-
-    @property
-    def counted(self) -> bool:
-        """Whether the call that failed here counts after all."""
-        claims = [result.claim() for result in self._counted_results]
-        return next((each for each in claims if each is not True), self._counted)
-
-    def __repr__(self) -> str:
-        return (
-            f"Reformed(members={self.members}, generation={self.generation}, "
-            f"committed_step={self._step}, counted={self._counted})"
-        )
 
     @property
     def newcomers(self) -> NoReturn:

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from timeweave.client.arguments import without_gaps
 from timeweave.client.memory import Segment
 
 
@@ -33,7 +34,8 @@ def _weakly(array: np.ndarray) -> Callable[[], np.ndarray | None]:
 
 class Remains:
     def __init__(self, outs: list[np.ndarray], datas: list[np.ndarray], failure: str) -> None:
-        self._outs, self._datas = list(map(_weakly, outs)), list(map(_weakly, datas))
+        self._outs = [_weakly(view) for array in outs for view in without_gaps(array)]
+        self._datas = [_weakly(view) for array in datas for view in without_gaps(array)]
         self.failure = failure
 
     @property

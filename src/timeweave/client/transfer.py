@@ -63,6 +63,7 @@ class Transfer(Notifier):
         self.arrival: Arrival | None = None  # its message, if that has come meanwhile
         self.unmet: Failure | None = None  # that has ended this, but not yet the others
         self.is_awaited = False
+        self._is_unmarked = False  # it has failed, but an earlier call still had its array
         self._polled_s: float | None = None
         self.started_s, self.number = time.monotonic(), next(pairs.numbers)
         self._pairs, self._bell = pairs, Bell()
@@ -138,9 +139,13 @@ class Transfer(Notifier):
 
     def check(self, waited_since_s: float) -> None:
         """For the group's own use. A wait for a receive is one for those ahead of it too."""
-        for each in (*self.behind.copy(), self):
-            if isinstance(each, Transfer) and each.outcome is None:
+        ahead, seen = [self], {self}
+        while ahead:
+            if (each := ahead.pop()).outcome is None:
                 each._pairs.check(each, waited_since_s)
+                new = [it for it in each.behind.copy() if isinstance(it, Transfer)]
+                ahead += [it for it in new if it not in seen]
+                seen.update(new)
 
     def _abort_for(self, interruption: BaseException) -> None:
         self._pairs.note_raised_at(self.number)
@@ -151,8 +156,10 @@ class Transfer(Notifier):
         """For the group's own use."""
         if isinstance(outcome, Receipt):
             self._pairs.hazards.remove(self)
-        elif type(outcome) is CollectiveError and self.incoming and self._may_mark():
-            self._pairs.hazards.mark(self.outs, self.spared)
+        elif type(outcome) is CollectiveError and self.incoming:
+            self._is_unmarked = not self._may_mark()
+            if not self._is_unmarked:
+                self._pairs.hazards.mark(self.outs, self.spared)
         self.spared, self.behind, self.arrival = [], {}, None
         self.counted, self.outcome = isinstance(outcome, Receipt), outcome
         self._bell.ring()
@@ -160,8 +167,12 @@ class Transfer(Notifier):
 
     def _may_mark(self) -> bool:
         """Not while an earlier call runs on its array, or has left a result in doubt there."""
-        outcomes = (each.pending.outcome for each in self.behind.copy())
-        return all(each and not isinstance(each, OutcomeUnknown) for each in outcomes)
+        return all(
+            (outcome := each.pending.outcome)
+            and not isinstance(outcome, OutcomeUnknown)
+            and not (isinstance(each, Transfer) and each._is_unmarked)
+            for each in self.behind.copy()
+        )
 
     def release(self) -> None:
         """For the group's own use. It has failed, and its array is the program's alone."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import operator
 import weakref
 
 import numpy as np
@@ -88,27 +89,142 @@ def test_a_receive_that_only_listens_may_have_its_buffer_again_after_a_planned_r
         assert stage.results(stage.launch(work, range(2))) == [(True, 1)] * 2
 
 
+@pytest.mark.parametrize("ends_by", ["reform", "close"])
+def test_a_receive_from_any_rank_breaks_nothing_when_the_others_leave_first(ends_by):
+    def work(group):
+        inbox, part = np.zeros(1), group.subgroup(range(3))
+        if group.rank == 0:
+            (group if ends_by == "reform" else part).irecv(inbox)
+        stage.sleep(1 if group.rank else 3)
+        part.close()
+        told = ends_by == "close" or verdict(group.reform())
+        group.all_reduce(inbox, np.ones(1))
+        return told, inbox[0]
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3))) == [(True, 3)] * 3
+
+
+def test_a_receive_into_some_fields_holds_up_no_send_of_the_others():
+    def work(group):
+        records = np.full(4, group.rank, [(name, "f8") for name in "abcd"])
+        question, answer = records[["a", "b"]], records[["c", "d"]]
+        if group.rank:
+            group.recv(question, 0)
+            group.send(answer, 0)
+        else:
+            group.irecv(answer, 1)
+            group.send(question, 1)
+        group.all_reduce(total := np.zeros(4), records["d"])
+        return records[3].tolist(), total[3]
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2))) == [((0, 0, 1, 1), 2)] * 2
+
+
+@pytest.mark.parametrize("lengths", [[1], [1, 9, 2, 40]])
+def test_each_of_many_receives_on_one_buffer_waits_only_for_the_one_before(lengths):
+    def work(group):
+        scratch = np.zeros(40)
+        receives = [group.irecv(scratch[:n], 1) for n in lengths * 20 if group.rank == 0]
+        waits = sum(len(each.callbacks) for each in receives)
+        group.barrier()
+        for value, length in enumerate(lengths * 20 * group.rank, 1):
+            group.send(np.full(length, float(value)), 0)
+        for each in receives[-1:]:
+            each.wait()
+        return waits, scratch[0]
+
+    with staged(2) as stage:
+        count = 20 * len(lengths)
+        assert stage.results(stage.launch(work, range(2)))[0] == (count - 1, count)
+
+
+def test_failed_receives_in_a_row_mark_no_buffer_that_another_groups_receive_has():
+    def work(group):
+        inbox, part = np.zeros(1), group.subgroup(range(2))
+        receives = [each.irecv(inbox, 1 - group.rank) for each in (group, part, part)]
+        stage.sleep(1)
+        part.abort()
+        error_of(receives[2].wait)
+        return inbox[0]
+
+    with staged(2) as stage:
+        assert stage.results(stage.launch(work, range(2))) == [0, 0]
+
+
 @pytest.mark.parametrize("reformed", ["parent", "own"])
-@pytest.mark.parametrize("asks", ["never", "after another call", "the outcome", "the error"])
-def test_a_result_in_doubt_is_written_only_for_a_program_that_wants_it(reformed, asks, monkeypatch):
+@pytest.mark.parametrize("before", ["nothing", "a change", "another call"])
+def test_a_reform_writes_a_result_in_doubt_unless_its_buffer_is_used(reformed, before, monkeypatch):
     def work(group, part, _):
         heads, alone = np.ones(1), group.subgroup([group.rank])
-        error = None
         try:
-            (part if reformed == "parent" else group).all_reduce(heads, heads)
-        except OutcomeUnknown as raised:
-            error = raised
-        part.close()
-        heads[:] = 1
-        if asks == "after another call":
-            alone.send(heads, 0)
-        outcome = group.reform()
-        repr(outcome)
-        told = asks != "never" and verdict(error or outcome if asks == "the error" else outcome)
-        return told, heads[0]
+            with part:
+                (part if reformed == "parent" else group).all_reduce(heads, heads)
+        except OutcomeUnknown as error:
+            heads += 6 * (before == "a change")
+            if before == "another call":
+                alone.send(heads, 0)
+            outcome = group.reform()
+            return heads[0], verdict(outcome), verdict(error)
+        return group.reform()
 
-    expected = {"never": (False, 1), "after another call": ("unknown", 1)}.get(asks, (True, 2))
-    assert run(work, monkeypatch) == expected
+    left = {"a change": 7, "another call": 1}.get(before)
+    assert run(work, monkeypatch) == ((left, "unknown", "unknown") if left else (2, True, True))
+
+
+@pytest.mark.parametrize("reformed", ["parent", "own"])
+def test_reading_an_outcome_writes_nothing(reformed, monkeypatch):
+    def work(group, part, _):
+        heads, its = np.ones(1), part if reformed == "parent" else group
+        (pending := its.start.all_reduce(heads, heads)).join()
+        outcome = group.reform()
+        heads[:] = 1
+        return outcome.committed_step, verdict(outcome), verdict(pending.error or outcome), heads[0]
+
+    told = "unknown" if reformed == "parent" else True
+    assert run(work, monkeypatch)[1:] == (told, told, 1)
+
+
+@pytest.mark.parametrize(
+    "while_handling", [False, pytest.param(True, marks=pytest.mark.xfail(reason="it cannot tell"))]
+)
+def test_a_reform_spares_a_buffer_that_was_filled_with_the_same_bytes(while_handling, monkeypatch):
+    def work(group, part, _):
+        def go_on():
+            heads[:] = 1
+            group.reform()
+            return heads[0]
+
+        try:
+            part.all_reduce(heads := np.ones(1), heads)
+        except OutcomeUnknown:
+            if while_handling:
+                return go_on()
+        return go_on()
+
+    assert run(work, monkeypatch) == 1
+
+
+def test_a_subgroups_own_reform_writes_what_its_parents_did_not(monkeypatch):
+    def work(group, part, _):
+        with contextlib.suppress(OutcomeUnknown):
+            part.all_reduce(heads := np.ones(1), heads)
+        return [(verdict(each.reform()), heads[0]) for each in (group, part)]
+
+    assert run(work, monkeypatch) == [("unknown", 1), (True, 2)]
+
+
+def test_a_step_is_not_said_to_be_committed_while_its_result_is_missing(monkeypatch):
+    def work(group, *_):
+        with contextlib.suppress(OutcomeUnknown):
+            group.all_reduce(heads := np.ones(1), heads)
+        heads[0] = 7
+        return group.reform().committed_step
+
+    assert f"{(step := run(work, monkeypatch))}" == "0"
+    for compare in operator.lt, operator.le, operator.eq, operator.ne, operator.ge, operator.gt:
+        assert isinstance(error_of(compare, -1, step), OutcomeUnknown)
 
 
 @pytest.mark.parametrize("changes", [False, True])
@@ -116,10 +232,12 @@ def test_a_change_is_noticed_in_records_with_padding(changes, monkeypatch):
     def work(group, part, _):
         records = np.zeros(3, np.dtype([("epoch", "i4"), ("rate", "f8", 2)], align=True))
         records["epoch"] = 1 - group.rank
-        with contextlib.suppress(CollectiveError):
+        try:
             part.broadcast(records)
-        records["epoch"][2] += 5 * changes
-        return verdict(group.reform()), records["epoch"][2]
+        except CollectiveError:
+            records["epoch"][2] += 5 * changes
+            return verdict(group.reform()), records["epoch"][2]
+        return group.reform()
 
     assert run(work, monkeypatch) == (("unknown", 5) if changes else (True, 1))
 

@@ -93,21 +93,34 @@ def test_a_refused_send_does_not_hide_a_receive(monkeypatch):
     assert run(work, monkeypatch) == ("unknown", True)
 
 
-@pytest.mark.parametrize("met", ["raised", "polled", "reused"])
-def test_a_closed_subgroups_call_is_settled_though_the_parents_has_raised(met, monkeypatch):
+@pytest.mark.parametrize("in_place", [False, True])
+@pytest.mark.parametrize("met", ["raised", "polled", "reused", "handled", "unseen"])
+def test_a_closed_subgroups_call_is_settled_though_the_parents_has_raised(
+    met, in_place, monkeypatch
+):
     def work(group, part, sleep):
-        first = part.start.all_reduce(total := np.ones(1), total)
+        def recover():
+            group.abort()
+            error_of(group.barrier)
+            part.close()
+            return verdict(group.reform()), group.rank and verdict(first.error), total[0]
+
+        first = part.start.all_reduce(total := np.ones(1), total if in_place else np.ones(1))
         sleep(2)
-        error = first.error if met == "polled" or not group.rank else error_of(first.wait)
+        try:
+            if met != "unseen":
+                first.error if met == "polled" else first.wait()
+        except OutcomeUnknown:
+            if met == "handled":
+                return recover()
         if met == "reused":
             total[0] = 7
-        group.abort()
-        error_of(group.barrier)
-        part.close()
-        return verdict(group.reform()), group.rank and verdict(error), total[0]
+        return recover()
 
-    told = False if met == "polled" else "unknown"  # two calls have raised, and one counts
-    assert run(work, monkeypatch) == ((told, "unknown", 7) if met == "reused" else (told, True, 2))
+    told = False if met in ("polled", "unseen") else "unknown"  # two have raised, and one counts
+    is_left = in_place and met not in ("handled", "unseen")
+    value = 7 if met == "reused" else 1 if is_left else 2
+    assert run(work, monkeypatch) == (told, "unknown" if is_left else True, value)
 
 
 def test_a_message_is_kept_though_a_parent_makes_a_call_before_it_reforms():
