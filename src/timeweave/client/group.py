@@ -571,7 +571,7 @@ class Group:
         self._meant = meant = Meant.find([(it._channel.ledger, it._pairs) for it in tree], gave_up)
         self._doubted = self._descendants.doubted(self._request.group, meant.books_in_doubt())
         for doubted in self._doubted:
-            doubted.ledger.note_parents_reform(sys.exception())
+            doubted.ledger.note_parents_reform(sys.exception(), self._family.is_under_run)
         questions = tuple(each.question() for each in self._doubted)
         self._orphans = self._descendants.closed_below(self._request.group)
         theirs = (each for orphan in self._orphans for each in orphan.questions())

@@ -253,12 +253,14 @@ class Ledger:
         results = (it.withheld for it in self.unknown if it.withheld and it.last_step <= step)
         return tuple(each for each in results if not each.is_written)
 
-    def note_parents_reform(self, handled: BaseException | None) -> None:
+    def note_parents_reform(self, handled: BaseException | None, is_under_run: bool) -> None:
+        """`run` repeats the whole step, and has no use for a subgroup's result."""
         for call in self.unknown:
             if result := call.withheld:
                 pending = call.pending
                 has_met = pending.was_polled or self.met.has_raised_at(self, pending.number)
-                result.is_passed_over = has_met and not pending.has_led_to(handled)
+                has_gone_on = has_met and not pending.has_led_to(handled)
+                result.is_passed_over = has_gone_on or is_under_run
 
     def settle(self, settled_step: int, by_parent: bool = False) -> None:
         for call in self.unknown:

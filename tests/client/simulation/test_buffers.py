@@ -187,7 +187,11 @@ def test_reading_an_outcome_writes_nothing(reformed, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "while_handling", [False, pytest.param(True, marks=pytest.mark.xfail(reason="it cannot tell"))]
+    "while_handling",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="the write cannot be seen")),
+    ],
 )
 def test_a_reform_spares_a_buffer_that_was_filled_with_the_same_bytes(while_handling, monkeypatch):
     def work(group, part, _):
