@@ -81,8 +81,10 @@ async def _once_settled(leader: Leader, answer: HeartbeatAnswer) -> HeartbeatAns
 
 async def check_grant(leader: Leader, token: str, joins: Sequence[bytes] = ()) -> None:
     """After a start the hosts are heard first, but not for ranks that their agents have let run."""
-    owner, date_us, witnesses = named_in(token), granted_us(token), leader.witnesses
-    if owner and not witnesses.can_judge(date_us) and not revoked(token, leader.revocations.names):
+    if not (owner := named_in(token)):
+        return
+    date_us, witnesses = granted_us(token), leader.witnesses
+    if not witnesses.can_judge(date_us) and not revoked(token, leader.revocations.names):
         are_running = joins and all(read_join(each, owner).generation >= 0 for each in joins)
         if not are_running:
             await witnesses.until_can_judge(date_us)
