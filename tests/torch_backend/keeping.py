@@ -3,7 +3,9 @@
 import copy
 import random
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
+from queue import Queue
 from types import SimpleNamespace
 
 import numpy as np
@@ -292,6 +294,60 @@ class SharesObjectsBetweenStages(Trainer):
         for stage in self.stages:
             stage.drawn.append(stage.generator.random() * self.generator.random())
         (self.model(torch.randn(3, 4)) - sum(stage.drawn)).pow(3).sum().backward()
+
+
+class Tally(torch.utils.data.Dataset):
+    count = 0
+
+    def add(self, *_):
+        self.count += 1
+
+    def state_dict(self):
+        return self.count
+
+
+class HasHelpers(Trainer):
+    def prepare(self):
+        it, self.hooked, self.optimizer.tally = self.model, Tally(), Tally()
+        it.tally, it.queue, it.table = Tally(), Queue(), [[] for _ in range(1100)]
+        it.schedule = SimpleNamespace(optimizer=self.optimizer, count=0)
+        it.draw = partial(torch.rand, (), generator=torch.Generator())
+        it.register_forward_hook(self.hooked.add)
+
+    def compute(self, number):
+        it = self.model
+        it.queue.put(number)
+        it.table[7].append(number)
+        total = it.queue.qsize() + len(it.table[7]) + it.draw() + self.hooked.count
+        for each in it.tally, it.schedule, self.optimizer.tally:
+            each.count += 1
+            total += each.count
+        (it(torch.randn(3, 4)) - total).pow(3).sum().backward()
+
+
+class SetsAHooksVariable(Trainer):
+    def prepare(self):
+        def compute(number):
+            nonlocal strength
+            strength = 1 + number
+            if number == 1:
+                self.model.register_forward_hook(lambda layer, rows, out: out - strength)
+            Trainer.compute(self, number)
+
+        self.compute, strength = compute, 0
+
+
+class AddsItsHookAgain(Trainer):
+    handles = ()
+
+    def compute(self, number):
+        for handle in self.handles:
+            handle.remove()
+        self.handles = (
+            self.model.register_forward_hook(lambda layer, rows, out: out + 1),
+            self.model[2].bias.register_hook(lambda gradient: -gradient),
+        )
+        super().compute(number)
 
 
 KINDS = [*Trainer.__subclasses__(), DoesSoFromItsFirstStep]

@@ -54,6 +54,7 @@ def test_survivors_and_spares_end_as_the_plain_loop_does(kind):
         assert train(trainer, range(number, STEPS)) == expected
     saver.load(given)
     assert train(trainer, range(STEPS)) == expected
+    del trainer, saver  # a spare's process has only its own
     spare, saver = begin(kind)
     load(saver, images[3])
     load(saver, save(saver))
@@ -94,6 +95,118 @@ def test_what_could_not_be_put_back_is_refused_by_its_path():
         save(saver)
 
 
+def test_a_hook_goes_on_sharing_a_variable_of_the_running_loop():
+    def loop(images):
+        saver = Saver({"model": (model := torch.nn.Identity())}, None, None)
+        if not images:
+            strength = 2
+            model.register_forward_hook(lambda layer, rows, out: out * strength)
+        load(saver, images := images or save(saver))
+        assert model(1) == 2
+        strength = 3
+        assert model(1) == 3
+        return images
+
+    loop(loop(None))
+
+
+def test_a_hook_whose_variable_a_spare_would_lack_is_refused():
+    def gate(model):
+        model.register_forward_hook(lambda layer, rows, out: out * strength)
+        for strength in range(9):  # noqa: B007
+            yield
+
+    trainer, saver = begin(keeping.Trainer)
+    next(_strengths := gate(trainer.model))
+    with pytest.raises(InputError, match="the variable 'strength'"):
+        save(saver)
+
+
+def test_a_spare_keeps_a_loaded_value_that_it_had_built_otherwise():
+    class Seeded(torch.nn.Module):
+        def get_extra_state(self):
+            return self.seed
+
+        def set_extra_state(self, seed):
+            self.seed = seed
+
+    def build(seed):
+        (it := Seeded()).seed = seed
+        optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], seed)
+        return it, optimizer, Saver(None, {"it": it, "optimizer": optimizer}, None)
+
+    images = save(build(1)[2])
+    for seed in 2, 3:
+        it, optimizer, saver = build(seed)
+        load(saver, images)
+        assert it.seed == optimizer.param_groups[0]["lr"] == 1
+        images = save(saver)
+
+
+@pytest.fixture
+def alone():
+    torch.distributed.init_process_group(
+        "gloo", store=torch.distributed.HashStore(), rank=0, world_size=1
+    )
+    yield
+    torch.distributed.destroy_process_group()
+
+
+def test_an_attribute_of_ddp_itself_is_put_back(alone):
+    layer = torch.nn.Linear(2, 2)
+    (
+        model := torch.nn.parallel.DistributedDataParallel(layer, find_unused_parameters=True)
+    ).seen = 0
+    images = save(saver := Saver({"model": model}, None, None))
+    model(torch.ones(2)).sum().backward()
+    model.seen = model.late = 1
+    later = save(saver)
+    load(saver, images)
+    assert model.seen == 0 and not hasattr(model, "late")
+    load(saver, later)
+    assert model.seen == model.late == 1
+
+
+def test_fsdp_still_saves_shards_after_a_return_to_step_0(alone):
+    mesh = torch.distributed.init_device_mesh("cpu", (1,))
+    model = torch.distributed.fsdp.fully_shard(torch.nn.Linear(2, 2), mesh=mesh)
+    saver = Saver(None, {"model": model}, None)
+    images = save(saver)
+    model(torch.ones(2))
+    load(saver, images)
+    model(torch.ones(2))
+    assert isinstance(model.state_dict()["weight"], torch.distributed.tensor.DTensor)
+
+
+@pytest.mark.parametrize("is_buffer", [True, False])
+def test_an_unnamed_module_that_starts_empty_may_only_fill_a_cache(is_buffer):
+    loss = torch.nn.Identity()
+    loss.register_buffer("centre", None, persistent=is_buffer)
+    _, saver = begin(keeping.Trainer)
+    if not is_buffer:
+        loss.centre = torch.zeros(1)
+        save(saver)
+    loss.centre = torch.ones(1)
+    with pytest.raises(InputError, match="'centre' of a Identity"):
+        save(saver)
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_a_scheduler_that_the_loop_makes_must_be_made_again_when_restored(is_restored):
+    trainer, saver = begin(keeping.Trainer)
+    with saver.strangers.watching():
+        saver.strangers.begin_step(is_restored)
+        schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
+    save(saver)
+    if is_restored:
+        schedule.step()
+        save(saver)
+        saver.strangers.begin_step(True)
+    schedule.step()
+    with pytest.raises(InputError, match="of a ExponentialLR"):
+        save(saver)
+
+
 @pytest.mark.xfail(strict=True, reason="a Job cannot tell such a variable from a log")
 def test_a_variable_that_is_not_named_is_put_back():
     calls, model = [], torch.nn.Identity()
@@ -102,6 +215,24 @@ def test_a_variable_that_is_not_named_is_put_back():
     first = model(torch.ones(()))
     load(saver, images)
     assert model(torch.ones(())) == first
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="it looks like a value that lasts")
+def test_an_unnamed_module_may_be_given_a_value_for_one_step():
+    (loss := torch.nn.Identity()).temperature = 1.0
+    _, saver = begin(keeping.Trainer)
+    loss.temperature = 2.0
+    save(saver)
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like the trainer that runs the loop")
+def test_a_helper_that_holds_the_model_and_its_optimizer_is_put_back():
+    trainer = keeping.Trainer()
+    trainer.model.helper = helper = SimpleNamespace(**trainer.named(), count=0)
+    images = save(saver := Saver(trainer.named(), None, None))
+    helper.count = 1
+    load(saver, images)
+    assert helper.count == 0
 
 
 def test_an_iterator_in_a_module_is_refused():

@@ -13,12 +13,11 @@ from __future__ import annotations
 
 import importlib
 import io
-import marshal
 import pickle
 from collections import deque
 from collections.abc import Hashable, Iterable, Mapping
-from operator import is_
-from types import CellType, FunctionType, ModuleType
+from operator import getitem, is_
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 from weakref import ref
 
@@ -31,6 +30,7 @@ from torch.nn.parameter import is_lazy
 from torch.optim import Optimizer
 
 from timeweave.client.torch import layout, training
+from timeweave.client.torch.closures import Closures, given_cells
 from timeweave.client.torch.ddp import UsedParameters
 from timeweave.client.torch.fields import (
     ATOMS,
@@ -39,8 +39,10 @@ from timeweave.client.torch.fields import (
     Access,
     Fields,
     access_to,
+    write_nothing,
     write_tensor,
 )
+from timeweave.client.torch.handles import Handles, Loaded
 from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh, unpickle
 from timeweave.errors import InputError
 
@@ -91,8 +93,11 @@ class Contents:
         self._frozen: dict[str, Tensor] = {}
         self._lazy: dict[str, type] = {}
         self._shown, self._fsdps = set(shown), set[int]()
-        for path, it in roots.items():
-            if not isinstance(it, (*TRAINED, *GENERATORS, Tensor)):
+        self._closures, self._handles = Closures(self.paths), Handles()
+        # Nobody calls the `state_dict` of an optimizer's or a scheduler's helper.
+        owners = tuple(f"{path}." for path, it in roots.items() if isinstance(it, TRAINED))
+        for path, it in *roots.items(), *given_cells():
+            if not (isinstance(it, (*TRAINED, *GENERATORS, Tensor)) or path.startswith(owners)):
                 self.paths[id(it)], self._objects[path] = path, it
         self.add(roots.items())
 
@@ -113,17 +118,14 @@ class Contents:
                 self.uses.append(UsedParameters(it))  # now, so that its hook counts as given
             if not (access := access_to(it.__class__)) or _is_trainer(it, held := access.read(it)):
                 continue
-            if id(it) not in self._fsdps:
+            if id(it) not in self._fsdps and access.write is not write_nothing:
                 self._given[path] = _Given(it, access, held)
             if isinstance(it, Tensor):
                 self._add_tensor(path, it)
             self._fsdps |= training.tables_of_fsdp(it)
             waiting += ((f"{path}.fsdp[{n}]", of) for n, of in enumerate(training.fsdp_parts(it)))
-            is_data = len(held) > training.MOST_SEARCHED and not isinstance(
-                next(iter(held)), Tensor
-            )
             for number, (key, value) in enumerate(held.items() if access.label else ()):
-                if isinstance(value, nn.Module | Tensor) if is_data else type(value) not in ATOMS:
+                if type(value) not in ATOMS:
                     step = access.label.format(key if isinstance(key, str) else number)
                     waiting.append((path + step, value))
 
@@ -137,7 +139,11 @@ class Contents:
             for key in [key for key in values if type(key) is str and _is_passing(values[key])]:
                 del values[key]
         try:
-            text, pickler = self._pickle(changes)
+            text, pickler = self._pickle((changes, []))
+            added = [(self._given[path].it, change.values) for path, change in changes.items()]
+            added += [(it, it) for change in changes.values() for it in change.values.values()]
+            if hooks := self._handles.kept_outside(added, pickler.made):
+                text, pickler = self._pickle((changes, hooks))
         except CANNOT_PICKLE as error:
             raise InputError(
                 f"{self._blame(changes)} has changed in the loop, and could not be put back after "
@@ -178,13 +184,17 @@ class Contents:
             return value.clone() if old is None else layout.local(old).copy_(layout.local(value))
 
         tensors = [put(*record) for record in reversed(records)][::-1]  # the given ones first
-        changes = unpickle(text, lambda it: tensors[it] if isinstance(it, int) else self.find(it))
+        changes, hooks = unpickle(
+            text, lambda it: tensors[it] if isinstance(it, int) else self.find(it)
+        )
         for path in changes:
             self.find(path)
         for path, (it, access, fields) in self._given.items():
             fields = _changed(fields, changes[path]) if path in changes else fields
             if _change(fields, access.read(it)):
                 access.write(it, fields)
+        for table, key in hooks:
+            table[key] = Loaded(table, key)
 
     def _add_tensor(self, path: str, tensor: Tensor) -> None:
         if is_lazy(tensor):
@@ -201,7 +211,7 @@ class Contents:
         return self._objects[path]
 
     def _pickle(self, value: Any) -> tuple[bytes, _Pickler]:
-        (pickler := _Pickler(text := io.BytesIO(), self.paths)).dump(value)
+        (pickler := _Pickler(text := io.BytesIO(), self.paths, self._closures)).dump(value)
         return text.getvalue(), pickler
 
     def _blame(self, changes: dict[str, Change]) -> str:
@@ -221,8 +231,12 @@ def _is_passing(value: Any) -> bool:
 
 def _is_trainer(it: Any, fields: Fields) -> bool:
     """A model may point back to the object that runs the loop, which is no part of it."""
-    is_plain = "__class__" in fields and not isinstance(it, TRAINED)
-    return is_plain and any(isinstance(value, Optimizer) for value in fields.values())
+    if "__class__" not in fields or isinstance(it, TRAINED):
+        return False
+    held = fields.values()
+    has_job = any(type(each).__module__ == "timeweave.client.torch.elastic" for each in held)
+    kinds = nn.Module, Optimizer
+    return has_job or all(any(isinstance(each, kind) for each in held) for kind in kinds)
 
 
 def _have_equal_bits(kept: Tensor, tensor: Tensor) -> bool:
@@ -250,8 +264,9 @@ def _changed(old: Fields, change: Change) -> Fields:
 
 
 class _Pickler(pickle.Pickler):
-    def __init__(self, text: io.BytesIO, paths: dict[int, str]) -> None:
+    def __init__(self, text: io.BytesIO, paths: dict[int, str], closures: Closures) -> None:
         super().__init__(text, protocol=5)
+        self._closures = closures
         self._paths, self.tensors, self.made = paths, list[Tensor](), set[int]()
 
     def persistent_id(self, value: Any) -> str | int | None:
@@ -267,6 +282,8 @@ class _Pickler(pickle.Pickler):
             return reduce_mesh(value)
         if isinstance(value, dist.ProcessGroup):
             return _group, (value.group_name,)
+        if isinstance(value, Loaded):
+            return getitem, ([value.func], 0)
         if _is_passing(value):
             return type(None), ()
         if isinstance(value, ModuleType):
@@ -274,7 +291,7 @@ class _Pickler(pickle.Pickler):
         if type(value) is ref:
             return ref, (set() if (target := value()) is None else target,)
         if isinstance(value, FunctionType) and "<" in value.__qualname__:
-            return self._reduce_closure(value)
+            return self._closures.reduce(value)
         return NotImplemented
 
     def _reduce_tensor(self, tensor: Tensor) -> Any:
@@ -286,18 +303,6 @@ class _Pickler(pickle.Pickler):
         if not layout.is_plain(tensor):
             return _of_class, (slot, None)
         return _of_class, (slot, type(tensor)), access.read(tensor), None, None, write_tensor
-
-    def _reduce_closure(self, it: FunctionType) -> Any:
-        """Libraries add such hooks in a model's first pass. A copy must not hide a variable."""
-        held = [cell.cell_contents for cell in it.__closure__ or ()]
-        for value in *held, *(it.__defaults__ or ()):
-            is_constant = type(value) in ATOMS or isinstance(value, type | FunctionType)
-            if not (is_constant or id(getattr(value, "__self__", value)) in self._paths):
-                raise pickle.PicklingError(
-                    f"{it.__qualname__} holds a {type(value).__name__} that is not in the state"
-                )
-        code, home = marshal.dumps(it.__code__), it.__globals__["__name__"]
-        return _closure, (code, home, held, it.__defaults__, it.__kwdefaults__)
 
 
 def _of_class(tensor: Tensor, kind: type | None) -> Tensor:
@@ -311,10 +316,3 @@ def _group(name: str) -> dist.ProcessGroup:
 def _hollow(shape: torch.Size, dtype: torch.dtype) -> Tensor:
     (tensor := torch.empty(shape, dtype=dtype, device="cpu")).untyped_storage().resize_(0)
     return tensor
-
-
-def _closure(code: bytes, home: str, held: list[Any], defaults: Any, named: Any) -> FunctionType:
-    names, cells = vars(importlib.import_module(home)), tuple(map(CellType, held))
-    function = FunctionType(marshal.loads(code), names, None, defaults, cells)
-    function.__kwdefaults__ = named
-    return function

@@ -4,11 +4,13 @@ A rank is *stuck* if it has long waited for a collective, and has no other threa
 call. It then puts in the store how many calls it has made in each group. A rank that is stuck in a
 group's nth call needs each member that has made fewer. A ring of such needs can never open, however
 old its entries are: each of its ranks had to return before the one behind it could.
+A member with no count may have destroyed the group, so nobody is taken to need it.
 """
 
 from __future__ import annotations
 
 import contextlib
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -39,7 +41,7 @@ def ring_through(own: int, entry_of: Callable[[int], Stuck | None]) -> list[int]
         stuck = entry_of(path[-1])
         assert stuck
         for rank in stuck.members:
-            if (it := entry_of(rank)) and it.counts.get(stuck.group, 0) < stuck.number:
+            if (it := entry_of(rank)) and it.counts.get(stuck.group, math.inf) < stuck.number:
                 if rank == own:
                     return path
                 paths += [] if rank in seen else [[*path, rank]]
@@ -77,7 +79,8 @@ class Deadlocks:
         @cache
         def entry_of(rank: int) -> Stuck | None:
             is_there = store.check([key := str(rank)])
-            return msgspec.json.decode(store.get(key), type=Stuck) if is_there else None
+            text = store.get(key) if is_there else None
+            return msgspec.json.decode(text, type=Stuck) if text else None
 
         # Reading is slow, and needless while all wait in one group, as for a checkpoint.
         for key in name, "any":
@@ -87,6 +90,7 @@ class Deadlocks:
             if not has_read and (has_read := store.add("any", 0) > store.add(name, 0)):
                 _break(runner, ring_through(self._own, entry_of))
             time.sleep(LOOK_S)
+        store.set(str(self._own), b"")  # a later group may get the same name
         for key in "any", name:
             store.add(key, -1)
 

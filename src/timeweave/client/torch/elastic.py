@@ -102,6 +102,7 @@ class Job:
             if saver.is_used:
                 saver.load(given)
             saver.is_used = True
+            saver.strangers.begin_step(is_restored=True)
             with self._calling():
                 number = restore()
             saver.strangers.accept()
@@ -116,13 +117,14 @@ class Job:
         self._loop = loop = Loop(
             self._group, state, read_steps(steps), load if restore else None, *self._options
         )
-        with closing(loop), pipelines.watching():
+        with closing(loop), pipelines.watching(), saver.strangers.watching():
             generation = -1
             while loop.begin_step():
                 self._renew()
                 step = Step(state.step, generation != self._generation, self._try(loop, saver))
                 generation = self._generation
                 pipelines.begin_step(step.is_restored)
+                saver.strangers.begin_step(step.is_restored)
                 for used in saver.uses if step.is_restored else ():
                     used.remind()
                 family.is_applying = True  # which refuses calls until the step is entered

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import dis
+import inspect
 import random
 import sys
 from argparse import Namespace
@@ -9,7 +11,8 @@ from collections import UserDict, UserList, deque
 from collections.abc import Callable
 from enum import Enum
 from functools import cache, partial
-from types import MemberDescriptorType, ModuleType, SimpleNamespace
+from queue import Queue
+from types import FunctionType, MemberDescriptorType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,7 +23,7 @@ from torch.distributed.fsdp._fully_shard._fsdp_state import FSDPStateContext
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
-from torch.utils.data import DataLoader, Dataset
+from torch.utils.data import DataLoader
 
 Fields = dict[Any, Any]
 
@@ -28,7 +31,7 @@ ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes, torch.dtyp
 GENERATORS = torch.Generator, random.Random, np.random.Generator, np.random.RandomState
 TRAINED = nn.Module, Optimizer, LRScheduler, torch.amp.GradScaler
 
-# The rest of what these hold belongs to their process, and `training.forget_pass` resets it.
+# All else that PyTorch keeps in these belongs to their process: `training.forget_pass` resets it.
 _SETTINGS = {
     DistributedDataParallel: "training _modules _buffers _forward_hooks _forward_pre_hooks "
     "_comm_hooks require_backward_grad_sync require_forward_param_sync",
@@ -39,7 +42,7 @@ _SETTINGS = {
     "_backoff_factor _growth_interval",
 }
 _OF_LEAVES = "requires_grad", "grad", "_backward_hooks", "_post_accumulate_grad_hooks"
-_LIBRARIES = sys.stdlib_module_names | {"torch", "numpy", "timeweave"}
+LIBRARIES = sys.stdlib_module_names | {"torch", "numpy", "timeweave"}
 _PLAIN_MODULES = "torch.distributed.algorithms.ddp_comm_hooks", "torch.nn.utils"
 
 
@@ -53,13 +56,15 @@ class Access(NamedTuple):
 def access_to(kind: type) -> Access | None:
     """None for what is constant or belongs to the process: a function, a file, a process group."""
     for base, names in _SETTINGS.items():
+        if issubclass(kind, base) and issubclass(base, TRAINED):
+            return _all_but(_assigned_by(base) - set(names.split()))
         if issubclass(kind, base):
             return Access(partial(_read_named, names.split()), _write_named)
     for bases, access in _BY_TYPE:
         if issubclass(kind, bases):
             return access
     home = str(kind.__module__)
-    is_foreign = home.partition(".")[0] in _LIBRARIES and not home.startswith(_PLAIN_MODULES)
+    is_foreign = home.partition(".")[0] in LIBRARIES and not home.startswith(_PLAIN_MODULES)
     return None if is_foreign else _ATTRIBUTES
 
 
@@ -97,13 +102,38 @@ def _write_object(it: Any, fields: Fields) -> None:
         _write_dict(vars(it), fields)
 
 
-def _read_optimizer(it: Optimizer) -> Fields:
-    """A scheduler wraps its `step`, only to warn of calls in the wrong order."""
-    return {name: value for name, value in _read_object(it).items() if name != "step"}
+def _assigned_by(kind: type) -> set[str]:
+    """The attributes that its own methods set, which differ from release to release."""
+    methods = (inspect.unwrap(it) for it in vars(kind).values() if isinstance(it, FunctionType))
+    steps = (step for method in methods for step in dis.get_instructions(method))
+    return {step.argval for step in steps if step.opname == "STORE_ATTR"}
 
 
-def _write_optimizer(it: Optimizer, fields: Fields) -> None:
-    _write_object(it, fields | {name: value for name, value in vars(it).items() if name == "step"})
+def _all_but(hidden: set[str]) -> Access:
+    def read(it: Any) -> Fields:
+        return {name: value for name, value in _read_object(it).items() if name not in hidden}
+
+    def write(it: Any, fields: Fields) -> None:
+        _write_object(it, fields | {name: own for name, own in vars(it).items() if name in hidden})
+
+    return Access(read, write)
+
+
+def write_nothing(it: Any, fields: Fields) -> None:
+    """For an object that cannot change, though what it holds can."""
+
+
+def _read_queue(it: Queue[Any]) -> Fields:
+    with it.mutex:
+        return _items(it.queue)
+
+
+def _write_queue(it: Queue[Any], fields: Fields) -> None:
+    with it.mutex:
+        it.unfinished_tasks += len(fields) - len(it.queue)
+        _write_sequence(it.queue, fields)
+        for condition in it.not_empty, it.not_full, it.all_tasks_done:
+            condition.notify_all()
 
 
 def _read_named(names: Any, it: Any) -> Fields:
@@ -170,14 +200,17 @@ def _items(it: Any) -> Fields:
 
 _ATTRIBUTES = Access(_read_object, _write_object)
 _BY_TYPE: list[tuple[Any, Access | None]] = [
-    ((type, ModuleType, Enum, Dataset, DataLoader, np.memmap), None),
+    ((type, ModuleType, Enum, DataLoader, np.memmap), None),
     (Tensor, Access(_read_tensor, write_tensor)),
     (torch.jit.RecursiveScriptModule, Access(_read_scripted, _write_named)),
-    (Optimizer, Access(_read_optimizer, _write_optimizer)),
+    (Optimizer, _all_but({"step"})),  # which a scheduler wraps, only to warn of a wrong order
     ((*TRAINED, SimpleNamespace, Namespace, UserDict, UserList), _ATTRIBUTES),
     (dict, Access(lambda it: dict(it.items()), _write_dict, "[{!r}]")),
     ((list, deque, bytearray), Access(_items, _write_sequence, "[{!r}]")),
-    (tuple, Access(_items, lambda *_: None, "[{!r}]")),
+    (tuple, Access(_items, write_nothing, "[{!r}]")),
+    (partial, Access(partial(_read_named, ["func", "args", "keywords"]), write_nothing)),
+    (MethodType, Access(partial(_read_named, ["__self__"]), write_nothing)),
+    (Queue, Access(_read_queue, _write_queue, "[{!r}]")),
     (set, Access(dict.fromkeys, _write_set, "")),
     (np.ndarray, Access(_read_array, _write_array, "")),
     (torch.Generator, _whole(torch.Generator.get_state, torch.Generator.set_state)),

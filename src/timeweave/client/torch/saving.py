@@ -74,6 +74,7 @@ class Saver:
             training.refuse_unfit(path, it)
         gc.collect()
         self.trained = alive = all_instances(*TRAINED)
+        training.hook_fsdp(alive)
         self._parts: dict[str, dict[int, str]] = {}  # the paths of each state_dict's given objects
         met = self._show(list(self._named))
         self._storages = self._shown_storages()
@@ -168,20 +169,36 @@ class Saver:
         def find(path: str) -> Any:
             return splits[path].joined(find) if path in splits else self._contents.find(path)
 
+        def load(names: list[str]) -> None:
+            with training.seeming_started(self.trained):
+                for name in names:
+                    value = splits[name].joined(find)
+                    if _rest_of(name) in splits:
+                        value.update(splits[_rest_of(name)].joined(find))
+                    self._entries[name].set(value)
+            for loader in self._loaders.values():
+                loader.state_dict()  # which makes its iterator now, so that its seed is undone
+
         self.forget_pass()
         self._contents.set(contents, shown)  # so that each `load_state_dict` finds what it expects
-        with training.seeming_started(self.trained):
-            for name, entry in self._entries.items():
-                value = find(name)
-                if _rest_of(name) in splits:
-                    value.update(find(_rest_of(name)))
-                if isinstance(self._named[name], kind):
-                    entry.set(value)
-        for loader in self._loaders.values():
-            loader.state_dict()  # which makes its iterator now, so that the seed it draws is undone
+        load(names := [name for name, it in self._named.items() if isinstance(it, kind)])
+        loaded = self._texts(names)
         self._contents.set(contents, shown)  # since they round moments, and replace what is shared
+        # That has brought back this process's first values, which need not be the saved ones.
+        undone = {
+            key
+            for key, text in self._texts(names).items()
+            if key in splits and text not in (loaded.get(key), splits[key].text)
+        }
+        load([name for name in names if undone & {name, _rest_of(name)}])
         for entry, value in zip(self.own, own, strict=True):
             entry.set(value)
+
+    def _texts(self, names: list[str]) -> dict[str, bytes]:
+        """Their `state_dict`s, without the tensors."""
+        self._show(names)
+        saved, self._saved = self._saved, {}
+        return {key: it.text for key, it in saved.items()}
 
     def _show(self, names: list[str]) -> dict[str, list[Any]]:
         """Returns the objects in each `state_dict`. One that is there twice is the rank's own."""

@@ -129,6 +129,12 @@ def forget_pass(objects: list[Any]) -> None:
             it._update_process_group(it.process_group)
 
 
+def hook_fsdp(objects: Iterable[Any]) -> None:
+    """Otherwise its first pass adds hooks, which a return to step 0 would take away for good."""
+    for group in (group for it in objects for group in _fsdp_groups(it)):
+        group._register_state_dict_hooks()
+
+
 def refuse_unreduced(objects: Iterable[Any]) -> None:
     for each in (each for it in objects for each in fsdp_parameters(it)):
         whole = getattr(getattr(each, "_unsharded_param", None), "grad", None)

@@ -9,10 +9,13 @@ from __future__ import annotations
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from functools import wraps
 from typing import Any, NamedTuple
 from weakref import ref
 
 from torch import Tensor, nn
+from torch.amp import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from xxhash import xxh3_64_intdigest
@@ -64,6 +67,9 @@ class Strangers:
         self._is_saved, self._fsdps = is_saved, set[int]()
         self._known: dict[int, _Stranger] = {}
         self._checks, self._search_s = 0, 0.0
+        self._schedulers: list[ref[LRScheduler]] = []  # that a step has just made
+        self._remade: list[ref[LRScheduler]] = []  # that the last restored step made
+        self._is_restored = True
         self._meet(alive)
 
     @property
@@ -75,6 +81,25 @@ class Strangers:
         alive, self._known = self.alive, {}
         self._meet(alive)
 
+    @contextmanager
+    def watching(self) -> Iterator[None]:
+        @wraps(make := LRScheduler.__init__)
+        def made(it: LRScheduler, *given: Any, **named: Any) -> None:
+            make(it, *given, **named)
+            (self._remade if self._is_restored else self._schedulers).append(ref(it))
+
+        LRScheduler.__init__ = made
+        try:
+            yield
+        finally:
+            LRScheduler.__init__ = make
+
+    def begin_step(self, is_restored: bool) -> None:
+        """A restored step may make a scheduler and tell it its step. It lasts until the next."""
+        self._is_restored = is_restored
+        if is_restored:
+            self._meet(_drain(self._remade))
+
     def check(self) -> None:
         for it in self.alive:
             before = self._known[id(it)].marks
@@ -84,10 +109,13 @@ class Strangers:
                     f"a step has changed {changed!r} of a {type(it).__name__} that is not in the "
                     "state, so a failure would lose that: name it in `replicated` or `sharded`"
                 )
+            before.update(now)  # a cache that has been filled must now stay as it is
+        if self._schedulers:
+            self._meet(_drain(self._schedulers))
         self._checks += 1
         if self._checks <= 2 or time.monotonic() > self._search_s:
             start_s = time.monotonic()
-            self._meet(all_instances(nn.Module, Optimizer))  # a new scheduler can be told its step
+            self._meet(all_instances(nn.Module, Optimizer, GradScaler))
             self._search_s = start_s + (time.monotonic() - start_s) / SEARCH_SHARE
 
     def _meet(self, alive: list[Any]) -> None:
@@ -103,10 +131,14 @@ class Strangers:
         if not isinstance(it, nn.Module):
             return {name: list(self._numbers(value, DEPTH)) for name, value in held.items()}
         parameters = held.pop("_parameters")
-        held |= dict(held.pop("_buffers").items())
+        buffers = dict(held.pop("_buffers").items())
+        passing = held.get("_non_persistent_buffers_set", ())
+        held |= buffers
         held |= {} if id(parameters) in self._fsdps else dict(parameters.items())
         held["shards"] = [each.sharded_param for each in training.fsdp_parameters(it)]
         marks = {name: list(self._numbers(value, DEPTH)) for name, value in held.items()}
+        lasting = (it for it in buffers.items() if it[0] not in passing)
+        marks |= {name: [None] for name, value in lasting if value is None}
         return {name: found for name, found in marks.items() if found}
 
     def _numbers(self, value: Any, depth: int) -> Iterator[Any]:
@@ -126,3 +158,9 @@ def _is_built(it: Any) -> bool:
     """Not so a module whose `__init__` has raised, or one of the compiler's graphs."""
     is_graph = any(kind.__module__.startswith("torch.fx.") for kind in type(it).__mro__)
     return not isinstance(it, nn.Module) or ("_buffers" in vars(it) and not is_graph)
+
+
+def _drain(made: list[ref[LRScheduler]]) -> list[Any]:
+    alive = [it for each in made if (it := each()) is not None]
+    made.clear()
+    return alive
