@@ -12,4 +12,4 @@ Lastly, room was always offered first to the line at a path's first link, which 
 **First try.** With turns alone, 2 of 48 jobs still failed. A trace showed steps whose last frame waited for 18 s. With lending as well, nine steps stood for up to 22 s in a later link's line.
 With all three rules, no step stood for over 2 s.
 
-**Tests.** `test_no_step_waits_for_all_of_the_frames_of_others` in `tests/simulation/test_shared_links.py`, and `tests/pump/test_turns.py`.
+**Tests.** `tests/pump/test_turns.py` has one for each rule.

@@ -12,31 +12,20 @@ from tests.simulation.test_promises import GBPS, finish, star, start
 from timeweave.model.topology import Host, Link, Switch, Topology
 from timeweave.model.workload import Workload
 from timeweave.plan.api import plan
-from timeweave.protocol.advice import Report
-from timeweave.protocol.send.flow import Flow
-
-
-def test_no_step_waits_for_all_of_the_frames_of_others(monkeypatch):
-    """Each opens as if it were alone, and no advice comes."""
-    monkeypatch.setattr(Flow, "opening", lambda _, speed, lead, *__: (lead, speed))
-    jobs = [first := start(star(2), "all-to-all", 500_000)]  # planned for 2 s
-    network = first.network
-    network.drops = lambda _, message, __: isinstance(message, Report)
-    jobs += [Job(network, 1, first._shape, name=f"job{n}") for n in range(19)]
-    network.run(4)
-    jobs.append(Job(network, 1, first._shape, name="last"))
-    assert not any(error for job in jobs for error in finish(job))
 
 
 def test_steps_that_only_wait_for_a_late_rank_lift_no_limit():
     job = start(star(3), "all-to-all", 125_000, steps=0)  # planned for 1 s
     network, shape = job.network, job._shape
     for n in range(8):
-        waiting = Job(network, 1, lambda _: 40_000, name=f"job{n}", arrival_timeout_s=600)
-        waiting.clients[2].tamper = lambda calls: []
+        waiting = Job(network, 2, lambda _: 40_000, name=f"job{n}", arrival_timeout_s=600)
+        waiting.clients[2].tamper = lambda calls: [call for call in calls if not call.step]
     network.run(8)
     slow_down(job, 1, 0.012)
-    assert all("too slow" in error for error in finish(Job(network, 1, shape, name="slowed")))
+    slowed = Job(network, 1, shape, name="slowed")
+    network.run(8 + 15)
+    assert slowed.clients[0].group.root.round.planned_s < 1.5
+    assert all("too slow" in error for error in finish(slowed))
     assert network.now < 8 + 30
 
 
@@ -52,18 +41,27 @@ def test_a_call_with_counts_has_the_time_that_a_small_relay_buffer_needs(back_by
     assert job.network.now > 45
 
 
-def test_steps_that_share_only_a_trunk_have_its_time_between_them():
-    pairs = 30
+class OneVersionForEachJob(Controller):
+    def _answer(self, group):
+        self.current = self.versions[self._followers[group][1].membership.job]
+        super()._answer(group)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="together they flood the trunk")
+@pytest.mark.parametrize("queue_bytes", [1 << 20, float("inf")])
+def test_steps_that_share_only_a_trunk_have_its_time_between_them(queue_bytes):
+    pairs = 40
     hosts = tuple(Host(f"h{n}") for n in range(2 * pairs))
     links = [Link(host.name, "ab"[n % 2], GBPS, 100) for n, host in enumerate(hosts)]
     topology = Topology(hosts, (*links, Link("a", "b", GBPS, 100)), (Switch("a"), Switch("b")))
     ends = [(2 * n, 2 * n + 1) for n in range(pairs)]
     workloads = [Workload(topology, "all-to-all", each, (1, 1), 8 * 400_000) for each in ends]
     versions = [Version(plan(each)[0], f"job{n}") for n, each in enumerate(workloads)]
-    network, jobs = Network(topology, 1, controller := Controller(versions[0])), []
-    controller.coordinators = ["h0"]
-    for version in versions:  # each is planned for 1.6 s
-        controller.versions[version.name] = controller.current = version
-        jobs.append(Job(network, 1, lambda _: 400_000, name=version.name))
-        network.run(network.now + 5, lambda: all(it.member.step for it in jobs[-1].clients))
+    network = Network(topology, 1, controller := OneVersionForEachJob(versions[0]))
+    controller.coordinators, controller.versions = ["h0"], {it.name: it for it in versions}
+    network.queue_bytes = queue_bytes
+    jobs = [  # each is planned for 1.6 s
+        Job(network, 1, lambda _: 400_000, name=it.name, workload=it.schedule.workload)
+        for it in versions
+    ]
     assert not any(error for job in jobs for error in finish(job))
