@@ -116,3 +116,8 @@ def test_so_do_the_first_calls_of_new_groups_that_need_over_ten_seconds(monkeypa
     monkeypatch.setattr(Coordinators, "crowd", lambda *_: 1)
     monkeypatch.setattr(Debts, "charge", lambda *_: None)  # so that every call is like a first
     assert share_of_ceiling(groups(24, 96 << 10), 12000) < 1.15
+
+
+@pytest.mark.xfail(strict=True, reason="the cause has not been traced")
+def test_a_hundred_groups_with_small_calls_keep_to_it():
+    assert share_of_ceiling(groups(100, 8 << 10)) < 1.15

@@ -73,3 +73,26 @@ def test_a_death_is_still_noticed_at_once_though_the_other_port_is_cut():
     job.running.remove(job.clients[1])
     assert "h1 (rank 1) is dead" in finish(job)[0]
     assert network.now < 6
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_the_first_beats_through_a_returning_relay_do_not_end_its_excuse(seed):
+    network = (job := after_its_relay_has_left(2)).network
+    network.loss = 0.1
+    network.at(back_s := LEFT_S + 8 + seed / 13, network.hosts[1].start)
+    network.at(back_s + 2, lambda: setattr(network, "loss", 0))
+    assert not any(finish(job))
+
+
+@pytest.mark.xfail(strict=True, reason="a paused host returns no scout, so the refusal decides")
+def test_a_paused_host_is_not_called_dead_for_a_port_that_rejects_connections(monkeypatch):
+    accept = Connection._on_syn
+
+    def on_syn(connection):
+        connection.close(errno.ECONNREFUSED) if 5 in connection.route else accept(connection)
+
+    monkeypatch.setattr(Connection, "_on_syn", on_syn)
+    network = (job := on_two_rails()).network
+    network.hosts[1].pause()
+    network.at(8, network.hosts[1].resume)
+    assert not any(finish(job))

@@ -123,8 +123,8 @@ class Step:
 
     @property
     def crowd(self) -> int:
-        """The long steps, of any group, that share this host's ports or this step's links."""
-        return max(self._sender.crowd.size(self._sender.now()), self._sending.sharers)
+        """The long steps, of any group, that share this host's ports."""
+        return max(self._sender.crowd.size(self._sender.now()), 1)
 
     @property
     def relayed_s(self) -> float:

@@ -144,7 +144,7 @@ class Peer:
     def excused_s(self) -> float:
         """Until when a relay's restart explains its silence, whatever a group's limit."""
         left_s = self._relay_left_s
-        last_s = max(left_s + timing.HEARTBEAT_S, self._made_s)
+        last_s = max(left_s, self._made_s) + timing.HEARTBEAT_S + timing.STALE_S  # by an old echo
         is_since = left_s - timing.WARN_S < self.heard_s <= last_s
         return left_s + timing.RELAY_AWAY_S if is_since else -inf
 

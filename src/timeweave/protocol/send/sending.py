@@ -47,7 +47,6 @@ class Sending:
         self._held = 0.0  # how far advice has put the timetable back, in all
         self.whole, self._reports, self.is_advised = False, True, False
         self.confirmed = brief
-        self.sharers = 1  # at least so many equal steps share its links, by its advised speed
         self._scarce, self._sampled, self._expected = scarce, packing.NOTHING, flow.packing.ratios
         self.refused_s: dict[int, float] = {}  # when each peer last had no room for a frame
 
@@ -132,8 +131,6 @@ class Sending:
         if self.brief or pace.step != self.step or not pace.speed > 0:
             return
         self._speed, self.is_advised = max(pace.free or pace.speed, self._least_speed), True
-        held_alone = pace.alone * (1 - tuning.MOST_DRAIN)  # a queue can slow a lone step so much
-        self.sharers = max(round(held_alone / max(pace.speed, STANDSTILL)), 1)
         if pace.free:
             self.flow.is_outranked, self.flow.outranked_s = True, now
         if pace.held_s:  # the last one runs out by itself, since a step's end gets no advice
