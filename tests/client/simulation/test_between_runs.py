@@ -167,3 +167,14 @@ def test_a_new_state_does_not_wait_for_a_rank_that_an_earlier_run_left_out():
         (job := Job(stage, program, spares=0)).reach(2)
         job.scripts.pop(3).freeze()
         assert len(job.shards(within_s=60)) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job seems to have finished")
+def test_a_job_whose_hosts_all_restart_between_two_runs_goes_on_or_fails():
+    with staged(4) as stage:
+        job = Job(stage, changing(lambda _: None), restore=lambda _: job.step or None)
+        job.reach(10)
+        for rank in range(4):
+            job.scripts[rank].die()
+            job.start(rank)
+        assert not all(isinstance(end, timeweave.JobEnded) for end in job.ends())
