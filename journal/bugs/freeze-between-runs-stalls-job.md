@@ -7,3 +7,5 @@ Found by a tester, a model that had written none of the code. No step was made f
 **Fix.** **Open.** None has been tried.
 
 **Test.** None yet.
+
+It was seen once, with no control. By the tester's reading, `Shards.held` offers no copies just after a run has ended.

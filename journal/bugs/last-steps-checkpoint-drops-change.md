@@ -7,3 +7,5 @@ Found by a tester, a model that had written none of the code. The first run save
 **Fix.** **Open.** None has been tried.
 
 **Test.** None yet. In a simulated story in which the first run ended as usual, it did not show.
+
+This is known only from reading the code. The tester's script could not set its case up.

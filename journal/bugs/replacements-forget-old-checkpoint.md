@@ -7,3 +7,5 @@ Found by a tester, a model that had written none of the code. Only the first run
 **Fix.** **Open.** None has been tried.
 
 **Test.** None yet.
+
+This is known only from reading the code. The tester's script could not set its case up.
