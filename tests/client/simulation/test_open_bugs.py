@@ -41,21 +41,3 @@ def test_a_receive_from_any_rank_hears_of_a_death_within_seconds():
         stage.kernel.run(3)
         programs[2].die()
         stage.results(programs[:1], within_s=6)
-
-
-@still_open("the restart's verdict overtakes the rank's farewell, and the rest wait for it")
-def test_a_rank_may_close_just_as_its_agent_restarts():
-    def work(whole):
-        group = whole.subgroup(range(3))
-        group.barrier()
-        if group.rank == 2:
-            stage.sleep(5)
-            stage.cluster.restart_agent("h2", 1)
-            return whole.close()
-        stage.sleep(30)
-        return bool(group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1), 1))
-
-    for seed in range(8):
-        with staged(3, seed) as stage:
-            found = stage.results(stage.launch(work, range(3))[:2])
-            require(found == [True] * 2, f"the message failed: {found}")

@@ -305,3 +305,20 @@ def test_a_rank_that_was_left_out_does_not_wait_to_resume_a_subgroup_that_nobody
         cluster.start_agent("h1")
         (error,) = stage.results(programs[3:], within_s=45 + 30)
         assert "host h1 is dead" in str(error)
+
+
+def test_a_rank_may_close_just_as_its_agent_restarts():
+    def work(whole):
+        group = whole.subgroup(range(3))
+        group.barrier()
+        if group.rank == 2:
+            stage.sleep(5)
+            stage.cluster.restart_agent("h2", 1)
+            return whole.close()
+        stage.sleep(30)
+        return bool(group.send(np.zeros(1), 0) if group.rank else group.recv(np.zeros(1), 1))
+
+    for seed in range(8):
+        with staged(3, seed) as stage:
+            found = stage.results(stage.launch(work, range(3))[:2])
+            require(found == [True] * 2, f"the message failed: {found}")

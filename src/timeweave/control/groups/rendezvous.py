@@ -181,8 +181,7 @@ class Rendezvous:
 
     async def _has_closed(self, record: Record) -> bool:
         """Whether every rank of its latest generation has left in order."""
-        membership, ranks = record.membership, frozenset(ranks_of(record.membership.members))
-        family = route_family(membership, membership.generation - record.resumptions)
+        family, ranks = _family(record), frozenset(ranks_of(record.membership.members))
         return bool(ranks) and await self._farewells.among(family, ranks) == ranks
 
     async def _require_open(self, join: Join) -> None:
@@ -620,13 +619,16 @@ class Rendezvous:
     ) -> None:
         if failed:
             meeting.end_resuming(_failure(failed[0]), failed[0].departure, failed[0].cause)
-        elif finished := await self._finished(group, meeting.waiting):
+        elif finished := await self._finished(family_of(group), meeting.waiting):
             reason = f"{name_ranks(finished)} has left: it has no more messages"
             meeting.end_resuming(reason, Departure.FINISHED, _blame("left", finished, meeting))
         elif (exited := min(meeting.waiting.missing.intersection(exits), default=None)) is not None:
             reason = f"rank {exited} on host {exits[exited]} has left: it has exited"
             cause = _blame("left", meeting.waiting.missing.intersection(exits), meeting)
             meeting.end_resuming(reason, Departure.EXITED, cause)
+        elif closed := await self._closed(group, meeting):
+            reason = f"{name_ranks(closed)} has left: it has closed the group"
+            meeting.end_resuming(reason, Departure.EXITED, _blame("left", closed, meeting))
         elif silence := self._silence(group, meeting):
             meeting.end_resuming(silence[0], Departure.NONE, silence[1])
 
@@ -660,9 +662,16 @@ class Rendezvous:
             for member in record.membership.members:
                 self._vigils.setdefault(member.host, {})[group] = None
 
-    async def _finished(self, group: str, waiting: Wait) -> Collection[int]:
-        """Those whom a route lacks, and who have said that they have no more messages."""
-        if not (waiting.missing and (family := family_of(group))):
+    async def _closed(self, group: str, meeting: Meeting) -> Collection[int]:
+        """Those whom a resumption lacks because they closed the group as an agent restarted."""
+        record, arrivals = meeting.record or meeting.first, meeting.arrivals.values()
+        if not record or family_of(group) or not all(each.join.resuming for each in arrivals):
+            return ()
+        return await self._finished(_family(record), meeting.waiting)
+
+    async def _finished(self, family: str, waiting: Wait) -> Collection[int]:
+        """The missing ranks that have said that they have no more messages in this family."""
+        if not (waiting.missing and family):
             return ()
         listed = (self._sightings.holdings(host, family) or () for host in waiting.hosts)
         ranks = waiting.missing.intersection(r for each in chain(*listed) for r in each.ranks)
@@ -703,6 +712,10 @@ class Rendezvous:
         """A rank whose data links are cut still looks alive from here, but its parents know."""
         parents = (self._meetings.get(name) for name in lineage(group)[:-1])
         return [parent.blaming for parent in parents if parent and parent.blaming][:1]
+
+
+def _family(record: Record) -> str:
+    return route_family(record.membership, record.membership.generation - record.resumptions)
 
 
 async def _rest(meeting: Meeting) -> None:
