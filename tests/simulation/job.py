@@ -107,6 +107,7 @@ class StepData:
     committed_s: dict[int, float] = field(default_factory=dict)
     witnesses: set = field(default_factory=set)  # clients that would tell a reform of the commit
     holders: set[int] = field(default_factory=set)  # ranks
+    versions: dict[tuple, str] = field(default_factory=dict)  # by the ranks of each holder
     version: str = ""
     fallback: bool = False
     decided: bool = False
@@ -240,6 +241,14 @@ class Job:
         blocks = [np.split(data, cut) for data, cut in zip(step.data, cuts, strict=True)]
         return [np.concatenate(column) for column in zip(*blocks, strict=True)]
 
+    def only_sends(self, step: StepData, ranks: tuple) -> bool:
+        """Whether their host does. It holds its result at once, and may then change versions."""
+        if not isinstance(step.counts, np.ndarray):
+            return False
+        hosts = np.repeat(range(len(self.workload.ranks)), self.workload.ranks)
+        own = hosts == hosts[ranks[0]]
+        return step.counts[own][:, ~own].any() and not step.counts[~own][:, own].any()
+
     def committed(self, step: StepData) -> None:
         self.require(not step.failed_for_certain, "a step both committed and failed for certain")
         if not step.decided:
@@ -298,9 +307,13 @@ class Client:
 
     def held(self, number: int, version: str, fallback: bool) -> bool:
         step = self.job.steps[number]
-        self.job.require(step.version in ("", version), "hosts ran different versions of one step")
+        fixed = {it for ranks, it in step.versions.items() if not self.job.only_sends(step, ranks)}
         step.version, step.fallback, self.holds = version, fallback, True
+        step.versions[self.ranks] = version
         step.holders.update(self.ranks)
+        if len(step.holders) == self.job.size:
+            fixed.update(step.versions.values())
+        self.job.require(fixed <= {version}, "hosts ran different versions of one step")
         return not self.gone
 
     def last_words(self) -> str:

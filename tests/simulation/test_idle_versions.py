@@ -2,10 +2,11 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 
 from tests.simulation.job import Job, Version
-from tests.simulation.test_agreement import warm
+from tests.simulation.test_agreement import cluster, warm
 from tests.simulation.test_direct import launched, on_a_star
 from tests.simulation.test_promises import finish
 from timeweave.protocol.agree import limits
@@ -69,7 +70,6 @@ def test_a_large_launch_that_has_not_called_gets_its_direct_schedule(monkeypatch
     assert not any(finish(Job(network, 1, lambda _: 4, group="world/late")))
 
 
-@pytest.mark.xfail(strict=True, reason="a step that one host has begun keeps its version")
 def test_a_call_that_waits_for_a_late_rank_moves_to_the_new_version():
     network, early = (job := idle()).network, job.clients[0]
     job.step_count += 1
@@ -80,3 +80,70 @@ def test_a_call_that_waits_for_a_late_rank_moves_to_the_new_version():
     network.run(network.now + 10)
     job.step_count -= 1
     assert call_again(job) == "new"
+
+
+def test_so_does_a_first_call_whose_late_rank_has_yet_to_make_the_group():
+    network = on_a_star().network
+    job = Job(network, 1, lambda _: 4, group="world/late", without=3)
+    network.run(network.now + 1)
+    network.controller.direct = "new"
+    publish(network, "new")
+    network.run(network.now + 5)
+    job.join(3)
+    assert not any(finish(job)) and job.steps[0].version == "new"
+
+
+def late_for_a_change(job, late, wait_s, name="new"):
+    """The version of a call that the hosts at these positions make so long after a new one came."""
+    network = job.network
+    job.step_count += job.queued
+    for client in job.clients:
+        if client.member._roster.me not in late:
+            job.running.add(client)
+            client.thaw()
+    network.run(network.now + 1)
+    publish(network, name)
+    network.run(network.now + wait_s)
+    job.step_count -= 1
+    call_again(job)
+    return job.steps[job.step_count - job.queued].version
+
+
+def lingering(hosts, shape, **options):
+    job = Job(cluster(hosts), 2, lambda _: shape, **options)
+    job.lingers = True
+    assert not any(finish(job))
+    return job
+
+
+def one_way(hosts, sender, size):
+    counts = np.zeros((hosts, hosts), np.int64)
+    counts[sender] = size
+    return counts
+
+
+@pytest.mark.parametrize("size", [8, 200_000])
+@pytest.mark.parametrize("late", [0, 1])
+@pytest.mark.parametrize("sender", [0, 1])
+def test_so_does_a_message_that_either_end_has_posted(sender, late, size):
+    assert late_for_a_change(lingering(2, one_way(2, sender, size)), [late], 5) == "new"
+
+
+@pytest.mark.parametrize("loss", [0, 0.1])
+@pytest.mark.parametrize(
+    "shape", [4, one_way(4, 0, 8), one_way(4, 1, 8), np.eye(4, k=1, dtype=int)]
+)
+@pytest.mark.parametrize(("queued", "can_reform"), [(1, True), (2, True), (2, False)])
+def test_late_ranks_that_race_with_the_change_run_on_one_version(queued, can_reform, shape, loss):
+    job, random, are_new = lingering(4, shape, queued=queued, can_reform=can_reform), Random(1), []
+    job.network.loss = loss
+    for number in range(20):
+        late = random.sample(range(4), random.randint(1, 3))
+        wait_s = limits.IDLE_S + random.choice([0.01, 0.05, 2]) * random.uniform(-0.3, 2)
+        are_new.append(late_for_a_change(job, late, wait_s, name := f"new{number}") == name)
+    assert set(are_new) == {False, True}
+
+
+@pytest.mark.xfail(strict=True, reason="a host that has received its whole result keeps it")
+def test_so_does_a_call_with_counts_whose_result_one_host_has_received():
+    assert late_for_a_change(lingering(3, np.eye(3, k=1, dtype=int)), [2], 5) == "new"

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import traceback
 from collections.abc import Sequence
+from functools import partial
 from itertools import chain
 from math import inf
 from typing import Any, get_args
@@ -113,8 +114,7 @@ class Node:
     def _group_of(self, membership: Membership) -> Group:
         roster = Roster(membership, self.site.host)
         if not (group := self.groups.get(roster.id) or self._closed.get(roster.id)):
-            others = () if roster.me else chain(self.groups.values(), self._seated.values())
-            direct = next(filter(None, (other.direct_for(roster) for other in others)), "")
+            direct = partial(self._direct_for, roster)
             group = Group(self.services, roster, self._answer_summons, self._on_closed, direct)
             self.groups[roster.id] = group
             group.start()
@@ -123,6 +123,10 @@ class Node:
             if self._retiring:
                 group.retire(self._retiring)
         return group
+
+    def _direct_for(self, roster: Roster) -> str:
+        others = chain(self.groups.values(), self._seated.values())
+        return next(filter(None, (other.direct_for(roster) for other in others)), "")
 
     def detach(self, client: Client) -> None:
         """A client's connection has closed."""

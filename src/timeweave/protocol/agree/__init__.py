@@ -13,8 +13,10 @@ The rules, which the modules refer to by number:
 5. The **root**, the agent of the first host, alone ends the group with a verdict for all. A verdict
    is *certain* if no further step can have committed, and all may return from the last that did.
 6. A version replaces another only at a commit that the root made alone. Nobody returns from that
-   step without the root's orders, which name the new version. In an idle group, the root instead
-   *closes* the table, so that no step begins, until every host has said that it has no call open.
+   step without the root's orders, which name the new version. While some host has not called, the
+   root instead *closes* the table: no host begins or votes, and only the root can commit that step.
+   Once all have answered, the versions change and the hosts begin again. A vote prevents that,
+   unless its host only sends, so that no receiver can be whole before it has voted anew.
 7. Only the root can tell that a call with counts has *outgrown* its version, and is a fallback. So
    a host whose own part has does not share its vote, and the root's orders label the step for all.
 

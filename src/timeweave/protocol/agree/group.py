@@ -64,9 +64,9 @@ class Group:
         roster: Roster,
         answer_summons: Callable[[Summons], Absence],
         on_closed: Callable[[Group], None],
-        inherited: str,
+        bequest: Callable[[], str],
     ) -> None:
-        """`inherited` is a direct schedule that serves until the group has its own, or empty."""
+        """`bequest` gives a direct schedule that serves until the group has its own, or nothing."""
         self.id, self._site, self._on_closed = roster.id, services.site, on_closed
         self._answer_summons, self._me = answer_summons, roster.me
         context = self.context = Context(services, roster, self._crash)
@@ -79,7 +79,7 @@ class Group:
         self.root: Root | None = None
         self._readiness: Readiness | None = None
         if not roster.me:
-            self.root = Root(context, member, self._summon_own, self._close, inherited)
+            self.root = Root(context, member, self._summon_own, self._close, bequest)
         counter = self.root or member
         self._handlers: dict[type, Callable[[Any, float], None]] = {
             Vote: counter.on_vote,

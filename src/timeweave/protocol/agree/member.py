@@ -3,6 +3,7 @@
 WAITING    -> PLANNING   all of this host's ranks have called
 PLANNING   -> RUNNING    the table has a version for the call
 RUNNING    -> PLANNING   its all-to-all is even, and another host's has counts
+RUNNING, HELD -> PLANNING    its version was replaced while another host had not called (rule 6)
 RUNNING    -> HELD       the result is whole: tell the clients, then vote (rule 1)
 HELD       -> CONFIRMED  the step has committed: tell the clients, then confirm (rule 3)
 HELD, CONFIRMED -> WAITING   enough hosts have confirmed, or none need: the calls return (rule 4)
@@ -104,6 +105,7 @@ class Member:
         self.history: deque[Record] = deque(maxlen=HISTORY)
         self.table = Table()
         self._table_ready = 0
+        self._closed_step = -1  # the latest in which the table was closed (rule 6)
         self._call: HostCall | None = None  # from PLANNING on
         self._preparing = False  # its tables are being made, so the root must not yet let all go
         self.step: AnyStep | None = None  # from RUNNING on
@@ -202,6 +204,8 @@ class Member:
     # From other hosts
 
     def on_vote(self, vote: Vote, _: float = 0.0) -> None:
+        if vote.step == self._closed_step:
+            return
         if not self._shortcut.count(vote, self.number) or self.state is not HELD:
             return
         if self._shortcut.may_return(self.number):
@@ -252,15 +256,19 @@ class Member:
         is_open = recount.step == self.number and self.state in (PLANNING, RUNNING)
         if not is_open or not self._call or self._call.counts is not None:
             return
-        if step := self.step or (self.ahead and self.ahead.step):
-            step.close(committed=False)
-            step.returned()
-        self.state, self.step, self.ahead = PLANNING, None, None
+        self._drop_step()
         calls = [call.with_counts(self._roster.size) for call in self.callers.complete_call(0)]
         self._call = HostCall(self._roster, calls)
         self.history[-1].call = self._call.signature
         self._begin()
         self._uplink.insist()
+
+    def _drop_step(self) -> None:
+        for step in self.step, self.ahead.step if self.ahead else None:
+            if step:
+                step.close(committed=False)
+                step.returned()
+        self.state, self.step, self.ahead, self._vote = PLANNING, None, None, None
 
     def _heed(self, reminder: Orders) -> None:
         """If it shows that a message was lost, the way may be cut. Send that message again."""
@@ -282,9 +290,7 @@ class Member:
     def _obey(self, orders: Orders) -> None:
         self.fault = orders.verdict or self.fault
         if orders.table and orders.table.revision > self.table.revision:  # first, for rule 6
-            self.table = orders.table
-            self._exchange.steer(orders.table.steering)
-            self._load_slices()
+            self._take_table(orders.table, orders.committed + 1)
         if orders.committed == self.number and orders.outgrown and not self._fallback:
             self._relabel()
         if orders.committed == self.number and orders.witnessed:
@@ -310,6 +316,20 @@ class Member:
                 self.lookout.note_answer(orders)
             if orders.wants_load and self.step:
                 self._uplink.post(self._status(with_load=True))
+
+    def _take_table(self, table: Table, open_step: int) -> None:
+        was_closed, self.table = self.table.is_closed, table
+        if table.is_closed:
+            self._closed_step = open_step
+        replaced = self.step and self.step.summary.version != table.active.get(self.key)
+        if replaced and self.number == open_step == self._closed_step:
+            self._drop_step()
+            if self.fault:
+                self.end(self.fault)
+        self._exchange.steer(table.steering)
+        self._load_slices()
+        if was_closed:
+            self._on_whole()
 
     def _load_slices(self) -> None:
         table = self.table
@@ -359,6 +379,7 @@ class Member:
     def _begin(self) -> None:
         call, ahead = self._call, self.ahead
         if not call or self.table.is_closed or not (version := self.table.active.get(call.key)):
+            self._preparing = False
             return
         self._context.shelf.adapt(self._roster, version)
         self._preparing = not self._exchange.is_ready(call, version, self._on_tables)
@@ -414,13 +435,16 @@ class Member:
         step, call = self.step, self._call
         if self.state is not RUNNING or not step or not call or not step.whole:
             return
+        if self.table.is_closed:
+            return
         version, published = step.summary.version, self.history[-1].version
         fallback = self._fallback = step.summary.fallback or call.key in self.table.borrowed
         if not self._tell_clients(lambda client: client.held(self.number, published, fallback)):
             return
         self.state, self.history[-1].held_s = HELD, self._now()
         outgrown = self.is_outgrown_by(call.size)
-        shared = not outgrown and self._shortcut.suits(step.planned_s) and self._owner.may_share()
+        alone = outgrown or self.number == self._closed_step
+        shared = not alone and self._shortcut.suits(step.planned_s) and self._owner.may_share()
         roster, callers = self._roster, self.callers
         head = roster.id, roster.me, self.number, tag_of(call.signature, version), call.balance
         vote = Vote(*head, 0, 0, callers.last_rank, shared, callers.can_reform)
@@ -456,7 +480,7 @@ class Member:
         step, table = self.step, self.table
         if not self._vote or not step or not step.brief or self.ahead or self.fault or table.coming:
             return
-        if calls := self.callers.complete_call(1):
+        if self.number != self._closed_step and (calls := self.callers.complete_call(1)):
             with suppress(TimeweaveError):
                 call = self.callers.join(calls)
                 version = table.active.get(call.key, "")

@@ -60,10 +60,10 @@ class Root:
         member: Member,
         summon_own: Callable[[Summons], None],
         on_done: Callable[[], None],
-        inherited: str,
+        bequest: Callable[[], str],
     ) -> None:
         self._context, self._member, self._now = context, member, context.now
-        self._on_done = on_done
+        self._on_done, self._bequest = on_done, bequest
         roster = self._roster = context.roster
         self._everyone = range(len(roster.hosts))
         self.phase = RUNNING
@@ -75,7 +75,7 @@ class Root:
         self._alone_until = -2
         self._lateness = Lateness()
         old = context.shelf.predecessors.schedules_for(roster.membership)
-        self.versions = Versions(roster, context.site.slices, inherited, old)
+        self.versions = Versions(roster, context.site.slices, bequest(), old)
         self._stopwatch = Stopwatch(context.site, roster, member.bad_links)
         self._retiring: tuple[str, float] | None = None  # why, and by when
         self._verdict: Verdict | None = None  # from HALTING on
@@ -124,6 +124,9 @@ class Root:
         return step.shared
 
     def on_vote(self, vote: Vote, arrived_s: float) -> None:
+        self._note_vote(vote, arrived_s, vote.table_ready)
+
+    def _note_vote(self, vote: Vote, arrived_s: float, table_seen: int) -> None:
         if vote.step > self.round.number:
             self._catch_up(vote.step)
         step, table = self.round, self.versions.table
@@ -137,6 +140,8 @@ class Root:
             self.roll.note_table(vote.source, vote.table_ready, vote.table_ready)
             if not self.roll.has_seen(vote.source, table):
                 self._tell([vote.source])
+        if table_seen < step.first_revision:
+            return
         step.votes[vote.source] = vote
         self._reopen_table()
         if vote.source not in step.held_s:  # a repeat comes later, with the same wait
@@ -186,7 +191,7 @@ class Root:
         if status.step == self.round.number and self._confirmations:
             self._release()
         if status.vote:
-            self.on_vote(status.vote, arrived_s)
+            self._note_vote(status.vote, arrived_s, status.table_seen)
         if status.confirmed:
             self._count(status.source, status.step)
         if status.ended and not (status.vote and status.step == self.round.number):
@@ -217,12 +222,12 @@ class Root:
             step.first_call_s = min(step.first_call_s or inf, now - status.waited_s)
         if not status.call:
             return
-        self._reopen_table()
         if even := step.take_out_even(status.source, status.call):
             self._recount(even)
             if status.source in even:
                 return
         new, step.calls[status.source] = status.source not in step.calls, status.call
+        self._reopen_table()
         step.own_planned_s = max(step.own_planned_s, status.call.planned_s)
         step.crowd = max(step.crowd, status.call.crowd)
         if new:
@@ -294,23 +299,25 @@ class Root:
 
     def _close_table(self) -> None:
         """Each member answers a new revision, so another try makes up for whatever was lost."""
-        step = self.round
-        if self.phase is RUNNING and self.versions.table.coming and not (step.calls or step.votes):
+        if self.phase is RUNNING and self.versions.table.coming and self.round.may_begin_again:
             self.versions.close()
             self._tell(self._everyone)
             self._idle_s = min(2 * self._idle_s, limits.LONGEST_IDLE_S)
             self._idle.set(self._idle_s)
 
     def _reopen_table(self) -> None:
-        """Some host has a call, and may have begun it on the versions that are active."""
-        if self.versions.table.is_closed:
+        if self.versions.table.is_closed and not self.round.may_begin_again:
             self.versions.reopen()
             self._tell(self._everyone)
 
     def _activate(self) -> None:
-        versions, ready = self.versions, self.roll.ready_revision
-        all_are_idle = versions.table.is_closed and ready == versions.table.revision
-        if versions.activate(ready, replace=all_are_idle):
+        step, versions, ready = self.round, self.versions, self.roll.ready_revision
+        if versions.awaits_bequest and versions.is_due(ready) and versions.inherit(self._bequest()):
+            self._tell(self._everyone)  # a host may have made the group hours after this one
+        answered = versions.table.is_closed and ready == versions.table.revision
+        if answered := answered and step.knows_voters:
+            step.begin_again(ready + 1)
+        if versions.activate(ready, replace=answered):
             self._start_after_planning()
             if self.round.stage is Stage.PLANNING:  # it may have waited for the direct schedule
                 self._find_version()

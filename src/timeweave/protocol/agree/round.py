@@ -31,6 +31,7 @@ class Round:
     planning_s = 0.0  # for which it had no schedule
     summoned_s = float("-inf")
     shared = False  # the root's own vote has gone to the witnesses
+    first_revision = 0  # of the table; votes that were cast under an older one are void
     doomed = False  # it can never commit
     _counted = ""  # the signature of the first call with counts
     own_planned_s = 0.0  # the longest of the hosts' own estimates
@@ -52,6 +53,22 @@ class Round:
     @property
     def all_called(self) -> bool:
         return len(self.calls) == len(self._roster.hosts)
+
+    @property
+    def may_begin_again(self) -> bool:
+        """On another version (rule 6). It is sure only if it `knows_voters`."""
+        voters = (self.calls[i] for i in self.votes if i in self.calls)
+        is_awaited = len(self.calls.keys() | self.votes.keys()) < len(self._roster.hosts)
+        return is_awaited and all(call.balance and not call.due_bytes for call in voters)
+
+    @property
+    def knows_voters(self) -> bool:
+        return all(i in self.calls and self.calls[i].due_bytes is not None for i in self.votes)
+
+    def begin_again(self, first_revision: int) -> None:
+        self.first_revision, self.shared = first_revision, False
+        for each in self.votes, self.called_s, self.held_s:
+            each.clear()
 
     @property
     def key(self) -> str:

@@ -126,9 +126,18 @@ class Versions:
         self._held_back: list[Assignment] = []  # until the inherited direct schedule is active
         self._inherits, self._has_own_direct = bool(inherited), False
         self.is_settled = False  # its program has had time for a first call
+        self.inherit(inherited)
+
+    @property
+    def awaits_bequest(self) -> bool:
+        return self._inherits and DIRECT_KEY not in self.table.active
+
+    def inherit(self, inherited: str) -> bool:
+        """True if the table changed."""
+        before = self._coming.get(DIRECT_KEY)
         if inherited:
-            self._expect(DIRECT_KEY, use_of(inherited, roster, "all-to-all"))
-            self._revise({})
+            self._expect(DIRECT_KEY, use_of(inherited, self._roster, "all-to-all"))
+        return self._coming.get(DIRECT_KEY) != before and self._revise({})
 
     @property
     def wanted(self) -> dict[str, PlanKey]:
@@ -220,7 +229,7 @@ class Versions:
             expected = submitted_kinds(steering, self._roster)
             self._kinds = {key: Kind(wanted, asked=True) for key, wanted in expected.items()}
         self._has_orders = True
-        if self._inherits and DIRECT_KEY not in self.table.active:
+        if self.awaits_bequest:
             self._held_back, assignments = assignments, []
         given, before = {each.key: each for each in assignments}, dict(self._coming)
         direct = given.get(self._direct_key, Assignment(self._direct_key)).version
@@ -262,7 +271,7 @@ class Versions:
             for key in list(self._kinds)[: limits.MAX_KINDS // 4]:
                 for each in (self._kinds, self._coming, self.errors):
                     each.pop(key, None)
-        changed = bool(due or evicts) and self._revise(due)
+        changed = bool(due or evicts or (replace and self.table.is_closed)) and self._revise(due)
         if DIRECT_KEY in due and (held_back := self._held_back):
             self._held_back = []
             self.assign(held_back, self._steering, self._submitted)
@@ -277,7 +286,7 @@ class Versions:
 
     def disinherit(self) -> bool:
         """The controllers may have deleted an inherited schedule that some host does not hold."""
-        if not (self._inherits and self._has_orders) or DIRECT_KEY in self.table.active:
+        if not (self.awaits_bequest and self._has_orders):
             return False
         self._inherits = False
         del self._coming[DIRECT_KEY]
