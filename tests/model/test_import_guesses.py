@@ -112,3 +112,59 @@ def test_a_host_may_have_a_chassis_id_for_each_port_and_hear_itself(read):
 def test_two_management_switches_may_serve_each_other(read):
     extra = "m:swp1 -- leaf:eth0; n:swp1 -- h:eth0; m:eth0 -- n:swp9; n:eth0 -- m:swp9"
     assert read(f"graph {{ {FABRIC}; {extra} }}", *RATES)[0] == CABLES
+
+
+@pytest.mark.parametrize("name", ["localhost", "localhost.localdomain", "ubuntu"])
+def test_hosts_with_a_default_name_stay_apart_whatever_their_ports_are_called(read, name):
+    leaf = [heard(f"swp{n}", name, n, f"eth{n}") for n in (1, 2)]
+    links, notes = read(dump({"leaf": leaf}), *HOST_RATE)
+    assert len(links) == 2 and all(it.endswith(" 100") for it in links) and "share a name" in notes
+
+
+def test_a_numbered_host_with_a_chassis_id_for_each_port_needs_no_file(read):
+    machines = {f"leaf{n}": [heard("swp1", "g7", n, f"eth{n}")] for n in (1, 2)}
+    assert read(dump(machines), *HOST_RATE)[0] == ["g7 leaf1 100", "g7 leaf2 100"]
+
+
+def test_a_namesake_in_another_domain_is_no_echo(read):
+    own = [heard("swp1", "g0", 7, "eth1"), heard("swp9", "leaf1.pod1", 1, "swp9")]
+    machines = {"leaf1.pod0": own, "g1": [heard("eth1", "leaf1.pod1", 1, "swp2")]}
+    links, notes = read(dump(machines), *RATES)
+    assert links == ["g0 leaf1.pod0 100", "g1 leaf1.pod1 100", "leaf1.pod0 leaf1.pod1 400"]
+    assert "share a name" in notes
+
+
+def test_namesakes_that_nobody_hears_stay_apart(read):
+    machines = {
+        f"leaf.pod{n}": [heard("swp1", f"g{n}", n, "eth1"), heard("swp9", "s", 9, f"swp{n}")]
+        for n in (0, 1)
+    }
+    links = ["g0 leaf.pod0 100", "g1 leaf.pod1 100", "leaf.pod0 s 400", "leaf.pod1 s 400"]
+    assert read(dump(machines), *RATES)[0] == links
+
+
+def test_a_file_may_be_named_in_another_domain_than_its_machine(read):
+    machines = {"g0.mgmt": [heard("eth1", "leaf", 9, "swp1")]}
+    machines["leaf"] = [heard("swp1", "g0.lab", 0, "eth1")]
+    assert read(dump(machines), *HOST_RATE)[0] == ["g0 leaf 100"]
+
+
+def test_what_is_taken_for_an_echo_is_named(read):
+    own = [heard("swp1", "g0", 7, "eth1"), heard("swp9", "leaf1.pod1", 1, "swp9")]
+    assert "leaf1:swp9" in read(dump({"leaf1": own}), *HOST_RATE)[1]
+
+
+@pytest.mark.parametrize(
+    "extra",
+    [
+        "s2:eth0 -- leaf:swp9",
+        "s1:eth0 -- leaf:swp7; s2:eth0 -- leaf:swp8; other:eth0 -- leaf:swp9",
+        "leaf:eth0 -- s2:swp8; other:eth0 -- s2:swp9",
+        "m:swp1 -- leaf:eth0; m:swp2 -- other:eth0; m:swp3 -- h:eth0; m:swp8 -- leaf:swp8",
+        "m:swp1 -- leaf:eth0; m:swp3 -- h:eth0; m:swp8 -- leaf:swp8",
+    ],
+)
+def test_a_switch_is_of_the_management_network_only_if_most_of_its_cables_are(read, extra):
+    other = "g:eth1 -- other:swp1; other:swp2 -- s1:swp2; other:swp3 -- s2:swp2"
+    links, _ = read(f"graph {{ {FABRIC.replace('function=spine', '')}; {other}; {extra} }}", *RATES)
+    assert links == ["g other 100", *CABLES, "other s1 400", "other s2 400"]

@@ -55,7 +55,11 @@ class Cabling:
                 ports[port.device].add(port.name.lower())
         roles = self._roles(set(named_hosts), ports)
         managed = self._management_ports(roles, ports)
-        roles |= dict.fromkeys(self._management_switches(managed) - self.roles.keys(), "other")
+        suspects = self._management_switches(managed) - self.roles.keys()
+        if kept := self._mostly_in_fabric(suspects, roles, managed):
+            names = brief(_sorted(kept))
+            self.notes.append(f"kept these switches, though they serve management ports: {names}")
+        roles |= dict.fromkeys(suspects - kept, "other")
         _require_one_spelling(roles)
         if left_out := _sorted(name for name, role in roles.items() if role == "other"):
             self.notes.append(f"left out the management network: {brief(left_out)}")
@@ -129,6 +133,35 @@ class Cabling:
             if near.device not in sure and not _MANAGEMENT_PORT.fullmatch(near.name.lower())
         }
         return sure | (served.keys() - in_fabric)
+
+    def _mostly_in_fabric(
+        self, suspects: set[str], roles: dict[str, Role], managed: dict[Port, str]
+    ) -> set[str]:
+        """Those with more trunks to the fabric, and hosts of their own, than management ports.
+
+        A tie goes against one that is the second switch of some host.
+        """
+        trunks, hosts, homes = defaultdict(list), defaultdict(set), defaultdict(set)
+        for one, other, _ in self._cables:
+            for near, far in (one.device, other.device), (other.device, one.device):
+                if (roles[near], roles[far]) == ("switch", "host"):
+                    hosts[near].add(far)
+                    homes[far].add(near)
+                elif roles[near] == roles[far] == "switch" and not {one, other} & managed.keys():
+                    trunks[near].append(far)
+        fabric: set[str] = set()
+        reached = {*hosts, *self.roles} - suspects
+        while reached:
+            fabric |= reached
+            reached = {far for near in reached for far in trunks[near]} - suspects - fabric
+        served = Counter(managed.values())
+
+        def is_in_fabric(name: str) -> bool:
+            own = sum(homes[host] == {name} for host in hosts[name])
+            data = own + sum(far in fabric for far in trunks[name])
+            return data >= served[name] + (own < len(hosts[name]))
+
+        return set(filter(is_in_fabric, suspects))
 
 
 def is_switch_port(name: str) -> bool:

@@ -3,13 +3,15 @@
 from __future__ import annotations
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple, TypeVar
 
 from timeweave.errors import InputError
 from timeweave.model.documents import first_repeat, naming, require
 from timeweave.model.importers.cabling import Cabling, Port, is_switch_port
 from timeweave.model.importers.survey import brief, natural_order
+
+_Item = TypeVar("_Item")
 
 
 class _Heard(NamedTuple):
@@ -17,6 +19,13 @@ class _Heard(NamedTuple):
     system: str  # the neighbour's own name, if it has one
     chassis: str
     port: str
+
+    @property
+    def is_echo(self) -> bool:
+        """Whether the neighbour has the machine's own name, with or without its domain."""
+        return len({self.system, self.near.device} - {_short_name(self.system)}) < 2 and (
+            _short_name(self.system) == _short_name(self.near.device)
+        )
 
 
 def is_lldp(document: Any) -> bool:
@@ -36,16 +45,22 @@ def read_lldp(documents: Mapping[str, Any]) -> Cabling:
     heard = _on_own_cables(heard, cabling.notes)
     names = _device_names(documents, heard, cabling.notes)
     seen: dict[tuple[str, str], list[tuple[Port, Port]]] = defaultdict(list)
+    echoes = set()  # of its own adapter's other function, or from a bridge
     for it in heard:
         near = Port(names[it.near.device, ""], it.near.name)
         far = Port(names[it.system, it.chassis], it.port)
-        if far.device != near.device:  # not its own adapter's other function, or a bridge's echo
+        if far.device == near.device:
+            echoes.add(":".join(near))
+        else:
             seen[near.device, far.device].append((near, far))
     # The two ends of a cable may spell its ports differently, so one end's list stands for both.
     for (machine, neighbour), cables in seen.items():
         if (len(cables), machine) > (len(seen.get((neighbour, machine), ())), neighbour):
             for near, far in cables:
                 cabling.add(near, far)
+    if echoes:
+        ports = brief(sorted(echoes, key=natural_order))
+        cabling.notes.append(f"left out what these ports heard under their own name: {ports}")
     if silent:
         cabling.notes.append(f"these machines heard no neighbour: {brief(silent)}")
     return cabling
@@ -58,7 +73,7 @@ def _on_own_cables(heard: list[_Heard], notes: list[str]) -> list[_Heard]:
         ids = brief(sorted({it.chassis for it in extra}))
         notes.append(f"took these for adapters of a named neighbour on the same port: {ids}")
     heard = [it for it in dict.fromkeys(heard) if it not in extra]
-    others = [it for it in heard if _short_name(it.system) != _short_name(it.near.device)]
+    others = [it for it in heard if not it.is_echo]
     hears, is_heard = Counter(it.near for it in others), Counter(it[1:] for it in others)
     if shared := {it for it in others if hears[it.near] > 1 or is_heard[it[1:]] > 1}:
         ports = brief(sorted({":".join(it.near) for it in shared}, key=natural_order))
@@ -73,40 +88,85 @@ def _device_names(
 
     A device has its short name, unless another shares that.
     """
-    names: dict[tuple[str, str], str] = {}
-    namesakes: dict[str, list[_Heard]] = defaultdict(list)
-    for it in heard:
-        names[it.system, it.chassis] = short = _short_name(it.system) or it.chassis
-        namesakes[short].append(it)
-    ids = {short: {(it.system, it.chassis) for it in own} for short, own in namesakes.items()}
-    shared = {short: ids[short] for short, own in namesakes.items() if _differ(own, short)}
-    joined = (it for it in ids.keys() - shared if len({chassis for _, chassis in ids[it]}) > 1)
-    if hosts := sorted(joined, key=natural_order):
-        notes.append(f"took these for hosts with a chassis id for each port: {brief(hosts)}")
-    for devices in shared.values():
-        uses = Counter(system for system, _ in devices)
-        names |= {it: it[0] if uses[it[0]] == 1 else "-".join(it) for it in devices}
-    for machine in machines:
-        names[machine, ""] = short = _short_name(machine)
-        if short in shared:
-            choices = sorted(names[it] for it in shared[short])
-            hint = "give the devices names of their own, or name the file as one of those"
-            require(machine in choices, f"{machine} could be any of {brief(choices)}: {hint}")
-            names[machine, ""] = machine
+    names = {(it.system, it.chassis): _short_name(it.system) or it.chassis for it in heard}
+    names |= {(machine, ""): _short_name(machine) for machine in machines}
+    files = _grouped(machines, _short_name)
+    own = _grouped(heard, lambda it: _short_name(it.near.device))
+    namesakes = _grouped(heard, lambda it: names[it.system, it.chassis])
+    joined: list[str] = []
+    apart: set[str] = set()
+    for short in sorted({*files, *namesakes}, key=natural_order):
+        devices = {short: namesakes[short]}
+        if _has_domains(short, files[short], own[short], namesakes[short]):
+            devices = _grouped(namesakes[short], lambda it: it.system)
+            devices |= {it: devices[it] for it in files[short] if it != short}
+        for name, sightings in list(devices.items()):
+            if len({it.chassis for it in sightings}) < 2:
+                continue
+            if _is_one_host(short, own[short], sightings):
+                joined.append(name)
+            else:
+                del devices[name]
+                devices |= _grouped(sightings, lambda it: f"{it.system}-{it.chassis}")
+        if len(devices) > 1:
+            apart |= devices.keys()
+            names |= {(it.system, it.chassis): name for name in devices for it in devices[name]}
+            for machine in files[short]:
+                _require_own_name(machine, own[short], devices)
+                names[machine, ""] = machine
     twice = first_repeat(names[machine, ""] for machine in machines)
     require(twice is None, f"two files are named for the machine {twice!r}")
-    if apart := sorted(names[it] for devices in shared.values() for it in devices):
-        notes.append(f"kept apart devices that share a name: {brief(apart)}")
+    if joined:
+        notes.append(f"took these for hosts with a chassis id for each port: {brief(joined)}")
+    if apart:
+        notes.append(f"kept apart devices that share a name: {brief(sorted(apart))}")
     return names
 
 
-def _differ(namesakes: list[_Heard], short: str) -> bool:
-    """A host's adapters may each have their own chassis id, but no two have the same port."""
-    ports = {(it.chassis, it.port) for it in namesakes}
-    chassis, names = map(set, zip(*ports, strict=True))
-    is_one_host = len(names) == len(ports) and not any(map(is_switch_port, names))
-    has_domains = len({it.system for it in namesakes} - {short}) > 1
-    return has_domains or (len(chassis) > 1 and not is_one_host)
+def _has_domains(short: str, files: list[str], own: list[_Heard], sightings: list[_Heard]) -> bool:
+    """A file may be named in another domain than its machine, as for the management network."""
+    full_names = {it.system for it in sightings}
+    if len(files) > 1 or not _are_mutual(own, sightings):
+        full_names.update(files)
+    return len(full_names - {short, ""}) > 1
+
+
+def _is_one_host(short: str, own: list[_Heard], sightings: list[_Heard]) -> bool:
+    """A host's adapters may each have their own chassis id, but no two have the same port.
+
+    A name with no number in it may be a default, such as `localhost`, which many hosts have.
+    """
+    ports = [port for _, port in {(it.chassis, it.port) for it in sightings}]
+    if len(set(ports)) < len(ports) or any(map(is_switch_port, ports)):
+        return False
+    return any(map(str.isdigit, short)) or _are_mutual(own, sightings)
+
+
+def _are_mutual(own: list[_Heard], sightings: list[_Heard]) -> bool:
+    """Whether a machine's own file has a cable to each of those that heard a device."""
+    hearers = Counter(_short_name(it.near.device) for it in sightings if not it.is_echo)
+    others = (it for it in own if _short_name(it.system) != _short_name(it.near.device))
+    return hearers <= Counter(_short_name(it.system) for it in others)
+
+
+def _require_own_name(machine: str, own: list[_Heard], devices: dict[str, list[_Heard]]) -> None:
+    """One that nobody has heard by its full name could still be one that they have."""
+    own = [it for it in own if it.near.device == machine]
+    choices = sorted(
+        name
+        for name, sightings in devices.items()
+        if machine not in devices or (sightings and _are_mutual(own, sightings))
+    )
+    if choices and not devices.get(machine):
+        hint = "give the devices names of their own, or name the file as one of those"
+        raise InputError(f"{machine} could be any of {brief(choices)}: {hint}")
+
+
+def _grouped(items: Iterable[_Item], key: Callable[[_Item], str]) -> dict[str, list[_Item]]:
+    groups = defaultdict(list)
+    for item in items:
+        groups[key(item)].append(item)
+    return groups
 
 
 def _neighbours(machine: str, document: Any) -> list[_Heard]:
