@@ -79,11 +79,24 @@ def test_verify_refuses_a_lone_share_that_exceeds_the_whole(mix):
             verify(replace(good, workload=replace(good.workload, topology=larger)))
 
 
-def test_groups_whose_small_relays_need_a_period_take_turns_too():
+def periods(*sizes):
     hosts = tuple(Host(f"h{n}", relay_buffer_bytes=1 << 16) for n in range(8))
     links = tuple(Link(f"h{n}", f"h{(n + 1) % 8}", 100 if n % 3 else 10, 50) for n in range(8))
     ring = Topology(hosts, links)
     call = Workload(ring, "all-to-all", tuple(range(8)), (1,) * 8, 12 << 20, message_cost_s=1e-5)
-    apart = plan_on_shares(mix_of(call, call), Options(deadline=0))
+    return plan_on_shares(mix_of(*(replace(call, size=it) for it in sizes)), Options(deadline=0))
+
+
+def test_groups_whose_small_relays_need_a_period_take_turns_too():
+    apart = periods(12 << 20, 12 << 20)
     assert all(each.repeats > 1 for each in apart.schedules)
     assert verify_mix(spaced(apart)).sends
+
+
+def test_millions_of_repeats_are_written_out_neither_to_plan_nor_to_verify():
+    together = periods(1 << 30, 1 << 30)
+    with pytest.raises(InvalidSchedule, match="the limit is 2,000,000"):
+        verify_mix(together)
+    in_turn = spaced(together)
+    assert all(each.repeats > 1 for each in in_turn.schedules)
+    assert verify_mix(in_turn).sends

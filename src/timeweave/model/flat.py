@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import io
+from collections.abc import Iterable
 from dataclasses import replace
 
 import numpy as np
@@ -13,13 +14,22 @@ from timeweave.model.schedule import Schedule
 from timeweave.model.schedule_file import INTEGER_COLUMNS
 
 
+def count_pieces(schedule: Schedule) -> int:
+    """The sends that it has once it is expanded."""
+    return int(np.minimum(schedule.chunk_bytes, schedule.repeats)[schedule.send_chunk].sum())
+
+
+def count_repeated_sends(schedules: Iterable[Schedule]) -> int:
+    return sum(count_pieces(it) - len(it.send_chunk) for it in schedules if it.repeats > 1)
+
+
 def expanded(schedule: Schedule) -> Schedule:
     """The same transfers with no repeats: each piece that has any bytes becomes a chunk."""
     repeats = schedule.repeats
     if repeats == 1:
         return schedule
     count = np.minimum(schedule.chunk_bytes, repeats)  # of each chunk's pieces
-    sends = int(count[schedule.send_chunk].sum())
+    sends = count_pieces(schedule)
     require(sends <= MAX_SENDS, f"its repeats make {sends:,} sends, and the limit is {MAX_SENDS:,}")
     chunk, place = _numbered(count)
     base, extra = (part[chunk] for part in np.divmod(schedule.chunk_bytes, repeats))

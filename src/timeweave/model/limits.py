@@ -18,3 +18,4 @@ MAX_SCHEDULE_BYTES = 2 << 30
 MAX_CALLS = 4_096  # groups of one workload
 MAX_MIX_RANKS = 1 << 20  # of a job that has groups
 MAX_REPEATS = 10**9  # of a period
+MAX_TIMED_REPEATS = 2_000_000  # sends that repeats add to groups that take turns at their hosts

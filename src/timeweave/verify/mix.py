@@ -12,8 +12,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from timeweave.errors import InvalidSchedule
-from timeweave.model.flat import expanded
+from timeweave.model.flat import count_repeated_sends, expanded
+from timeweave.model.limits import MAX_TIMED_REPEATS
 from timeweave.model.mix import MixSchedule
+from timeweave.model.schedule import Schedule
 from timeweave.model.workload import Workload
 from timeweave.verify.columns import insist
 from timeweave.verify.joint_bound import joint_bound
@@ -57,9 +59,15 @@ def verify_mix(plan: MixSchedule) -> MixVerdict:
 
 def _check_messages(plan: MixSchedule) -> None:
     cost_ps = max(call.workload.message_cost_ps for call in plan.mix.calls)
-    if not cost_ps:
+    if not cost_ps or not (unsure := _unsure(plan, cost_ps)):
         return
-    cost, calls = f"the message cost of {cost_ps / 1e6:g} us", list(map(expanded, plan.schedules))
+    repeated = count_repeated_sends(unsure)
+    insist(
+        repeated <= MAX_TIMED_REPEATS,
+        f"repeats add {repeated:,} sends to groups that share a message cost, "
+        f"and the limit is {MAX_TIMED_REPEATS:,}",
+    )
+    cost, calls = f"the message cost of {cost_ps / 1e6:g} us", list(map(expanded, unsure))
     start_ps = np.concatenate([each.send_start_ps for each in calls], dtype=np.int64)
     sender = np.concatenate([each.send_source for each in calls])
     order = np.lexsort((start_ps, sender))
@@ -69,6 +77,19 @@ def _check_messages(plan: MixSchedule) -> None:
             f"{plan.mix.topology.names[sender[send]]} starts two of its groups' sends closer "
             f"together than {cost} (at {start_ps[send]:,} ps)"
         )
+
+
+def _unsure(plan: MixSchedule, cost_ps: int) -> list[Schedule]:
+    """All but those that have been verified for this cost, and that no other runs beside."""
+    calls = [each for each in plan.schedules if len(each.send_chunk)]
+    first_ps = np.array([each.send_start_ps.min() for each in calls], np.int64)
+    last_ps = np.array([each.last_end_ps for each in calls], np.int64)
+    return [
+        each
+        for each, first, last in zip(calls, first_ps, last_ps, strict=True)
+        if each.workload.message_cost_ps < cost_ps
+        or np.count_nonzero((first_ps - last < cost_ps) & (first - last_ps < cost_ps)) > 1
+    ]
 
 
 def _check_same_call(planned: Workload, asked: Workload) -> None:
