@@ -1,6 +1,7 @@
 """What an agent remembers for the controllers, across its own restarts."""
 
 import asyncio
+import shutil
 
 from timeweave.agent.witness import Witness
 from timeweave.remote import testimony
@@ -15,8 +16,8 @@ def save(file, **answer):
         witness = Witness(file)
         saving = asyncio.create_task(witness.keep_saving())
         witness.hear(HeartbeatAnswer([], mark=MARK, **answer))
-        while not await asyncio.to_thread(file.exists):
-            await asyncio.wait([saving], timeout=0.01)
+        await witness._saved.wait()
+        saving.cancel()
 
     asyncio.run(asyncio.wait_for(hear(), 30))
 
@@ -39,3 +40,11 @@ def test_a_file_with_any_bit_flipped_counts_as_lost(tmp_path):
     for bit in range(8 * len(sound)):
         file.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
         assert recalled(file) == testimony.Testimony()
+
+
+def test_a_cache_that_was_put_back_from_a_copy_vouches_for_nothing(tmp_path):
+    save(file := tmp_path / "cache/witness", revoked=("tag", {"bob": 1 << 62}))
+    backup, written_ns = shutil.copytree(file.parent, tmp_path / "backup"), file.stat().st_ctime_ns
+    while file.stat().st_ctime_ns == written_ns:  # the kernel's clock for files is coarse
+        shutil.copytree(backup, file.parent, dirs_exist_ok=True)
+    assert recalled(file) == testimony.Testimony(revoked={"bob": 1 << 62})

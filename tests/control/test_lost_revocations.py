@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 
 import pytest
 from click.testing import CliRunner
@@ -13,11 +14,13 @@ from benchmarks.clusters import leaf_spine
 from benchmarks.service import LocalService
 from tests.control.conftest import ScriptedService
 from tests.control.test_restarts import admits, command, copy_of
-from tests.control.test_snapshots import send_heartbeats
+from tests.control.test_snapshots import is_original, send_heartbeats
 from timeweave.agent.witness import Witness
 from timeweave.cli import main
 from timeweave.control.groups import witnesses
 from timeweave.errors import Unavailable
+from timeweave.remote import credentials
+from timeweave.remote.admin import Drain
 from timeweave.remote.statedir import REVOCATIONS, StateDir
 
 RANK = """
@@ -107,6 +110,7 @@ class Revoked:
         bar_notes(service.state)
         with service.running():
             self.beat(0, 1, 2)
+            assert admits(self.bob)
         backup = shutil.copytree(folder / "data", folder / "backup")
         with service.running():
             service.call("PUT", "/v1/revocations", {"bob": 1 << 62})
@@ -138,15 +142,44 @@ def test_a_grant_waits_for_hosts_that_are_late(tmp_path, short_hearing, has_back
             assert not lost.admits_bob()
     with lost.service.running():
         lost.beat(2, 1)
+        assert not admits(lost.bob)
+        lost.beat(0)
         assert (admits(lost.bob), admits(lost.ann)) == (False, True)
 
 
-@pytest.mark.xfail(reason="no host that is heard knows of the revocation", strict=True)
-def test_a_revocation_holds_though_only_a_silent_host_remembers_it(tmp_path, short_hearing):
+@pytest.mark.parametrize("ahead_s", [0, 3600], ids=["right clocks", "granted by a fast clock"])
+def test_a_revocation_holds_though_only_a_silent_host_remembers_it(
+    tmp_path, short_hearing, monkeypatch, ahead_s
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(credentials, "now_us", lambda: round(1e6 * (time.time() + ahead_s)))
+        lost = Revoked(tmp_path, [0])
+    with lost.service.running():
+        lost.beat(1, 2)
+        assert not lost.admits_bob()
+        lost.beat(0)
+        assert (admits(lost.bob), admits(lost.ann)) == (False, True)
+
+
+def test_grants_wait_for_no_host_that_has_been_drained(tmp_path, short_hearing):
+    lost = Revoked(tmp_path, [1])
+    with lost.service.running():
+        lost.beat(1, 2)
+        with pytest.raises(Unavailable, match=r"not heard r0s0 .* drain"):
+            admits(lost.ann, timeout_s=5)
+        lost.service.call("POST", "/v1/drains", Drain("r0s0"))
+        assert (admits(lost.bob), admits(lost.ann)) == (False, True)
+
+
+@pytest.mark.xfail(reason="all is as after a restart with one dead host", strict=True)
+def test_a_revocation_outlasts_a_snapshot_that_only_a_silent_host_could_tell_of(
+    tmp_path, short_hearing, monkeypatch
+):
+    monkeypatch.setattr("timeweave.control.storage.origin.Origin.is_original", is_original)
     lost = Revoked(tmp_path, [0])
     with lost.service.running():
         lost.beat(1, 2)
-        assert not admits(lost.bob)
+        assert not lost.admits_bob()
 
 
 def test_what_a_command_writes_to_a_folder_is_synced_with_its_name(tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ from timeweave.agent.witness import Witness
 from timeweave.control.groups import generations, witnesses
 from timeweave.remote.connection import Controllers
 from timeweave.remote.messages import Registration
-from timeweave.remote.rendezvous import PATH, Answer, Join
+from timeweave.remote.rendezvous import PATH, Answer, Join, Progress
 from timeweave.remote.telemetry import Counters, Heartbeat, HeartbeatAnswer
 
 UNHEARD, RESTORED = "has been heard since", "were restored from a backup, and"
@@ -160,11 +160,31 @@ def test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too(launc
         assert launch.go_on(2, 3) is not True
 
 
-@pytest.mark.xfail(reason="no host that is heard knows of the lost generations", strict=True)
 def test_nor_do_they_if_one_of_them_missed_its_admission_to_a_lost_generation(launch):
+    """A generation makes no step without all of its hosts, so only the one after it counts."""
     with launch.rolled_back():
-        launch.go_on(0, 1, deaf=[1])
-        launch.go_on(0, generation=1)
+        assert launch.go_on(0, 1, deaf=[1]) is True
+        first = launch.go_on(0, generation=1)
     with launch.service.running():
         launch.beat(1, 2, 3)
-        assert launch.go_on(1, 2, 3) is not True
+        assert [first, launch.go_on(1, 2, 3)].count(True) == 1
+
+
+def test_a_launch_halves_again_once_that_host_can_tell_of_it(launch):
+    def has_a_later_mark():
+        launch.beat(1)
+        return launch.go_on(0, generation=1) is True
+
+    with launch.rolled_back():
+        assert launch.go_on(0, 1, deaf=[1]) is True
+        eventually(has_a_later_mark)
+    with launch.service.running():
+        launch.beat(1, 2, 3)
+        assert launch.go_on(1, 2, 3) == RESTORED
+
+
+def test_after_a_step_it_halves_again_with_no_word_from_the_lost_host(launch):
+    with launch.service.running():
+        launch.beat(0, 1, 2, 3)
+        assert launch.go_on(0, 1) is True
+        assert launch.go_on(0, generation=1, progress=Progress(0)) is True

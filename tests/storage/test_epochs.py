@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.fixtures.test_earlier_releases import claim
 from tests.storage.replicas import eventually
 from tests.storage.test_bad_disks import keep, power_cycle
 from timeweave.control.storage.opening import open_storage
@@ -100,6 +101,21 @@ def test_a_lone_controller_takes_another_clusters_data_only_if_told_to(tmp_path)
         asyncio.run(use(other))
     assert asyncio.run(use(own.rekey().rekey())) == first + 1
     assert asyncio.run(use(other, adopt=True)) < asyncio.run(use(other))
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0-final"])
+def test_nor_does_it_take_one_that_an_earlier_release_wrote_last(tmp_path, release):
+    async def use():
+        async with open_storage(state, 0, data):
+            pass
+
+    old = Path(__file__).parents[1] / "fixtures" / release / "lone/data-0"
+    data = shutil.copytree(old, tmp_path / "data")
+    state = StateDir.create(tmp_path / "state", ["127.0.0.1:7400"])
+    with pytest.raises(InputError, match="another cluster"):
+        asyncio.run(use())
+    claim(state, data)
+    asyncio.run(use())
 
 
 @pytest.mark.cluster

@@ -82,12 +82,15 @@ def test_a_restore_supersedes_what_it_undid_whatever_the_clocks_said(date):
 
 def test_of_two_restores_the_one_whose_disks_were_last_used_is_the_later():
     check_supersedes(founded(MONDAY, 1.0, True), founded(MONDAY, 2.0, True, is_original=False))
-    check_supersedes(founded(MONDAY, 3.0, True), founded(MONDAY, 2.0, True))
 
 
-@pytest.mark.xfail(reason="nothing but their dates tells them apart", strict=True)
-def test_two_restores_are_ordered_with_wrong_clocks_and_no_notes():
-    check_supersedes(founded(MONDAY, 1.0, True), founded(MONDAY, 2.0, True))
+@pytest.mark.parametrize("date", [1.0, 2.0, 3.0])
+def test_with_no_notes_neither_of_two_restores_outranks_the_other_whatever_the_clocks_said(date):
+    new, old = founded(MONDAY, date, True), founded(MONDAY, 2.0, True)
+    for disks in (new, old, old), (old, new, new):
+        with pytest.raises(Unavailable, match="keep the right one's --data"):
+            choice(*disks)
+    assert choice(EMPTY, new, new) == 1
 
 
 def test_of_equal_copies_with_no_checksum_the_odd_one_is_passed_over():

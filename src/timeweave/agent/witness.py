@@ -16,7 +16,7 @@ from timeweave.remote.credentials import Revocations, later_than
 from timeweave.remote.durable import make_folder, write_durably
 from timeweave.remote.rendezvous import family_of
 from timeweave.remote.telemetry import Heartbeat, HeartbeatAnswer
-from timeweave.remote.testimony import MAX_GENERATIONS, Testimony
+from timeweave.remote.testimony import MAX_GENERATIONS, Mark, Testimony
 
 log = logging.getLogger(__name__)
 
@@ -52,12 +52,11 @@ class Witness:
     def hear(self, answer: HeartbeatAnswer) -> bool:
         """Returns whether the next heartbeat is due at once."""
         known, has_testified, self._must_testify = self._known, self._must_testify, answer.asks
-        if mark := answer.mark:
-            if mark.era != known.mark.era:
-                known.mark = mark
-                self._changed.set()
-            elif has_testified or mark.revision > known.mark.revision:
-                known.mark = mark
+        if (mark := answer.mark or known.mark) != known.mark and (
+            has_testified or mark.era != known.mark.era or mark.revision > known.mark.revision
+        ):
+            known.mark = mark
+            self._changed.set()
         for group, generation in answer.judged.items():
             if known.generations.get(group) == generation:
                 del known.generations[group]
@@ -95,14 +94,33 @@ class Witness:
 
 
 def _load(file: Path) -> Testimony:
-    """The leader believes what a host remembers, so a damaged file counts as lost."""
+    """The leader believes what a host remembers, so a damaged file counts as lost.
+
+    A copy may be an old one, so it loses the mark by which a host vouches for a launch.
+    """
     with contextlib.suppress(OSError, msgspec.DecodeError):
         saved = file.read_bytes()
         if saved[:CHECKSUM_BYTES] == xxh3_64_digest(data := saved[CHECKSUM_BYTES:]):
-            return msgspec.msgpack.decode(data, type=Testimony)
+            known = msgspec.msgpack.decode(data, type=Testimony)
+            with contextlib.suppress(FileNotFoundError):
+                if _stamp_file(file).read_bytes() not in (b"", _stamp(file)):
+                    known.mark = Mark()
+            return known
     return Testimony()
 
 
 def _save(file: Path, data: bytes) -> None:
+    """A crash may leave it with no stamp, but never with a wrong one."""
     make_folder(file.parent)
+    _stamp_file(file).unlink(missing_ok=True)
     write_durably(file, xxh3_64_digest(data) + data)
+    _stamp_file(file).write_bytes(_stamp(file))
+
+
+def _stamp_file(file: Path) -> Path:
+    return file.with_name(f"stamp-of-{file.name}")
+
+
+def _stamp(file: Path) -> bytes:
+    """No program that copies a file can keep this."""
+    return b"%d" % file.stat().st_ctime_ns

@@ -66,11 +66,6 @@ def _number_in(token: str) -> str:
     return found[1] if found else ""
 
 
-def granted_us(token: str) -> int:
-    """The date of its grant, or of the revocation before that, by the clock that made it."""
-    return int(_number_in(token)[:-1] or 0) % _PAST_ALL_DATES
-
-
 def named_in(token: str) -> str:
     """Whom a token claims to be for. The administrator's names nobody."""
     return token.rpartition(":")[0]

@@ -580,7 +580,8 @@ class Rendezvous:
         elif record and not is_current and (reforming or isinstance(outcome, Record)):
             outcome = restores.objection(record, joins) or outcome  # the better reason, too
         elif record and isinstance(outcome, Record):
-            outcome = self._witnesses.objection(record, whole, joins) or outcome
+            revision = meeting.revision or 0
+            outcome = self._witnesses.objection(record, revision, whole, joins) or outcome
         if isinstance(outcome, Wait):
             meeting.wait(outcome)
             if record and outcome.missing:

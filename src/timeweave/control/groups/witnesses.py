@@ -9,8 +9,10 @@ controllers start, every agent testifies to what it remembers:
 3. A launch from before the era does not go on while the unheard hosts are enough to have gone on
    without the rest. Under `run` those outside the launch count too, as its replacements, until the
    launch has been seen to work or has gone on.
-4. Grants wait until every host has had its chance. After a restore, or on empty disks, those from
-   before then also wait for most hosts.
+4. Grants wait until every host has had its chance. After a restore, or on empty disks, they wait
+   for every host that has had an agent, unless it is drained.
+5. Rule 3 needs half of a generation to know of a later one. So a group that has shrunk does not
+   shrink again before then.
 """
 
 from __future__ import annotations
@@ -32,7 +34,6 @@ from timeweave.errors import Unavailable
 from timeweave.model.hostlist import compress
 from timeweave.model.membership import QUORUM
 from timeweave.protocol.liveness.processes import parent_generation
-from timeweave.remote.credentials import now_us
 from timeweave.remote.rendezvous import Join, launch_name
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S, shorten
 from timeweave.remote.testimony import MAX_GENERATIONS, Mark, Testimony
@@ -55,7 +56,7 @@ class _Hearing(msgspec.Struct):
     since: dict[int, int] = {}  # by a launch's hash: the first to doubt it, if an earlier one
     awaited: set[str] = set()  # unheard hosts that should have something to remember
     forgot: dict[str, int] = {}  # by host: the last hearing at which it remembered nothing
-    restored_us: int = 0  # the date of a restore since which too few hosts have been heard
+    is_restored: bool = False  # and some host has yet to tell of its revocations
 
     def followed(self, era: Era, launches: Iterable[int], agents: Iterable[str]) -> _Hearing:
         """Another start settles none of its doubts."""
@@ -63,8 +64,8 @@ class _Hearing(msgspec.Struct):
         doubted = filter(self.inherited.get, inherited)
         since = {key: self.since.get(key, self.number) for key in doubted}
         forgot = self.forgot if since else {}
-        restored_us = now_us() if era.is_restore else self.restored_us
-        doubts = inherited, self.number + 1, since, set(agents), forgot, restored_us
+        is_restored = era.is_restore or self.is_restored
+        doubts = inherited, self.number + 1, since, set(agents), forgot, is_restored
         return _Hearing(era.token, False, set(), *doubts)
 
 
@@ -90,6 +91,7 @@ class Witnesses:
         self._store, self._write, self._agents, self._host_count = store, write, agents, host_count
         self._archive = Archive(store, tuple, {})
         self._formed: LRUCache[str, int] = LRUCache(KEPT_RECORDS)  # one read serves all hosts
+        self._marks: dict[str, int] = {}  # by host, the revision that it last showed that it knows
         self._hearing, self._position = _Hearing(), Position()
         self._began_s = time.monotonic()
         self.epoch = ""  # if one has begun in this term
@@ -114,7 +116,7 @@ class Witnesses:
     async def refresh(self) -> None:
         revision = await self._store.revision()
         self._position = Position(self._position.lineage, max(revision, self._position.revision))
-        self.can_judge(0)  # so that the store learns when the waiting has ended
+        self.can_judge()  # so that the store learns when the waiting has ended
 
     def knows(self, mark: Mark) -> bool:
         """Whether it was given out in this era, and so to an agent that has testified."""
@@ -125,11 +127,12 @@ class Witnesses:
         if not self.epoch and await self._lacks(testimony) and not self.epoch:
             log.warning("the store lacks changes that a host remembers", extra={"host": host})
             self._write(EPOCH_KEY, epoch := new_epoch()[EPOCH_KEY])
-            self.epoch, self._hearing.restored_us = epoch.decode(), now_us()
+            self.epoch, self._hearing.is_restored = epoch.decode(), True
             self._save()
 
     def note_heard(self, host: str, mark: Mark | None) -> bool:
         """Returns whether that is news."""
+        self._marks[host] = mark.revision if mark and self.knows(mark) else 0
         if host in self._hearing.heard:
             return False
         if not self._hearing.heard:
@@ -163,34 +166,33 @@ class Witnesses:
             self._save()
         return hearing.is_over
 
-    def can_judge(self, granted_us: int) -> bool:
+    def can_judge(self) -> bool:
         """Rule 4. Until then a grant may be one whose revocation only the hosts remember."""
-        return self.is_over() and (granted_us > self._hearing.restored_us or self._has_recalled())
+        return self.is_over() and self._has_recalled()
 
-    async def until_can_judge(self, granted_us: int) -> None:
+    async def until_can_judge(self) -> None:
         due_s = time.monotonic() + HEARING_S + LOOK_S
-        while not self.can_judge(granted_us):
+        while not self.can_judge():
             if time.monotonic() > due_s:
-                who = shorten(compress(sorted(self._in_service() - self._hearing.heard)))
-                why = "no agent has been heard since the controllers started"
-                if self._hearing.heard and who:
+                why, advice = "no agent has been heard since the controllers started", "start one"
+                if self._hearing.is_restored and (who := shorten(compress(self._awaited()))):
                     why = f"the controllers have not heard {who} since a restore"
-                raise Unavailable(f"{why}, so they cannot tell whether this grant has been revoked")
+                    advice = "start those agents, or drain those hosts"
+                doubt = "so they cannot tell whether this grant has been revoked"
+                raise Unavailable(f"{why}, {doubt}: {advice}")
             await asyncio.sleep(LOOK_S)
 
-    def _in_service(self) -> set[str]:
-        return set(filter(self._is_in_service, self._agents()))
+    def _awaited(self) -> list[str]:
+        return sorted(filter(self._is_in_service, self._hearing.awaited))
 
     def _has_recalled(self) -> bool:
-        """Whether enough hosts have told of the revocations that a restore may have undone."""
+        """Whether the hosts have told of the revocations that a restore may have undone."""
         hearing = self._hearing
-        if hearing.restored_us and self._has_waited():
-            hosts = self._in_service()
-            needs_none = not hosts and (self._has_notes or hearing.heard)
-            if needs_none or 2 * len(hosts & hearing.heard) > len(hosts):
-                hearing.restored_us = 0
-                self._save()
-        return not hearing.restored_us
+        has_any = self._has_notes or hearing.heard
+        if hearing.is_restored and has_any and self._has_waited() and not self._awaited():
+            hearing.is_restored = False
+            self._save()
+        return not hearing.is_restored
 
     def _has_waited(self) -> bool:
         heard, is_late = self._hearing.heard, time.monotonic() > self._began_s + HEARING_S
@@ -206,8 +208,36 @@ class Witnesses:
         since = hearing.since.get(key, hearing.number)
         return hearing.heard - {host for host, number in hearing.forgot.items() if number >= since}
 
-    def objection(self, record: Record, whole: Record | None, joins: Sequence[Join]) -> Wait | None:
-        """Rule 3. `whole` is the record of its launch."""
+    def objection(
+        self, record: Record, revision: int, whole: Record | None, joins: Sequence[Join]
+    ) -> Wait | None:
+        """`revision` is the record's, and `whole` is the record of its launch."""
+        return self._unwitnessed(record, revision, joins) or self._unheard(record, whole, joins)
+
+    def _unwitnessed(self, record: Record, revision: int, joins: Sequence[Join]) -> Wait | None:
+        """Rule 5. A step shows that every host has entered the generation."""
+        old, members = record.membership, list(filter(record.has_member, joins))
+        has_stepped = any(join.progress.committed > old.committed_step for join in members)
+        if has_stepped or not self._position.token:
+            return None
+        came, present = {join.host for join in members}, ranks_of(old.members)
+        unaware = [
+            m for m in old.members if m.host not in came and self._marks.get(m.host, 0) < revision
+        ]
+        aware = len((present - ranks_of(unaware)) | ranks_of(filter(record.may_admit, joins)))
+        former = present.union(r for r, its in record.unheard.items() if old.generation - 1 in its)
+        if not unaware or aware >= QUORUM * len(former):
+            return None
+        if all(0 < join.min_size <= aware for join in members):
+            return None
+        return Wait(
+            f"no agent on {shorten(compress(m.host for m in unaware))} has been heard since the "
+            "last reform, and no step has been made since. Fewer than half of the ranks from "
+            "before it may go on only if min_size allows it"
+        )
+
+    def _unheard(self, record: Record, whole: Record | None, joins: Sequence[Join]) -> Wait | None:
+        """Rule 3."""
         old = record.membership
         if _key(old.group) not in self._hearing.inherited or not old.members:
             return None

@@ -7,13 +7,10 @@ from contextlib import AsyncExitStack
 
 from msgspec.structs import replace
 
-from timeweave.control.planning.jobs import Jobs, check_name, subject_of
-from timeweave.control.planning.loop import Planning
+from timeweave.control.planning.desk import Desk
+from timeweave.control.planning.jobs import check_name, subject_of
 from timeweave.control.planning.pins import carrying
-from timeweave.control.planning.versions import Versions
-from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.changes import Change
-from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.job import Answer, Job, Request, row_of
 from timeweave.control.state.records import (
     Demand,
@@ -29,19 +26,7 @@ from timeweave.remote.connection import Refused
 from timeweave.remote.telemetry import shorten
 
 
-class Choices:
-    def __init__(
-        self,
-        catalog: Catalog,
-        cluster: ClusterState,
-        planning: Planning,
-        jobs: Jobs,
-        versions: Versions,
-    ) -> None:
-        self._catalog, self._cluster, self._planning = catalog, cluster, planning
-        self._assignments, self._groups = planning.assignments, planning.groups
-        self._jobs, self._versions = jobs, versions
-
+class Choices(Desk):
     async def publish(self, name: str, schedule: bytes, change: Change) -> JobInfo:
         """Verify an uploaded schedule against the cluster, store it, and give it to a job."""
         if name:

@@ -8,12 +8,9 @@ from contextlib import AsyncExitStack
 import msgspec
 from msgspec.structs import asdict, replace
 
-from timeweave.control.planning.jobs import Jobs, check_name, subject_of
-from timeweave.control.planning.loop import Planning
-from timeweave.control.planning.versions import Versions
-from timeweave.control.state.catalog import Catalog
+from timeweave.control.planning.desk import Desk
+from timeweave.control.planning.jobs import check_name, subject_of
 from timeweave.control.state.changes import Change
-from timeweave.control.state.cluster import ClusterState
 from timeweave.control.state.demands import matrix_size, workload_of
 from timeweave.control.state.job import Company, Job, Request, row_of
 from timeweave.control.state.records import (
@@ -37,18 +34,7 @@ CHECKED_AT_ONCE_LINKS = 1024  # without a thread, which would cost more than the
 Outcome = str | JobInfo  # which request it became, until it has its answer
 
 
-class Submits:
-    def __init__(
-        self,
-        catalog: Catalog,
-        cluster: ClusterState,
-        planning: Planning,
-        jobs: Jobs,
-        versions: Versions,
-    ) -> None:
-        self._catalog, self._cluster, self._planning = catalog, cluster, planning
-        self._jobs, self._versions = jobs, versions
-
+class Submits(Desk):
     async def submit(self, name: str, asked: JobRequest, change: Change) -> JobInfo:
         check_name(name)
         if change.outcome is None:

@@ -165,24 +165,27 @@ def _check_not_superseded(chosen: Copy, copies: Mapping[int, Copy]) -> None:
         and copy.position.lineage[-1].cluster in clusters
         and not copy.position.in_line_with(chosen.position)
         and not chosen.position.includes(copy.position.token, 0)
-        and _began_later(copy, chosen)
+        and _may_be_later(copy, chosen)
     ]
     if later:
         raise Unavailable(
             f"the disks of controllers {later} hold a history that began after that of most "
-            "disks, as when disks from before a restore return: keep the right one's --data, and "
-            "empty the others"
+            "disks, or may have, as when disks from before a restore return: keep the right one's "
+            "--data, and empty the others"
         )
 
 
-def _began_later(copy: Copy, other: Copy) -> bool:
+def _may_be_later(copy: Copy, other: Copy) -> bool:
     """A history forks by a restore, so a branch that has had none since is the one that was undone.
 
-    If both or neither have, it is the one whose disks have been replaced. Dates come last.
+    If both or neither have, it is the one whose disks have been replaced. Failing that, either of
+    two restores may be the later. Other forks go by their dates.
     """
     its, others = set(copy.position.lineage), set(other.position.lineage)
     restored = [any(era.is_restore for era in eras) for eras in (its - others, others - its)]
-    if its & others and restored[0] != restored[1]:
+    if all(restored):
+        return copy.is_original >= other.is_original
+    if its & others and any(restored):
         return restored[0]
     return (copy.is_original, copy.founded_at) > (other.is_original, other.founded_at)
 

@@ -13,15 +13,13 @@ from timeweave.control.lifetimes import run_until_closed
 from timeweave.control.storage.blobs import Blobs
 from timeweave.control.storage.disk import FILES_FOLDER, exclusive
 from timeweave.control.storage.files import LocalDisk
-from timeweave.control.storage.lineage import FOUNDED_KEY, LINEAGE_KEY
+from timeweave.control.storage.lineage import LINEAGE_KEY
 from timeweave.control.storage.origin import Origin
 from timeweave.control.storage.replicated.store import open_replica
 from timeweave.control.storage.sqlite_store import SqliteStore
 from timeweave.control.storage.store import FORMAT_KEY, Store, new_epoch, why_unreadable
 from timeweave.errors import InputError, TimeweaveError, Unavailable
 from timeweave.remote.statedir import StateDir
-
-OWNED_KEY = "owned"  # a lone controller that knows its former secrets has used the store
 
 
 @dataclass(frozen=True)
@@ -63,10 +61,9 @@ async def open_storage(
 
 
 def _check_is_own(store: SqliteStore, state: StateDir, data: Path) -> None:
-    """The `rekey` of releases up to 0.5 kept no list of former secrets, so their stores pass."""
+    """A store of a release up to 0.3 names no cluster."""
     eras = store.describe().position.lineage
-    is_marked = store.value(OWNED_KEY) or store.value(FOUNDED_KEY)
-    if is_marked and eras and eras[-1].cluster not in state.identities():
+    if eras and eras[-1].cluster not in state.identities():
         raise InputError(
             f"{data} holds the data of another cluster than that of {state.path}: correct --data "
             "or --dir, or pass --adopt once to take that data over"
@@ -79,7 +76,7 @@ async def _begin_alone(store: SqliteStore, cluster: str, origin: Origin) -> None
         raise TimeweaveError(refusal)
     position = store.describe().position
     lineage = position.continued(cluster, not origin.is_original(position))
-    changes = {LINEAGE_KEY: msgspec.msgpack.encode(lineage), OWNED_KEY: b"1"}
+    changes = {LINEAGE_KEY: msgspec.msgpack.encode(lineage)}
     if lineage[-1].is_restore:
         changes |= new_epoch()
     try:

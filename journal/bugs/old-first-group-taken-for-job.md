@@ -1,0 +1,16 @@
+# After an upgrade, a first group on all hosts was taken for the whole job
+
+Found by the model that wrote [the migration](upgraded-group-versions-trimmed.md), in a test. A rollback returned that group alone.
+
+**Cause.** 0.5.0 kept no list of a replaced submit's groups, and the migration guessed only from their hosts.
+
+**Fix.** 0.5.0 answered a submit once every group had a plan. So a version may have had groups if its job has a plan for another call that is older than the answer, and that no earlier submit explains. A rollback to it is refused.
+
+**Left.** If 0.5.0 has deleted the other groups' plans, or another job had made each of them first, the records are exactly those of a plain job. Only refusing every rollback across the upgrade would cover that,
+and a stored schedule must stay usable.
+
+**A lead that is no bug.** The migration marks every old plan as given out. 0.5.0 did not mark the later groups, so any plan may have been. That keeps at most 256 replans, or 1 GiB, until the next `schedule collect`.
+
+**Test.** `test_an_old_first_group_on_all_hosts_is_not_taken_for_a_plain_job`. `test_nor_is_one_whose_other_groups_have_left_no_plan` shows the rest, and is expected to fail.
+
+**Cost.** A plain job whose launches had made other calls before a submit cannot be rolled back to that submit across the upgrade. It must be submitted again.
