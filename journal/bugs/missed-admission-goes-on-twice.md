@@ -9,7 +9,7 @@ A host knows if it comes to the reform, if a step has committed since, or if its
 
 **Not taken.** A host could note that it had asked to reform, and then vouch for nothing. That ends a job whose controller dies during a reform that lacks one host.
 
-**Test.** `test_nor_do_they_if_one_of_them_missed_its_admission_to_a_lost_generation`, and the two after it. It had demanded that the second side be refused. It now demands that exactly one side goes on, and fails without the fix.
+**Test.** `test_nor_do_they_if_one_of_them_missed_its_admission_to_a_lost_generation`, and the two after it. Its first form was wrong: it sent no heartbeats, so its first side never went on, and it failed for no fault. It now demands that exactly one side goes on, and fails without the fix.
 
 **Cost.** A host that is lost within 7 s of a reform, and before any step, counts as lost before that reform. So does one that is lost together with the leader, if the group has made no step since it shrank.
 That stops a group only if it leaves fewer than half of the former ranks. An agent writes one small file after each heartbeat that finds the store changed, so at most every 3 s.

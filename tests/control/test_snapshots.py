@@ -163,6 +163,7 @@ def test_a_launch_goes_on_once_though_its_hosts_caches_are_rolled_back_too(launc
 def test_nor_do_they_if_one_of_them_missed_its_admission_to_a_lost_generation(launch):
     """A generation makes no step without all of its hosts, so only the one after it counts."""
     with launch.rolled_back():
+        launch.beat(0, 1, 2, 3, deaf=True)
         assert launch.go_on(0, 1, deaf=[1]) is True
         first = launch.go_on(0, generation=1)
     with launch.service.running():
@@ -176,6 +177,7 @@ def test_a_launch_halves_again_once_that_host_can_tell_of_it(launch):
         return launch.go_on(0, generation=1) is True
 
     with launch.rolled_back():
+        launch.beat(0, 1, 2, 3, deaf=True)
         assert launch.go_on(0, 1, deaf=[1]) is True
         eventually(has_a_later_mark)
     with launch.service.running():

@@ -224,7 +224,8 @@ class Witnesses:
         unaware = [
             m for m in old.members if m.host not in came and self._marks.get(m.host, 0) < revision
         ]
-        aware = len((present - ranks_of(unaware)) | ranks_of(filter(record.may_admit, joins)))
+        entering = ranks_of(join for join in joins if record.may_admit(join))
+        aware = len((present - ranks_of(unaware)) | entering)
         former = present.union(r for r, its in record.unheard.items() if old.generation - 1 in its)
         if not unaware or aware >= QUORUM * len(former):
             return None
