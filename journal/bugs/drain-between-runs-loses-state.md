@@ -6,6 +6,6 @@ Found by a tester, a model that had written none of the code, in the first form 
 
 **Cause.** The reform counted copies from the last run, which a change then made untrue.
 
-**Fix.** Until a run's first comparison, ranks report only their own arrays. A change voids only the copies of its own section. Still open: a change that only a rank made whose host then dies cannot be known. Dropping all copies would close that, but lose the state at every death between runs.
+**Fix.** Until a run's first comparison, ranks report only their own arrays. A host that dies there needed [a further fix](change-to-one-shard-is-dropped.md).
 
 **Test.** `test_a_rate_that_is_set_between_two_runs_outlasts_a_fault_there` in `tests/client/simulation/test_between_runs.py`.

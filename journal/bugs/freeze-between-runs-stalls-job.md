@@ -1,11 +1,11 @@
 # A freeze between two runs stalls a sharded job
 
-Found by a tester, a model that had written none of the code. No step was made for 70 s, though the frozen host's shard had a copy and a spare waited.
+Found by a tester, a model that had written none of the code.
 
-**Cause.** It has not been traced.
+**How it showed.** No step was made for 70 s, though the frozen host's shard had a copy and a spare waited. A replicated job waited for its whole arrival timeout.
 
-**Fix.** **Open.** None has been tried.
+**Cause.** Between runs every absent member was taken for alive, and no copies were offered to the reform.
 
-**Test.** None yet.
+**Fix.** A member whose agent has been silent for 20 s is not awaited. Nor is a shard that a spare can make again.
 
-It was seen once, with no control. By the tester's reading, `Shards.held` offers no copies just after a run has ended.
+**Test.** `test_the_process_that_takes_a_rank_there_makes_its_changes_once` in `tests/client/simulation/test_between_runs.py`.

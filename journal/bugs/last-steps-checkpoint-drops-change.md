@@ -1,11 +1,11 @@
 # A checkpoint of a run's last step drops a later change
 
-Found by a tester, a model that had written none of the code. The first run saved one in `compute` and stopped early. The program then set a rate, and all hosts restarted in the second run.
+Found by a tester, a model that had written none of the code.
 
-**Cause.** It has not been traced.
+**How it showed.** By reading, and then in simulation. A checkpoint was saved after a run, the program set a rate, and all hosts restarted in the next run. It went on with the old rate.
 
-**Fix.** **Open.** None has been tried.
+**Cause.** A step number cannot tell a checkpoint from before the change from one after it.
 
-**Test.** None yet. In a simulated story in which the first run ended as usual, it did not show.
+**Fix.** The record keeps a digest of each process's state at the run's start. A checkpoint of that step counts only if it matches. One from before a change is still refused, also in a job that changes its state once an epoch, since going on from it would drop that change.
 
-This is known only from reading the code. The tester's script could not set its case up.
+**Test.** `test_a_checkpoint_from_between_two_runs_counts_if_it_has_the_change` in `tests/client/simulation/test_between_runs.py`.

@@ -1,11 +1,11 @@
 # Replacements forget that a checkpoint is old
 
-Found by a tester, a model that had written none of the code. Only the first run saved one. Each host restarted in turn in the second, and all did in the third.
+Found by a tester, a model that had written none of the code.
 
-**Cause.** It has not been traced.
+**How it showed.** By reading. Only the first run saved a checkpoint. Each host restarted in turn in the second, and all did in the third.
 
-**Fix.** **Open.** None has been tried.
+**Cause.** Each run took its first step from its members, and a replacement never learned it.
 
-**Test.** None yet.
+**Fix.** Every process takes it over from its admission.
 
-This is known only from reading the code. The tester's script could not set its case up.
+**Test.** `test_replacements_know_which_checkpoints_are_too_old` in `tests/client/simulation/test_between_runs.py`.

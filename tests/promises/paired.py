@@ -3,7 +3,8 @@
 python -m tests.promises.paired run out/paired --faults 100 --seed 1
 
 Each step is an all-to-all of random data that depends on the whole state, so every shard at every
-step has one right value. Only an episode that ends two hosts' processes can lose a shard.
+step has one right value. A shard is lost only if both of its holders are killed, with no step
+committed in between.
 """
 
 from __future__ import annotations
@@ -102,18 +103,41 @@ def train(rank: Rank, silence_s: float) -> None:
         note(rank.folder, "told" if is_told else "raised", error=repr(error))
 
 
+class Holders:
+    """Whether a shard has been lost in this episode. Opposite hosts keep each other's copies."""
+
+    def __init__(self) -> None:
+        self.have_lost_a_shard = False
+        self._hosts: dict[int, Event] = {}  # each rank's last step in its latest generation
+        self._alone: dict[str, int] = {}  # hosts with only copies, and since which generation
+
+    def note(self, event: Event) -> None:
+        if event["what"] == "episode":
+            self.have_lost_a_shard = False
+        elif event["what"] == "computes":
+            last, generation = self._hosts.get(event["rank"], event), event["generation"]
+            if generation == last["generation"] and event["step"] > last["step"]:
+                self._alone = {host: its for host, its in self._alone.items() if its >= generation}
+            self._hosts[event["rank"]] = event if generation >= last["generation"] else last
+        elif event["what"] == "fault" and event["kind"] == "kill":
+            self.have_lost_a_shard |= event["host"] in self._alone
+            ring = sorted(each["host"] for each in self._hosts.values())
+            if event["host"] in ring:
+                opposite = ring[ring.index(event["host"]) - SIZE // 2]
+                self._alone[opposite] = max(each["generation"] for each in self._hosts.values())
+
+
 def violations(events: list[Event]) -> Iterator[str]:
-    right, model = [], undisturbed()
-    latest = generation = kills = 0
+    right, model, holders = [], undisturbed(), Holders()
+    latest = generation = 0
     for event in events:
         what, step = event["what"], event.get("step", 0)
-        if what == "episode":
-            kills = event["kinds"].count("kill")
-        elif what in ("raised", "stuck"):
+        holders.note(event)
+        if what in ("raised", "stuck"):
             yield f"a living job has stopped: {event}"
         elif what == "loaded":
             latest = step
-            if kills < 2:
+            if not holders.have_lost_a_shard:
                 yield f"it loaded its checkpoint while living processes held its state: {event}"
         elif what in ("computes", "finished"):
             while len(right) <= step:

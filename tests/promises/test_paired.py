@@ -12,14 +12,18 @@ def shown(what, step, generation):
     shards = next(islice(paired.undisturbed(), step, None))
     common = {"what": what, "step": step, "generation": generation}
     return [
-        common | {"rank": rank, "digest": xxh3_64_intdigest(shard.tobytes())}
+        common | {"rank": rank, "host": f"h{rank}", "digest": xxh3_64_intdigest(shard.tobytes())}
         for rank, shard in enumerate(shards)
     ]
 
 
-def violations(kinds, *middle):
-    episode = {"what": "episode", "kinds": kinds}
-    events = [*shown("computes", 5, 0), episode, *middle, *shown("finished", 9, -1)]
+def killed(host):
+    return {"what": "fault", "kind": "kill", "host": host}
+
+
+def violations(*middle):
+    episode = {"what": "episode"}, killed("h0")
+    events = [*shown("computes", 5, 0), *episode, *middle, *shown("finished", 9, -1)]
     return list(paired.violations(events))
 
 
@@ -32,14 +36,20 @@ WRONG = {
 }
 
 
-def test_a_job_may_go_back_one_step_and_to_its_checkpoint_after_two_deaths():
-    assert not violations(["kill", "pause"], *shown("computes", 4, 1))
-    assert not violations(["kill", "kill"], LOADED, *shown("computes", 0, 1))
+def test_a_job_may_go_back_one_step_and_to_its_checkpoint_if_both_holders_die():
+    assert not violations(*shown("computes", 4, 1))
+    assert not violations(*shown("computes", 5, 1), killed("h2"), LOADED, *shown("computes", 0, 2))
+
+
+def test_other_pairs_of_deaths_excuse_no_checkpoint():
+    a_commit = *shown("computes", 5, 1), *shown("computes", 6, 1)
+    for events in [killed("h1")], [killed("h4")], [*a_commit, killed("h2")]:
+        assert "loaded its checkpoint" in violations(*events, LOADED)[0]
 
 
 @pytest.mark.parametrize("words", WRONG)
 def test_any_other_loss_is_a_violation(words):
-    assert words in violations(["kill", "pause"], *WRONG[words])[0]
+    assert words in violations(*WRONG[words])[0]
 
 
 @pytest.mark.cluster

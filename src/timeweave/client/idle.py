@@ -18,6 +18,10 @@ class Deserted(CollectiveError):
     """Its launch has ended without finishing."""
 
 
+class Overtaken(Exception):
+    """The job's further run has made a step, and so has no use for a process that is behind."""
+
+
 def longest_rest_s(request: Join, run: int, rejoin_timeout_s: float) -> float:
     """For how long after this run ranks that live on may yet begin another."""
     return max(LEAST_REST_S, request.patience_s / 2, rejoin_timeout_s if run else 0)
@@ -25,16 +29,22 @@ def longest_rest_s(request: Join, run: int, rejoin_timeout_s: float) -> float:
 
 class Idle:
     def __init__(
-        self, request: Join, timeout_s: float, on_replaced: Callable[[], object] | None
+        self,
+        request: Join,
+        timeout_s: float,
+        on_replaced: Callable[[], object] | None = None,
+        is_behind: bool = False,
     ) -> None:
         """`on_replaced` is called if others hold the only ranks that this process can take."""
-        self._on_replaced = on_replaced
+        self._on_replaced, self._is_behind = on_replaced, is_behind
         self._rest_s = longest_rest_s(request, request.run, timeout_s)
         # A process that finds its launch deserted from the first may be starting it again.
         self._limit_s = max(min(timeout_s, STARTING_S), DESERTED_S) if request.is_spare else inf
         self._deserted_s = inf
 
     def hear(self, answer: Answer) -> None:
+        if self._is_behind and answer.may_admit and not answer.is_opening:
+            raise Overtaken
         if answer.replaced and self._on_replaced:
             self._on_replaced()
         if not answer.deserted:

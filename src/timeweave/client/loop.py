@@ -35,7 +35,15 @@ from timeweave.client.idle import Deserted, Idle
 from timeweave.client.joining import Joiner
 from timeweave.client.lookout import Lookout
 from timeweave.client.parting import compare_replicas
-from timeweave.client.recovery import Keeper, Misfits, Replicas, Restore, Unsearched, share_flag
+from timeweave.client.recovery import (
+    Behind,
+    Keeper,
+    Misfits,
+    Replicas,
+    Restore,
+    Unsearched,
+    share_flag,
+)
 from timeweave.client.reformed import Reformed
 from timeweave.client.shards import Shards
 from timeweave.client.state import State
@@ -128,13 +136,13 @@ def enter(
     identity: Identity,
     request: Join,
     timeout_s: float,
-    on_replaced: Callable[[], object] | None = None,
+    idle: Idle,
     asking: Callable[[], Join] | None = None,
 ) -> Group:
     """The group, once it has admitted this process. `asking` gives the request to send instead."""
     identity = dataclasses.replace(identity, size=request.launch_size, ranks=request.ranks)
     joiner, ask = Joiner(identity), asking or (lambda: request)
-    joiner.on_answer = Idle(request, timeout_s, on_replaced).hear
+    joiner.on_answer = idle.hear
     try:
         admission = _persist(joiner, lambda: joiner.join(ask()), timeout_s, ask().generation >= 0)
     finally:
@@ -162,7 +170,8 @@ def joined(
 
     def join(identity: Identity, request: Join) -> Group:
         requests.append(replace(first_request(identity, request, spares), keeps_ranks=keeps_ranks))
-        return enter(identity, requests[0], rejoin_timeout_s, on_replaced)
+        idle = Idle(requests[0], rejoin_timeout_s, on_replaced)
+        return enter(identity, requests[0], rejoin_timeout_s, idle)
 
     try:
         with connect(_join=join, **keywords) as group:
@@ -202,7 +211,18 @@ def custody_of(
     if not keeper:
         return Custody(wait_s=wait_s)
     held = keeper.held(sorted({keeper.state.number, coming} - {NOT_HELD}))
-    return Custody(held, keeper.floor, wait_s, unfit)
+    beginning = keeper.first_step, keeper.start, keeper.is_opening
+    return Custody(held, keeper.floor, wait_s, unfit, *beginning)
+
+
+def meet(group: Group, timeout_s: float) -> None:
+    """Returns once those who were behind have called this run."""
+    usual_s = group.arrival_timeout_s
+    group.arrival_timeout_s = min(max(usual_s, timeout_s), MAX_TIMEOUT_S)
+    try:
+        group.barrier()
+    finally:
+        group.arrival_timeout_s = usual_s
 
 
 def _persist(joiner: Joiner, ask: Callable[[], T], timeout_s: float, has_launch: bool) -> T:
@@ -389,8 +409,13 @@ class Loop:
         group, state, keeper = self.group, self.state, self._keeper
         if not self._lookout:
             keeper.take_rank(group.members[group.rank])
-            keeper.floor = group._channel.seat.admission.floor
-            keeper.recover(self._restore, int(min(self._steps, 1 << 62)))
+            try:
+                keeper.recover(self._restore, int(min(self._steps, 1 << 62)))
+            except Behind:
+                self._has_ended = keeper.is_behind
+                if not keeper.is_behind:
+                    meet(group, self._rejoin_timeout_s)
+                return False
             self._is_computing = False
             if state.step > self._steps:
                 raise StateError(

@@ -8,6 +8,8 @@
 4. Holders copy each part to the processes that lack it, which number it once all of it has come.
    Only here does a process give up a value that it holds, and only for a later one.
 5. A process keeps the value from which a step begins, and puts it back unless the step counts.
+6. The job goes back past a run's start only if the steps would be made as they were: with the same
+   code, and with no change by the program between them.
 
 Any call here may fail. The next generation starts again at 1, with the parts that are whole.
 A sharded state has its own forms of rules 2, 4 and 5: see `shards`.
@@ -26,6 +28,7 @@ from xxhash import xxh3_64_intdigest
 
 from timeweave.agent.ipc import MAX_TIMEOUT_S
 from timeweave.client.group import Group
+from timeweave.client.likeness import likeness
 from timeweave.client.pending import Pending
 from timeweave.client.state import Part, State
 from timeweave.errors import InputError, StateError
@@ -60,6 +63,10 @@ class Unsearched(Exception):
     """Raised on all ranks: one that is missing may have a later checkpoint to start from."""
 
 
+class Behind(Exception):
+    """Raised on all ranks: some have come from the run before, and now go back to their program."""
+
+
 class Keeper(ABC):
     """Looks after one process's share of the state, through a launch's generations and runs."""
 
@@ -70,8 +77,13 @@ class Keeper(ABC):
         self.state = state
         self.floor = NOT_HELD  # as in `Custody`
         self.code: object = None  # its run's `compute` and `apply`
-        self.first_step = 0  # that they can make
-        self._left_as: object = None  # by the last run
+        self.run = 0  # that it is in, or was last in
+        self.first_step, self.start, self.is_opening = 0, -1, False  # as in `Custody`
+        self.is_behind = False  # its program is still in the run before
+        self.is_touched = False  # by the program, as in `State`, before this run
+        self._unsure_step = 0  # `first_step`, if the processes that are yet to meet have changed it
+        self._left_as: object = None  # the arrays, as the last run left them
+        self._left_code: object = None  # likewise
         self.has_moved = False  # to another rank than it was launched as
         self.is_proven = False  # its state is of the job's kind
         self._is_founder = False  # it began the run, and its arrays are as they were given
@@ -124,31 +136,50 @@ class Keeper(ABC):
 
     def note_commit(self) -> None:
         """The step that began at the state's number counts."""
-        self.floor = max(self.floor, self.state.number)
+        self.floor, self.is_opening = max(self.floor, self.state.number), False
 
     def rest(self) -> None:  # noqa: B027
         """A run has ended: free what the next does not need."""
 
+    def hand_over(self, behind: Collection[int], steps: int) -> None:  # noqa: B027
+        """Give these ranks what the run before left of the shards that have since been lost."""
+
+    def take_left(self) -> bool:
+        """Whether that has been numbered in place of those shards. All processes call."""
+        return False
+
     def note_arrays(self, as_compared: bool = False) -> None:
         """As a run leaves them. One that returns has just compared them."""
-        self._left_as = self._fingerprint()
+        self._left_as, self._left_code = self._fingerprint(as_compared), likeness(self.code)
 
-    def _fingerprint(self) -> object:
+    def _fingerprint(self, as_compared: bool = False) -> object:
         return [(part.layout, part.digest()) for part in self.state.parts]
 
-    def reopen(self, code: object) -> None:
-        """Before a further run. It can make an earlier one's steps again only as they were made."""
-        is_changed = self._left_as is not None and self._left_as != self._fingerprint()
-        is_alike = code == self.code and not is_changed
-        if self.state.is_torn and self.state.number != NOT_HELD:
-            if not is_alike:
+    def _as_start(self, step: int, fingerprint: object) -> int:
+        rank = self.state.rank if self.state.sections else 0
+        return digest_of(repr((step, rank, fingerprint)).encode()) >> 1
+
+    def reopen(self, code: object, run: int, has_returned: bool) -> None:
+        """Rule 6, before a further call of `run`. `has_returned` if the call before was its own."""
+        state, fingerprint = self.state, self._fingerprint()
+        is_changed, is_alike = fingerprint != self._left_as, likeness(code) == self._left_code
+        if state.is_torn and state.number != NOT_HELD:
+            if state.assigned.issuperset(state):  # so nothing is left of that step
+                state.is_torn, is_changed = False, True
+            elif is_changed or not (is_alike or code == self.code):
                 raise StateError(
-                    f"apply() raised in step {self.state.step}, which may be half applied, so only "
-                    "the same run can be tried again: end a run by raising in compute()"
+                    f"apply() raised in step {state.step}, which may be half applied: try the same "
+                    "run again, or first give every array a value with state[name] = value"
                 )
-            self.undo()
-        self._left_as, self.code = None, code
-        self.first_step = self.first_step if is_alike else self.state.step
+            else:
+                self.undo()
+                fingerprint = self._fingerprint()
+        if is_changed or not (is_alike or (code, run) == (self.code, self.run)):
+            self.first_step = max(self.first_step, state.step + is_changed)
+        self.is_touched = is_changed or (self.is_touched and run == self.run)
+        self.start = self._as_start(state.step, fingerprint) if state.number != NOT_HELD else -1
+        self._unsure_step = state.step + 1 if state.sections and run != self.run else 0
+        self._left_as, self._left_code, self.code, self.run = fingerprint, likeness(code), code, run
 
     def found(self, generation: int, has_restore: bool) -> None:
         """It begins a run with the arrays that it was given, unless they are half written."""
@@ -183,11 +214,18 @@ class Keeper(ABC):
 
     def recover(self, restore: Restore | None, steps: int) -> None:
         """Returns once this process holds the whole state. All must stop at the same `steps`."""
-        self._introduce(bool(restore), steps)
-        if (number := self._compare_patiently()) == NOT_HELD or number < self.floor:
-            self._search(restore)
+        admission = self.group._channel.seat.admission
+        self.floor, self.first_step = admission.floor, max(self.first_step, admission.first_step)
+        behind = self._introduce(bool(restore), steps)
+        number = self._compare_patiently()
+        if behind:
+            self.hand_over(behind, steps)
+            raise Behind
+        if number == NOT_HELD or number < self.floor:
+            if not self.take_left():
+                self._search(restore)
             number = self._compare_patiently()
-        self._is_founder, self._found = False, None
+        self._is_founder, self._found, self._unsure_step = False, None, 0
         self.share()
         self.state.mark(number)
 
@@ -199,18 +237,18 @@ class Keeper(ABC):
         finally:
             self.group.arrival_timeout_s = timeout_s
 
-    def _introduce(self, has_restore: bool, steps: int) -> None:
-        """Rule 1."""
+    def _introduce(self, has_restore: bool, steps: int) -> list[int]:
+        """Rule 1. Returns the ranks that are behind."""
         group, (what, kind) = self.group, self.kind()
         own = [self.is_proven, self._is_founder, has_restore, steps, digest_of(kind.encode())]
-        table = gather(group, np.array(own, np.int64))
-        are_proven, are_founders, restores, _, kinds = table.T
+        table = gather(group, np.array([*own, self.is_behind], np.int64))
+        are_proven, are_founders, restores, lasts, kinds, are_behind = table.T
         proven = np.flatnonzero(are_proven).tolist() or list(range(group.size))
         if are_founders.all() and restores.any() != restores.all():
             raise StateError("only some ranks have passed `restore` to run(): all must, or none")
         if odd := odd_ones(group, proven, kinds[proven]):
             raise StateError(f"{what} of the state differ {odd}: here {self.state}")
-        differ = (table[:, 3:] != table[proven[0], 3:]).any(axis=1)
+        differ = (kinds != kinds[proven[0]]) | ((lasts != lasts[proven[0]]) & (are_behind == 0))
         if misfits := set(np.flatnonzero(differ).tolist()).difference(proven):
             reason = (
                 f"{what} of the state, or the `steps`, differ from the job's: here {self.state}"
@@ -220,7 +258,8 @@ class Keeper(ABC):
             reason = "a sharded state needs each host's ranks to be consecutive"
             newcomers = set(range(group.size)).difference(proven)
             raise Misfits(reason, newcomers) if newcomers else StateError(reason)
-        self.is_proven = True
+        self.is_proven = not self.is_behind
+        return np.flatnonzero(are_behind).tolist()
 
     def _search(self, restore: Restore | None) -> None:
         """Rule 3. Numbers the arrays of those who hold what is to be gone on from."""
@@ -228,7 +267,8 @@ class Keeper(ABC):
         if self._found is None:
             self.keep()
             self._found = load(state, restore)
-        own = [self._found, self._is_founder, not state.is_torn, bool(restore), self.first_step]
+        first = max(self.first_step, self._unsure_step * self.is_touched)
+        own = [self._found, self._is_founder, not state.is_torn, bool(restore), first]
         table = gather(group, np.array([*own, *self.fallback()], np.int64))
         found, are_founders, are_untorn, restores, first_steps = table.T[:5]
         fallback = max(Number(*row) for row in table[:, 5:].tolist())
@@ -251,12 +291,15 @@ class Keeper(ABC):
             raise self._loss(
                 "no rank has a checkpoint" if restore else "run() was given no restore function"
             )
-        if step < (first := max(first_steps.max(), group._channel.seat.admission.first_step)):
-            raise self._loss(
-                f"the checkpoint is of step {step}, but up to step {first} an earlier run() had "
-                "another compute or apply, or the program then changed the state: "
-                "start the job again"
-            )
+        if step < first_steps.max():
+            starts = group._channel.seat.admission.starts
+            is_earlier = holds and self._as_start(step, self._fingerprint()) not in starts
+            if any(share_flag(group, is_earlier)):
+                raise self._loss(
+                    f"the checkpoint is of step {step}, but since then an earlier run() had "
+                    "another compute or apply, or the program may have changed the state: "
+                    "start the job again"
+                )
         state.mark(Number(group.generation, step) if holds else NOT_HELD)
         if group.rank == 0 and not are_founders.any():
             log.warning("the state was lost: going on from step %d", step)
@@ -311,12 +354,11 @@ class Replicas(Keeper):
             part.array[...] = kept
         self.state.mark(self._kept_number)
 
-    def note_arrays(self, as_compared: bool = False) -> None:
+    def _fingerprint(self, as_compared: bool = False) -> object:
         parts = self.state.parts
         if as_compared and all(part.compared[0] == part.number for part in parts):
-            self._left_as = [(part.layout, part.compared[1]) for part in parts]
-        else:
-            super().note_arrays()
+            return [(part.layout, part.compared[1]) for part in parts]
+        return super()._fingerprint()
 
     def fallback(self) -> Number:
         return self._kept_number

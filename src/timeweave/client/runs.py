@@ -8,6 +8,9 @@
 4. After an exception, the next call begins a new run only if it does so on every member, and is not
    just another try with the same arguments. Otherwise the process goes back into the run that it
    left, if it has that run's code.
+5. Until a further run of a sharded state has made a step, an idle process waits for a place from
+   within the run before: it is *behind*. If it gets one, that run returns with the lost rank's
+   state, so that the program can do to it what it does between the two. The others wait meanwhile.
 """
 
 from __future__ import annotations
@@ -16,8 +19,8 @@ import logging
 import os
 import time
 import weakref
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import cache
 from math import inf
 from typing import Any
@@ -28,7 +31,7 @@ from timeweave.client import loop as loops
 from timeweave.client.agent_socket import AgentSocket
 from timeweave.client.environment import Identity
 from timeweave.client.group import Group, connect
-from timeweave.client.idle import longest_rest_s
+from timeweave.client.idle import Idle, Overtaken, longest_rest_s
 from timeweave.client.joining import GREETING_S, Joiner
 from timeweave.client.loop import Loop, Update
 from timeweave.client.recovery import Keeper, Restore
@@ -41,13 +44,18 @@ from timeweave.errors import (
     StateError,
     TimeweaveError,
 )
+from timeweave.model.custody import NOT_HELD
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import POLL_S, RESTING, Join
 
 ASK_EVERY_S = 0.5
 UNSEEN_S = 3.0  # in which an agent tells the controllers of a rank that rests
 UNANSWERED_S = 30.0  # after which no controller is taken to mean no further run
-BEHIND = "the job is in a later run(), so %d earlier call(s) here return with no state"
+BEHIND = "the job is in a later run(), so %d earlier call(s) here may return with no state"
+RESTARTED = (
+    "every rank has been started again since an earlier run() ended, so the job's state is lost, "
+    "and nothing shows whether it had finished: if not, start it with a new launch id"
+)
 
 log = logging.getLogger(__name__)
 
@@ -88,32 +96,52 @@ def run(
     last = loops.read_steps(steps)
     loops.check_options(rejoin_timeout_s, keywords)
     course: Course | None = None
-    loop: Loop | None = None
+    code, is_touched = (compute, apply), state.is_touched
     options = restore, on_failure, min_size, rejoin_timeout_s
 
     def join(identity: Identity, request: Join) -> Group:
         nonlocal course
         course = Course.of(identity, first := loops.first_request(identity, request, spares))
-        return course.enter(
-            identity, first, state, (compute, apply), last, min_size, rejoin_timeout_s
-        )
+        return course.enter(identity, first, state, code, last, min_size, rejoin_timeout_s)
+
+    def take_part() -> None:
+        loop, has_ended = None, False
+        try:
+            with ExitStack() as stack:
+                group = stack.enter_context(connect(_join=join, **keywords))
+                assert course
+                keeper = course.keeper(state, bool(restore), code)
+                keeper.is_touched |= is_touched
+                with closing(loop := Loop(group, state, last, *options, keeper)):
+                    while loop.begin_step():
+                        loops.make_step(loop, compute, apply)
+                has_ended = True
+                if keeper.is_behind:
+                    course.keep_place()
+                    stack.pop_all()
+        finally:
+            if course:
+                course.leave()
+            if loop:
+                loop.undo()
+                keeper.rest()
+                keeper.note_arrays(as_compared=has_ended)
+
+    def follow(course: Course) -> None:
+        """Rules 3 and 5."""
+        state.pass_over(step := course.stopped_at.get(course.run, steps))
+        course.finish(has_taken_part=False)
+        if state.sections and course.is_opening:
+            with course.being_behind(), suppress(JobEnded, Overtaken):
+                take_part()
+            if state.number == NOT_HELD:
+                state.pass_over(step)
 
     while True:
         try:
-            try:
-                with connect(_join=join, **keywords) as group:
-                    assert course
-                    keeper = course.keeper(state, bool(restore), (compute, apply))
-                    loop = Loop(group, state, last, *options, keeper)
-                    with closing(loop):
-                        while loop.begin_step():
-                            loops.make_step(loop, compute, apply)
-            finally:
-                if course:
-                    course.leave()
-                if loop:
-                    loop.undo()
-                    state.keeper.rest()
+            take_part()
+            assert course
+            course.finish(has_taken_part=True)
         except JobEnded as error:
             if not course:
                 raise
@@ -122,19 +150,13 @@ def run(
                 raise SpareUnused(str(error)) if course.first.spares else error from None
             if present <= course.run:
                 continue
-            state.pass_over(course.stopped_at.get(course.run, steps))
-            course.finish(has_taken_part=False)
-        except TimeweaveError:
-            raise
+            follow(course)
         except BaseException as error:
-            if course:
+            if course and not isinstance(error, TimeweaveError):
                 course.interrupt(inf if isinstance(error, StopIteration) else last, state.step)
-            if loop:
-                state.keeper.note_arrays()
             raise
-        else:
-            course.finish(has_taken_part=True)
-            state.keeper.note_arrays(as_compared=True)
+        finally:
+            state.hand_back()
         return
 
 
@@ -161,6 +183,9 @@ class Course:
     def _start_afresh(self) -> None:
         self.run = 0  # that it is in, or asks for next
         self._present = 0  # the run that the job was last heard to be in
+        self._opening = -1  # that run, if it had yet to make a step with its shards
+        self._is_behind = False
+        self._awaited_in: Group | None = None  # where it was behind
         self._place = self.first  # its ranks, and the generation that it was last in
         self._group: Group | None = None
         self._keeper: Callable[[], Keeper | None] = lambda: None  # of the last run
@@ -184,6 +209,22 @@ class Course:
     def _is_alone(self) -> bool:
         return len(self.first.ranks) == self._identity.size
 
+    @property
+    def is_opening(self) -> bool:
+        return self.run == self._opening
+
+    @contextmanager
+    def being_behind(self) -> Iterator[None]:
+        self._is_behind = True
+        try:
+            yield
+        finally:
+            self._is_behind = False
+
+    def keep_place(self) -> None:
+        """Its group stays open until the program's next call."""
+        self._awaited_in, self._group = self._group, None
+
     def enter(
         self,
         identity: Identity,
@@ -197,16 +238,22 @@ class Course:
         """`first` has the keywords of this call."""
         if self.run < self._present:
             raise JobEnded("its run has ended")
+        if self._awaited_in:
+            self._group, self._awaited_in = self._awaited_in, None
+            with suppress(CollectiveError), self._group:
+                loops.meet(self._group, timeout_s)
+            self.leave()
         since_s, place, keeper = time.monotonic(), self._place, self._kept(state)
         raised_at, last = self._raised_at, self._keeper()
         is_retry = bool(
             keeper and keeper is last and keeper.code == code and raised_at == steps < inf
         )
         has_its_code = not last or _sources(last.code) == _sources(code)
+        may_stay = raised_at is not None and not is_retry
         if keeper:
-            keeper.reopen(code)
-        may_stay, self._raised_at = raised_at is not None and not is_retry, None
-        self.run += may_stay
+            has_returned = raised_at is None and keeper.run == self.run - 1
+            keeper.reopen(code, self.run + may_stay, has_returned)
+        self.run, self._raised_at = self.run + may_stay, None
         if keeper and self.run > place.run:  # a step of that run cannot be made again in this one
             keeper.floor = max(keeper.floor, state.number)
         request = replace(first, group=place.group, ranks=place.ranks, run=self.run)
@@ -216,19 +263,19 @@ class Course:
         )
 
         def ask() -> Join:
-            custody = replace(
-                loops.custody_of(keeper, since_s, timeout_s),
-                first_step=keeper.first_step if keeper else 0,
-                stopped_at=self.stopped_at.get(self.run - 1, -1),
-            )
+            custody = loops.custody_of(keeper, since_s, timeout_s)
+            custody = replace(custody, stopped_at=self.stopped_at.get(self.run - 1, -1))
             return replace(asked, custody=custody)
 
         try:
-            self._group = loops.enter(identity, request, timeout_s, asking=ask)
+            idle = Idle(request, timeout_s, is_behind=self._is_behind)
+            self._group = loops.enter(identity, request, timeout_s, idle, ask)
         except loops.Forgotten:
+            if self._is_behind:
+                raise
             self.first = first
             self._start_afresh()
-            self._group = loops.enter(identity, first, timeout_s)
+            self._group = loops.enter(identity, first, timeout_s, Idle(first, timeout_s))
         has_gone_back, self.run = self._group._request.run < self.run, self._group._request.run
         self.stopped_at.pop(self.run, None)
         if has_gone_back and not has_its_code:
@@ -247,8 +294,10 @@ class Course:
             keeper.is_proven &= has_stayed
         else:
             is_founder = admission.is_first or (admission.begins_run and has_stayed)
+            is_founder &= not self._is_behind
             keeper = loops.new_keeper(group, state, self.first.ranks[0], is_founder, has_restore)
         state.keeper, self._keeper, keeper.code = keeper, weakref.ref(keeper), code
+        keeper.run, keeper.is_behind = self.run - self._is_behind, self._is_behind
         self._keepers.add(keeper)
         return keeper
 
@@ -292,8 +341,11 @@ class Course:
                     if (behind := answer.run - self.run) > 0:
                         log.warning(BEHIND, behind)
                     self._present = answer.run
+                    self._opening = answer.run if answer.is_opening else -1
                     self.stopped_at |= answer.stopped_at
                     return answer.run
+                if answer.restarted and not (answer.resting or self.first.is_spare):
+                    raise StateError(RESTARTED) from None
                 answered_s = now_s if answer.noted else answered_s
                 seen_s = now_s if answer.resting or not answer.noted else seen_s
                 rest_s = longest_rest_s(self._place, self.run, timeout_s)

@@ -10,6 +10,10 @@ same shard are its *replicas*. An *image* is a shard's bytes, with the number of
 4. Images are dropped only at a commit, which shows that every shard is held twice at the number
    from which its step began. A process that is left out, or given another rank, keeps all of them.
 5. Images of one shard with one number must have one digest.
+6. Between two runs the program may change any shard unseen. So a further run goes on from the
+   arrays alone, and sets the images aside as *left*. A lost shard is made again from its left image
+   by a process that is behind (see `runs`), whose program then does what the lost one's did.
+7. Otherwise a left image counts only if no process's program has touched the state meanwhile.
 """
 
 from __future__ import annotations
@@ -47,6 +51,11 @@ class Label(NamedTuple):
         return Number(self.origin, self.step)
 
 
+def as_left(number: Number) -> Number:
+    """Rule 6. It is below NOT_HELD, so it is never the state's. Twice gives the number back."""
+    return Number(-3 - number.origin, number.step)
+
+
 class Image:
     """It has a label only while it is whole."""
 
@@ -71,7 +80,6 @@ class Shards(Keeper):
         self._shelves = [_Shelf(state, section) for section in state.sections]
         self._background: Group | None = None  # that carries this generation's copies
         self._number = NOT_HELD  # that the last comparison chose
-        self._is_reopened = False  # so the others may have changed what it has copies of
         self._first_ids: Sequence[int] = ()  # of the processes, as last compared
 
     def kind(self) -> tuple[str, str]:
@@ -93,8 +101,7 @@ class Shards(Keeper):
         ):
             shelf.drop_untrue(max(Number(*row) for row in rows.tolist()))
         whole = [shelf.compare(group, places, int(counts.max())) for shelf in self._shelves]
-        self._number = max(set.intersection(*whole), default=NOT_HELD)
-        self._is_reopened = False
+        self._number = max([NOT_HELD, *set.intersection(*whole)])
         for shelf in self._shelves:
             shelf.changed = NOT_HELD
         latest = max(max(shelf.holders, default=NOT_HELD) for shelf in self._shelves)
@@ -102,7 +109,10 @@ class Shards(Keeper):
             rank for shelf in self._shelves for rank in shelf.lacking(max(latest, self.floor))
         }
         self.lost = f"the shards of {name_ranks(lacking)}"
-        if misfits := {rank for shelf in self._shelves for rank in shelf.misfits(self._number)}:
+        misfits = {rank for shelf in self._shelves for rank in shelf.misfits(self._number)}
+        for shelf in self._shelves:
+            misfits |= self._bereft().intersection(shelf.misfits(as_left(self.floor)))
+        if misfits:
             reason = f"its arrays differ in shape or dtype from its rank's shard: here {self.state}"
             raise Misfits(reason, misfits, anywhere=False)
         return self._number
@@ -113,6 +123,39 @@ class Shards(Keeper):
         if any(shelf.lags for shelf in self._shelves):
             everybody = range(self.group.size)
             self._background = self.group.subgroup(everybody, "+copies", priority=LEAST_PRIORITY)
+
+    def _bereft(self) -> set[int]:
+        """The processes with a shard that has only left images."""
+        return {
+            rank
+            for shelf in (self._shelves if self._number < self.floor else ())
+            for rank in set(shelf.lacking(self.floor)) - set(shelf.lacking(as_left(self.floor)))
+        }
+
+    def hand_over(self, behind: Collection[int], steps: int) -> None:
+        left, heirs = as_left(self.floor), self._bereft().intersection(behind)
+        heirs.difference_update(*(shelf.lacking(left) for shelf in self._shelves))
+        for shelf in self._shelves:
+            shelf.fetch(self.group, left, heirs)
+        if self.group.rank in heirs and steps == left.step:
+            for shelf in self._shelves:
+                shelf.renumber(left, self.floor, [self.group.rank])
+            self._load(self.floor)
+
+    def take_left(self) -> bool:
+        """Rule 7."""
+        lacking, bereft = [shelf.lacking(self.floor) for shelf in self._shelves], self._bereft()
+        if not (bereft and all(map(bereft.issuperset, lacking))):
+            return False
+        told = gather(self.group, np.array([self.is_touched, self.is_opening], np.uint8))
+        is_touched, is_opening = map(any, told.T)
+        if is_touched and is_opening:
+            reason = "its program has passed the end of the last run() without that rank's shard"
+            raise Misfits(reason, bereft, anywhere=False)
+        for shelf, ranks in zip(self._shelves, [] if is_touched else lacking, strict=False):
+            shelf.renumber(as_left(self.floor), self.floor, ranks)
+        self.lost += ", which the program may have changed since the last run()"
+        return not is_touched
 
     def fallback(self) -> Number:
         return self._number
@@ -172,11 +215,15 @@ class Shards(Keeper):
         for shelf in self._shelves:
             shelf.unused.clear()
 
-    def reopen(self, code: object) -> None:
-        super().reopen(code)
+    def reopen(self, code: object, run: int, has_returned: bool) -> None:
+        is_further = run != self.run
+        super().reopen(code, run, has_returned)
         if (number := self.state.number) != NOT_HELD:
-            self._is_reopened = True
-            for shelf in self._shelves:
+            self.is_opening = has_returned if is_further else self.is_opening
+        for shelf in self._shelves:
+            if is_further:
+                shelf.set_aside()
+            if number != NOT_HELD:
                 shelf.keep_again(number)
 
     def held(self, numbers: Collection[Number]) -> tuple[Held, ...]:
@@ -187,12 +234,15 @@ class Shards(Keeper):
         for shelf in self._shelves:
             shards = sorted(set(map(shelf.section.shard_of, first_ids)))
             had = [(image.label.number, image.label.shard) for image in shelf.images]
-            had *= not self._is_reopened
             for number, shard in had + [(number, shelf.own_shard) for number in numbers]:
                 if shard in shards:
                     parts[number].add(count + shards.index(shard))
             count += len(shards)
-        return tuple(Held(number, tuple(sorted(its)), count) for number, its in parts.items())
+        return tuple(
+            Held(max(number, as_left(number)), tuple(sorted(its)), count, number < NOT_HELD)
+            for number, its in parts.items()
+            if number > NOT_HELD or self.is_opening
+        )
 
     def _load(self, number: Number) -> None:
         self.state.mark(NOT_HELD)
@@ -211,7 +261,7 @@ class _Shelf:
         self.unused: list[Image] = []
         self._arriving: list[tuple[Pending, Image, Label]] = []
         self._layout = digest_of(section.layout.encode())
-        self.changed = NOT_HELD  # at which the program changed its arrays, between two runs
+        self.changed = NOT_HELD  # at which the program changed its arrays, between two tries
         # From the last comparison:
         self.holders: dict[Number, dict[int, set[int]]] = {}  # of each shard
         self.lags = False  # some shard has no replica far enough away
@@ -241,6 +291,18 @@ class _Shelf:
             self.changed = number
             self.drop_untrue(number)
 
+    def set_aside(self) -> None:
+        """Rule 6."""
+        self.images = [image for image in self.images if image.label.number > NOT_HELD]
+        for image in self.images:
+            image.label = image.label._replace(origin=as_left(image.label.number).origin)
+
+    def renumber(self, old: Number, new: Number, ranks: Collection[int]) -> None:
+        """The images of these processes' shards."""
+        for shard in {self._wanted[rank].shard for rank in ranks}:
+            if image := self._find(old, shard):
+                image.label = image.label._replace(origin=new.origin)
+
     def own_at(self, number: Number) -> Image:
         image = self._find(number, self.own_shard)
         assert image
@@ -255,7 +317,9 @@ class _Shelf:
     def drop_untrue(self, changed: Number) -> None:
         """Some process's arrays were changed at this number, so only the arrays are the state."""
         own = self._find(self._state.number, self.own_shard)
-        self.images = [it for it in self.images if it is own or it.label.number > changed]
+        self.images = [
+            it for it in self.images if it is own or not NOT_HELD < it.label.number <= changed
+        ]
 
     def compare(self, group: Group, places: dict[int, Place], most_images: int) -> set[Number]:
         """Returns the numbers at which every shard has an image."""
@@ -297,11 +361,11 @@ class _Shelf:
             if self._labels.get((number, wanted.shard), wanted).layout != wanted.layout
         ]
 
-    def fetch(self, group: Group, number: Number) -> None:
+    def fetch(self, group: Group, number: Number, only: Collection[int] | None = None) -> None:
         """Each holder serves one process in a round, so a shard's holders double."""
         self._first, holders, lacking = number, self.holders[number], defaultdict(list)
         for rank, wanted in self._wanted.items():
-            if rank not in holders[wanted.shard]:
+            if rank not in holders[wanted.shard] and (only is None or rank in only):
                 lacking[wanted.shard].append(rank)
         while any(lacking.values()):
             moves: dict[int, tuple[int, Label]] = {}

@@ -206,8 +206,9 @@ class State(Mapping[str, np.ndarray]):
             _Arrays([self._parts[name] for name in names], way)
             for way, names in (ways.items() if sharded else ())
         ]
-        self.rank = -1  # the id of this process's first rank, once `run` has given it a place
-        self._step, self._is_locked = 0, False
+        self._rank, self._step, self._is_locked = -1, 0, False
+        self.is_touched = False  # since its last run, the program has asked for an array or `rank`
+        self.assigned: set[str] = set()  # the arrays that it has meanwhile given a whole new value
         self.is_torn = False  # its arrays have begun to change, and may be of no one step
         self.is_loading = False  # in `restore`
         self.keeper: Any = None  # that of its last `run`, with the copies that the next may need
@@ -217,8 +218,18 @@ class State(Mapping[str, np.ndarray]):
         """How many steps have been applied. In `compute` and `apply`, this step's number."""
         return self._step
 
+    @property
+    def rank(self) -> int:
+        """The id of this process's first rank, once `run` has given it a place. Otherwise -1."""
+        self.is_touched = True
+        return self._rank
+
+    @rank.setter
+    def rank(self, rank: int) -> None:
+        self._rank = rank
+
     def __getitem__(self, name: str) -> np.ndarray:
-        part = self._parts[name]
+        part, self.is_touched = self._parts[name], True
         return part.locked if self._is_locked else part.array
 
     def __setitem__(self, name: str, value: Any) -> None:
@@ -227,6 +238,7 @@ class State(Mapping[str, np.ndarray]):
             if self.is_loading:
                 self._require_fit(name, array, value)
             array[...] = value
+            self.assigned.add(name)
 
     @staticmethod
     def _require_fit(name: str, array: np.ndarray, value: Any) -> None:
@@ -270,6 +282,10 @@ class State(Mapping[str, np.ndarray]):
         self.mark(NOT_HELD)
         self.rank, self.keeper, self.is_torn = -1, None, True
         self._step = self._step if steps is None else int(steps)
+
+    def hand_back(self) -> None:
+        """To the program, as a run ends."""
+        self.is_touched, self.assigned = False, set()
 
     def shapes(self) -> list[tuple[tuple[int, ...], np.dtype]]:
         return [(part.array.shape, part.array.dtype) for part in self.parts]

@@ -26,6 +26,9 @@ class Held(NamedTuple):
     number: Number
     parts: tuple[int, ...]
     of: int  # so many in all
+    is_left: bool = (
+        False  # as the run before left them, since when the program may have changed them
+    )
 
 
 class Custody(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -34,4 +37,6 @@ class Custody(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     wait_s: float = 0.0  # for which it would yet wait for a holder of what the others lack
     unfit: tuple[int, ...] = ()  # rank ids whose state does not fit its arrays
     first_step: int = 0  # before which its run cannot make steps again
+    start: int = -1  # a digest of its state as it began a further run
+    is_opening: bool = False  # its shards are from the run before, and this one has made no step
     stopped_at: int = -1  # the step at which an exception ended the run before, if one did

@@ -200,9 +200,12 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     ended: int | None = None  # the generation in which the caller's run finished
     run: int = 0  # that the launch is in
     begins_run: bool = False  # the admission is to a later run's first generation
+    restarted: bool = False  # since its run ended, every member's process has been started again
     resting: bool = False  # some members are alive between two runs
     floor: Number = NOT_HELD  # in an admission, these two as in `Custody`
     first_step: int = 0
+    starts: frozenset[int] = frozenset()  # each process's `Custody.start`
+    is_opening: bool = False  # a lost rank's shard can yet be had as the run before left it
     stopped_at: dict[int, int] = {}  # to one that `asks_run`: likewise, by run
 
 

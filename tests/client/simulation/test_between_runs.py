@@ -7,8 +7,10 @@ import numpy as np
 import pytest
 
 import timeweave
+from tests.client.simulation import epochs
 from tests.client.simulation.programs import Script, keywords, staged
 from timeweave import State, StateError
+from timeweave.client.shards import Shards
 
 
 class Job:
@@ -50,6 +52,15 @@ class Job:
         for rank in ranks:
             self.stage.kill(rank, self.scripts.pop(rank))
 
+    def freeze(self, rank):
+        self.stage.cluster.agents[f"h{rank}"].freeze()
+        self.scripts.pop(rank).freeze()
+
+    def restart(self, *ranks):
+        for rank in ranks:
+            self.scripts[rank].die()
+            self.start(rank)
+
     def ends(self, within_s=600):
         return self.stage.results(list(self.scripts.values()), within_s)
 
@@ -85,10 +96,7 @@ def test_a_rate_that_is_set_between_two_runs_outlasts_a_fault_there(fault):
         assert job.shards() == [2010] * 3
 
 
-@pytest.mark.parametrize(
-    "is_killed",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="nobody saw it"))],
-)
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_so_does_a_change_to_one_ranks_shard(is_killed):
     with staged(4) as stage:
         (job := Job(stage, CHANGES_ONE_SHARD)).reach(10)
@@ -169,7 +177,6 @@ def test_a_new_state_does_not_wait_for_a_rank_that_an_earlier_run_left_out():
         assert len(job.shards(within_s=60)) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job seems to have finished")
 def test_a_job_whose_hosts_all_restart_between_two_runs_goes_on_or_fails():
     with staged(4) as stage:
         job = Job(stage, changing(lambda _: None), restore=lambda _: job.step or None)
@@ -178,3 +185,177 @@ def test_a_job_whose_hosts_all_restart_between_two_runs_goes_on_or_fails():
             job.scripts[rank].die()
             job.start(rank)
         assert not all(isinstance(end, timeweave.JobEnded) for end in job.ends())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_random_story_of_short_runs_makes_every_change_once(seed):
+    epochs.run_story(seed)
+
+
+def doubles_the_rate_and_changes_a_shard(state):
+    if state.rank >= 0:
+        state["rate"] *= 2
+        state["own"] += 5000 * (state.rank == 1)
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze", "restart", "two kills", "the spare too"])
+def test_the_process_that_takes_a_rank_there_makes_its_changes_once(fault):
+    with staged(6) as stage:
+        size, spares = (4, 0) if fault == "restart" else (6, 2)
+        job = Job(stage, changing(doubles_the_rate_and_changes_a_shard), size, spares=spares)
+        job.reach(10)
+        getattr(job, fault, job.kill)(1)
+        if fault == "two kills":
+            job.kill(2)
+        elif fault == "the spare too":
+            stage.kernel.run(12)
+            job.kill(4)
+        assert stage.kernel.run(40, lambda: job.step > 10)
+        assert job.shards() == [50, 5050, 50, 50]
+
+
+def test_so_it_does_if_the_others_begin_the_next_run_at_once():
+    def program(job, state, run):
+        run(state, job.compute, job.apply, 10)
+        doubles_the_rate_and_changes_a_shard(state)
+        stage.sleep(8 * (state.rank == 1))
+        run(state, job.compute, job.apply, 30)
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(10)
+        stage.kernel.run(4)
+        job.kill(1)
+        assert job.shards() == [50, 5050, 50]
+
+
+@pytest.mark.parametrize("moment", ["compare", "share", "start_copies", "note_commit"])
+def test_so_it_does_if_the_rank_is_lost_as_the_next_run_begins(moment, monkeypatch):
+    def dying(keeper, real=getattr(Shards, moment)):  # noqa: B008
+        if keeper.run and keeper.state.rank == 1 and 1 in job.scripts:
+            stage.cluster.world.after(0, job.kill, 1)
+            stage.sleep(1)
+        return real(keeper)
+
+    monkeypatch.setattr(Shards, moment, dying)
+    with staged(4) as stage:
+        (job := Job(stage, changing(doubles_the_rate_and_changes_a_shard))).reach(12)
+        assert job.shards() == [50, 5050, 50]
+
+
+@pytest.mark.parametrize("what", ["an exception", "another state"])
+def test_a_change_that_no_spare_can_make_again_ends_the_job(what):
+    def program(job, state, run):
+        try:
+            run(state, job.converge if what == "an exception" else job.compute, job.apply, 6)
+        except LookupError:
+            state["own"] += 5000 * (state.rank == 1)
+            stage.sleep(8)
+        if what == "another state":
+            state["own"] += 5000 * (state.rank == 1)
+            run(State(), job.compute, lambda *_: None, 10)
+        run(state, job.compute, job.apply, 30)
+
+    with staged(4) as stage:
+        (job := Job(stage, program)).reach(5)
+        job.kill(1)
+        assert all("may have changed since the last run()" in str(end) for end in job.ends())
+
+
+class Saving(Job):
+    """Its state is replicated, and it has no spare."""
+
+    def __init__(self, stage, program):
+        def restore(state):
+            if self.saved:
+                step, state["rate"], state["own"] = self.saved
+                return step
+
+        def replicated(job, shown, run):
+            program(job, state := State({name: shown[name] for name in shown}), run)
+            shown.rank = state.rank
+
+        self.saved = None
+        super().__init__(stage, replicated, 2, spares=0, restore=restore)
+
+    def save(self, state):
+        if state.rank >= 0:
+            self.saved = state.step, state["rate"].item(), state["own"].item()
+
+    def outcome(self, step):
+        """If every process is lost at this step."""
+        self.reach(step)
+        self.restart(0, 1)
+        return {"refused" if "an earlier run()" in str(end) else end[1] for end in self.ends()}
+
+
+@pytest.mark.parametrize(("saved", "outcome"), [("before", "refused"), ("after", 2010)])
+def test_a_checkpoint_from_between_two_runs_counts_if_it_has_the_change(saved, outcome):
+    def change(state):
+        job.save(state)
+        state["rate"] = 100
+        if saved == "after":
+            job.save(state)
+
+    with staged(2) as stage:
+        job = Saving(stage, changing(change))
+        assert job.outcome(12) == {outcome}
+
+
+def test_replacements_know_which_checkpoints_are_too_old():
+    def program(job, state, run):
+        run(state, job.compute, lambda *_: job.save(state), 5)
+        for steps in 60, 90:
+            run(state, job.compute, job.apply, steps)
+
+    with staged(2) as stage:
+        job = Saving(stage, program)
+        for rank in 0, 1:
+            job.reach(6 + 25 * rank)
+            job.restart(rank)
+        assert job.outcome(62) == {"refused"}
+
+
+@pytest.mark.parametrize(("amounts", "outcome"), [((7, 7), 280), ((7, 8), "refused")])
+@pytest.mark.parametrize("is_made_anew", [False, True])
+def test_functions_are_judged_by_their_source_and_variables(is_made_anew, amounts, outcome):
+    def program(job, state, run):
+        def apply(state, _):
+            if state.step == 3:
+                job.save(state)
+            state["own"] += amount
+            job.step = state.step
+
+        for epoch, amount in enumerate(amounts, 1):  # noqa: B007
+            run(state, job.compute, partial(apply) if is_made_anew else apply, 20 * epoch)
+
+    with staged(2) as stage:
+        assert Saving(stage, program).outcome(22) == {outcome}
+
+
+def test_a_change_after_an_error_of_the_librarys_outdates_a_checkpoint_too():
+    def program(job, state, run):
+        def compute(group, state):
+            job.compute(group, state)
+            if state.step == 3:
+                job.save(state)
+            if state.step == 5 and state["rate"] == 1 and job.step == 5:
+                raise timeweave.InputError("a bad batch")
+
+        with suppress(timeweave.InputError):
+            return run(state, compute, job.apply, 30)
+        state["rate"] = 100
+        run(state, compute, job.apply, 30)
+
+    with staged(2) as stage:
+        assert Saving(stage, program).outcome(12) == {"refused"}
+
+
+def test_a_state_that_apply_left_goes_on_once_every_array_has_been_assigned():
+    def program(job, state, run):
+        with suppress(LookupError):
+            run(state, job.compute, lambda *given: (job.apply(*given), [][0]))
+        state["rate"], state["own"] = 100, 0
+        run(state, job.compute, job.apply, 5)
+
+    with staged(4) as stage:
+        assert Job(stage, program, spares=0).shards() == [500] * 4

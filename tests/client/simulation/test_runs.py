@@ -135,7 +135,7 @@ def test_a_lost_state_is_not_made_again_by_another_phases_code():
 
         state, given = State(sharded={"n": np.zeros(1)}), keywords(stage.cluster, rank, 6, rank)
         for steps in 4, 40:
-            apply = lambda state, _: applied.add(state.step)  # noqa: E731
+            apply = lambda state, _, last=steps: applied.add(state.step % last)  # noqa: E731
             timeweave.run(state, compute, apply, steps, restore=restore, spares=2, **given)
 
     def compute(*_):

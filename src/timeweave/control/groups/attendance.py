@@ -6,10 +6,11 @@ A reform waits for them, and a launch that wants their name waits for their end.
 from __future__ import annotations
 
 import time
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from math import inf
 
-from cachetools import TTLCache
+from cachetools import LRUCache, TTLCache
 
 from timeweave.control.groups.blame import Blame
 from timeweave.control.groups.custody import Stray
@@ -45,6 +46,7 @@ class Attendance:
         self._formed_s = TTLCache(MAX_GROUPS, ATTACHING_S + PAUSE_S, time.monotonic)
         self._held_up_s: TTLCache[tuple[str, int, tuple[int, ...]], float]
         self._held_up_s = TTLCache(MAX_GROUPS, UNTOLD_S, time.monotonic)
+        self._restarted: LRUCache[tuple[str, int], dict[str, set[int]]] = LRUCache(MAX_GROUPS)
 
     def note_forming(self, group: str) -> None:
         self._formed_s[group] = time.monotonic()
@@ -143,7 +145,8 @@ class Attendance:
                 is_unheard |= self._deaths.is_newly_replaced(member.host, member.incarnation)
                 if is_unheard or (is_planned and quiet_s < PAUSE_S):
                     alive.update(member.ranks)
-            if is_between_runs:  # in which no agent lists them
+            heard_s = max(self._sightings.heard_s(member.host), self._term_s)
+            if is_between_runs and time.monotonic() < heard_s + PAUSE_S:  # no group lists them
                 alive.update(set(member.ranks) - replaced)
             if is_new:
                 alive.update(self._yet_to_make(old.group, member))
@@ -189,6 +192,15 @@ class Attendance:
         return bool(
             self._sightings.awaiting_reform(group, self._sightings.seen_in(group), SIGN_LIFE_S)
         )
+
+    def have_restarted(self, record: Record, asker: Join) -> bool:
+        """Whether new processes have now asked for the next run in place of all its members."""
+        old = record.membership
+        if record.ended is None or asker.generation >= 0 or asker.run > record.run:
+            return False
+        asked = self._restarted.setdefault((old.group, old.generation), defaultdict(set))
+        asked[asker.host].update(asker.ranks)
+        return all(len(asked[member.host]) >= len(member.ranks) for member in old.members)
 
     def are_dead(self, members: Sequence[Member], failed: Sequence[Join]) -> bool:
         return len(self._dead(members, failed)) == len(members)

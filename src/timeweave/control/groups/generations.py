@@ -37,11 +37,11 @@ from typing import Literal
 import msgspec
 
 from timeweave.control.groups.blame import Blame
-from timeweave.control.groups.custody import Custodian, Stray, fits
+from timeweave.control.groups.custody import Custodian, Stray, fits, newest
 from timeweave.control.groups.muster import Contacts
 from timeweave.control.groups.spares import Place, Spares, places_of
 from timeweave.control.groups.verdicts import Owed, settle_messages
-from timeweave.model.custody import NOT_HELD, Custody, Number
+from timeweave.model.custody import NOT_HELD, Number
 from timeweave.model.membership import QUORUM, SILENCE_S, Departure, Member, Membership
 from timeweave.remote.release import name_release
 from timeweave.remote.rendezvous import (
@@ -107,7 +107,9 @@ class Record(msgspec.Struct, frozen=True):
     run: int = 0  # how many the launch has made before this one
     run_generation: int = 0  # its first, unless it is the first run
     last_ended: int = 0  # as `ended`, of the run before
-    first_step: int = 0  # these two as in `Custody`
+    first_step: int = 0  # these four as in `Custody`
+    starts: frozenset[int] = frozenset()
+    is_opening: bool = False
     stopped_at: dict[int, int] = {}  # by run
 
     def spares(self, joins: Iterable[Join], drained: Collection[str]) -> Spares:
@@ -146,7 +148,22 @@ class Record(msgspec.Struct, frozen=True):
         is_over = not join.may_stay or (self.ended is not None and self.has_member(join))
         return bool(join.launch_size) and join.run > self.run and is_over and self.is_own(join)
 
-    def in_next_run(self) -> Record:
+    def as_told(self, joins: Sequence[Join], first_step: int) -> Record:
+        """With what only the processes that begin a run can know."""
+        told = [join.custody for join in joins if join.custody]
+        stops = self.stopped_at.copy()
+        if (step := max((each.stopped_at for each in told), default=-1)) >= 0:
+            stops.setdefault(self.run - 1, step)
+        return msgspec.structs.replace(
+            self,
+            first_step=max([first_step, *(each.first_step for each in told)]),
+            starts=self.starts.union(each.start for each in told if each.start >= 0),
+            is_opening=any(each.is_opening for each in told),
+            stopped_at=dict(list(stops.items())[-REMEMBERED_STOPS:]),
+        )
+
+    def in_next_run(self, came: Sequence[Join]) -> Record:
+        """Until its first generation, those yet to come may have changed the state."""
         generation = self.membership.generation
         return msgspec.structs.replace(
             self,
@@ -155,9 +172,9 @@ class Record(msgspec.Struct, frozen=True):
             ended=None,
             floor=NOT_HELD,  # since it may have another state, of which its members will tell
             strays=(),
-            first_step=0,
+            starts=frozenset(),
             last_ended=generation - self.resumptions + 1 if self.ended is None else self.ended,
-        )
+        ).as_told(came, newest(came).step + 1)
 
     def has_outlived(self, join: Join) -> bool:
         """Whether it comes from an earlier launch under this name."""
@@ -344,6 +361,7 @@ def _launch(
         launch_id=launch_id,
         run=0,
         first_step=0,
+        starts=frozenset(),
         stopped_at={},
         first_generation=following.membership.generation,
         earlier={old: ended for old, ended in earlier if old not in ("", launch_id)},
@@ -432,22 +450,11 @@ def _reform(
         hosts = ", ".join(sorted(far.union(it.member.host for it in away))[:MAX_NAMED_HOSTS])
         reason = f"the last copy of a part of the state may be on {hosts or 'an idle host'}"
         return Wait(reason, for_holder=True)
-    following = _next(record, kept, step, suspects)
-    if record.run_generation > old.generation:
-        following = _as_begun(following, [join.custody for join in members if join.custody])
+    first_step = 0 if record.run_generation > old.generation else record.first_step
+    told = [join for join in (*members, *kept) if join.run == record.run]
+    following = _next(record, kept, step, suspects).as_told(told, first_step)
     return msgspec.structs.replace(
         following, floor=custodian.floor, strays=custodian.strays(kept, away)
-    )
-
-
-def _as_begun(record: Record, told: Sequence[Custody]) -> Record:
-    """A run's first generation, with what only those who begin it can know."""
-    stops = list(record.stopped_at.items())
-    if (step := max((each.stopped_at for each in told), default=-1)) >= 0:
-        stops.append((record.run - 1, step))
-    first_step = max((each.first_step for each in told), default=0)
-    return msgspec.structs.replace(
-        record, first_step=first_step, stopped_at=dict(stops[-REMEMBERED_STOPS:])
     )
 
 
@@ -515,6 +522,7 @@ def _next(
         run_generation=record.run_generation,
         last_ended=record.last_ended,
         first_step=record.first_step,
+        starts=record.starts,
         stopped_at=record.stopped_at,
         epoch=record.epoch,
         current_since=record.current_since,

@@ -221,6 +221,7 @@ class Meeting:
                 begins_run=0 < record.membership.generation == record.run_generation,
                 floor=record.floor,
                 first_step=record.first_step,
+                starts=record.starts,
             )
             self.encoded[key] = msgspec.json.encode(answer)
         return self.encoded[key]
@@ -247,6 +248,7 @@ class Meeting:
             cut_off=outlook.cut_off,
             running=self.is_running if may_admit else self.waiting.for_holder,
             resting=self.is_resting,
+            is_opening=bool(record and record.is_opening) and not self.has_stepped,
             deserted=may_admit and self.is_deserted and bool(join.spares),
             replaced=may_admit and self._has_replaced(join),
             may_admit=may_admit,

@@ -384,7 +384,7 @@ class Rendezvous:
         meeting = self._meetings.get(member.group)
         if not (meeting and meeting.record and meeting.record.has_member(member)):
             return ()
-        meeting.has_stepped |= member.has_stepped
+        meeting.has_stepped |= member.has_stepped and member.run == meeting.record.run
         return meeting.replacements.ranks_for(member)
 
     async def _present_run(self, join: Join) -> Answer:
@@ -397,6 +397,8 @@ class Rendezvous:
             run=record.run,
             running=record.ended is None,
             resting=resting,
+            restarted=self._attendance.have_restarted(record, join),
+            is_opening=record.is_opening,
             stopped_at=record.stopped_at,
         )
 
@@ -498,8 +500,8 @@ class Rendezvous:
         record = meeting.record or (meeting.first if arrivals else None)
         if not record and any(not each.join.launch_size for each in arrivals):
             return  # one of them has been asked for the subgroup's members
-        if record and any(record.is_succeeded_by(each.join) for each in arrivals):
-            await self._write(group, meeting, record.in_next_run())
+        if record and (ahead := [it.join for it in arrivals if record.is_succeeded_by(it.join)]):
+            await self._write(group, meeting, record.in_next_run(ahead))
             return
         members: list[Asking] = []
         others: list[Asking] = []
@@ -570,7 +572,7 @@ class Rendezvous:
         outcome = decide(record, joins, *facts, drained := self._drained(), away)
         stays = record and reforming and all(j.may_stay and j.run > record.run for j in reforming)
         if record and stays and isinstance(outcome, Record):
-            await self._write(group, meeting, record.in_next_run())
+            await self._write(group, meeting, record.in_next_run(reforming))
             return
         is_new = isinstance(outcome, Record) and (
             not record or outcome.membership.launch != record.membership.launch
