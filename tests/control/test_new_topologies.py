@@ -13,6 +13,7 @@ from tests.control.conftest import ScriptedService
 from tests.control.test_operator import SIZE, apply
 from timeweave.control.groups.rendezvous import Rendezvous
 from timeweave.model.topology import Host, Link, Topology
+from timeweave.remote.admin import Drain, GroupRequest
 from timeweave.remote.connection import Refused
 from timeweave.remote.messages import Registration
 from timeweave.remote.telemetry import Counters, Heartbeat
@@ -34,6 +35,16 @@ def test_a_topology_that_would_disconnect_a_job_is_refused(service, obstacle):
     line = cabled("ab", "bc", relay_buffer_bytes=0 if obstacle == "buffer" else SIZE)
     with pytest.raises(Refused, match="disconnect the hosts of the job 'train'"):
         apply(service, line)
+
+
+def test_a_job_keeps_the_ranks_and_routes_that_none_of_its_groups_has_alone(service):
+    apply(service, cabled("ab", "bc", "cd", ranks=2))
+    groups = tuple(GroupRequest("all-to-all", tuple(it), (1, 1), SIZE) for it in ("ab", "cd"))
+    service.submit("train", size=0, hosts=tuple("abcd"), groups=groups)
+    with pytest.raises(Refused, match="has 2 ranks on 'b'"):
+        apply(service, cabled("ab", "bc", "cd", ranks=1))
+    with pytest.raises(Refused, match="would disconnect"):
+        service.call("POST", "/v1/drains", Drain("b:c"))
 
 
 def test_a_host_is_kept_while_its_agent_holds_a_launch_that_has_made_no_call(service):

@@ -58,9 +58,11 @@ def script(service, size, action):
     return [service.script(it, size * SIZE, action) for it in ("plan", "plan_fallback")]
 
 
-def upload(service, hosts, size):
+def upload(service, hosts, size, **limits):
     ranks = tuple(service.topology.hosts[host].ranks for host in hosts)
-    schedule, _ = plan(Workload(service.topology, "all-to-all", hosts, ranks, size * SIZE))
+    schedule, _ = plan(
+        Workload(service.topology, "all-to-all", hosts, ranks, size * SIZE, **limits)
+    )
     return service.call("POST", "/v1/schedules?job=train", encode_schedule(schedule), into=JobInfo)
 
 
@@ -350,3 +352,15 @@ def test_a_version_never_comes_to_stand_for_other_groups(service):
     (shared,) = {service.submit("train", groups=tuple(alone[:n])).version for n in (2, 1)}
     submit(service, 4, 4)
     assert "different groups" in service.command("schedule", "rollback", shared, fails=True)
+
+
+def test_the_limits_of_a_file_for_the_first_group_are_not_the_jobs(service):
+    hosts = tuple(service.hosts[n] for n in (0, 1, 4, 5))
+    groups = tuple(GroupRequest("all-to-all", it, size=SIZE) for it in (hosts[:2], hosts[2:]))
+    service.submit("train", size=0, hosts=hosts, groups=groups)
+    uplinks = (link for n in range(2) for link in service.links_of("leaf0", f"spine{n}"))
+    upload(service, (0, 1), 1, avoid_links=tuple(sorted(uplinks)))
+    service.root("train", hosts, PlanKey("all-gather", SIZE))
+    (call,) = (it for it in service.settle()["train"].plans if it.collective == "all-gather")
+    assert call.version and not call.error
+    assert upload(service, (0, 4), 1).pinned

@@ -7,7 +7,6 @@ import contextlib
 import logging
 
 import numpy as np
-from msgspec.structs import replace
 
 from timeweave.control.descriptions import Descriptions
 from timeweave.control.groups.rendezvous import Rendezvous
@@ -28,6 +27,7 @@ from timeweave.control.state.address_space import addresses_for
 from timeweave.control.state.catalog import Catalog
 from timeweave.control.state.changes import Change, Changes
 from timeweave.control.state.cluster import ClusterState
+from timeweave.control.state.job import limited_as
 from timeweave.control.state.migration import migrate_jobs
 from timeweave.control.state.records import Demand
 from timeweave.control.state.renaming import follow_cables
@@ -150,9 +150,7 @@ class Leader:
         """Without drained links, and those that the job avoids."""
         if host == other or not self.cluster.topology.index.keys() >= {host, other}:
             return host == other or other not in self.cluster.topology.index
-        pair = Demand("all-gather", (host, other), (1, 1))
-        for own in self.groups.demands_of(job)[:1]:
-            pair = replace(pair, avoid_links=own.avoid_links, no_relay=own.no_relay)
+        pair = limited_as(self.groups.extent_of(job), Demand("all-gather", (host, other), (1, 1)))
         return self.planning.assignments.reaches.of(pair).connected
 
     def drain(self, request: admin.Drain) -> admin.Drained:

@@ -184,6 +184,14 @@ class Groups:
         wanted = self._catalog.wanted(job)
         return [*self._catalog.demands_in(record.answer), *(wanted.demands if wanted else ())]
 
+    def extent_of(self, job: str) -> Demand | None:
+        """A submitted job's own hosts, ranks and limits. A group's pin may have further limits."""
+        record = self._catalog.jobs.get(job)
+        if record and record.answer.plans:
+            return record.answer.extent or self._catalog.plans[record.answer.plans[0]].demand
+        wanted = self._catalog.wanted(job)
+        return (wanted.extent or wanted.demands[0]) if wanted else None
+
     def _has_shape(self, job: str, shape: str) -> bool:
         wholes = self._catalog.jobs[job].answer, self._catalog.wanted(job)
         is_whole = any(it.shape == shape for it in wholes if it)

@@ -230,8 +230,8 @@ class Assignments:
         job, count = self._groups.job_of(group), len(topology.hosts)
         if any(topology.index.get(it.host, count) >= count for it in membership.members):
             return job, {}
-        submitted = self._groups.demands_of(job)
-        return job, {key: demand_for(key, membership, submitted) for key in group.keys}
+        submitted, extent = self._groups.demands_of(job), self._groups.extent_of(job)
+        return job, {key: demand_for(key, membership, submitted, extent) for key in group.keys}
 
     def at_stake(self) -> list[tuple[str, Demand, bool]]:
         """Each job's demands, and whether only a silent group has it, which may just be paused."""
@@ -242,16 +242,11 @@ class Assignments:
             job, demands = self.demands_of(replace(group, keys=group.keys or (ANY_CALL,)))
             stakes += ((job, it, silent and (job, it) not in self.needs) for it in demands.values())
         for name, record in self._catalog.jobs.items():
-            for request in record.requests[:-1]:
-                stakes += ((name, it, False) for it in self._catalog.company(name, request).demands)
+            asked = [self._catalog.company(name, request) for request in record.requests]
+            stakes += ((name, it, False) for company in asked[:-1] for it in company.demands)
+            extents = record.answer.extent, *(company.extent for company in asked)
+            stakes += ((name, it, False) for it in extents if it)
         return stakes
-
-    def named_hosts(self) -> Iterator[tuple[str, tuple[str, ...]]]:
-        """Those that a submitted job has, or has asked for, outside of its groups."""
-        for name, job in self._catalog.jobs.items():
-            yield name, job.answer.other_hosts
-            for request in job.requests:
-                yield name, self._catalog.company(name, request).other_hosts
 
     def silent_hosts(self, job: str) -> list[str]:
         hosts = dict.fromkeys(h for demand in self.active[job].submitted for h in demand.hosts)
@@ -459,7 +454,7 @@ class Assignments:
             self._due.update(dict.fromkeys(stale))  # their links may have changed
             return
         chosen = filter(None, (needs[it].plan for it in wanted.demands))
-        answer = Answer(tuple(plan.key for plan in chosen), wanted.shape, 0, wanted.other_hosts)
+        answer = Answer(tuple(plan.key for plan in chosen), wanted.shape, 0, wanted.extent)
         plans = [self._catalog.plans[key] for key in answer.plans]
         self._catalog.answers.note_submit(name, answer)
         self.give(name, replace(record, answered=record.latest, pins=()), answer, plans)

@@ -191,8 +191,8 @@ class Choices(Desk):
     ) -> JobInfo:
         """`chosen` has a plan for each of those of `whole`, or else just one."""
         self._planning.refresh()
-        catalog, other_hosts = self._catalog, whole.other_hosts if whole else ()
-        job = self._jobs.admit(name, [it.demand for it in chosen], other_hosts)
+        catalog, extent = self._catalog, whole.extent if whole else None
+        job = self._jobs.admit(name, [it.demand for it in chosen], extent)
         for plan in chosen:
             if (now := self._assignments.alone(plan.demand)).breaks(plan):
                 raise Refused(now.broken_link(plan), 409)
@@ -214,7 +214,7 @@ class Choices(Desk):
         plans = [self._catalog.plans[key] for key in own]
         lead = self._place_of(name, job, [it.demand for it in plans], plan) if plans else 0
         if alone := bool(lead or job.answer.shape):
-            plan = self._within(plans[0].demand, plan)
+            plan = self._within(job.answer.extent or plans[0].demand, plan)
         answer = replace(job.answer, lead=lead, alone=alone, has_extra=0 < lead == len(plans))
         return answer, [*plans[:lead], plan, *plans[lead + 1 :]]
 
@@ -241,7 +241,7 @@ class Choices(Desk):
                 cause = f"has more than one {call}: submit it with this schedule's workload first"
                 raise Refused(f"the job {name!r} {cause}", 409)
             return likeness.index(best)
-        hosts = set(job.answer.other_hosts).union(*(it.hosts for it in own))
+        hosts = set((job.answer.extent or own[0]).hosts)
         is_part = hosts.issuperset(demand.hosts) and (has_groups or demand.shape != own[0].shape)
         if is_part or any(_likeness(it, demand)[0] for it in running):
             return len(own)

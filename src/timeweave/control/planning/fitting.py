@@ -4,14 +4,15 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
+from timeweave.control.state.job import limited_as
 from timeweave.control.state.records import Demand
 from timeweave.model.membership import Membership
 from timeweave.remote.messages import PlanKey, seats_of
 
 
-def demand_for(key: PlanKey, membership: Membership, submitted: Sequence[Demand]) -> Demand:
+def demand_for(
+    key: PlanKey, membership: Membership, submitted: Sequence[Demand], extent: Demand | None = None
+) -> Demand:
     """The job's own, if some call of this kind fits it. Any other keeps to the job's limits."""
     hosts, ranks = seats_of(membership)
     for demand in submitted:
@@ -19,6 +20,4 @@ def demand_for(key: PlanKey, membership: Membership, submitted: Sequence[Demand]
             return demand
     size = max(1, -(-key.size // sum(ranks))) * sum(ranks)
     own = Demand(key.collective, hosts, ranks, size, "", key.varying, experts=key.experts)
-    if not submitted:
-        return own
-    return replace(own, avoid_links=submitted[0].avoid_links, no_relay=submitted[0].no_relay)
+    return limited_as(extent, own)

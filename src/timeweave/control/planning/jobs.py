@@ -127,20 +127,18 @@ class Jobs:
     async def _bound(self, demand: Demand, basis: Basis) -> float:
         return await self.in_worker(tasks.Bound(await self._planning.problem(demand, basis)), float)
 
-    def admit(self, name: str, demands: Sequence[Demand], other_hosts: Sequence[str]) -> Job:
-        """The job's record, if it may have these ranks, and some on the hosts in no group."""
+    def admit(self, name: str, demands: Sequence[Demand], extent: Demand | None) -> Job:
+        """The job's record, if it may have these ranks."""
         jobs, topology = self._catalog.jobs, self._cluster.topology
         require(name in jobs or len(jobs) < MAX_JOBS, f"there are {MAX_JOBS} jobs; remove some")
         job = jobs.get(name, Job())
         had = self._catalog.demands_in(job.answer)
         if active := self._assignments.active.get(name):
             had += (demand for demand, need in active.needs.items() if need.groups)
-        closed = self._cluster.drained_hosts.difference(
-            job.answer.other_hosts, *(it.hosts for it in had)
-        )
-        seats = [(other_hosts, (1,) * len(other_hosts)), *((it.hosts, it.ranks) for it in demands)]
-        for hosts, counts in seats:
-            for host, ranks in zip(find_hosts(topology, hosts), counts, strict=True):
+        had += filter(None, [job.answer.extent])
+        closed = self._cluster.drained_hosts.difference(*(it.hosts for it in had))
+        for demand in filter(None, (extent, *demands)):
+            for host, ranks in zip(find_hosts(topology, demand.hosts), demand.ranks, strict=True):
                 spec = topology.hosts[host]
                 require(ranks <= spec.ranks, f"{spec.name!r} has {spec.ranks} ranks, not {ranks}")
                 drained = f"{spec.name!r} is drained; leave it out of `hosts`"

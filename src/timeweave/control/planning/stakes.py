@@ -26,9 +26,8 @@ def check_jobs_fit(cluster: ClusterState, assignments: Assignments, topology: To
     recabling = Recabling(cluster.topology, topology)
     outlook = _Outlook(topology, replace(cluster.settings, **carried))
     stakes = {(it[1].place, it[1].shape): it for it in reversed(assignments.at_stake())}.values()
-    seats = [(job, demand.hosts, silent) for job, demand, silent in stakes]
-    for job, hosts, silent in [*((*it, False) for it in assignments.named_hosts()), *seats]:
-        if host := next((it for it in hosts if not ranks.get(it)), ""):
+    for job, demand, silent in stakes:
+        if host := next((it for it in demand.hosts if not ranks.get(it)), ""):
             advice = "" if silent else "; reshape it first"
             raise refusal(f"the job {job!r} has ranks on {host!r}{advice}", silent)
     shrunk = {it.name for it in cluster.topology.hosts if ranks.get(it.name, 0) < it.ranks}

@@ -12,7 +12,7 @@ from timeweave.control.planning.desk import Desk
 from timeweave.control.planning.jobs import check_name, subject_of
 from timeweave.control.state.changes import Change
 from timeweave.control.state.demands import matrix_size, workload_of
-from timeweave.control.state.job import Company, Job, Request, row_of
+from timeweave.control.state.job import Company, Job, Request, extent_of, row_of
 from timeweave.control.state.records import (
     MESSAGE_COST_S,
     Demand,
@@ -74,7 +74,7 @@ class Submits(Desk):
             return change.once(subject_of(name), lambda: self._accept(name, company, asked))
 
     def _accept(self, name: str, company: Company, asked: JobRequest) -> str:
-        catalog, job = self._catalog, self._jobs.admit(name, company.demands, company.other_hosts)
+        catalog, job = self._catalog, self._jobs.admit(name, company.demands, company.extent)
         pending = sum(bool(other.requests) for other in catalog.jobs.values())
         if not job.requests and pending >= MAX_PENDING:
             raise Refused(f"{MAX_PENDING} requests are already waiting for the planner", 429)
@@ -97,7 +97,7 @@ class Submits(Desk):
         catalog, job = self._catalog, self._catalog.jobs.get(name)
         if job and not job.requests and job.answered.covers(request):
             demands = tuple(catalog.demands_in(job.answer))
-            company = Company(job.answer.shape, demands, job.answer.other_hosts)
+            company = Company(job.answer.shape, demands, job.answer.extent)
             catalog.requests[row_of(name, request.tag)] = company
             catalog.put_job(name, replace(job, requests=(job.answered,)))
 
@@ -140,8 +140,8 @@ class Submits(Desk):
                 require(hosts.issuperset(demand.hosts), "it has a host that the job has not")
             demands.append(replace(demand, avoid_links=whole.avoid_links, no_relay=whole.no_relay))
             await asyncio.sleep(0)  # thousands would hold the leader up
-        others = hosts.difference(*(it.hosts for it in demands)) if request.hosts else ()
-        return Company(whole.shape, tuple(dict.fromkeys(demands)), tuple(sorted(others)))
+        extent = whole if request.hosts else extent_of(demands)
+        return Company(whole.shape, tuple(dict.fromkeys(demands)), extent)
 
     async def _demand(self, request: JobRequest) -> Demand:
         self._cluster.require_topology()

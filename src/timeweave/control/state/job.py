@@ -5,7 +5,7 @@ As with every record, a field may be added, with a default, but never given anot
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cached_property
 
 import msgspec
@@ -20,7 +20,7 @@ class Company(msgspec.Struct, frozen=True, dict=True):
 
     shape: str  # of all the job's hosts and ranks; empty if it has no groups
     demands: tuple[Demand, ...]
-    other_hosts: tuple[str, ...] = ()  # the job's that are in no group
+    extent: Demand | None = None  # with groups: the job's own hosts, ranks and limits
 
     @cached_property
     def members(self) -> frozenset[Demand]:
@@ -48,7 +48,7 @@ class Answer(msgspec.Struct, frozen=True, dict=True):
     plans: tuple[str, ...] = ()  # their keys
     shape: str = ""  # as in `Company`
     lead: int = 0  # the plan whose version names it: the first, or one that was pinned alone
-    other_hosts: tuple[str, ...] = ()  # as in `Company`
+    extent: Demand | None = None  # as in `Company`
     alone: bool = False  # its lead was pinned alone, so its version stands for no other plan
     printed: bool = False  # a request was answered with its version, which stands for these plans
     ambiguous: bool = False  # a submit with other groups was given its version too
@@ -91,6 +91,20 @@ class Job(msgspec.Struct, frozen=True):
 
     def keeping(self, is_kept: Callable[[Request], bool]) -> Job:
         return replace(self, requests=tuple(filter(is_kept, self.requests)))
+
+
+def limited_as(job: Demand | None, call: Demand) -> Demand:
+    return replace(call, avoid_links=job.avoid_links, no_relay=job.no_relay) if job else call
+
+
+def extent_of(groups: Sequence[Demand]) -> Demand:
+    """The least that a job with these groups has, if it did not name its hosts."""
+    ranks: dict[str, int] = {}
+    for group in groups:
+        for host, count in zip(group.hosts, group.ranks, strict=True):
+            ranks[host] = max(count, ranks.get(host, 0))
+    extent = Demand("all-to-all", tuple(ranks), tuple(ranks.values()), 0)
+    return limited_as(groups[0], extent)
 
 
 def row_of(job: str, name: str) -> str:

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from timeweave.control.state.catalog import JOB_PREFIX, Catalog
-from timeweave.control.state.job import Answer, Company, Job, Request, row_of
+from timeweave.control.state.job import Answer, Company, Job, Request, extent_of, row_of
 from timeweave.control.state.records import Demand, Pin, Plan
 
 MIGRATED_KEY = "jobs-migrated"
@@ -93,6 +93,12 @@ def _latest(plans: list[Plan], own: Plan, company: Company, until: float = inf) 
     return [latest[it] for it in company.demands if it in latest]
 
 
+def _company(old: Company | None, only: Demand) -> Company:
+    if old is None or not old.shape:
+        return Company("", (only,))
+    return replace(old, extent=extent_of(old.demands))
+
+
 def _migrated(catalog: Catalog, name: str, old: OldJob, stored: list[Plan]) -> Job:
     asked, answer, tag = list(old.accepted), Answer(), ""
     if old.wanted:
@@ -100,10 +106,12 @@ def _migrated(catalog: Catalog, name: str, old: OldJob, stored: list[Plan]) -> J
         asked.append(OldRequest(old.wanted, old.weight, old.submitted_at, wanted))
     weight = old.answered_weight if old.wanted else old.weight
     if own := catalog.plans.get(old.plan):
-        company = old.company or Company("", (own.demand,))
+        company = _company(old.company, own.demand)
         plans, tag = _latest(stored, own, company), company.tag
         lead = plans.index(own)
-        answer = Answer(tuple(it.key for it in plans), company.shape, lead, alone=lead > 0)
+        answer = Answer(
+            tuple(it.key for it in plans), company.shape, lead, company.extent, lead > 0
+        )
         given = tuple(it.key for it in _latest(stored, own, company, own.given_at))
         printed = len(given) == len(company.demands)
         catalog.answers.note(name, replace(answer, plans=given) if printed else answer, printed)
@@ -111,7 +119,7 @@ def _migrated(catalog: Catalog, name: str, old: OldJob, stored: list[Plan]) -> J
             asked.insert(0, OldRequest(own.demand, weight, old.submitted_at, company))
     requests: dict[str, Request] = {}
     for it in asked:
-        company = it.company or Company("", (it.demand,))
+        company = _company(it.company, it.demand)
         catalog.requests[row_of(name, company.tag)] = company
         requests.pop(company.tag, None)
         requests[company.tag] = Request(company.tag, it.weight, it.submitted_at, promised=True)
