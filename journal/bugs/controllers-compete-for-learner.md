@@ -6,4 +6,6 @@ A lead from a tester, a model that had written none of the code, which had only 
 
 **Fix.** It keeps asking for as long as another may be the learner.
 
-**Test.** None of its own. The faults on five replicas in `tests/storage/test_replicated.py` can return two at once.
+**Test.** `test_one_rejoins_while_another_keeps_taking_the_learners_place`, on five replicas of which one has an etcd that never starts.
+
+**Cost.** The healthy one still waits up to 30 s for the other's turn to end. The majority serves meanwhile.

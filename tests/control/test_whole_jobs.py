@@ -5,6 +5,7 @@ import json
 import random
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import product
 
 import pytest
 
@@ -358,9 +359,8 @@ def test_the_limits_of_a_file_for_the_first_group_are_not_the_jobs(service):
     hosts = tuple(service.hosts[n] for n in (0, 1, 4, 5))
     groups = tuple(GroupRequest("all-to-all", it, size=SIZE) for it in (hosts[:2], hosts[2:]))
     service.submit("train", size=0, hosts=hosts, groups=groups)
-    uplinks = (link for n in range(2) for link in service.links_of("leaf0", f"spine{n}"))
+    ends = product(("leaf0a", "leaf0b"), ("spine0", "spine1"))
+    uplinks = (link for pair in ends for link in service.links_of(*pair))
     upload(service, (0, 1), 1, avoid_links=tuple(sorted(uplinks)))
-    service.root("train", hosts, PlanKey("all-gather", SIZE))
-    (call,) = (it for it in service.settle()["train"].plans if it.collective == "all-gather")
-    assert call.version and not call.error
+    assert service.root("train", hosts, PlanKey("all-gather", SIZE)).next_version(20)
     assert upload(service, (0, 4), 1).pinned

@@ -29,14 +29,30 @@ def test_the_earliest_etcd_founds_first_and_then_each_other_in_turn():
     assert [founder.index for founder in founders] == [2, 0, 1, 2]
 
 
+def with_etcd(folder, script):
+    (program := folder / "other-etcd").write_text(f"#!/bin/sh\n{script}\n")
+    program.chmod(0o700)
+    return ["env", f"TIMEWEAVE_ETCD={program}"]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("running", [5], indirect=True)
+def test_one_rejoins_while_another_keeps_taking_the_learners_place(running, tmp_path, etcd):
+    running.publish(0, "job", b"1")
+    running.kill(3, 4)
+    hung = f'[ "$1" = --version ] && exec {etcd} "$1"; : > {tmp_path}/admitted; exec /bin/sleep 600'
+    running.start(3, wrapper=with_etcd(tmp_path, hung))
+    eventually((tmp_path / "admitted").exists)
+    running.start(4)
+    assert running.fetch(4, "job") == b"1"
+
+
 @pytest.mark.cluster
 def test_a_founder_that_nobody_can_join_makes_way(tmp_path, etcd):
-    deaf = tmp_path / "deaf"
     with closing(Replicas(tmp_path, 3)) as replicas:
         host, _ = replicas.state.address_of(0)
-        deaf.write_text(f'#!/bin/sh\nexec {etcd} "$@" --listen-peer-urls=https://{host}:17499\n')
-        deaf.chmod(0o700)
-        replicas.start(0, wrapper=["env", f"TIMEWEAVE_ETCD={deaf}"])
+        deaf = f'exec {etcd} "$@" --listen-peer-urls=https://{host}:17499'
+        replicas.start(0, wrapper=with_etcd(tmp_path, deaf))
         replicas.start(1, 2)
         replicas.publish(1, "job", b"1")
         assert replicas.fetch(2, "job") == b"1"
