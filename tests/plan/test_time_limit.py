@@ -1,14 +1,21 @@
-"""A fine grid does not keep `plan` from its time limit."""
+"""Neither a fine grid nor many groups keep `plan` from its time limit."""
 
+import sys
 import time
+from pathlib import Path
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from tests.survey.test_survey import leaves
+from timeweave.model.groups_file import GroupsEntry, mix_of
 from timeweave.model.workload import Workload
 from timeweave.plan import api
 from timeweave.plan.gather import timing
+from timeweave.plan.mix import shares
 from timeweave.plan.options import Options
+from timeweave.verify.mix import verify_mix
 
 
 def planned(collective, limit_s):
@@ -34,3 +41,21 @@ def test_a_first_flood_that_would_outlast_the_limit_is_given_up(collective, limi
 
 def test_a_limit_that_is_not_reached_changes_nothing():
     assert planned("all-gather", 600) == planned("all-gather", None)
+
+
+def test_groups_on_their_shares_leave_time_for_the_later_ones_first_schedules(monkeypatch):
+    def searching(workload, options, _, plan=shares._plan_call):
+        least_s = 2 if workload.collective == "all-gather" else 0.1
+        clock.now_s = max(clock.now_s + least_s, options.deadline)
+        return plan(workload, Options(deadline=-np.inf), 0)
+
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    for module in shares, sys.modules[Options.__module__]:
+        monkeypatch.setattr(module, "time", clock, raising=False)
+    monkeypatch.setattr(shares, "_plan_call", searching)
+    job = Workload(leaves(2, 2), "all-to-all", (0, 1, 2, 3), (8,) * 4, 1 << 20)
+    kinds = [GroupsEntry(it, stride=8, size=1 << 20) for it in ("all-to-all", "all-gather")]
+    assert verify_mix(shares.plan_on_shares(mix_of(job, kinds, Path()), Options(deadline=30)))
+    assert clock.now_s <= 30
+    shares.plan_on_shares(mix_of(job, kinds, Path()), Options(deadline=130))
+    assert 120 < clock.now_s <= 130

@@ -9,9 +9,11 @@ when the busiest link does, and links with room to spare leave each of them some
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import replace
+from threading import Event
 from typing import NamedTuple
 
 import msgspec
@@ -36,6 +38,7 @@ from timeweave.plan.options import Options
 
 LEAST_SHARE = 1e-4  # of a link that a call uses at all, over the number of calls
 EVEN_PARTS = 0.0, 0.25, 1.0  # tried in turn, until every call has a schedule
+MARGIN = 2  # an uneven share can take so much longer to plan on than an even one
 GOOD_ENOUGH = 1.02  # of the joint flow's time; a call that ends by then gets no further search
 
 
@@ -64,17 +67,18 @@ def plan_on_shares(mix: Mix, options: Options, may_give_up: bool = False) -> Mix
     def planned(even: float) -> MixSchedule:
         schedules = []
         keep_time()
-        for schedule in _plan_shares(mix, _shares(mix, loads, even), loads.time_s, options):
+        for schedule in _plan_shares(mix, _shares(mix, loads, even), loads.time_s, owed_s, options):
             schedules.append(schedule)
             if len(schedules) < len(mix.calls):
                 keep_time()
         return MixSchedule(mix, tuple(schedules), price)
 
-    price, pairs = price_mix(mix, options.leaving(0, share=0.25))
+    owed_s = _owed_s(mix, options)
+    price, pairs = price_mix(mix, options.leaving(owed_s[0], share=0.25))
     loads = _Loads.none(mix)
     keep_time()
     with suppress(InputError):  # a chain may need a relay that trees can do without
-        loads = _loads(mix, pairs, options.leaving(0, share=0.25)) if pairs else loads
+        loads = _loads(mix, pairs, options.leaving(owed_s[0], share=0.25)) if pairs else loads
     # The flow is a guess at each call's trees, which may need links or relays that it left idle.
     for even in EVEN_PARTS[:-1] if loads.time_s else ():
         with suppress(InputError):
@@ -82,12 +86,31 @@ def plan_on_shares(mix: Mix, options: Options, may_give_up: bool = False) -> Mix
     return planned(EVEN_PARTS[-1])
 
 
+def _owed_s(mix: Mix, options: Options) -> np.ndarray:
+    """For each call, about how long it and all later ones take to get any schedule at all.
+
+    One call of each kind is timed, twice, since the first try may have to load code.
+    """
+    if options.deadline is None:
+        return np.zeros(len(mix.calls))
+    at_once, count = replace(options, deadline=-np.inf, cut_short=Event()), len(mix.workloads)
+    samples = {call.kind: call.workload for call in mix.calls if not call.workload.moves_nothing}
+    took_s: dict[str, float] = {}
+    for kind, workload in 2 * list(samples.items()):
+        if (began_s := time.monotonic()) < options.deadline:
+            with suppress(InputError):
+                even = _on_share(workload, mix.rate / count, mix.topology.relay_buffer // count)
+                _plan_call(even, replace(at_once, progress=api.NO_OPTIONS.progress), 0)
+            took_s[kind] = MARGIN * (time.monotonic() - began_s)
+    return np.cumsum([took_s.get(call.kind, 0.0) for call in reversed(mix.calls)])[::-1]
+
+
 def _plan_shares(
-    mix: Mix, shares: Iterator[Workload], time_s: float, options: Options
+    mix: Mix, shares: Iterator[Workload], time_s: float, owed_s: np.ndarray, options: Options
 ) -> Iterator[Schedule]:
     for done, call in enumerate(mix.calls):
         options.progress("groups", done / len(mix.calls))
-        own = options.leaving(0, share=1 / (len(mix.calls) - done))
+        own = options.leaving(owed_s[done], share=1 / (len(mix.calls) - done))
         share = call.workload if call.workload.moves_nothing else next(shares)
         with naming(call.name):
             schedule = _plan_call(share, replace(own, progress=api.NO_OPTIONS.progress), time_s)
