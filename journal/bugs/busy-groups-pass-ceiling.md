@@ -1,4 +1,4 @@
-# Many busy groups pass a link's `max_gbps` (open for first calls)
+# Many busy groups passed a link's `max_gbps`
 
 Found by a tester, a model that had written none of the code. Forty subgroups with a call each, which needed 19 s at the ceiling, took 10 s, and 2.3 s in their first round.
 
@@ -11,8 +11,8 @@ opens at no more than 10 s. A host also counts its own groups that use a ceiling
 
 **Measured.** On a testbed of four hosts, forty subgroups whose calls need 19.2 s at the ceiling took 14.1, 19.5 and 19.2 s in three rounds.
 
-**Still open.** In that first round, the groups that start first know of few others, and advice cannot slow them to over 10 s.
+**Later.** In that first round, the groups that started first knew of few others. [That was fixed too](small-groups-pass-ceiling.md).
 
 **Cost.** A host's groups on different links with ceilings slow each other until advice comes.
 
-**Tests.** In `tests/simulated/test_ceilings.py`: `test_so_do_busy_groups_that_need_over_ten_seconds_together` and the next. The last there is expected to fail.
+**Tests.** In `tests/simulated/test_ceilings.py`: `test_so_do_busy_groups_that_need_over_ten_seconds_together` and the next.

@@ -111,13 +111,15 @@ def test_idle_groups_leave_a_step_its_hosts_part_without_advice():
     assert debts.part(0.001, crowd=200, sending={0}, now=0.02) == 0.016
 
 
-@pytest.mark.xfail(strict=True, reason="the first of them to start know of few others")
 def test_so_do_the_first_calls_of_new_groups_that_need_over_ten_seconds(monkeypatch):
     monkeypatch.setattr(Coordinators, "crowd", lambda *_: 1)
     monkeypatch.setattr(Debts, "charge", lambda *_: None)  # so that every call is like a first
     assert share_of_ceiling(groups(24, 96 << 10), 12000) < 1.15
 
 
-@pytest.mark.xfail(strict=True, reason="the cause has not been traced")
 def test_a_hundred_groups_with_small_calls_keep_to_it():
     assert share_of_ceiling(groups(100, 8 << 10)) < 1.15
+
+
+def test_groups_of_one_frame_each_that_need_a_minute_together_do_not_fail():
+    assert share_of_ceiling(groups(40, 16 << 10), 150_000)

@@ -18,6 +18,8 @@ from timeweave.protocol.slices import EDGE, LINK, PackedEdges, PackedSlice, Summ
 
 DEAD_BYTES_PER_S = 0.5  # marks a link that is avoided only because it was dead or drained
 TINY_FRAME_BYTES = 64  # the least that a small relay buffer can force
+# At a link's `max_gbps`, so that hundreds of groups can each send a frame in `LONGEST_GAP_S`.
+CAPPED_FRAME_S, MIN_CAPPED_FRAME_BYTES = 0.03, 4 << 10
 MIN_BOND_FRAME_BYTES = 8 << 10  # it matters only on cables of under 130 Mb/s
 TREE_FRAME_S = 0.03  # the longest that a tree's frame may take, to halve their number
 EVEN_CREDIT = 0.15  # beside 1 by need, since counts and routes may change
@@ -166,6 +168,8 @@ class SliceCutter:
         long_ps = int((topology.latency_ps * long_links(topology))[used].max(initial=0))
         if long_ps:
             frame_bytes = min(frame_bytes, LONG_FRAME_BYTES)
+        ceiling = topology.ceiling[schedule.route_links].min(initial=np.inf)
+        frame_bytes = min(frame_bytes, max(ceiling * CAPPED_FRAME_S, MIN_CAPPED_FRAME_BYTES))
         self._relay_credit, frame_bytes = self._share_relays(hop_bytes, frame_bytes)
         matrix = workload.matrix
         self._summary = Summary(

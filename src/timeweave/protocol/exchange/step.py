@@ -66,6 +66,7 @@ class Step:
         least = 1 / max(tuning.LONGEST_PACE_S, tuning.LONGEST_PACE_RATIO * self.planned_s)
         lead, speed = 1.0 if compiled.brief else lead, max(speed, least)
         self._capped_s, self._group, paced = 0.0, call.roster.id, not compiled.brief
+        self._overhead, self._share = compiled.overhead, compiled.share
         if compiled.capped_s:
             debts, now = sender.debts, sender.now()
             groups = sender.open_groups | {self._group}
@@ -73,9 +74,10 @@ class Step:
             self._began_s, self._capped_s = now, debts.part(compiled.capped_s, crowd, groups, now)
             span_s = self._capped_s * ratio / compiled.share
             lead, speed = debts.opening(self._group, span_s, lead, speed, now)
-            # If all of those groups are busy, advice may slow it to its part, and its limit grows.
-            least = min(least, speed, compiled.share / (compiled.capped_s * crowd * ratio))
-            paced |= crowd > 1 and span_s > tuning.MIN_ROUND_S
+            least = min(least, speed)
+            if crowd > 1 and span_s > tuning.MIN_ROUND_S:
+                # The last frame leaves about so much before the timetable has paid for it.
+                paced, lead = True, min(lead, -min(compiled.gap / 2, tuning.MOST_PAID_AHEAD))
         pace = lead, speed, compiled.unconfirmed
         self._run = Run(
             compiled.program,
@@ -93,6 +95,8 @@ class Step:
         self._sending = Sending(
             self._run, flow, compiled.dealer, number, pace, least, not paced, scarce
         )
+        if compiled.capped_s:
+            self._sending.cap(compiled.capped_s * ratio / compiled.share, compiled.gap)
         if compiled.brief:  # it waits for no go-ahead
             self._sending.confirm()
         self.whole = self._sending.whole = self._run.born_whole  # if so, `on_whole` is not called
@@ -182,12 +186,17 @@ class Step:
                 time = (now_s - self._confirmed_s) / max(self.planned_s, self._capped_s)
                 packing.end(self._sending.step, self._run.progress(), time)
             if self._capped_s and committed:
-                advised_s = now_s + self._sending.advised_left_s
-                used_s = self._capped_s * packing.ratios.sent
-                self._sender.debts.charge(self._group, self._began_s, used_s, advised_s)
+                self._charge(self._capped_s * packing.ratios.sent, now_s)
             log, lengths = self._run.stop(retire=committed), self._program.send_lengths
             self.sent = Sent(self.sent_bytes, self.topology, paths, now_s, log, lengths)
             del self._on_whole
+
+    def _charge(self, part_s: float, now_s: float) -> None:
+        """The next step opens at its part, so advice stretches its debt as it does the rest."""
+        sending = self._sending
+        left_s = sending.advised_left_s(1 + self._overhead, self._share / part_s)
+        used_s = max(part_s, sending.capped_s * self._share * sending.rivals)
+        self._sender.debts.charge(self._group, self._began_s, used_s, now_s + left_s)
 
     def returned(self) -> None:
         """Its calls have."""

@@ -146,10 +146,11 @@ class Sender:
         if self._rehash:
             self._rehash.take_view(advice.bundled)
         paces = {pace.flow: pace for pace in advice.paces}
+        busy = self.debts.busy(self.open_groups, self.now()) if self.paths.fabric.capped else 0
         for sending in self._open:
             if pace := paces.get(sending.flow.id):
                 sending.flow.learn(pace, advice.round_s)
-                sending.follow(pace, advice.at_s, advice.round_s, self.now())
+                sending.follow(pace, advice.at_s, advice.round_s, self.now(), busy)
                 if pace.deal == Deal.AS_PLANNED:
                     sending.dealer.reset()
                 elif pace.deal == Deal.BY_USE:

@@ -47,8 +47,15 @@ class Sending:
         self._held = 0.0  # how far advice has put the timetable back, in all
         self.whole, self._reports, self.is_advised = False, True, False
         self.confirmed = brief
+        self.capped_s = 0.0  # that its timetable needs of the links with a ceiling
+        self._crawl = 0.0
+        self.rivals = 0  # the most groups that have shared those while it took advice
         self._scarce, self._sampled, self._expected = scarce, packing.NOTHING, flow.packing.ratios
         self.refused_s: dict[int, float] = {}  # when each peer last had no room for a frame
+
+    def cap(self, capped_s: float, gap: float) -> None:
+        """Advice may then slow it to its part, but a long `gap` between frames would fail it."""
+        self.capped_s, self._crawl = capped_s, (gap - min(self._lead, 0)) / tuning.LONGEST_GAP_S
 
     def confirm(self) -> None:
         self.confirmed = True
@@ -108,10 +115,10 @@ class Sending:
         shift = earlier.run.progress().position_s - self.run.progress().position_s
         self.run.pace(self.speed, self._limit, shift)
 
-    @property
-    def advised_left_s(self) -> float:
-        """Until its timetable ends, if advice has set that. The last frames leave before."""
-        return max(1 - self.run.progress().position_s, 0) / self._speed if self.is_advised else inf
+    def advised_left_s(self, end: float, least_speed: float) -> float:
+        """Until its timetable gets so far, if advice has set that. The last frames leave before."""
+        left = max(end - self.run.progress().position_s, 0)
+        return left / max(self._speed, least_speed) if self.is_advised else inf
 
     def shunning(self, slow: Mapping[int, float]) -> Mapping[int, float]:
         if not slow or self.brief:
@@ -126,10 +133,17 @@ class Sending:
         if (route := self.flow.route(self.dealer, self.shunning(slow))) is not self.run.route:
             self.run.reroute(route)
 
-    def follow(self, pace: Pace, at_s: float, round_s: float, now: float) -> None:
-        """Keep the group's time, so that the hosts' frames reach each link in turn, as planned."""
+    def follow(self, pace: Pace, at_s: float, round_s: float, now: float, busy: int) -> None:
+        """Keep the group's time, so that the hosts' frames reach each link in turn, as planned.
+
+        `busy` counts the host's groups that use a ceiling now. They may have begun after this step.
+        """
         if self.brief or pace.step != self.step or not pace.speed > 0:
             return
+        if self.capped_s:
+            self.rivals = max(self.rivals, busy, self.flow.party.steering.crowd, 1)
+            part = max(1 / (self.capped_s * self.rivals), self._crawl)
+            self._least_speed = min(self._least_speed, part)
         self._speed, self.is_advised = max(pace.free or pace.speed, self._least_speed), True
         if pace.free:
             self.flow.is_outranked, self.flow.outranked_s = True, now
