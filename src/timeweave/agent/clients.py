@@ -365,7 +365,7 @@ class Connection:
                 self._memory.unshare(message.segment)
             case ipc.Abort() if self._member:
                 reason, blamed = _gave_up(message), self._known(message.unreachable)
-                how = message.resumable, blamed, message.departure, message.cause
+                how = message.resumable, blamed, message.departure, self._passed_on(message.cause)
                 self._member.leave(self, reason, *how)
                 if not message.resumable:
                     self.departed = True
@@ -374,7 +374,8 @@ class Connection:
                 if refusal := foreign(self._owner, message.family):
                     raise InputError(refusal)
                 blamed = self._known(message.unreachable)
-                verdict = Verdict(shorten(message.reason), blamed, departure=message.departure)
+                reason, cause = shorten(message.reason), self._passed_on(message.cause)
+                verdict = Verdict(reason, blamed, departure=message.departure, cause=cause)
                 self._node.end_messages(message.family, message.ranks, verdict)
                 if message.departure is Departure.FINISHED:
                     self._door.reporter.note_finished(message.family, message.ranks)
@@ -393,6 +394,9 @@ class Connection:
     def _known(self, hosts: tuple[str, ...]) -> tuple[str, ...]:
         names = self._node.site.fabric.topology.names if hosts else ()
         return tuple(host for host in dict.fromkeys(hosts) if host in names)
+
+    def _passed_on(self, cause: Cause | None) -> Cause:
+        return replace(cause, hosts=self._known(cause.hosts)).to_pass_on() if cause else Cause()
 
     def _welcome(self, hello: ipc.Hello) -> None:
         site = self._node.site

@@ -152,6 +152,7 @@ class EndMessages(msgspec.Struct, tag=True):
     reason: str
     unreachable: tuple[str, ...] = ()
     departure: Departure = Departure.NONE
+    cause: Cause | None = None
 
 
 class AllCalled(msgspec.Struct, tag=True):

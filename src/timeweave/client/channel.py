@@ -41,7 +41,7 @@ from timeweave.errors import CollectiveError, TimeweaveError
 from timeweave.model.cause import Cause, Kind
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree.limits import CLIENT_GIVES_UP_S
-from timeweave.remote.rendezvous import sendable, shorten
+from timeweave.remote.rendezvous import Awaited, family_of, name_ranks, sendable, shorten
 from timeweave.signals import ignoring_system_errors
 
 TICK_S = 0.5  # how often the group's thread looks at an idle connection
@@ -80,6 +80,7 @@ class _Wishes:
     reason: str | None = None  # why this process is breaking the group
     departure = Departure.NONE  # if that is only since it is going
     kind: Kind = "other"
+    cause: Cause | None = None  # of the failure that it passes on
     aborted_s = math.inf
     hurry = False  # no call need wait for the link inside its host
     hung_up = False  # so the agent may not have let go of the buffers
@@ -177,6 +178,11 @@ class Channel:
         if self._wishes.hurry:
             return self.failure or self._wishes.reason
         return None if self.departure and not self.failed_calls else self.failure
+
+    @property
+    def cause(self) -> Cause | None:
+        """Of its failure, or of one that it is about to pass on."""
+        return self.ledger.cause if self.failure else self._wishes.cause
 
     @property
     def has_left_a_resumption(self) -> bool:
@@ -295,6 +301,7 @@ class Channel:
             raise TimeweaveError("a callback cannot wait for a later call of the same group")
         try:
             if timeout_s is None:
+                self._family.standstill.note(self, pending.step, time.monotonic())
                 self._read_for(pending)
             if pending.outcome is None:
                 self._bell.until(lambda: pending.outcome is not None, timeout_s)
@@ -308,12 +315,13 @@ class Channel:
         what_it_did: str,
         unreachable: tuple[str, ...] = (),
         departure: Departure = Departure.NONE,
+        cause: Cause | None = None,
     ) -> None:
         """Break the group. Returns once every open call has ended, even if the agent is frozen.
 
         From a callback or a signal's handler it returns at once, and they end soon afterwards.
         """
-        reason = self.begin_abort(what_it_did, unreachable, departure)
+        reason = self.begin_abort(what_it_did, unreachable, departure, cause)
         left_s = max(self._wishes.aborted_s + ABORT_ANSWER_S - time.monotonic(), 0)
         if not self._may_wait or not self._bell.until(self._is_broken, left_s):
             self._hang_up(reason)
@@ -328,17 +336,19 @@ class Channel:
     ) -> str:
         """For each of many groups before any `abort`, so that all wait for their agent at once.
 
-        With a `cause`, the other ranks' errors name that in place of this rank.
+        With a `cause`, errors name that in place of this rank.
         """
         what_it_did = sendable(what_it_did)
         reason = f"{self.seat.who} {what_it_did}"
         self._wishes.aborted_s = min(self._wishes.aborted_s, time.monotonic())
         if self.failure is None and self._wishes.reason is None:
             self._wishes.kind = "left" if departure else "aborted"
+            self._wishes.cause = cause if cause and cause.kind != "other" else None
             self._wishes.departure, self._wishes.reason = departure, reason
             # The agent names the rank.
             words = f"it {what_it_did}"[: ipc.MAX_REASON_LENGTH]
-            self.agent.offer(ipc.Abort(words, False, unreachable, departure, cause))
+            told = cause and cause.to_pass_on()
+            self.agent.offer(ipc.Abort(words, False, unreachable, departure, told))
         self._wishes.hurry = True
         if on_failure := self.on_failure:
             on_failure()
@@ -353,15 +363,19 @@ class Channel:
         self._wishes.closed = True
         if not self._wishes.reason:
             self._wishes.departure = Departure.EXITED
-            if not self.failure and (why := self.ledger.met.why_leaving):
-                self.agent.offer(
-                    ipc.Abort(shorten(f"it has left{why}"), False, (), Departure.EXITED)
-                )
+            self.say_why_leaving()
         self._bell.ring()
-        self._hang_up(f"{self.seat.who} has left the group")
+        self._hang_up(f"{self.seat.who} has left the group{self.ledger.met.why_leaving[0]}")
         self._wait_for_end()
         if self.phase is BROKEN:
             self.agent.close()
+
+    def say_why_leaving(self) -> None:
+        """If that is an error in another group. It ends this one."""
+        why, cause = self.ledger.met.why_leaving
+        if why and not self.failure:
+            self._wishes.cause, words = cause, shorten(f"it has left{why}")
+            self.agent.offer(ipc.Abort(words, False, (), Departure.EXITED, cause))
 
     def _is_broken(self) -> bool:
         return self.phase is BROKEN
@@ -564,11 +578,29 @@ class Channel:
         self._end(verdict, agent_let_go)
         if verdict and has_agent:  # else nobody should wait for this rank
             while not self._bell.until(lambda: wishes.closed, SIGN_DELAY_S):
-                if not self.seat.show_life(self.failure, self.unreachable, self.departure):
+                if not self._show_life():
                     break
         elif is_orphan and self.seat.identity.can_reform and not self._parent:
             time.sleep(SIGN_DELAY_S)  # in which the rest of a host that is being killed ends too
             self.seat.outlive(self.agent.incarnation)
+
+    def _show_life(self) -> bool:
+        """Also ends the subgroups that wait for a rank which has gone to the reform."""
+        seat = self.seat
+
+        def waiting() -> dict[int, Channel]:
+            return seat.offspring.waiting() | self._family.standstill.below(seat.first.group)
+
+        awaited = tuple(Awaited(key, each.seat.members) for key, each in waiting().items())
+        is_in_time, absent = seat.show_life(self.failure, self.unreachable, self.departure, awaited)
+        for key, ids in absent:
+            if channel := waiting().get(key):
+                is_route = family_of(channel.seat.first.group)  # whose numbers nobody sees
+                members = (channel._ancestors()[0] if is_route else channel).seat.members
+                what = f"waited for {name_ranks(map(members.index, ids))}, which reformed"
+                what += f" the parent group instead, since that had failed: {self.failure}"
+                channel.abort(f"aborted: it {what}" if is_route else what, cause=self.cause)
+        return is_in_time
 
     def _serve(self) -> ipc.Failed | None:
         """Read whenever no caller does. Returns the verdict, if any, still holding `_reading`."""
@@ -741,6 +773,8 @@ class Channel:
         own, kind = self.seat.identity, self._wishes.kind
         if verdict and not self._wishes.reason:
             return verdict.cause or Cause()
+        if self._wishes.cause:
+            return self._wishes.cause
         if kind == "slow":
             return Cause(kind)
         return Cause(kind if self._wishes.reason else "dead", own.ranks, (own.host,))
@@ -758,7 +792,7 @@ class Channel:
             self.ledger.cause = self._cause(verdict)
             if self.ledger.cause.kind == "aborted" and (launch := self._failed_launch(0)):
                 self.ledger.cause = launch.ledger.cause
-            self.seat.cause = self.ledger.cause
+            self.seat.cause = self.ledger.met.cause = self.ledger.cause
             if verdict and not self._wishes.reason:
                 self.departure = verdict.departure
             self.failure = self.ledger.met.failure = reason = self._wishes.reason or reason

@@ -20,6 +20,7 @@ from enum import IntEnum
 from typing import NamedTuple, NoReturn, Protocol
 
 from timeweave.errors import OutcomeUnknown
+from timeweave.model.cause import Cause
 from timeweave.remote.rendezvous import without_numbers
 
 MAX_ELSEWHERE = 256  # errors in subgroups that the program has left behind
@@ -103,7 +104,7 @@ class ErrorsMet:
         self.errors = {} if errors is None else errors
         self._lineage, self.name, self.is_over = lineage, lineage[-1], False
         self._raised: set[tuple[int, float]] = set()
-        self.failure = ""  # why the generation has ended
+        self.failure, self.cause = "", Cause()  # why the generation has ended
         self._reformed = -1  # when it did, in the order of the errors
 
     @property
@@ -124,11 +125,13 @@ class ErrorsMet:
         )
 
     @property
-    def why_leaving(self) -> str:
-        """Words to add, or those who lose this rank would hear only of a healthy one."""
-        sources = (each.source for each in reversed(self.errors.copy()))
-        cause = next((it.failure for it in sources if it.failure and it._reformed < 0), "")
-        return cause and f", after this error: {without_numbers(cause)}"
+    def why_leaving(self) -> tuple[str, Cause | None]:
+        """Words and fields to add, or those who lose this rank would hear only of a healthy one."""
+        for each in reversed(self.errors.copy()):
+            if (failed := each.source).failure and failed._reformed < 0:
+                words = f", after this error: {without_numbers(failed.failure)}"
+                return words, None if each.past else failed.cause.to_pass_on()
+        return "", None
 
     def note(self, way: Way, book: Book, number: float, is_refusal: bool = False) -> None:
         entry, thread = Entry(book, number, next(_order)), threading.get_ident()

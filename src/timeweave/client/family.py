@@ -6,13 +6,14 @@ import sys
 
 from timeweave.client.descendants import Descendants
 from timeweave.client.errors_met import Errors
+from timeweave.client.standstill import Standstill
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
 
 
 class Family:
     def __init__(self) -> None:
         self.errors: Errors = {}  # that the program has seen
-        self.descendants = Descendants()
+        self.descendants, self.standstill = Descendants(), Standstill()
         self.handled_at_connect = sys.exception()  # which is therefore no reason for a reform
         self.has_aborted = False  # some group, and has begun no call since
         self.is_under_run = False  # so the program may not reform

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import functools
 import hashlib
 import itertools
@@ -44,8 +45,10 @@ from timeweave.client.nesting import is_from_a_call
 from timeweave.client.pairs import Pairs
 from timeweave.client.pending import Receipt
 from timeweave.client.reformed import IncompleteStep, Reformed, Removed
+from timeweave.client.standstill import with_open_calls
 from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, InputError, OutcomeUnknown
+from timeweave.model.cause import Cause
 from timeweave.model.membership import (
     LEAST_PRIORITY,
     LEAST_SILENCE_S,
@@ -71,6 +74,14 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _open_groups: set[Group] = set()
+
+
+@atexit.register
+def _say_why_leaving() -> None:
+    """An error that ends the program reaches the ranks of its other groups too."""
+    for group in _open_groups.copy():
+        with suppress(CollectiveError):
+            group._say_why_leaving()
 
 
 def _one_verdict(
@@ -576,6 +587,7 @@ class Group:
         self._orphans = self._descendants.closed_below(self._request.group)
         theirs = (each for orphan in self._orphans for each in orphan.questions())
         questions += tuple(msgspec.structs.replace(each, message=None) for each in theirs)
+        usable = old.seat.offspring.usable()
         request = old.seat.request(
             old.failure,
             progress=old.ledger.progress,
@@ -585,7 +597,7 @@ class Group:
             doubts=pairs.doubts(),
             departure=departure,
             lost_call=meant.has_lost_a_call,
-            unused=old.seat.offspring.usable(),
+            unused=None if usable is None else usable + with_open_calls(self._channels_below()),
             subgroups=self._descendants.reports(self._request.group),
             questions=questions + pairs.questions(),
             **options,
@@ -604,6 +616,11 @@ class Group:
             if subgroup._closed and not subgroup._has_bequeathed:
                 subgroup.close()
             subgroup._complete_closes()
+
+    def _channels_below(self) -> Iterator[Channel]:
+        for subgroup in self._subgroups:
+            yield subgroup._channel
+            yield from subgroup._channels_below()
 
     def _tree(self) -> Iterator[Group]:
         """This group, and then the subgroups that the program has made."""
@@ -732,15 +749,26 @@ class Group:
         self, kind: type | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         if error is not None:
-            for channel in list(self._abandon(reason := f"left on {type(error).__name__}")):
+            reason, cause = f"left on {type(error).__name__}", None
+            if isinstance(error, CollectiveError):
+                why, cause = self._channel.ledger.met.why_leaving
+                reason += why
+            for channel in list(self._abandon(reason, cause)):
                 channel.abort(reason)
         self.close()
 
-    def _abandon(self, reason: str) -> Iterator[Channel]:
-        """Yields those that it has begun to abort."""
-        self._pairs.abort(reason)
+    def _say_why_leaving(self) -> None:
+        self._channel.check_process()
+        self._pairs.say_why_leaving()
         for subgroup in self._subgroups:
-            yield from subgroup._abandon(reason)
+            subgroup._say_why_leaving()
+        self._channel.say_why_leaving()
+
+    def _abandon(self, reason: str, cause: Cause | None = None) -> Iterator[Channel]:
+        """Yields those that it has begun to abort."""
+        self._pairs.abort(reason, cause)
+        for subgroup in self._subgroups:
+            yield from subgroup._abandon(reason, cause)
         if self._channel.ledger.open:
-            self._channel.begin_abort(reason)
+            self._channel.begin_abort(reason, cause=cause)
             yield self._channel

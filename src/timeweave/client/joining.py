@@ -25,7 +25,7 @@ from timeweave.errors import (
 from timeweave.model.cause import Cause
 from timeweave.model.custody import Custody
 from timeweave.model.membership import Departure, Membership
-from timeweave.remote.rendezvous import POLL_S, Answer, Join, name_ranks, shorten
+from timeweave.remote.rendezvous import POLL_S, Answer, Awaited, Join, name_ranks, shorten
 from timeweave.signals import raise_if_handlers
 
 DECISION_S = 10.0  # a member's time for the grace and a failover, beyond its wait for others
@@ -309,14 +309,18 @@ class Seat:
         return replace(self._request, generation=generation, patience_s=patience_s, **fields)
 
     def show_life(
-        self, failure: str | None, unreachable: tuple[str, ...], departure: Departure
-    ) -> bool:
+        self,
+        failure: str | None,
+        unreachable: tuple[str, ...],
+        departure: Departure,
+        awaited: tuple[Awaited, ...],
+    ) -> tuple[bool, tuple[Awaited, ...]]:
+        """Whether a reform may yet wait for it, and who has gone there in place of calling."""
         sign = self.request(failure, ticket=self._sign_ticket, ready=False, unreachable=unreachable)
-        sign = replace(sign, departure=departure, awaited=self.offspring.awaited())
+        sign = replace(sign, departure=departure, awaited=awaited)
         is_in_time = self._joiner.ask_to_be_waited_for(sign)
         self.is_left_out = self._joiner.answer.left_out
-        self.offspring.abandon(self._joiner.answer.unmade, failure)
-        return is_in_time
+        return is_in_time, self._joiner.answer.unmade
 
     def has_missed_a_restart(self) -> bool:
         agents = tuple(member.incarnation for member in self.membership.members)

@@ -15,13 +15,13 @@ from typing import TYPE_CHECKING
 from xxhash import xxh3_64_intdigest
 
 from timeweave.model.membership import Membership
-from timeweave.remote.rendezvous import MAX_UNUSED, Awaited, family_of, name_ranks
+from timeweave.remote.rendezvous import MAX_UNUSED, family_of
 
 if TYPE_CHECKING:
     from timeweave.client.channel import Channel
 
 
-def _key(name: str) -> int:
+def key_of(name: str) -> int:
     return xxh3_64_intdigest(name.encode()) >> 2
 
 
@@ -36,7 +36,7 @@ class Offspring:
         """Returns its key."""
         if len(self._unused) >= self._tidy_at:
             self._tidy()
-        key = _key(name)
+        key = key_of(name)
         if not self._too_many:
             self._unused[key] = None
         return key
@@ -48,7 +48,7 @@ class Offspring:
 
     def is_stranded(self, name: str, hosts: Collection[str]) -> bool:
         """Whether some rank has begun it with an agent of these hosts that has since restarted."""
-        if not (old := self._begun.get(_key(name))):
+        if not (old := self._begun.get(key_of(name))):
             return False
         agents = zip(old.members, self._base.members, strict=True)
         return any(then != now for then, now in agents if now.host in hosts)
@@ -82,22 +82,11 @@ class Offspring:
             self._begun = dict.fromkeys(begun, self._base) | self._begun
             self._base = resumed
 
-    def _waiting(self) -> dict[int, Channel]:
-        """Routes hear from the agents that the other end's messages have ended."""
+    def waiting(self) -> dict[int, Channel]:
+        """Those with a first call open. Routes hear from the agents that the other end has gone."""
         return {
             key: channel
             for key, channel in self._unused.copy().items()
             if channel and channel.ledger.open and channel.is_new_subgroup
             if not (channel.all_have_called or family_of(channel.seat.first.group))
         }
-
-    def awaited(self) -> tuple[Awaited, ...]:
-        return tuple(Awaited(key, each.seat.members) for key, each in self._waiting().items())
-
-    def abandon(self, unmade: Iterable[Awaited], cause: str | None) -> None:
-        """`cause` is why the parent has failed."""
-        for key, ids in unmade:
-            if channel := self._waiting().get(key):
-                ranks = name_ranks(map(channel.seat.members.index, ids))
-                what = f"waited for {ranks}, which reformed the parent group instead"
-                channel.abort(f"{what}, since that had failed: {cause}" if cause else what)

@@ -68,7 +68,7 @@ FAREWELL = "it has no more messages"
 class _Exit(NamedTuple):
     heard_s: float
     fault_s: float  # earlier, if the rank had fallen silent first
-    reason: str
+    failure: Failure
 
 
 class Pairs:
@@ -84,7 +84,7 @@ class Pairs:
         self._exits: list[_Exit] = []  # that a receive from any rank has met
         self.failure: str | None = None
         self._met_failure = ""  # which is about to be that
-        self._own_cause: Cause | None = None  # of that, if no agent has found it
+        self._own_cause: Cause | None = None  # of that, unless this process has aborted
         self.unreachable: tuple[str, ...] = ()  # the hosts that it is blamed on
         self.numbered = self._posted = 0  # of the transfers
         self.numbers = itertools.count(1)
@@ -212,9 +212,10 @@ class Pairs:
     def failure_of_a_transfer(self) -> str | None:
         return (self.failure or "a message has failed") if self._lost else None
 
-    def abort(self, reason: str) -> None:
+    def abort(self, reason: str, cause: Cause | None = None) -> None:
         """Fail every transfer, here and at its other end."""
-        self._end_all(f"{self.name(self.group.rank)} {ABORTED}{reason}", Failure(reason))
+        told = Failure(reason, cause=cause)
+        self._end_all(f"{self.name(self.group.rank)} {ABORTED}{reason}", told)
 
     def interrupt(self, error: BaseException) -> None:
         """Abort, and return once no transfer uses its array."""
@@ -225,13 +226,23 @@ class Pairs:
         """Transfers that are still open fail, since nobody may ever answer them."""
         self._follow_group()
         self._was_cancelled |= not (self._was_ended or self.failure or self._met_failure)
-        farewell = shorten(FAREWELL + self.met.why_leaving)
-        self._end_all("the group is closed", Failure(farewell, departure=Departure.FINISHED))
+        self._end_all("the group is closed", self._farewell(Departure.FINISHED))
         self._drain()
         if self._was_cancelled:  # as a receive that only listens is, whose array the next may use
             self.hazards.forget_transfers(self._channel)
         self._closed, self._channel.on_failure, self._channel.on_resumed = True, None, None
         self._errands.put(None)
+
+    def say_why_leaving(self) -> None:
+        """As the process exits with no close, if that is after an error."""
+        if not self.failure and (told := self._farewell(Departure.EXITED)).cause:
+            self._tell_agent(told)
+            for route in self._routes.copy().values():
+                route.begin_end(told)
+
+    def _farewell(self, departure: Departure) -> Failure:
+        why, cause = self.met.why_leaving
+        return Failure(shorten(FAREWELL + why), (), departure, cause)
 
     def disuse(self) -> None:
         """For a route's own group, whose end its agent need not remember."""
@@ -249,7 +260,7 @@ class Pairs:
         """The program has seen that it failed, which it may have done alone until now."""
         if failure := transfer.unmet:
             self._hand_over(lambda: self._fail(failure))
-            self._met_failure = failure.reason
+            self._own_cause, self._met_failure = self._own_cause or failure.cause, failure.reason
             transfer.unmet = None
 
     def verdict(self, number: float) -> bool | None:
@@ -334,7 +345,8 @@ class Pairs:
     def _follow_group(self) -> None:
         """Rule 3. Like `_end_all`, for any thread or signal's handler."""
         if reason := self._group_failure:
-            self._end_all(reason, Failure(reason, self._channel.unreachable))
+            channel = self._channel
+            self._end_all(reason, Failure(reason, channel.unreachable, cause=channel.cause))
 
     def _follow_resumption(self) -> None:
         """Rule 5."""
@@ -364,6 +376,7 @@ class Pairs:
     def _tell_agent(self, told: Failure) -> None:
         """Rule 4."""
         own = self._channel.seat.identity
+        told = told._replace(cause=told.cause and told.cause.to_pass_on())
         ending = ipc.EndMessages(self._family, own.ranks, shorten(ABORTED + told.reason), *told[1:])
 
         def reconnect() -> None:
@@ -424,15 +437,20 @@ class Pairs:
         for heard_s, fault_s, gone in self._exits if transfer.peer is None else ():
             since_s = fault_s if transfer.started_s < heard_s else transfer.started_s
             if now > since_s + DEPARTURE_GRACE_S and not reason:
-                reason = f"{gone}, and no other rank has answered the {transfer}"
+                reason = f"{gone.reason}, and no other rank has answered the {transfer}"
+                cause = gone.cause
         if waited_since_s is not None and not reason:
             transfer.is_awaited, patience_s = True, max(timeout_s, LEAST_TIMEOUT_S)
+            peer = transfer.peer
+            if peer is not None and (route := self._routes.get((peer, transfer.incoming))):
+                channel = route.group._channel
+                self.group._family.standstill.note(channel, channel.ledger.numbered, waited_since_s)
             late = [each.is_late(waited_since_s, patience_s) for each in self._serving(transfer)]
             if all(late) and now > waited_since_s + patience_s:
                 reason = f"late: the {transfer} was not answered within {timeout_s:g} s"
                 cause = self._blame("late", transfer.peer)
         if reason:
-            self._hand_over(lambda: self._fail_if_open(transfer, Failure(reason), cause))
+            self._hand_over(lambda: self._fail_if_open(transfer, Failure(reason, cause=cause)))
 
     def _blame(self, kind: Kind, peer: int | None) -> Cause:
         return (
@@ -474,10 +492,14 @@ class Pairs:
         """For what waits for a route's thread, or may run a callback: both may want the lock."""
         self._later.append(action)
 
-    def end(self, transfer: Transfer, outcome: Receipt | CollectiveError) -> None:
+    def end(
+        self, transfer: Transfer, outcome: Receipt | CollectiveError, cause: Cause | None = None
+    ) -> None:
         if isinstance(outcome, CollectiveError):
             self._lost.add(transfer.number)
-            outcome.with_fields(self.cause)
+            outcome.with_fields(cause := cause or self.cause)
+            if not (self.met.failure or self._was_cancelled):
+                self.met.failure, self.met.cause = str(outcome), cause
         self.when_unlocked(lambda: transfer.finish(outcome))
         self.when_unlocked(lambda: self._unfinished.discard(transfer.number))
 
@@ -517,12 +539,7 @@ class Pairs:
     @property
     def cause(self) -> Cause:
         """Why the group is broken. A route that has failed makes this rank abort the group."""
-        if self._own_cause:
-            return self._own_cause
-        own = self._channel.ledger.cause
-        theirs = (route.group._channel.ledger.cause for route in self._routes.copy().values())
-        ranks = self.group._identity.ranks
-        return next((it for it in (own, *theirs) if it.kind != "other" and it.ranks != ranks), own)
+        return self._own_cause or self._channel.cause or Cause()
 
     @property
     def _group_failure(self) -> str | None:
@@ -595,8 +612,7 @@ class Pairs:
                 f"counts do not match: {self.name(source)} sent {len(payload)} bytes with tag "
                 f"{receive.tag}, but {self.name(self.group.rank)} expects {out.nbytes}"
             )
-            self._own_cause = None if self.failure else self._blame("mismatch", source)
-            self._fail(Failure(reason))
+            self._fail(Failure(reason, cause=self._blame("mismatch", source)))
             return False
         copy([(out, like(out, payload))])
         self._receives.remove(receive)
@@ -613,7 +629,7 @@ class Pairs:
                 self._was_cancelled = bool(failure.departure)
                 self._fail(failure)
             elif failure.departure is Departure.EXITED:
-                self._note_exit(route.group._channel.fault_s, failure.reason)
+                self._note_exit(route.group._channel.fault_s, failure)
 
     def _fail_on(self, route: Route, failure: Failure) -> None:
         """Nobody may ever wait for what needs that route, as for a receive that only listens."""
@@ -623,34 +639,32 @@ class Pairs:
             return
         for transfer in (*needed, *route.queue):
             transfer.unmet = failure
-            self.end(transfer, CollectiveError(failure.reason))
+            self.end(transfer, CollectiveError(failure.reason), failure.cause)
         self._receives = [each for each in self._receives if each not in needed]
         route.queue.clear()
 
-    def _note_exit(self, fault_s: float, reason: str) -> None:
+    def _note_exit(self, fault_s: float, failure: Failure) -> None:
         now_s = time.monotonic()
         if all(fault_s < each.fault_s for each in self._exits):
-            self._exits.append(_Exit(now_s, min(fault_s, now_s), reason))
+            self._exits.append(_Exit(now_s, min(fault_s, now_s), failure))
 
     def _open(self) -> list[Transfer]:
         return self._receives + [each for route in self._routes.values() for each in route.queue]
 
-    def _fail_if_open(
-        self, transfer: Transfer, failure: Failure, cause: Cause | None = None
-    ) -> None:
+    def _fail_if_open(self, transfer: Transfer, failure: Failure) -> None:
         if transfer in self._open():
-            self._own_cause = cause
             self._fail(failure)
 
     def _fail(self, failure: Failure) -> None:
         """It passes on no departure: whatever the cause was, this process has failed."""
         if not self.failure:  # The group is broken before anyone hears, so a reform() finds it so.
-            reason, unreachable = shorten(failure.reason), failure.unreachable
-            self._stop(failure.reason, Failure(reason, unreachable), abort_group=True)
+            told = failure._replace(reason=shorten(failure.reason), departure=Departure.NONE)
+            self._stop(failure.reason, told, abort_group=True)
 
     def _stop(self, reason: str, told: Failure, abort_group: bool = False) -> None:
         """The other ends may have yet to hear of a fault that has broken the group here."""
-        cause, abort = self._channel.failure, (ABORTED + told.reason, told.unreachable)
+        cause, abort = self._channel.failure, (ABORTED + told.reason, *told[1:])
+        self._own_cause = told.cause
         if abort_group:  # first, or a reform could close it as if nothing had failed
             self._channel.begin_abort(*abort)
         self.failure, self.unreachable = reason, told.unreachable

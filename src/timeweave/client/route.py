@@ -22,6 +22,7 @@ from timeweave.client.pending import Pending, Receipt, joined
 from timeweave.client.resuming import RESUME_S
 from timeweave.client.transfer import Transfer
 from timeweave.errors import CollectiveError, OutcomeUnknown
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
 from timeweave.remote.rendezvous import renumber
 
@@ -43,6 +44,7 @@ class Failure(NamedTuple):
     reason: str
     unreachable: tuple[str, ...] = ()  # the hosts to blame, which a reform must hear of
     departure: Departure = Departure.NONE
+    cause: Cause | None = None  # None if it is this process's own doing
 
 
 class Forecast:
@@ -157,7 +159,8 @@ class Route:
         own_words, mark, quoted = without_reform(str(error)).partition(ABORTED)
         own_words = renumber(own_words, self.ends) or f"{self._pairs.name(self.peer)} "
         channel = self.group._channel
-        self.failure = Failure(own_words + mark + quoted, channel.unreachable, channel.departure)
+        fields = channel.unreachable, channel.departure, channel.ledger.cause
+        self.failure = Failure(own_words + mark + quoted, *fields)
         return self.failure
 
     def begin_end(self, failure: Failure) -> None:

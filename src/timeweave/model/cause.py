@@ -25,3 +25,8 @@ class Cause(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     ranks: tuple[int, ...] = ()  # rank ids. Between agents, empty for all of the `hosts`' ranks
     hosts: tuple[str, ...] = ()
     links: tuple[str, ...] = ()
+
+    def to_pass_on(self) -> Cause:
+        """Short enough for a datagram."""
+        ranks = self.ranks if len(self.ranks) <= MOST_NAMED else ()
+        return Cause(self.kind, ranks, self.hosts[:MOST_NAMED])

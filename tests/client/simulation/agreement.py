@@ -14,6 +14,7 @@ import numpy as np
 from tests.client.simulation.kernel import OWNER
 from tests.simulation.job import require
 from timeweave.errors import InputError
+from timeweave.model.cause import Cause
 from timeweave.model.membership import Departure
 from timeweave.protocol.agree import limits
 from timeweave.protocol.agree.messages import Verdict
@@ -146,12 +147,15 @@ class Generation:
         if (seat := self._clients.get(client)) and not hasattr(seat, "has_left"):
             seat.has_left = True  # its first reason stands
             words = f"rank {self._order.index(seat.ranks[0])} on host {seat.agent.host} {reason}"
+            if not cause or cause.kind == "other":
+                own = Cause("left" if departure else "aborted", seat.ranks, (seat.agent.host,))
+                cause = None if blamed else own
             delay_s = self._kernel.random.choice([0, 0.1])  # in which a step may commit
             seat.agent.after(
                 delay_s,
                 self._post,
                 seat.agent,
-                lambda: self._end(words, blamed, resumable, departure),
+                lambda: self._end(words, blamed, resumable, departure, cause=cause),
             )
 
     def give_up(self, reason: str) -> None:
@@ -235,15 +239,21 @@ class Generation:
             self._begin()
 
     def _end(
-        self, reason: str, blamed: tuple, resumable=False, departure=Departure.NONE, gone=False
+        self, reason, blamed, resumable=False, departure=Departure.NONE, gone=False, cause=None
     ) -> None:
         if not self.verdict:
-            self.verdict, self._waiting_for = (reason, blamed, resumable, departure, gone), set()
+            cause = cause or (self._blame("silent", blamed) if blamed else None)
+            self.verdict = reason, blamed, resumable, departure, gone, cause
+            self._waiting_for = set()
             certain = not self._committed and self._kernel.random.random() < 0.7
             for client, seat in self._clients.items():
                 self._post(
                     seat.agent, lambda c=client: c.failed(reason, certain, *self.verdict[1:])
                 )
+
+    def _blame(self, kind: str, hosts: tuple) -> Cause:
+        ranks = (rank for m in self._membership.members if m.host in hosts for rank in m.ranks)
+        return Cause(kind, tuple(ranks), hosts)
 
     def _tick(self, world) -> None:
         now_s, earliest_s = self._kernel.now(), self._formed_s - limits.INHERITED_S
@@ -268,13 +278,15 @@ class Generation:
         for agent, member in zip(self.agents, self._membership.members, strict=True):
             for rank in () if agent.stopped or agent.cut_s < inf else member.ranks:
                 if rank not in made and (verdict := agent.node.ended.get((family, rank))):
-                    self._end(verdict.reason, verdict.blamed, False, verdict.departure)
+                    how = False, verdict.departure, False, verdict.cause
+                    self._end(verdict.reason, verdict.blamed, *how)
 
     def _check(self, now_s: float, earliest_s: float) -> None:
         silent_s = {}
         for agent, member in zip(self.agents, self._membership.members, strict=True):
             if agent.dead and self._kernel.random.random() < 0.5:
-                self._end(f"host {agent.host} is dead: its agent has stopped", (), gone=True)
+                words = f"host {agent.host} is dead: its agent has stopped"
+                self._end(words, (), gone=True, cause=self._blame("dead", (agent.host,)))
             own_s = [] if agent.dead else map(agent.node.silent_s, member.ranks)
             silent_s[agent.host] = max(now_s - min(agent.frozen_s, agent.cut_s), 0, *own_s)
         host = max(silent_s, key=silent_s.get)

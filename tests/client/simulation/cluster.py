@@ -34,6 +34,7 @@ from timeweave.client import (
     resuming,
     route,
     runs,
+    standstill,
     transfer,
     turns,
 )
@@ -48,7 +49,7 @@ from timeweave.remote.statedir import StateDir
 from timeweave.remote.telemetry import HEARTBEAT_EVERY_S
 
 CLIENT = agent_socket, bell, channel, joining, pairs, resuming, route, transfer, turns
-CLIENT += asking, idle, lookout, loop, runs
+CLIENT += asking, idle, lookout, loop, runs, standstill
 SERVICE = attendance, deaths, door, presence, sightings, rendezvous
 ELECTION_S = 1.5
 

@@ -2,6 +2,7 @@
 
 from math import inf
 
+from timeweave.client import standstill
 from timeweave.control.groups import generations
 from timeweave.control.groups.presence import Sightings
 
@@ -33,5 +34,6 @@ def nothing(*_, **__):
     return None
 
 
+blocked_threads_wait = planting(standstill, "PATIENCE_S", inf)
 every_host_has_spoken = planting(Sightings, "heard_s", lambda *_: inf)
 no_holdings = together(planting(Sightings, "note_holdings", nothing), every_host_has_spoken)

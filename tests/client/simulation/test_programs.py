@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from tests.client.simulation.planting import (
+    blocked_threads_wait,
     every_host_has_spoken,
     no_holdings,
     nothing,
@@ -604,13 +605,16 @@ BUGS = {
     an_old_subgroups_call_has_failed_unseen: planting(
         group.Group, "_forget_failures", only_own_failures_are_forgotten
     ),
-    a_rank_reforms_in_place_of_making_a_subgroup: planting(offspring.Offspring, "abandon", nothing),
+    a_rank_reforms_in_place_of_making_a_subgroup: together(
+        planting(offspring.Offspring, "waiting", lambda _: {}), blocked_threads_wait
+    ),
     a_rank_reforms_after_its_new_subgroup_has_failed_on_it_alone: together(
         planting(offspring.Offspring, "usable", offspring.Offspring.unused),
+        blocked_threads_wait,
         planting(deaths.Deaths, "replaced_agents", lambda *_: ()),
     ),
-    so_it_does_when_no_leader_has_seen_its_agent_die: planting(
-        offspring.Offspring, "usable", offspring.Offspring.unused
+    so_it_does_when_no_leader_has_seen_its_agent_die: together(
+        planting(offspring.Offspring, "usable", offspring.Offspring.unused), blocked_threads_wait
     ),
     a_rank_is_busy_and_no_root_can_tell_it: no_holdings,
     a_routine_reform_follows_a_failure_that_nobody_met: planting(

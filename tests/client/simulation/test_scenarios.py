@@ -11,6 +11,7 @@ from tests.client.simulation.cluster import simulated
 from tests.client.simulation.job import Job, Rank
 from tests.client.simulation.kernel import OWNER
 from tests.client.simulation.planting import (
+    blocked_threads_wait,
     no_holdings,
     nothing,
     outsiders_oust_members,
@@ -469,7 +470,8 @@ BUGS = {
     ),
     a_rank_is_interrupted_while_a_new_subgroup_resumes: together(
         planting(resuming.Resumption, "_depart", nothing),
-        planting(offspring.Offspring, "abandon", nothing),
+        planting(offspring.Offspring, "waiting", lambda _: {}),
+        blocked_threads_wait,
     ),
     an_all_reduce_is_interrupted: calls_never_start,
     a_send_is_interrupted: planting(pairs.Pairs, "verdict", lambda *_: False),

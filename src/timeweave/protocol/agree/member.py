@@ -168,8 +168,9 @@ class Member:
         if client in self.callers.ranks:
             reason = f"{self.callers.name(client)} {verdict.reason}"
             own = Cause("left" if verdict.departure else "aborted", self.callers.ids(client))
-            own = own if verdict.cause.kind == "other" else verdict.cause
-            self._break(replace(verdict, reason=reason, cause=SILENT if verdict.blamed else own))
+            own = SILENT if verdict.blamed else own
+            cause = own if verdict.cause.kind == "other" else verdict.cause
+            self._break(replace(verdict, reason=reason, cause=cause))
 
     def retire(self, reason: str) -> None:
         """Ask the root to end the group between steps."""

@@ -29,6 +29,7 @@ def spelled_out(verdict: Verdict, roster: Roster, slow_links: Callable[[], list[
     culprits = [each for each in members if each.host in named or not ids.isdisjoint(each.ranks)]
     ranks = cause.ranks or tuple(rank for each in culprits for rank in each.ranks)
     hosts = tuple(each.host for each in culprits)
+    hosts += tuple(sorted(named.difference(hosts)))  # of another group, whose failure is passed on
     links = tuple(slow_links()) if cause.kind in ("slow", "silent") else ()
     return Cause(cause.kind, ranks, hosts, links[:MOST_NAMED])
 

@@ -1,0 +1,11 @@
+# Errors named a healthy neighbour in place of the lost host
+
+Found by a tester, a model that had written none of the code. A model then told 128 simulated stories of pipelines, servers and chains of subgroups. In 74, some rank waited for good, or its error had no host or a healthy one in `hosts`. A program that replaces `error.hosts` would have replaced the wrong machine.
+
+**Cause.** A failure travels from route to route, and from subgroup to subgroup, as an abort or a close. Those carried the words but not the fields. An exit with no close carried neither.
+
+**Fix.** Whatever passes on a failure passes on its cause too, and an agent keeps a host in it that is outside the group. A process that exits after an error says so first.
+
+**Test.** `test_every_error_names_the_lost_host_within_30_s` in `tests/client/simulation/test_hearsay.py`. The model of the agents gave no causes, so it had to learn them first.
+
+**Left.** Beside an agent's restart, a few errors have the kind `other` and no host, and one story in 480 named only the healthy rank that had left. So does an exit that skips `atexit`.

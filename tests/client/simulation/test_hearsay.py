@@ -1,0 +1,99 @@
+"""A rank that shares no call with the lost one hears of it in time, and by its name."""
+
+import numpy as np
+import pytest
+
+from tests.client.simulation.programs import Script, staged
+from timeweave import CollectiveError
+
+SIZE = 4
+
+
+def neighbours(group):
+    firsts = range(max(group.rank - 1, 0), min(group.rank + 1, SIZE - 1))
+    return [group.subgroup([first, first + 1]) for first in firsts]
+
+
+def there_and_back(group):
+    data, rank = np.zeros(1), group.rank
+    if rank:
+        group.recv(data, rank - 1)
+    if rank < group.size - 1:
+        group.send(data, rank + 1)
+        group.recv(data, rank + 1)
+    if rank:
+        group.send(data, rank - 1)
+
+
+def serve_any(group):
+    data = np.zeros(1)
+    if group.rank:
+        group.send(data, 0)
+        group.recv(data, 0)
+        return
+    for _ in range(1, SIZE):
+        group.recv(data)
+    for peer in range(1, SIZE):
+        group.send(data, peer)
+
+
+ROUNDS = {
+    "pipeline": lambda group, pairs: there_and_back(group),
+    "server": lambda group, pairs: serve_any(group),
+    "calls in subgroups": lambda group, pairs: [each.barrier() for each in pairs],
+    "messages in subgroups": lambda group, pairs: list(map(there_and_back, pairs)),
+}
+
+
+@pytest.mark.parametrize("reaction", ["close", "with", "exit", "reform"])
+@pytest.mark.parametrize("kind", ["left", "dead", "silent"])
+@pytest.mark.parametrize("shape", ROUNDS)
+def test_every_error_names_the_lost_host_within_30_s(shape, kind, reaction):
+    def work(group):
+        pairs = neighbours(group)
+        try:
+            while True:
+                ROUNDS[shape](group, pairs)
+                stage.sleep(0.7)
+        except CollectiveError as error:
+            errors.append(error)
+            if reaction == "with":
+                group.__exit__(type(error), error, None)
+            elif reaction == "exit":
+                group._say_why_leaving()  # as Python does on its way out
+                stage.cluster.world.after(0.05, programs[group.rank].die)
+            else:
+                getattr(group, reaction)()
+
+    errors = []
+    with staged(SIZE) as stage:
+        programs = stage.launch(work, range(SIZE), timeout_s=600)
+        stage.kernel.run(3)
+        programs[3].freeze() if kind == "silent" else programs[3].die()
+        if kind == "dead":
+            stage.cluster.agents["h3"].die()
+        assert stage.kernel.run(30, lambda: len(errors) == SIZE - 1), errors
+        stage.kernel.run(1)
+    assert {(each.kind, each.ranks, each.hosts) for each in errors} == {(kind, (3,), ("h3",))}
+    assert all("h3" in str(each) for each in errors)
+
+
+@pytest.mark.parametrize("how", ["it has started its call", "another thread waits"])
+def test_a_subgroup_outlasts_a_rank_that_reforms_the_parent_if_nothing_is_stuck(how):
+    def work(group):
+        subgroup = group.subgroup(range(3))
+        subgroup.barrier()
+        if how == "another thread waits":
+            waiting = Script(stage.cluster, subgroup.barrier) if group.rank == 0 else None
+            stage.sleep(20 * bool(waiting))
+            group.reform()
+            return bool(stage.sleep(5) or waiting.result if waiting else subgroup.barrier())
+        stage.sleep(20 * (group.rank == 2))
+        pending = subgroup.start.barrier()
+        if group.rank != 1:
+            pending.wait()
+        group.reform()
+        return bool(pending.wait())
+
+    with staged(3) as stage:
+        assert stage.results(stage.launch(work, range(3))) == [True] * 3
