@@ -9,9 +9,12 @@ any handler's `Exception` for a mistake in the call.
 last argument. At first only the first sign counted, and `connect()` swallowed the error of a handler that began with `del signum, frame`. Where the client handles an `OSError`, and where
 the backend handles any error, such a one is raised again, as Ctrl-C would be.
 
+A handler that both uninstalled itself and rebound `frame` was still missed. So a fourth sign counts: a function outside the libraries that rebinds an argument other than its first, and that its caller does not name.
+If that is wrong, an error reaches the program as it was raised.
+
 **A failed try.** Letting every `TimeoutError` through does only where the system raises none. Sockets with timeouts do.
 
-**Limits.** Python itself ignores what is raised while any finalizer runs. A handler that both uninstalls itself and gives its `frame` argument another value is not recognized. Its `TimeoutError` still gets through as a call starts or is sent.
+**Limits.** Python itself ignores what is raised while any finalizer runs.
 
 **Cost.** None unless there is an error.
 

@@ -7,8 +7,10 @@ which is an `OSError`, so code that handles those must let it through.
 from __future__ import annotations
 
 import contextlib
+import dis
 import inspect
 import signal
+import sys
 from collections.abc import Iterator
 from functools import partial
 from itertools import pairwise
@@ -18,13 +20,15 @@ from types import CodeType, FrameType
 from timeweave.errors import TimeweaveError
 
 _SIGNALS = signal.valid_signals()
+_STORES = "STORE_FAST", "STORE_DEREF"
+_LIBRARIES = sys.stdlib_module_names | {"numpy", "timeweave", "torch"}
 
 
 def is_handlers(error: BaseException) -> bool:
     """Python does not mark a handler's frame, and a handler may undo any one sign of being one.
 
     So there are three: it is installed, it holds the frame that it interrupted, or it has deleted
-    that argument.
+    or rebound that argument.
     """
     if isinstance(error, TimeweaveError):  # one is raised many times, and keeps all frames
         return False
@@ -32,7 +36,10 @@ def is_handlers(error: BaseException) -> bool:
     calls = list(pairwise(frames))
     installed = {_code_of(signal.getsignal(number)) for number in _SIGNALS} if calls else set()
     return any(
-        inner.f_code in installed or _was_passed(outer, inner) or _has_dropped_argument(inner)
+        inner.f_code in installed
+        or _was_passed(outer, inner)
+        or _has_dropped_argument(inner)
+        or _may_have_rebound(outer, inner)
         for outer, inner in calls
     )
 
@@ -78,6 +85,25 @@ def _has_dropped_argument(frame: FrameType) -> bool:
     count = frame.f_code.co_argcount
     last = rest or (names[count - 1] if count >= 2 else None)
     return last is not None and last not in values
+
+
+def _may_have_rebound(outer: FrameType, inner: FrameType) -> bool:
+    """Any function may rebind an argument. This is a program's, which its caller has not named."""
+    code = inner.f_code
+    if _is_librarys(inner) or code.co_name in (*outer.f_code.co_names, *outer.f_code.co_varnames):
+        return False
+    if code.co_name.startswith("__") and code.co_name != "__call__":  # as for an operator
+        return False
+    count = code.co_argcount
+    later = {*code.co_varnames[1:count], inspect.getargs(code).varargs}
+    stores = (step for step in dis.get_instructions(code) if step.opname.startswith(_STORES))
+    # From Python 3.13, one instruction can name two variables.
+    names = (step.argval if type(step.argval) is tuple else (step.argval,) for step in stores)
+    return not all(map(later.isdisjoint, names))
+
+
+def _is_librarys(frame: FrameType) -> bool:
+    return str(frame.f_globals.get("__name__")).partition(".")[0] in _LIBRARIES
 
 
 def _was_passed(outer: FrameType, inner: FrameType) -> bool:

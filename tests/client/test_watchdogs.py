@@ -13,6 +13,7 @@ from timeweave.errors import Unavailable
 from timeweave.remote.connection import Controllers
 from timeweave.remote.rendezvous import Join
 from timeweave.remote.statedir import StateDir
+from timeweave.signals import ignoring_system_errors
 
 # ruff: noqa: F811
 
@@ -46,6 +47,19 @@ def only_once_without_names(*arguments):
     raise Bark
 
 
+def only_once_walking(number, frame):
+    signal.signal(number, signal.SIG_IGN)
+    while frame:
+        frame = frame.f_back
+    raise Bark
+
+
+def only_once_naming(number, frame, *, verbose=False):
+    signal.signal(number, signal.SIG_IGN)
+    number, frame = signal.strsignal(number), str(frame)
+    raise Bark
+
+
 class Dog:
     def __call__(self, number, frame, depth=100):
         while frame and depth:  # as if to print the stack
@@ -54,6 +68,7 @@ class Dog:
 
 
 HANDLERS = [with_names, without_names, deleting, only_once, only_once_without_names]
+HANDLERS += [only_once_walking, only_once_naming]
 HANDLERS += [Dog(), Dog().__call__, partial(Dog(), depth=2)]
 
 
@@ -80,6 +95,15 @@ def test_a_watchdogs_timeout_is_not_lost_as_an_array_is_allocated(bark, handler,
     monkeypatch.setattr(memory, "Segment", bark)
     with pytest.raises(Bark):
         memory.allocate(1 << 20)
+
+
+def test_an_error_of_a_function_that_rebinds_its_argument_is_still_the_systems(tmp_path):
+    def read(folder, name):
+        name = folder / name
+        return name.read_text()
+
+    with ignoring_system_errors():
+        read(tmp_path, "missing")
 
 
 @pytest.mark.parametrize("place", [(agent_socket, "own_pulse"), (AgentSocket, "_connect")])
