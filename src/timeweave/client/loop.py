@@ -510,4 +510,4 @@ class Loop:
             self._keeper.is_proven, admission = False, group._channel.seat.admission
             settled = admission.settled_step if self._coming >= admission.floor else None
             return -inf if settled is None else settled
-        return outcome.committed_step + is_unknowable
+        return int(outcome.committed_step) + is_unknowable

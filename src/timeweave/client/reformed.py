@@ -21,11 +21,22 @@ class Removed(InputError):
 class IncompleteStep(int):
     """A committed step, up to which a result is not in its buffer. It can be logged."""
 
-    def __eq__(self, other: object) -> NoReturn:
-        raise OutcomeUnknown(f"it is not known whether step {self} counts: {TAKEN_BACK}")
+    def __eq__(self, other: object = None) -> NoReturn:
+        raise OutcomeUnknown(f"it is not known whether the step counts: {TAKEN_BACK}")
 
-    __ne__ = __lt__ = __le__ = __gt__ = __ge__ = __eq__
+    __ne__ = __lt__ = __le__ = __gt__ = __ge__ = __bool__ = __eq__
     __hash__ = int.__hash__
+
+    def __add__(self, other: int) -> IncompleteStep:
+        return IncompleteStep(int(self) + other)
+
+    def __sub__(self, other: int) -> IncompleteStep:
+        return IncompleteStep(int(self) - other)
+
+    def __rsub__(self, other: int) -> IncompleteStep:
+        return IncompleteStep(other - int(self))
+
+    __radd__ = __add__
 
 
 @dataclass(frozen=True)

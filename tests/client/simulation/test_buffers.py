@@ -226,9 +226,12 @@ def test_a_step_is_not_said_to_be_committed_while_its_result_is_missing(monkeypa
         heads[0] = 7
         return group.reform().committed_step
 
-    assert f"{(step := run(work, monkeypatch))}" == "0"
+    step = run(work, monkeypatch)
+    assert f"{step}" == "0"
     for compare in operator.lt, operator.le, operator.eq, operator.ne, operator.ge, operator.gt:
-        assert isinstance(error_of(compare, -1, step), OutcomeUnknown)
+        for number in step, step + 1, 1 + step, step - 1, 1 - step:
+            assert isinstance(error_of(compare, -1, number), OutcomeUnknown)
+    assert isinstance(error_of(bool, step - 1), OutcomeUnknown)
 
 
 @pytest.mark.parametrize("changes", [False, True])
