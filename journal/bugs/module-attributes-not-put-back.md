@@ -10,7 +10,7 @@ An image has every field that has changed and every tensor. Loading writes them 
 **Not built.** Refusing every new closure would refuse transformers, which adds such hooks in a first pass. So a closure is saved if it holds only constants and parts of the state.
 Saving unchanged numbers and strings would give a spare the lost host's name and paths.
 
-**Limits.** A module's iterator is refused. It does not look into closures, data sets, or objects of the standard library that are no containers.
+**Limits.** A module's iterator is refused. It does not look into objects of the standard library that are no containers. Closures [came later](hooks-variables-not-put-back.md).
 
 **Cost.** Saving takes longer for each module and tensor, and a module's tensor attributes are now copied with its buffers.
 

@@ -4,6 +4,6 @@ A tester, which is a model, found it. Its running mean began as None, and was lo
 
 **Cause.** Only attributes that had numbers at first were compared.
 
-**Fix.** Filling a persistent buffer is refused. Any other attribute may be filled once, as a cache, and is then compared too.
+**Fix.** Filling a persistent buffer is refused. Any other attribute may be filled once, as a cache, and is then compared too. Most are [now put back](unnamed-cache-refused.md) instead.
 
-**Test.** `test_an_unnamed_module_that_starts_empty_may_only_fill_a_cache`, in `tests/torch_backend/`.
+**Test.** `test_an_unnamed_module_may_not_fill_a_buffer_that_starts_empty`, in `tests/torch_backend/`.

@@ -11,7 +11,7 @@ The rest are digested after each step, and a change is refused.
 
 **A failed try.** Filtering the collector's list through `itertools.tee` left a cycle that held every object. The loop's generator was then not closed at a `break`.
 
-**Limits.** Objects that the loop makes are looked for in the first steps, and then in 0.2% of the time. `gc.freeze()` hides objects from the search.
+**Limits.** Objects that the loop made were [noticed late](late-module-unnoticed.md) at first.
 
 **Cost.** One full collection at the start, and a digest of each unnamed model in every step.
 

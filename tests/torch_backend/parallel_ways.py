@@ -139,6 +139,8 @@ def one_breaks(how, sign):
                     break
             while leaves and how == "and_stays_busy" and not Path(sign).exists():
                 time.sleep(0.1)
+            if leaves and how == "and_exits":
+                sys.exit(0)
             dist.all_reduce(own)
             Path(sign).touch()
             os.write(1, f"{LAUNCHED_AS} {own.item()}\n".encode())

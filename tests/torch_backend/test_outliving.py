@@ -108,7 +108,9 @@ def test_pipelines_and_fsdps_options_outlive_failed_steps_and_a_rank(bed):
     assert len(expected) == 5 * 4 and ways(bed, "struck") == expected
 
 
-@pytest.mark.parametrize("how", ["before_the_step", "after_the_step", "and_stays_busy"])
+@pytest.mark.parametrize(
+    "how", ["before_the_step", "after_the_step", "and_stays_busy", "and_exits"]
+)
 def test_a_rank_that_breaks_alone_meets_no_call_of_a_step(bed, how, tmp_path):
     others = {f"{launched_as} 24.0" for launched_as in range(2, 6)}
     assert ways(bed, "one_breaks", how, tmp_path / "done") == {"0 raised", *others}

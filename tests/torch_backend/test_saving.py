@@ -43,22 +43,24 @@ def begin(kind):
 def test_survivors_and_spares_end_as_the_plain_loop_does(kind):
     expected, (trainer, saver), images = train(kind(), range(STEPS)), begin(kind), []
     given = np.concatenate(saver.image())
-    load(saver, save(saver))
-    for number in range(STEPS):
-        images.append(save(saver))
-        found = train(trainer, [number])
-    assert found == expected
-    for number in 3, 1, 0:
-        trainer.compute(STEPS)  # a pass that fails
-        load(saver, images[number])
-        assert train(trainer, range(number, STEPS)) == expected
-    saver.load(given)
-    assert train(trainer, range(STEPS)) == expected
+    with saver.watching():
+        load(saver, save(saver))
+        for number in range(STEPS):
+            images.append(save(saver))
+            found = train(trainer, [number])
+        assert found == expected
+        for number in 3, 1, 0:
+            trainer.compute(STEPS)  # a pass that fails
+            load(saver, images[number])
+            assert train(trainer, range(number, STEPS)) == expected
+        saver.load(given)
+        assert train(trainer, range(STEPS)) == expected
     del trainer, saver  # a spare's process has only its own
     spare, saver = begin(kind)
-    load(saver, images[3])
-    load(saver, save(saver))
-    assert train(spare, range(3, STEPS)) == expected
+    with saver.watching():
+        load(saver, images[3])
+        load(saver, save(saver))
+        assert train(spare, range(3, STEPS)) == expected
 
 
 @pytest.mark.parametrize("kind", [keeping.NamesAWrapperWithSlots, keeping.NamesOnlyClosures])
@@ -178,14 +180,10 @@ def test_fsdp_still_saves_shards_after_a_return_to_step_0(alone):
     assert isinstance(model.state_dict()["weight"], torch.distributed.tensor.DTensor)
 
 
-@pytest.mark.parametrize("is_buffer", [True, False])
-def test_an_unnamed_module_that_starts_empty_may_only_fill_a_cache(is_buffer):
+def test_an_unnamed_module_may_not_fill_a_buffer_that_starts_empty():
     loss = torch.nn.Identity()
-    loss.register_buffer("centre", None, persistent=is_buffer)
+    loss.register_buffer("centre", None)
     _, saver = begin(keeping.Trainer)
-    if not is_buffer:
-        loss.centre = torch.zeros(1)
-        save(saver)
     loss.centre = torch.ones(1)
     with pytest.raises(InputError, match="'centre' of a Identity"):
         save(saver)
@@ -207,7 +205,6 @@ def test_a_scheduler_that_the_loop_makes_must_be_made_again_when_restored(is_res
         save(saver)
 
 
-@pytest.mark.xfail(strict=True, reason="a Job cannot tell such a variable from a log")
 def test_a_variable_that_is_not_named_is_put_back():
     calls, model = [], torch.nn.Identity()
     model.register_forward_hook(lambda *given: calls.append(1) or given[2] * len(calls))
@@ -217,7 +214,6 @@ def test_a_variable_that_is_not_named_is_put_back():
     assert model(torch.ones(())) == first
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="it looks like a value that lasts")
 def test_an_unnamed_module_may_be_given_a_value_for_one_step():
     (loss := torch.nn.Identity()).temperature = 1.0
     _, saver = begin(keeping.Trainer)
@@ -225,7 +221,6 @@ def test_an_unnamed_module_may_be_given_a_value_for_one_step():
     save(saver)
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like the trainer that runs the loop")
 def test_a_helper_that_holds_the_model_and_its_optimizer_is_put_back():
     trainer = keeping.Trainer()
     trainer.model.helper = helper = SimpleNamespace(**trainer.named(), count=0)

@@ -6,7 +6,6 @@ those of a function that is running the loop, or of a closure that was made befo
 
 from __future__ import annotations
 
-import ctypes
 import dis
 import gc
 import importlib
@@ -21,6 +20,7 @@ from typing import Any
 
 from timeweave.client.torch.census import all_instances
 from timeweave.client.torch.fields import ATOMS, LIBRARIES
+from timeweave.client.torch.variables import Variable
 from timeweave.errors import InputError
 
 
@@ -47,13 +47,14 @@ class Closures:
         assert it.__closure__
         if sys.getrefcount(it.__closure__[number]) == 2:  # the closure's reference, and this one
             return None
-        if id(cell := it.__closure__[number]) in self._given:
-            return cell
+        cell = it.__closure__[number]
         key = it.__code__, (name := it.__code__.co_freevars[number])
         if self._running.get(key) is not cell:
-            self._running[key] = _running_cell(*key)
+            self._running[key] = running_cell(*key)
         if self._running[key] is cell:
-            return name
+            return name  # which a spare has, whatever closures it has made
+        if id(cell) in self._given:
+            return cell
         if key not in self._is_written:
             self._is_written[key] = _has_writer(cell, *key)
         if self._is_written[key]:
@@ -75,25 +76,25 @@ def given_cells() -> Iterator[tuple[str, CellType]]:
     return ((path, cells.popitem()[1]) for path, cells in found.items() if len(cells) == 1)
 
 
-def _nested(code: CodeType) -> Iterator[CodeType]:
+def nested(code: CodeType) -> Iterator[CodeType]:
     yield code
     for inner in code.co_consts:
         if isinstance(inner, CodeType):
-            yield from _nested(inner)
+            yield from nested(inner)
 
 
 def _defines(outer: CodeType, code: CodeType, name: str) -> bool:
-    return name in outer.co_cellvars and code in _nested(outer)
+    return name in outer.co_cellvars and code in nested(outer)
 
 
-def _running_cell(code: CodeType, name: str) -> CellType | None:
-    """A frame hides its cells. So set the variable as a debugger does, and see which one has it."""
+def running_cell(code: CodeType, name: str) -> CellType | None:
+    """A frame hides its cells. So set the variable, and see which one has it."""
     for frame, _ in walk_stack(sys._getframe()):
         if _defines(frame.f_code, code, name):
-            names, marker = frame.f_locals, object()
-            old, names[name] = names.get(name, marker), marker
-            if sys.version_info < (3, 13):
-                ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), 0)
+            variable, marker = Variable(frame, name), object()
+            old = variable.read().get("value", marker)
+            variable.write({"value": marker})
+            gc.unfreeze()
             (cell,) = (it for it in gc.get_referrers(marker) if type(it) is CellType)
             cell.cell_contents = old
             if old is marker:
@@ -108,7 +109,7 @@ def _has_writer(cell: CellType, code: CodeType, name: str) -> bool:
             if _defines(it.gi_code, code, name) and it.gi_frame:
                 return True
         elif any(each is cell for each in it.__closure__ or ()):
-            steps = (step for each in _nested(it.__code__) for step in dis.get_instructions(each))
+            steps = (step for each in nested(it.__code__) for step in dis.get_instructions(each))
             if any((step.opname, step.argval) == ("STORE_DEREF", name) for step in steps):
                 return True
     return False
@@ -119,7 +120,7 @@ def _closure(
 ) -> FunctionType:
     code, cells = marshal.loads(text), []
     for source, value in zip(sources, held, strict=True):
-        cell = _running_cell(code, source) if isinstance(source, str) else source or CellType()
+        cell = running_cell(code, source) if isinstance(source, str) else source or CellType()
         if cell is None:
             raise InputError(f"the variable {source!r} of {code.co_qualname} is missing here")
         cell.cell_contents = value

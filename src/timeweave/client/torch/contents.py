@@ -7,6 +7,7 @@ in every process by its path, such as `model._modules['norm']._buffers`.
 2. An image has each field that is no longer the given one, and the elements of every tensor.
 3. Elements that a `state_dict` has shown are in that one's image, and are only pointed to.
 4. What cannot be saved is refused, by its path, after the step that stored it.
+5. Some objects are only *reached*, as by a hook. What cannot be saved of those is left as it is.
 """
 
 from __future__ import annotations
@@ -15,9 +16,9 @@ import importlib
 import io
 import pickle
 from collections import deque
-from collections.abc import Hashable, Iterable, Mapping
-from operator import getitem, is_
-from types import FunctionType, ModuleType
+from collections.abc import Hashable, Iterable, Iterator, Mapping
+from operator import is_
+from types import FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 from weakref import ref
 
@@ -28,23 +29,30 @@ from torch import Tensor, nn
 from torch.distributed.device_mesh import DeviceMesh
 from torch.nn.parameter import is_lazy
 from torch.optim import Optimizer
+from torch.utils.data import Dataset
+from torch.utils.hooks import RemovableHandle
 
 from timeweave.client.torch import layout, training
 from timeweave.client.torch.closures import Closures, given_cells
 from timeweave.client.torch.ddp import UsedParameters
 from timeweave.client.torch.fields import (
     ATOMS,
+    ATTRIBUTES,
     GENERATORS,
+    LIBRARIES,
     TRAINED,
     Access,
     Fields,
     access_to,
+    holds_job,
+    is_programs,
     write_nothing,
     write_tensor,
 )
-from timeweave.client.torch.handles import Handles, Loaded
+from timeweave.client.torch.handles import Handles, Hook
 from timeweave.client.torch.pickling import CANNOT_PICKLE, reduce_mesh, unpickle
 from timeweave.errors import InputError
+from timeweave.signals import raise_if_handlers
 
 # These end with their generation, or are made again when `step.is_restored`.
 PASSING = "timeweave.", "torch.utils.data.dataloader", "torch.distributed.pipelining"
@@ -69,6 +77,7 @@ class Change(NamedTuple):
     removed: list[tuple[int, Any]]  # keys, with their places
     values: Fields
     order: list[Any] | None  # of the keys, unless new ones simply follow the given
+    left: tuple[Any, ...] = ()  # the keys of the fields that stay as each process has them
 
 
 class _Given(NamedTuple):
@@ -88,12 +97,16 @@ class Contents:
         self.storages = layout.Storages()
         self.made: set[int] = set()  # the ids of the other objects in the last image
         self.uses: list[UsedParameters] = []
+        self.handles = Handles()
+        self.edges: list[tuple[str, Any]] = []  # the code and the trainers that it holds
+        self.trainers: set[int] = set()  # by id
+        self.reached: set[int] = set()  # likewise
         self._objects: dict[str, Any] = {}
         self._given: dict[str, _Given] = {}
         self._frozen: dict[str, Tensor] = {}
         self._lazy: dict[str, type] = {}
         self._shown, self._fsdps = set(shown), set[int]()
-        self._closures, self._handles = Closures(self.paths), Handles()
+        self._closures = Closures(self.paths)
         # Nobody calls the `state_dict` of an optimizer's or a scheduler's helper.
         owners = tuple(f"{path}." for path, it in roots.items() if isinstance(it, TRAINED))
         for path, it in *roots.items(), *given_cells():
@@ -103,7 +116,8 @@ class Contents:
 
     @property
     def trained(self) -> list[Any]:
-        return [each.it for each in self._given.values() if isinstance(each.it, TRAINED)]
+        held = (each.it for each in self._given.values() if id(each.it) not in self.reached)
+        return [it for it in held if isinstance(it, TRAINED)]
 
     def add(self, roots: Iterable[tuple[str, Any]]) -> None:
         waiting = deque(roots)
@@ -116,7 +130,13 @@ class Contents:
             training.refuse_unfit(path, it)
             if isinstance(it, nn.parallel.DistributedDataParallel):
                 self.uses.append(UsedParameters(it))  # now, so that its hook counts as given
-            if not (access := access_to(it.__class__)) or _is_trainer(it, held := access.read(it)):
+            if isinstance(it, type | FunctionType | MethodType):
+                self.edges.append((path, it))
+            if not (access := access_to(it.__class__)):
+                continue
+            if _is_trainer(it, held := access.read(it)):
+                self.edges.append((path, it))
+                self.trainers.add(id(it))
                 continue
             if id(it) not in self._fsdps and access.write is not write_nothing:
                 self._given[path] = _Given(it, access, held)
@@ -124,26 +144,34 @@ class Contents:
                 self._add_tensor(path, it)
             self._fsdps |= training.tables_of_fsdp(it)
             waiting += ((f"{path}.fsdp[{n}]", of) for n, of in enumerate(training.fsdp_parts(it)))
-            for number, (key, value) in enumerate(held.items() if access.label else ()):
-                if type(value) not in ATOMS:
-                    step = access.label.format(key if isinstance(key, str) else number)
-                    waiting.append((path + step, value))
+            waiting += _members(path, access, held)
+
+    def add_reached(self, path: str, it: Any, access: Access) -> Iterator[tuple[str, Any]]:
+        """Adds it alone. Returns what it holds."""
+        while path in self._objects:  # as for two closures of one function
+            path += "'"
+        path = self.paths.setdefault(id(it), path)
+        self._objects[path], held = it, access.read(it)
+        self.reached.add(id(it))
+        if access.write is not write_nothing:
+            self._given[path] = _Given(it, access, held)
+        if isinstance(it, Tensor):
+            self._add_tensor(path, it)
+        return _members(path, access, held)
 
     def get(self, shown: Mapping[Hashable, Shown]) -> tuple[bytes, list[Record]]:
         changes = {
-            path: change
+            path: self._savable(change) if id(it) in self.reached else change
             for path, (it, access, fields) in self._given.items()
-            if (change := _change(fields, access.read(it)))
+            if not _holds_just(it, fields) and (change := _change(fields, access.read(it)))
         }
         for values in (change.values for change in changes.values()):
             for key in [key for key in values if type(key) is str and _is_passing(values[key])]:
                 del values[key]
         try:
-            text, pickler = self._pickle((changes, []))
             added = [(self._given[path].it, change.values) for path, change in changes.items()]
             added += [(it, it) for change in changes.values() for it in change.values.values()]
-            if hooks := self._handles.kept_outside(added, pickler.made):
-                text, pickler = self._pickle((changes, hooks))
+            text, pickler = self._pickle((changes, self.handles.among(added)))
         except CANNOT_PICKLE as error:
             raise InputError(
                 f"{self._blame(changes)} has changed in the loop, and could not be put back after "
@@ -167,6 +195,8 @@ class Contents:
     @torch.no_grad()
     def set(self, saved: tuple[bytes, list[Record]], shown: Mapping[str, list[Tensor]]) -> None:
         (text, records), loader = saved, self.storages.loader()
+        records = [it for it in records if it.value is not None or it.path in self._objects]
+        present = self.handles.present()
 
         def put(path: str | None, place: layout.Place | None, value: Any) -> Tensor:
             old: Any = self.find(path) if path else None
@@ -190,20 +220,41 @@ class Contents:
         for path in changes:
             self.find(path)
         for path, (it, access, fields) in self._given.items():
-            fields = _changed(fields, changes[path]) if path in changes else fields
-            if _change(fields, access.read(it)):
+            now = access.read(it)
+            if change := changes.get(path):
+                fields = _changed(fields, change)
+                fields |= {key: now[key] for key in change.left if key in now}
+                for key in set(change.left) - now.keys():
+                    del fields[key]
+            if _change(fields, now):
                 access.write(it, fields)
-        for table, key in hooks:
-            table[key] = Loaded(table, key)
+        self.handles.note_load(hooks, present)
+
+    def _savable(self, change: Change) -> Change:
+        def can_save(value: Any) -> bool:
+            try:
+                _DataPickler(io.BytesIO(), self.paths, self._closures).dump(value)
+            except Exception as error:
+                raise_if_handlers(error)
+                return False
+            return True
+
+        if set(map(type, (*change.values, *change.values.values()))) <= ATOMS or can_save(
+            change.values
+        ):
+            return change
+        values = {key: value for key, value in change.values.items() if can_save(key)}
+        left = tuple(key for key, value in values.items() if not can_save(value))
+        return Change(change.removed, values | dict.fromkeys(left), None, left)
 
     def _add_tensor(self, path: str, tensor: Tensor) -> None:
         if is_lazy(tensor):
             self._lazy[path] = type(tensor)
         self.storages.add(path, tensor)
         is_frozen = isinstance(tensor, nn.Parameter) and not tensor.requires_grad
-        has_bits = layout.is_plain(own := layout.local(tensor)) and not layout.is_hollow(own)
-        if is_frozen and has_bits and layout.elements_id(tensor) not in self._shown:
-            self._frozen[path] = own.detach().clone()
+        may_last = (is_frozen or id(tensor) in self.reached) and layout.has_bits(tensor)
+        if may_last and layout.elements_id(tensor) not in self._shown:
+            self._frozen[path] = layout.local(tensor).detach().clone()
 
     def find(self, path: str) -> Any:
         if path not in self._objects:
@@ -229,19 +280,32 @@ def _is_passing(value: Any) -> bool:
     return isinstance(value, dist.Work) or str(type(value).__module__).startswith(PASSING)
 
 
+def _members(path: str, access: Access, held: Fields) -> Iterator[tuple[str, Any]]:
+    for number, (key, value) in enumerate(held.items() if access.label else ()):
+        if type(value) not in ATOMS:
+            yield path + access.label.format(key if isinstance(key, str) else number), value
+
+
 def _is_trainer(it: Any, fields: Fields) -> bool:
-    """A model may point back to the object that runs the loop, which is no part of it."""
+    """A model may point back to an object that drives it, which is then only reached."""
     if "__class__" not in fields or isinstance(it, TRAINED):
         return False
-    held = fields.values()
-    has_job = any(type(each).__module__ == "timeweave.client.torch.elastic" for each in held)
-    kinds = nn.Module, Optimizer
-    return has_job or all(any(isinstance(each, kind) for each in held) for kind in kinds)
+    held, kinds = fields.values(), (nn.Module, Optimizer)
+    return holds_job(fields) or all(any(isinstance(each, kind) for each in held) for kind in kinds)
 
 
 def _have_equal_bits(kept: Tensor, tensor: Tensor) -> bool:
     is_alike = (kept.shape, kept.dtype) == ((own := layout.local(tensor)).shape, own.dtype)
     return is_alike and np.array_equal(layout.bytes_of(kept), layout.bytes_of(own))
+
+
+def _holds_just(it: Any, fields: Fields) -> bool:
+    """A quick look at a list or a dict, which may be a whole data set. False for anything else."""
+    if type(it) not in (list, dict) or len(it) != len(fields):
+        return False
+    if type(it) is list:
+        return all(map(is_, it, fields.values()))
+    return all(map(is_, it, fields)) and all(map(is_, it.values(), fields.values()))
 
 
 def _change(old: Fields, new: Fields) -> Change | None:
@@ -274,7 +338,7 @@ class _Pickler(pickle.Pickler):
 
     def reducer_override(self, value: Any) -> Any:
         self.made.add(id(value))
-        if isinstance(value, Change):
+        if isinstance(value, Change | Hook):
             return NotImplemented
         if isinstance(value, Tensor):
             return self._reduce_tensor(value)
@@ -282,8 +346,6 @@ class _Pickler(pickle.Pickler):
             return reduce_mesh(value)
         if isinstance(value, dist.ProcessGroup):
             return _group, (value.group_name,)
-        if isinstance(value, Loaded):
-            return getitem, ([value.func], 0)
         if _is_passing(value):
             return type(None), ()
         if isinstance(value, ModuleType):
@@ -303,6 +365,18 @@ class _Pickler(pickle.Pickler):
         if not layout.is_plain(tensor):
             return _of_class, (slot, None)
         return _of_class, (slot, type(tensor)), access.read(tensor), None, None, write_tensor
+
+
+class _DataPickler(_Pickler):
+    """It refuses an object for which a copy would not do."""
+
+    def reducer_override(self, value: Any) -> Any:
+        home = type(value).__module__
+        is_foreign = access_to(value.__class__) is ATTRIBUTES and home not in LIBRARIES
+        is_unique = isinstance(value, (*TRAINED, Dataset, Iterator, RemovableHandle))
+        if is_unique or _is_passing(value) or (is_foreign and not is_programs(home)):
+            raise pickle.PicklingError
+        return super().reducer_override(value)
 
 
 def _of_class(tensor: Tensor, kind: type | None) -> Tensor:

@@ -7,7 +7,7 @@ device meshes and wrapped models never notice that a spare has taken a host's pl
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager
 from datetime import timedelta
 from types import TracebackType
 from typing import Any
@@ -117,7 +117,7 @@ class Job:
         self._loop = loop = Loop(
             self._group, state, read_steps(steps), load if restore else None, *self._options
         )
-        with closing(loop), pipelines.watching(), saver.strangers.watching():
+        with closing(loop), pipelines.watching(), saver.watching():
             generation = -1
             while loop.begin_step():
                 self._renew()
@@ -150,8 +150,7 @@ class Job:
         self, kind: type | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
         if type(error) is SystemExit and not error.code:  # no failure, so the spares are released
-            with suppress(CollectiveError):
-                self.close()
+            self.close()
         else:
             self._stack.__exit__(kind, error, traceback)
 

@@ -57,7 +57,7 @@ def access_to(kind: type) -> Access | None:
     """None for what is constant or belongs to the process: a function, a file, a process group."""
     for base, names in _SETTINGS.items():
         if issubclass(kind, base) and issubclass(base, TRAINED):
-            return _all_but(_assigned_by(base) - set(names.split()))
+            return all_but(_assigned_by(base) - set(names.split()))
         if issubclass(kind, base):
             return Access(partial(_read_named, names.split()), _write_named)
     for bases, access in _BY_TYPE:
@@ -65,7 +65,24 @@ def access_to(kind: type) -> Access | None:
             return access
     home = str(kind.__module__)
     is_foreign = home.partition(".")[0] in LIBRARIES and not home.startswith(_PLAIN_MODULES)
-    return None if is_foreign else _ATTRIBUTES
+    return None if is_foreign else ATTRIBUTES
+
+
+@cache
+def is_programs(module: str) -> bool:
+    """Whether the module of this name is neither Python's nor an installed package's."""
+    folders = str(getattr(sys.modules.get(module), "__file__", "")).split("/")
+    is_installed = module != "__main__" and {"site-packages", "dist-packages"} & set(folders)
+    return not is_installed and str(module).partition(".")[0] not in LIBRARIES
+
+
+def are_programs(names: dict[str, Any]) -> bool:
+    """Whether these are the globals of such a module."""
+    return (home := names.get("__name__")) in sys.modules and is_programs(home)
+
+
+def holds_job(fields: Fields) -> bool:
+    return any(type(each).__module__ == f"{__package__}.elastic" for each in fields.values())
 
 
 def attributes(it: Any) -> Fields:
@@ -109,7 +126,7 @@ def _assigned_by(kind: type) -> set[str]:
     return {step.argval for step in steps if step.opname == "STORE_ATTR"}
 
 
-def _all_but(hidden: set[str]) -> Access:
+def all_but(hidden: set[str]) -> Access:
     def read(it: Any) -> Fields:
         return {name: value for name, value in _read_object(it).items() if name not in hidden}
 
@@ -198,13 +215,13 @@ def _items(it: Any) -> Fields:
     return dict(enumerate(it))
 
 
-_ATTRIBUTES = Access(_read_object, _write_object)
+ATTRIBUTES = Access(_read_object, _write_object)
 _BY_TYPE: list[tuple[Any, Access | None]] = [
     ((type, ModuleType, Enum, DataLoader, np.memmap), None),
     (Tensor, Access(_read_tensor, write_tensor)),
     (torch.jit.RecursiveScriptModule, Access(_read_scripted, _write_named)),
-    (Optimizer, _all_but({"step"})),  # which a scheduler wraps, only to warn of a wrong order
-    ((*TRAINED, SimpleNamespace, Namespace, UserDict, UserList), _ATTRIBUTES),
+    (Optimizer, all_but({"step"})),  # which a scheduler wraps, only to warn of a wrong order
+    ((*TRAINED, SimpleNamespace, Namespace, UserDict, UserList), ATTRIBUTES),
     (dict, Access(lambda it: dict(it.items()), _write_dict, "[{!r}]")),
     ((list, deque, bytearray), Access(_items, _write_sequence, "[{!r}]")),
     (tuple, Access(_items, write_nothing, "[{!r}]")),

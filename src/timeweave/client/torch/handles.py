@@ -1,67 +1,109 @@
-"""Hooks that the loop has added, and whose handles the program keeps outside the state.
+"""Hooks that the loop has added, and of which only the program's own variables keep track.
 
-A spare is given such a hook but not its handle, so it cannot remove the hook before it adds it
-again. The loaded hook therefore gives way if the same function is added before it has run.
+A spare is given such a hook, but not the flag or the handle that says so, and adds it again. So a
+hook that a load has brought gives way when the program adds its like. A program that means to have
+both shows that on a process which had the first all along, and is refused there.
 """
 
 from __future__ import annotations
 
+import sys
 from collections import Counter, OrderedDict
-from collections.abc import Container, Iterable
-from typing import Any
+from collections.abc import Iterable
+from contextlib import AbstractContextManager, suppress
+from functools import partial
+from types import FunctionType, MethodType
+from typing import Any, NamedTuple
 
-import torch
 from torch.utils.hooks import RemovableHandle
 
-from timeweave.client.torch.census import all_instances
+from timeweave.client.torch.census import after_each
+from timeweave.errors import InputError
 
-Table = dict[Any, Any]
+
+class Hook(NamedTuple):
+    table: dict[Any, Any]
+    key: int
+    is_renewed: bool  # it has taken the place of its like before
 
 
 class Handles:
     def __init__(self) -> None:
-        self._kept: set[Any] = set()  # the code of such hooks
-        self._seen: set[int] = set()
+        self._first: dict[Any, int] = {}  # the first key of each kind of hook in each table
+        self._loaded: dict[int, Hook] = {}  # by key
+        self._brought: set[int] = set()  # the keys of those that this process did not have
+        self._renewed: set[int] = set()  # and of those that the program replaces
+        self._tables: dict[int, dict[Any, Any]] = {}  # by key, at the last save or load
 
-    def kept_outside(
-        self, added: Iterable[tuple[Any, Any]], saved: Container[int]
-    ) -> list[tuple[Table, int]]:
-        """`added` pairs what may be a table of hooks with its new entries. `saved` has ids."""
+    def watching(self) -> AbstractContextManager[None]:
+        return after_each(RemovableHandle, "__init__", self._adding)
+
+    def among(self, added: Iterable[tuple[Any, Any]]) -> list[Hook]:
+        """`added` pairs what may be a table of hooks with its new entries."""
         hooks = []
         for table, new in added:
             if type(table) is OrderedDict:
-                codes = {k: _code(it) for k, it in new.items() if type(k) is int and callable(it)}
-                counts = Counter(codes.values())
-                hooks += [(table, key, code) for key, code in codes.items() if counts[code] == 1]
-        self._kept |= {code for table, key, code in hooks if isinstance(table[key], Loaded)}
-        unknown = {k: it for _, k, it in hooks if k not in self._seen and it not in self._kept}
-        for handle in all_instances(RemovableHandle) if unknown else ():
-            if (key := vars(handle).get("id")) in unknown and id(handle) not in saved:
-                self._kept.add(unknown[key])
-        self._seen = {key for _, key, _ in hooks}
-        return [(table, key) for table, key, code in hooks if code in self._kept]
+                kinds = {k: _kind(it) for k, it in new.items() if type(k) is int and callable(it)}
+                counts = Counter(kinds.values())
+                for key, kind in kinds.items():
+                    is_renewed = self._first.setdefault((id(table), kind), key) != key
+                    is_renewed |= key in self._renewed
+                    hooks += [Hook(table, key, is_renewed)] if counts[kind] == 1 else []
+        self._tables = {hook.key: hook.table for hook in hooks}
+        return hooks
+
+    def present(self) -> set[int]:
+        """The keys of the hooks that were last saved or loaded, and have not been removed since."""
+        return {key for key, table in self._tables.items() if key in table}
+
+    def note_load(self, hooks: list[Hook], present: set[int]) -> None:
+        self._renewed |= self._tables.keys() - present | {it.key for it in hooks if it.is_renewed}
+        self._loaded = {it.key: it for it in hooks}
+        self._brought |= self._loaded.keys() - present
+        self._tables = {hook.key: hook.table for hook in hooks}
+
+    def _adding(self, handle: RemovableHandle) -> None:
+        """PyTorch makes the handle, and then stores its argument `hook` under the handle's id."""
+        table = handle.hooks_dict_ref()
+        for key in [key for key in self._loaded.keys() & table if self._loaded[key].table is table]:
+            old, new = table[key], sys._getframe(2).f_locals.get("hook")
+            if _kind(old) != _kind(new):
+                continue
+            if key in self._brought and key in self._renewed:
+                for each in table, *(extra() for extra in handle.extra_dict_ref):
+                    each.pop(key, None)
+            elif key in self._brought and _held(old, int, float) == _held(new, int, float):
+                handle.id = key
+            else:
+                raise InputError(
+                    f"a step has added the hook {getattr(new, '__qualname__', new)} where an "
+                    "earlier one had, and after a failure a spare cannot tell if both are meant: "
+                    "add it before the loop, or keep its handle on a module and remove it first"
+                )
+            del self._loaded[key]
 
 
-class Loaded:
-    """Stands in a table for such a hook, until its first call."""
-
-    def __init__(self, table: Table, key: int) -> None:
-        self._table, self._key, hook = table, key, table[key]
-        self.func: Any = hook.func if isinstance(hook, Loaded) else hook
-
-    @torch.compiler.disable
-    def __call__(self, *given: Any, **named: Any) -> Any:
-        table, own = self._table, self._key
-        if any(key > own and _code(it) == _code(self) for key, it in table.items()):
-            table.pop(own, None)
-            return None
-        if own in table:
-            table[own] = self.func
-        return self.func(*given, **named)
+def _kind(hook: Any) -> tuple[Any, ...]:
+    """Its code, and the names that it holds, such as that of the weight which it prunes."""
+    return _parts(hook)[0], *_held(hook, str)
 
 
-def _code(hook: Any) -> Any:
-    for name in "func", "__func__", "__wrapped__":
-        if inner := getattr(hook, name, None):
-            return _code(inner)
-    return getattr(hook, "__code__", type(hook))
+def _held(hook: Any, *kinds: type) -> list[Any]:
+    return [each for each in _parts(hook) if type(each) in kinds]
+
+
+def _parts(hook: Any) -> list[Any]:
+    """Its code or its class, and then its values."""
+    if isinstance(hook, partial):
+        return [*_parts(hook.func), *hook.args, *hook.keywords.values()]
+    if isinstance(hook, MethodType):
+        return [*_parts(hook.__func__), *getattr(hook.__self__, "__dict__", {}).values()]
+    if inner := getattr(hook, "__wrapped__", None):
+        return _parts(inner)
+    if not isinstance(hook, FunctionType):
+        return [type(hook), *getattr(hook, "__dict__", {}).values()]
+    parts = [hook.__code__, *(hook.__defaults__ or ())]
+    for cell in hook.__closure__ or ():
+        with suppress(ValueError):  # it is unset
+            parts.append(cell.cell_contents)
+    return parts

@@ -32,6 +32,11 @@ def is_hollow(tensor: Tensor) -> bool:
     return tensor.numel() > 0 and not tensor.untyped_storage().nbytes()
 
 
+def has_bits(tensor: Tensor) -> bool:
+    """Whether `bytes_of` can read it, or its shard."""
+    return is_plain(own := local(tensor)) and not is_hollow(own)
+
+
 def bytes_of(tensor: Tensor) -> np.ndarray:
     """Of a plain tensor, in C order: its own memory if it is contiguous."""
     flat = tensor.detach().contiguous().as_strided([tensor.numel()], [1])

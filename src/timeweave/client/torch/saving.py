@@ -26,11 +26,13 @@ from xxhash import xxh3_64_intdigest
 
 from timeweave.client.state import Section, Sharding, ShardOf, State, divide, one_each
 from timeweave.client.torch import training
+from timeweave.client.torch.adders import Flags, find_adders
 from timeweave.client.torch.census import all_instances
 from timeweave.client.torch.contents import Contents, Shown
 from timeweave.client.torch.fields import GENERATORS, TRAINED
 from timeweave.client.torch.layout import elements_id, local, storage_id
 from timeweave.client.torch.pickling import CANNOT_PICKLE, Split, from_image, split, to_pieces
+from timeweave.client.torch.reach import Reach
 from timeweave.client.torch.unnamed import Strangers, adopt_kin
 from timeweave.errors import InputError
 from timeweave.signals import raise_if_handlers
@@ -72,6 +74,7 @@ class Saver:
         roots = training.with_contents({f"state[{n!r}]": it for n, it in self._named.items()})
         for path, it in roots.items():
             training.refuse_unfit(path, it)
+        gc.unfreeze()
         gc.collect()
         self.trained = alive = all_instances(*TRAINED)
         training.hook_fsdp(alive)
@@ -89,8 +92,13 @@ class Saver:
         adopt_kin(self._contents, alive, self._storages)
         self.trained = self._contents.trained
         self.strangers = Strangers(alive, self._is_saved)
-        self.uses = self._contents.uses
-        self.own = [*GLOBALS.values(), *(Entry(each.get, each.set) for each in self.uses)]
+        reach, adders = Reach(self._contents), find_adders()
+        reach.add(self.strangers.place_modules(), adders)
+        self.strangers.accept()
+        self._bulk, flags, self.uses = reach.bulk, Flags(adders), self._contents.uses
+        self._bulk.check()
+        self.own = [*GLOBALS.values(), Entry(flags.get, flags.set)]
+        self.own += (Entry(each.get, each.set) for each in self.uses)
         own = ways.pop(one_each, [])
         self.state, self.is_used = State(), False  # until then it is as it was given
         self._sections = [
@@ -100,6 +108,12 @@ class Saver:
         self.state.sections = list(self._sections)
         self._saved = {}
         self.image()  # which finds the meshes, and any object that cannot be saved
+
+    @contextmanager
+    def watching(self) -> Iterator[None]:
+        """For the objects and the hooks that the loop makes."""
+        with self.strangers.watching(), self._contents.handles.watching():
+            yield
 
     def image(self) -> list[np.ndarray]:
         """The pieces of one of the whole state, for this process alone."""
@@ -136,6 +150,7 @@ class Saver:
     def _get_own(self, names: list[str]) -> Any:
         values = self._get_all(names)
         self.strangers.check()
+        self._bulk.check_if_due()
         return values
 
     def _get_all(self, names: list[str]) -> Any:
@@ -155,6 +170,7 @@ class Saver:
 
     def _set_all(self, values: Any, kind: type = object) -> None:
         splits, withheld, contents, own = values
+        self._bulk.check()
         splits = self._loaded | splits
         self._loaded.clear()
         self.is_used = True
@@ -243,7 +259,8 @@ class Saver:
         contents = self._contents
         if isinstance(it, Tensor):
             return (key := storage_id(it)) in self._storages or key in contents.storages.paths
-        return id(it) in contents.paths or id(it) in contents.made
+        is_held = id(it) in contents.paths and id(it) not in contents.reached
+        return is_held or id(it) in contents.made
 
     def _buffers_among(self, tensors: list[Tensor], it: Any) -> dict[int, Tensor]:
         """In a wrapper's `state_dict`. A copy of one is known only by its shape."""

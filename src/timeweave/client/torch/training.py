@@ -59,16 +59,18 @@ def refuse_unfit(path: str, it: Any) -> None:
             "changes the parameters: shard the optimizer with FSDP2 instead"
         )
     for name, value in vars(it).items() if isinstance(it, nn.Module | Optimizer) else ():
-        is_iterator = isinstance(value, Iterator) and getattr(value, "gi_frame", True)
-        if is_iterator and type(value).__module__ in ("builtins", "itertools"):
-            raise InputError(
-                f"{path}.{name} is an iterator, which cannot be put back: keep a count"
-            )
+        refuse_iterator(f"{path}.{name}", value)
     if isinstance(it, nn.Module) and COMPOSABLE in (kind.__module__ for kind in type(it).__mro__):
         raise InputError(
             f"{path} has been through replicate(), which hides what a failed pass leaves: wrap it "
             "in DistributedDataParallel instead"
         )
+
+
+def refuse_iterator(path: str, it: Any) -> None:
+    is_builtin = type(it).__module__ in ("builtins", "itertools")
+    if is_builtin and isinstance(it, Iterator) and getattr(it, "gi_frame", True):
+        raise InputError(f"{path} is an iterator, which cannot be put back: keep a count")
 
 
 @contextmanager

@@ -1,0 +1,162 @@
+"""Finds what the state does not hold, but what a pass may still use from one step to the next.
+
+That is each variable that its hooks and its own classes' methods name, the attributes of unnamed
+modules, and helpers that hold a whole trainer's objects. A program keeps its data and its
+connections in such places too. So the search passes over whatever belongs to the process, and
+what is large is only watched.
+"""
+
+from __future__ import annotations
+
+import dis
+import sys
+from collections import deque
+from collections.abc import Iterable
+from queue import Queue
+from threading import Thread
+from traceback import walk_stack
+from types import CellType, CodeType, FunctionType, MethodType, ModuleType
+from typing import Any
+
+from torch import Tensor, nn
+from torch.utils.data import Dataset, Sampler
+
+from timeweave.client.torch import layout, training
+from timeweave.client.torch.adders import Adder
+from timeweave.client.torch.bulk import Bulk
+from timeweave.client.torch.closures import nested, running_cell
+from timeweave.client.torch.contents import Contents
+from timeweave.client.torch.fields import (
+    ATOMS,
+    ATTRIBUTES,
+    LIBRARIES,
+    TRAINED,
+    Access,
+    access_to,
+    all_but,
+    are_programs,
+    holds_job,
+    is_programs,
+)
+from timeweave.client.torch.variables import Variable
+
+CALLED_BY_PYTORCH = {"forward", "step", "get_lr"}
+
+
+class Reach:
+    def __init__(self, contents: Contents) -> None:
+        self.bulk = Bulk(contents.paths)
+        self._contents = contents
+        self._waiting = deque[tuple[str, Any]]()
+        self._seen: dict[Any, Any] = {}  # by id, or by a namespace's id and a name
+        self._names = {"__call__"}  # and all that the code found has
+        self._owners: dict[str, Any] = {}  # of which only the attributes with those names count
+        frames = (frame for frame, _ in walk_stack(sys._getframe()))
+        self._running = {frame.f_code: frame.f_globals for frame in frames}
+
+    def add(self, modules: dict[str, nn.Module], adders: list[Adder]) -> None:
+        """Adds all of it to the contents. `modules` are the unnamed ones, by path."""
+        self._waiting += self._contents.edges
+        for path, it in modules.items():
+            self._waiting.append((path, type(it)))
+            self._take(path, it, all_but({"_parameters", "_buffers", "_modules"}))
+            for name in sorted(it._non_persistent_buffers_set):
+                self._variable(f"{path}._buffers", it._buffers, name)
+        for adder in adders:
+            self._later_hooks(adder)
+        while self._waiting:
+            while self._waiting:
+                self._visit(*self._waiting.popleft())
+            for path, owner in self._owners.items():
+                is_trained = isinstance(owner, type) and issubclass(owner, TRAINED)
+                names = self._names | CALLED_BY_PYTORCH if is_trained else self._names
+                for name in sorted(names & vars(owner).keys()):
+                    if name == "__call__" or not name.startswith("__"):
+                        self._variable(path, owner, name)
+
+    def _later_hooks(self, adder: Adder) -> None:
+        """The variables of one that the loop may add are needed as they are now."""
+        self._follow(steps := list(adder.arguments()), adder.names)
+        for inner in list(nested(adder.code))[1:]:
+            if any(step.argval in (inner, inner.co_name) for step in steps):
+                self._code(inner, adder.names)
+                for name in filter(adder.homes.__contains__, inner.co_freevars):
+                    home = running_cell(inner, name) or adder.homes[name]
+                    if type(home) is CellType:
+                        self._variable(adder.path, home, name)
+
+    def _visit(self, path: str, it: Any) -> None:
+        if (kind := type(it)) in ATOMS or id(it) in self._seen:
+            return
+        self._seen[id(it)] = it
+        if kind is FunctionType:
+            self._function(path, it)
+        elif kind in (MethodType, staticmethod, classmethod, property):
+            parts = "__func__", "__self__", "fget"
+            self._waiting += ((f"{path}.{name}", getattr(it, name, None)) for name in parts)
+        elif issubclass(kind, type):
+            if is_programs(it.__module__):
+                self._owners[f"{path}.{it.__name__}"] = it
+            self._waiting += ((f"{path}.{base.__name__}", base) for base in it.__bases__)
+        elif issubclass(kind, ModuleType):
+            if is_programs(it.__name__):
+                self._owners[it.__name__] = it
+        elif id(it) not in self._contents.paths or id(it) in self._contents.trainers:
+            self._object(path, it)
+
+    def _function(self, path: str, it: FunctionType) -> None:
+        home, cells = str(it.__globals__.get("__name__")), it.__closure__ or ()
+        if home.partition(".")[0] in LIBRARIES or it.__code__ in self._running:
+            self._waiting.append((f"{path}.__wrapped__", vars(it).get("__wrapped__")))
+            return
+        for name, cell in zip(it.__code__.co_freevars, cells, strict=True):
+            self._variable(path, cell, name)
+        for name in "__defaults__", "__kwdefaults__", "__dict__":
+            self._waiting.append((f"{path}.{name}", getattr(it, name)))
+        self._code(it.__code__, it.__globals__)
+
+    def _code(self, code: CodeType, names: dict[str, Any]) -> None:
+        for each in nested(code):
+            self._follow(dis.get_instructions(each), names)
+
+    def _follow(self, steps: Iterable[dis.Instruction], names: dict[str, Any]) -> None:
+        for step in steps:
+            if step.opname.endswith(("_ATTR", "_METHOD", "_CONST")) and type(step.argval) is str:
+                self._names.add(step.argval)
+            elif step.opname.endswith(("_GLOBAL", "LOAD_NAME")) and are_programs(names):
+                self._variable(names["__name__"], names, step.argval)
+
+    def _variable(self, path: str, home: Any, name: str) -> None:
+        home = vars(home) if type(home) is ModuleType else home
+        if (key := (id(home), name)) not in self._seen:
+            self._seen[key] = it = Variable(home, name)
+            training.refuse_iterator(f"{path}.{name}", it.read().get("value"))
+            self._take(f"{path}.{name}'s", it, Access(Variable.read, Variable.write, " {}"))
+
+    def _object(self, path: str, it: Any) -> None:
+        if isinstance(it, (*TRAINED, Dataset, Sampler, Queue)):
+            return
+        if not (access := access_to(it.__class__)):
+            return
+        if isinstance(it, Tensor) and not layout.has_bits(it):
+            return
+        if access is ATTRIBUTES:
+            held, home = access.read(it), type(it).__module__
+            is_plain = is_programs(home) or home in LIBRARIES or id(it) in self._contents.trainers
+            if not is_plain or any(isinstance(each, Thread) for each in held.values()):
+                return
+            if holds_job(held) or self._runs_loop(it):  # it may count failures, for one
+                self._owners |= {path: it} if hasattr(it, "__dict__") else {}
+                self._waiting.append((path, type(it)))
+                return
+        if not self.bulk.takes(path, it):
+            self._take(path, it, access)
+
+    def _runs_loop(self, it: Any) -> bool:
+        methods = (each for kind in type(it).__mro__ for each in vars(kind).values())
+        return any(
+            type(each) is FunctionType and each.__code__ in self._running for each in methods
+        )
+
+    def _take(self, path: str, it: Any, access: Access) -> None:
+        self._waiting += self._contents.add_reached(path, it, access)
